@@ -26,3 +26,6 @@ Two threads that read the same rows took each other's reading for one that had b
 a generator or a built-in iterator is now refused whether or not a call has failed. A cursor or a wrapper is still taken then, as it may have been filled anew. Each has a script in `tests/bugs/182_*.py`.
 
 **Still open.** Such a cursor, and a new wrapper, each empty a relation that the retry was to replace. `tests/bugs/open/182_retries_whose_spent_rows_are_not_seen.py` shows both for Python, and is expected to fail.
+
+**A fourth attack** found that Python took any iterator without weak references for one that cannot be filled anew, such as a `csv.reader` that follows a file, and forgot the oldest of over 10,000.
+It now goes by the iterator's module, and forgets none that something else refers to. So one that is in a cycle of references is never freed.

@@ -4,7 +4,7 @@ from feedkit import *
 
 with Cluster(network("route(id: number)")) as cluster:
     said = {}
-    for name in ["a", "b", "c"] if os.environ.get("CONTROL") else ["loader\n", "eu\tloader", "."]:
+    for name in ["a", "b", "c"] if os.environ.get("CONTROL") else ["loader\n", "eu\tloader", "a/.."]:
         lines = "".join(json.dumps({"producer": name, "seq": seq, "insert": {"route": [[seq]]}}) + "\n" for seq in (10, 20))
         said[name] = cluster.cli("write", "db", input=lines).stderr
     (holds if len(logged(cluster)) == 6 else broken)(said)

@@ -92,6 +92,8 @@ export class Producer {
   #outageSince: number | undefined;
   /** The `seq` of the latest transaction of whose outage a caller has been told. */
   #toldUpTo = 0;
+  /** The latest `seq` that a caller has been told is written. */
+  #confirmed = 0;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   /** Why it has stopped for good. */
   #failure: Refused | InDoubt | undefined;
@@ -186,6 +188,7 @@ export class Producer {
 
   async #flush(): Promise<void> {
     while (this.#deciding) await this.#deciding;
+    const newest = this.#seq;
     await this.#waitForAll(performance.now());
     if (this.#failure) {
       this.#unfinished.delete(this.#close);
@@ -193,6 +196,7 @@ export class Producer {
     }
     const refused = this.#unheardRefusal();
     if (refused) await this.#position(refused, performance.now());
+    if (!this.#unheard.has(newest)) this.#confirmed = Math.max(this.#confirmed, newest);
     for (const [earlier, last] of Array.from(this.#repeats)) await this.#confirmRepeat(earlier, last);
     this.#noteIfFinished();
   }
@@ -264,7 +268,7 @@ export class Producer {
       }
       const checkpoint = JSON.parse(written.checkpoint) as string | null;
       const isReplaced = doRowsStand && checkpoint !== null && checkpoint !== latest.checkpoint;
-      if (isReplaced && !this.#unheard.has(latest.seq)) yield { producer: this.name, seq: latest.seq };
+      if (isReplaced && this.#confirmed > written.seq) yield { producer: this.name, seq: latest.seq };
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
       yield {};
@@ -304,7 +308,9 @@ export class Producer {
   /** Gives a caller the outcome. */
   async #position(entry: Entry, began: number): Promise<number> {
     try {
-      return await this.#wait(entry, began);
+      const position = await this.#wait(entry, began);
+      this.#confirmed = Math.max(this.#confirmed, entry.seq);
+      return position;
     } catch (error) {
       if (error === this.#failure || error instanceof Aborted) this.#unfinished.delete(this.#close);
       throw error;

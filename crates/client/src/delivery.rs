@@ -148,6 +148,12 @@ impl<'a> Delivery<'a> {
     /// `None` if something else is to be tried next.
     fn attempt_front(&mut self, front: &[&Encoded]) -> Result<Option<Delivered>, Error> {
         if !self.is_consecutive(front[0]) {
+            if let Some((producer, _)) = self.after.as_ref().filter(|(producer, _)| has_no_path(producer)) {
+                let why = format!(
+                    "no restore could be noticed after the producer `{producer}`; give it another name, or `seq`s that rise by 1 from 1"
+                );
+                return Err(Error::Unusable(why));
+            }
             self.check_not_rewound()?;
         }
         let refusal = match self.post(front) {
@@ -197,8 +203,7 @@ impl<'a> Delivery<'a> {
     /// Refuses the batch if the log has lost the write that it depends on.
     fn check_not_rewound(&self) -> Result<(), Error> {
         let (source, Some((producer, after))) = (self.source, &self.after) else { return Ok(()) };
-        // No path can name these.
-        if matches!(producer.as_str(), "" | "." | "..") {
+        if has_no_path(producer) {
             return Ok(());
         }
         let latest = match self.client.producer_state(source, producer) {
@@ -274,6 +279,11 @@ impl<'a> Delivery<'a> {
         });
         Ok(parse::<Written>(answer?)?.position)
     }
+}
+
+/// Whether no request can ask where a producer stands.
+fn has_no_path(producer: &str) -> bool {
+    matches!(producer, "" | "." | "..")
 }
 
 /// Whether a refusal is of the token or of the moment, and says nothing of the batch.

@@ -98,6 +98,8 @@ class Producer:
         """By `seq`, those whose `write` has ended without their outcome, until a caller has that."""
         self._repeats: dict[int, tuple[Transaction, int]] = {}
         """By `seq`, those that an equal `write` has repeated before anybody could tell whether they stand, and when."""
+        self._confirmed = 0
+        """The latest `seq` that a caller has been told is written."""
         self._last_part = 0
         """The `seq` of the latest that is `continued`."""
         self._is_sending = False
@@ -206,12 +208,15 @@ class Producer:
         or `Ambiguous` for one that has queued nothing.
         """
         with self._changed:
+            last = self.seq
             self._wait_for_all(time.monotonic())
             if self._failure:
                 self._unfinished.discard(self)
                 raise self._failure
             if refused := self._unheard_refusal():
                 self._position(refused, time.monotonic())
+            if last not in self._unheard:
+                self._confirmed = max(self._confirmed, last)
             repeats = list(self._repeats.values())
         for earlier, seq in repeats:
             self._confirm_repeat(earlier, seq, time.monotonic())
@@ -276,7 +281,7 @@ class Producer:
                 do_rows_stand = False
                 yield undoer
             is_replaced = written.checkpoint not in (None, latest.checkpoint)
-            if do_rows_stand and is_replaced and latest.seq not in self._unheard:
+            if do_rows_stand and is_replaced and self._confirmed > written.seq:
                 yield self.name, latest.seq
         except Refused:
             yield None, None
@@ -307,6 +312,7 @@ class Producer:
                 if self._failure and self._failure in (transaction.outcome, transaction.outcome.__cause__):
                     self._unfinished.discard(self)
                 raise transaction.outcome
+            self._confirmed = max(self._confirmed, transaction.seq)
         assert transaction.outcome is not None
         return transaction.outcome
 

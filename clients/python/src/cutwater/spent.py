@@ -14,8 +14,8 @@ from typing import TypeVar
 
 from .delivery import Rows
 
-MOST_HELD = 10_000
-"""So many iterables are remembered of those that take no weak reference, as most built-in iterators do not."""
+ONE_READING_MODULES = ("builtins", "itertools")
+"""Their iterators, among them generators, cannot be filled anew."""
 
 _Row = TypeVar("_Row")
 
@@ -32,7 +32,7 @@ class _Reading:
 _watched: dict[int, _Reading] = {}
 """By the `id` of the iterable."""
 _held: dict[int, _Reading] = {}
-"""Likewise, those with a strong reference."""
+"""Likewise, those that take no weak reference, as most built-in iterators do not."""
 _failures = _next_sweep = 0
 
 
@@ -78,7 +78,7 @@ def _read(rows: Iterable[_Row]) -> Generator[_Row, None, None]:
         # What is no iterator may begin anew, if it has failed before its first row.
         _remember(rows, failures, is_broken_off=not is_empty or isinstance(rows, Iterator))
         raise
-    is_for_one_reading = isinstance(rows, Generator) or isinstance(rows, Iterator) and id(rows) in _held
+    is_for_one_reading = isinstance(rows, Iterator) and type(rows).__module__ in ONE_READING_MODULES
     if not is_empty:
         _remember(rows, failures, is_broken_off=False)
     elif earlier and (is_for_one_reading or earlier.failures < failures):
@@ -94,11 +94,11 @@ def _remember(rows: object, failures: int, *, is_broken_off: bool) -> None:
 
 
 def _sweep() -> None:
-    """Lets go of those that have no other reference, and so cannot be given again, and of the oldest of too many."""
+    """Lets go of those that have no other reference, and so cannot be given again."""
     global _next_sweep
     alone = _references(_Reading(object()))
-    for age, (key, reading) in enumerate(reversed(_held.copy().items())):
-        if age >= MOST_HELD or _references(reading) <= alone:
+    for key, reading in _held.copy().items():
+        if _references(reading) <= alone:
             _held.pop(key, None)
     _next_sweep = 2 * len(_held)
 
