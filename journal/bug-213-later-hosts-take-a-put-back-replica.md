@@ -11,8 +11,8 @@ so that two replicas hear of each. A put-back makes two of them news at once.
 
 **The fix.** A server does not answer a hello that has news of several moves, if it knows a later tenure of one of the sender's mates than the sender does (`Peers::is_of_undone_moves`), and logs which host to stop.
 The numbers of a seat's tenures rise through its moves, whatever the clocks say, so a lone old disk knows no such tenure, and learns of real moves as before. A put-back server has saved its mates' new tenures before it answers
-their recovery, so the rule holds through restarts. And the later servers take no new tenures, for which they need its answer. A folder that was [refilled](bug-177-one-old-and-two-new-disks.md) since the sender's tenures is exempt, as it may be
-the one that is wrong. The host's warning now names only the hosts that replicas have moved to, and is not given for one move.
+their recovery, so the rule holds through restarts. And the later servers take no new tenures, for which they need its answer. A folder that was [refilled](bug-177-one-old-and-two-new-disks.md) since the sender's tenures was exempt at first, as it may be
+the one that is wrong; it now refuses too, with other advice. The host's warning now names only the hosts that replicas have moved to, and is not given for one move.
 
 To refuse only while linked to both predecessors would fail at a restart beside the later hosts. To hand the hosts' sightings to the log servers would change a message, and say nothing of later hosts that ran 0.4.0.
 

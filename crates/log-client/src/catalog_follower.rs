@@ -4,6 +4,7 @@
 //!
 //! A replica may be a leftover of another cluster, and so may this host. A host goes with its logs if they name a cluster, and
 //! else with most of the replicas, or else with its catalog. It takes no catalog of another, and stops if most replicas are of one.
+//! Nor does a log host take one of a second history, by which it would stop a log server that the first depends on.
 
 use std::{
     sync::Arc,
@@ -21,6 +22,11 @@ use cutwater_topology::{Catalog, FORMAT_7, Publisher};
 
 /// A replica whose catalog was refused is asked again after this long.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
+
+const OF_ANOTHER_CLUSTER: &str = "a log server belongs to another cluster, and its catalog is not taken: start every host on its \
+                                  own folder, or restore the same backup on every host, and give `up` the same flags";
+const OF_ANOTHER_HISTORY: &str = "a log server has gone on from before the other two moved, and its catalog is not taken. If its \
+                                  cluster was put back from a copy, stop this host. If not, start that one on an empty folder";
 
 /// What a host says while it goes by the catalog from before a revision was staged.
 pub const PASSING_OVER: &str = "this version does not take the network that is being applied, and goes on without it. If \
@@ -181,15 +187,11 @@ impl CatalogFollower {
         self.links().for_each(|link| self.send_follow(io, link));
     }
 
-    fn refuse(&mut self, now: Instant, at: usize, link: Link) {
+    fn refuse(&mut self, now: Instant, at: usize, link: Link, why: &str) {
         let replica = &mut self.replicas[at];
         replica.retry = now + REFUSAL_LASTS;
         if !std::mem::replace(&mut replica.is_reported, true) {
-            tracing::warn!(
-                host = self.catalog.layout.node(link.peer).host,
-                "a log server belongs to another cluster, and its catalog is not taken: start every host on its own folder, or \
-                 restore the same backup on every host, and give `up` the same flags"
-            );
+            tracing::warn!(host = self.catalog.layout.node(link.peer).host, "{why}");
         }
     }
 }
@@ -211,11 +213,14 @@ impl Role for CatalogFollower {
             Notice::Reply { reply: Reply::Catalog(stored), .. } if stored.tag != self.follow.has => {
                 let stored = StoredCatalog { cluster: replica.cluster, ..stored };
                 match self.accept(&stored)? {
+                    Some(catalog) if self.logs.cluster.is_some() && catalog.undoes_moves_of(&self.catalog) => {
+                        self.refuse(io.now(), at, link, OF_ANOTHER_HISTORY);
+                    }
                     Some(catalog) => self.adopt(io, catalog, stored),
                     None if stored.tag.version == 0 && stored.cluster.is_some() && stored.cluster == self.cluster => {
                         self.replicas[at].retry = io.now() + REFUSAL_LASTS;
                     }
-                    None => self.refuse(io.now(), at, link),
+                    None => self.refuse(io.now(), at, link, OF_ANOTHER_CLUSTER),
                 }
             }
             Notice::Reply { reply: Reply::CatalogWanted, .. } if self.catalog.version == self.follow.has.version => {

@@ -61,7 +61,7 @@ struct Introduction {
     cluster: Option<ClusterId>,
     /// Whether it can be told this server's cluster, and has yet to be.
     wants_cluster: bool,
-    /// Whether it has offered the catalog of another network or layout.
+    /// Whether it has offered the catalog of another network, layout or history.
     is_foreign: bool,
     /// Whether it has been told to go back to version 0.
     is_sent_back: bool,
@@ -102,6 +102,7 @@ impl Supervisors {
                 let Some(sender) = self.introduced.get_mut(&link) else { return Ok(()) };
                 // Until the cluster has an id, the digest is all there is to go by.
                 sender.is_foreign = sender.cluster.is_none() && Catalog::digest_in(&later.bytes) != Some(own.cluster);
+                sender.is_foreign |= Catalog::decode(&later.bytes, Some(own)).is_ok_and(|it| it.undoes_moves_of(own));
                 if !sender.is_foreign && sender.cluster == self.cluster {
                     self.relayed = later;
                 }

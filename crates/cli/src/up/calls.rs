@@ -8,7 +8,7 @@
 //! | is about to start on an empty folder, or on the backup that began the caller's cluster | starts no node, and waits for its own registry or for one that it can follow |
 //! | is of the caller's cluster or of none, and hears no majority of its registry | follows the caller's, if that has one or lacks this very host for it |
 //! | has logs of another cluster, and no backup began that | stops, if the caller hears all three replicas |
-//! | was one of two that were refilled from a replica which had moved away by then | stops, if both registries have a majority |
+//! | was one of two that were refilled from a replica which had moved away by then | stops, if the caller's registry has a majority, and its own has one or has been whole since |
 //!
 //! A call only says where to dial. The catalog comes on a link, and is judged like any other. But a host never dials the earlier
 //! places again, and the caller may be left over from before a restore, with the same id and later moves. So only a host that knows
@@ -154,14 +154,15 @@ impl Calls {
             }
             self.call(io, follower);
             calls.retain(|call| !is_own(call) || call.is_ahead_of(follower.catalog()));
-            if calls.iter().any(is_own) && follower.majority().is_some() {
+            let is_undone = |call: &&Call| call.arrivals.iter().any(|&it| self.sightings.is_undone(it, &known));
+            let undone = calls.iter().filter(|call| is_own(call)).find(is_undone);
+            if undone.is_some() || calls.iter().any(is_own) && follower.majority().is_some() {
                 let refilled_at = logs(follower.catalog()).refilled_at;
                 if let Some(call) = calls.iter().find(|call| is_own(call) && call.shows_split(&known, refilled_at)) {
                     return Err(split(call));
                 }
             }
-            let is_undone = |call: &&Call| call.arrivals.iter().any(|&it| self.sightings.is_undone(it, &known));
-            if let Some(call) = calls.iter().filter(|call| is_own(call)).find(is_undone) {
+            if let Some(call) = undone {
                 self.beware_of(io.now(), call, &known);
             }
             calls.retain(|call| io.now() >= self.wary_until || !is_own(call));
@@ -254,12 +255,14 @@ fn split(call: &Call) -> Fatal {
 
 impl Call {
     /// Whether the registry that the called host knows is a second one, which two empty replicas have made with a leftover. The
-    /// three folders of a put-back were not refilled after the moves that it undoes.
+    /// three folders of a put-back were not refilled after the moves that it undoes. A replica that has not moved is needed by
+    /// those that have, but not with the second history.
     fn shows_split(&self, known: &AddressBook, refilled_at: Option<SystemTime>) -> bool {
         let mut here = known.iter().filter(|(_, replica)| replica.host == self.host);
+        let has_moved = here.any(|(node, replica)| self.registry.incarnation(node) > replica.incarnation);
         self.has_majority
             && self.arrivals.iter().any(|arrival| arrival.was_missed(known, refilled_at))
-            && here.any(|(node, replica)| self.registry.incarnation(node) > replica.incarnation)
+            && (has_moved || self.hosts_to_stop(known).is_some())
     }
 
     /// Those to which several replicas have moved from the known places. One alone is no cluster, and the registry may take its

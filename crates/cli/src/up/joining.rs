@@ -91,7 +91,8 @@ fn adopt(
         "{} belongs to another cluster: choose another --data",
         data.0.display()
     );
-    if let Some(known) = known.filter(|known| !catalog.continues(known) || finds_registry(known, &catalog)) {
+    let follows = |known: &Catalog| catalog.continues(known) && !catalog.undoes_moves_of(known);
+    if let Some(known) = known.filter(|known| !follows(known) || finds_registry(known, &catalog)) {
         return Ok((known, retention));
     }
     if catalog.version > 0 {
@@ -136,6 +137,12 @@ mod tests {
             let later = Arc::new(taken.next().next());
             let (kept, _) = adopt(&data, &behind, Some(later.clone()), Some(known.cluster), false).unwrap();
             assert_eq!([kept.version, data.catalog().unwrap().tag.version], [later.version, version]);
+
+            // Nor to that of a second cluster, which has gone further from before the moves.
+            let second = known.next().next().next().next().next();
+            let second = Membership { catalog: BASE64_STANDARD.encode(second.encode()), ..behind };
+            let (kept, _) = adopt(&data, &second, Some(later.clone()), Some(known.cluster), false).unwrap();
+            assert_eq!(kept.version, later.version, "{moved} have moved");
         }
     }
 }

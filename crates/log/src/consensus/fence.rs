@@ -20,6 +20,9 @@
 //! a real newcomer's mates take no tenure without it, and hand on its move with theirs. So a server does not answer a hello that
 //! has news of several moves, if it knows a later tenure of one of the sender's mates than the sender does. That is as safe as any
 //! partition, and ends when the server learns of the moves from its catalog.
+//!
+//! Nor does it answer one if its folder was [refilled](super::identity) after such a move. It was so from a predecessor, and the
+//! newcomers, which have only restarted, would give up their history for that one's. They wait until its folder is empty.
 
 use std::{collections::BTreeMap, io};
 

@@ -21,7 +21,7 @@ use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, No
 use cutwater_topology::{FORMAT_7, FORMAT_8, FORMAT_9, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
-use self::admission::{Greeted, Standing};
+use self::admission::{Greeted, Split, Standing};
 use super::{
     fence::Fence,
     identity::Identity,
@@ -192,8 +192,8 @@ struct Peer {
     admitted: Option<Greeted>,
     /// The newest link that may yet be.
     pending: Option<Greeted>,
-    /// Where a hello of moves that a put-back has undone has come from, since the last warnings.
-    undone: Option<Address>,
+    /// Where a hello of another history has come from, since the last warnings.
+    split: Option<(Address, Split)>,
     /// When anything last came on the admitted link.
     heard: Instant,
     /// The tenures that it has said on that link to be on its disk.
@@ -222,7 +222,7 @@ impl Peers {
                 dialer,
                 admitted: None,
                 pending: None,
-                undone: None,
+                split: None,
                 heard: Instant::START,
                 saved: Tenures::default(),
                 frames: Vec::new(),
@@ -339,10 +339,10 @@ impl Peers {
                 return Ok(peer.close(io, link));
             }
             let greeted = Greeted { link, address, standing, told: None, turned_away: 0 };
-            let is_undone = self.is_of_undone_moves(io, &greeted)?;
+            let split = self.split_from(io, &greeted)?;
             let peer = self.peers.get_mut(&link.peer).expect("a peer");
-            if is_undone {
-                peer.undone = Some(greeted.address);
+            if let Some(split) = split {
+                peer.split = Some((greeted.address, split));
                 return Ok(peer.close(io, link));
             }
             if let Some(older) = peer.pending.replace(greeted) {

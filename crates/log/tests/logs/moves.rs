@@ -174,3 +174,27 @@ fn a_lone_disk_from_before_two_moves_learns_of_them_from_the_newcomers() {
     cluster.settle();
     assert_eq!(cluster.write(SOURCE), Position(1));
 }
+
+#[test]
+fn a_replica_that_was_refilled_from_a_predecessor_joins_the_newcomers_only_once_it_is_empty() {
+    let mut cluster = Cluster::small();
+    let (newcomers, [leftover, ..]) = move_two_and_stop(&mut cluster);
+    let first = [0, 1, 2].map(NodeId);
+    cluster.world.isolate(&[cluster.client]);
+    cluster.world.run_for(LINKS_CLOSE);
+    first.into_iter().zip([Some(leftover), None, None]).for_each(|(server, copy)| cluster.restart_on(server, copy));
+    cluster.world.run_until(|world| first.iter().all(|&server| Cluster::has_recovered(world, server)));
+
+    newcomers.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.world.run_for(LINKS_CLOSE);
+    first[..2].iter().for_each(|&server| cluster.world.kill(server));
+    cluster.world.restart(first[2]);
+    cluster.world.run_for(LINKS_CLOSE);
+    assert!(!cluster.world.disk(first[2]).image().contains_key("moved-servers"));
+    assert!(newcomers.iter().all(|&server| !Cluster::has_recovered(&cluster.world, server)));
+
+    cluster.restart_on(first[2], None);
+    cluster.world.heal();
+    cluster.settle();
+    assert_eq!(cluster.write(SOURCE), Position(1));
+}

@@ -47,6 +47,14 @@ impl Catalog {
     pub fn is_foreign_to(&self, other: &Catalog) -> bool {
         (self.is_restored() || other.is_restored()) && self.cluster != other.cluster
     }
+
+    /// Whether it has most of the registry's replicas at earlier places than another. The two are then of different histories, if
+    /// this one is not simply behind.
+    pub fn undoes_moves_of(&self, other: &Catalog) -> bool {
+        let (own, theirs) = (self.layout.addresses(), other.layout.addresses());
+        let replicas = other.layout.copies(Publisher::Registry);
+        replicas.into_iter().filter(|&it| own.incarnation(it) < theirs.incarnation(it)).count() > 1
+    }
 }
 
 impl Layout {

@@ -44,6 +44,14 @@ pub(crate) struct Standing {
     has_other: bool,
 }
 
+/// How a server has come to have another history than one that has moved.
+pub(super) enum Split {
+    /// Its cluster has gone on from folders that are older than the moves.
+    PutBack,
+    /// It was refilled after the moves, from a folder that they had left behind.
+    Refilled,
+}
+
 /// A link on which the peer has said hello.
 pub(super) struct Greeted {
     pub(super) link: Link,
@@ -134,27 +142,35 @@ impl Peers {
             }
         }
         if self.ticks == 0 {
-            self.peers.values_mut().filter_map(|peer| peer.undone.take()).for_each(warn_of_undone_move);
+            self.peers.values_mut().filter_map(|peer| peer.split.take()).for_each(warn_of_split);
         }
         let is_settled = self.peers.values().all(|peer| peer.pending.is_none());
         if is_settled && (self.identity.cluster.is_some() || !self.has_format_7) { Ok(()) } else { self.review(io) }
     }
 
-    /// Whether a hello is of a history that a put-back has [undone](crate::consensus::fence), and so must not be answered.
-    pub(super) fn is_of_undone_moves(&self, io: &mut dyn Io, hello: &Greeted) -> io::Result<bool> {
-        let Some(theirs) = hello.standing.as_ref().filter(|_| hello.is_with(&self.identity)) else { return Ok(false) };
-        let news = theirs.moved.iter().filter(|&(node, it)| it.incarnation > self.fence.moved().incarnation(node));
-        if news.count() < 2 {
-            return Ok(false);
+    /// Why a hello is of [another history](crate::consensus::fence) than this folder, if it is, and so must not be answered.
+    pub(super) fn split_from(&self, io: &mut dyn Io, hello: &Greeted) -> io::Result<Option<Split>> {
+        let Some(theirs) = hello.standing.as_ref().filter(|_| hello.is_with(&self.identity)) else { return Ok(None) };
+        let news = Vec::from_iter(
+            theirs.moved.iter().filter(|&(node, it)| it.incarnation > self.fence.moved().incarnation(node)),
+        );
+        if news.len() < 2 {
+            return Ok(None);
         }
-        // A folder that was refilled since may have been so from a leftover, and then the moves are real.
         let refilled_at = refilled_at(&*io.disk())?;
-        Ok(self.peers.iter().any(|(&seat, peer)| {
+        let mut newcomers = news
+            .into_iter()
+            .filter_map(|(seat, to)| theirs.known.of(seat).filter(|it| it.incarnation == to.incarnation));
+        if newcomers.any(|tenure| refilled_at > Some(tenure.taken_at())) {
+            return Ok(Some(Split::Refilled));
+        }
+        let is_undone = self.peers.iter().any(|(&seat, peer)| {
             let linked = peer.admitted.as_ref().and_then(|admitted| admitted.standing.as_ref()?.tenure);
             let latest = self.tenures.of(seat).max(linked).map(Tenure::taken_at);
             let told = theirs.known.of(seat).map(Tenure::taken_at);
-            told.is_some() && latest > told && refilled_at < told
-        }))
+            told.is_some() && latest > told
+        });
+        Ok(is_undone.then_some(Split::PutBack))
     }
 
     /// Acts on all standings, and tells the peers what has come of it.
@@ -324,9 +340,16 @@ fn warn_of(pending: &Greeted, own: &Identity) {
     }
 }
 
-fn warn_of_undone_move(Address { host, port, .. }: Address) {
-    tracing::warn!(
-        "the log server at {host}:{port} had moved there before this one's cluster went on from old folders, so they do not \
-         work together. Stop that host, or start it on an empty folder"
-    );
+fn warn_of_split((Address { host, port, .. }, split): (Address, Split)) {
+    match split {
+        Split::PutBack => tracing::warn!(
+            "the log server at {host}:{port} had moved there before this one's cluster went on from old folders, so they do not \
+             work together. Stop that host, or start it on an empty folder"
+        ),
+        Split::Refilled => tracing::warn!(
+            "the log server at {host}:{port} had moved there before this one was refilled from a folder that knew nothing of it, \
+             so they do not work together. To rejoin its cluster, start this host on an empty folder: what this server has \
+             acknowledged stays only in the present one"
+        ),
+    }
 }
