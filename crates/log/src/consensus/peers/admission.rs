@@ -11,6 +11,7 @@ use std::{io, time::Duration};
 
 use cutwater_protocol::ClusterId;
 use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
+use cutwater_topology::FORMAT_9;
 use serde::{Deserialize, Serialize};
 
 use super::{Envelope, Peer, Peers};
@@ -213,7 +214,10 @@ impl Peers {
         };
         let (cut_servers, mates, all) = (of(|it| it.holds_cuts), of(|it| it.is_mate), of(|_| true));
         self.has_had_blank_mate |= cut_servers.len() == 2 && cut_servers.iter().flatten().any(|it| it.is_blank);
-        let is_in_doubt = |it: &Greeted| it.address.host != self.own_address.host && it.has_only_restarted();
+        // An earlier build takes no tenure beside two blank mates even if it is trusted, so that doubt would never end.
+        let is_earlier = |it: &Greeted| io.peer_formats(it.link).is_some_and(|formats| formats.max < FORMAT_9);
+        let is_in_doubt =
+            |it: &Greeted| it.address.host != self.own_address.host && it.has_only_restarted() && !is_earlier(it);
         let lone_is_in_doubt = self.cut_servers().flatten().any(is_in_doubt);
         let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate, lone_is_in_doubt };
         let has_format_7 = |peer: &Peer| peer.greeted().is_some_and(Greeted::has_format_7);
