@@ -25,4 +25,20 @@ That costs availability: if two folders of the cut log are lost, and the third s
 The stop compares two hosts' clocks, as [the sightings](bug-167-replaced-first-hosts-found-a-second-cluster.md) do. The tests are `177_one_old_and_two_new_disks_are_called_late.py`, and
 `two_empty_disks_are_refilled_from_a_third_that_has_restarted_only_if_one_is_trusted` in `crates/log/tests/logs/identity.rs`.
 
+**When only two log servers had moved.** A tester of that stop found that it missed the third host, whose replica is in both registries. That joined the later two with the second history. They had only restarted, and so
+gave up acknowledged writes for it, or served nothing. And if the second cluster's catalog had got further, the later hosts took that, from the third replica or from a gateway, and stopped their log servers. Now:
+
+- A log server answers no hello with news of several moves if its folder was refilled after one of them (`Peers::split_from`). That needs no call, and holds through restarts.
+- Its host stops too when it is called, and so does one that no longer hears its own registry, but has heard all of it since the moves. Once it is started empty, the first cluster refills it and goes on.
+- A log host takes no catalog from a replica, nor does a host that restarts with `--join` take one from a gateway, if that undoes two moves of the registry. Nor does a recovering replica hand one on.
+
+That costs no change of a message or file. After a put-back to before two moves, a later host no longer rejoins by the luck of which catalog it is sent, and has to be started empty. The tests are
+`177_second_cluster_beside_two_moved_log_servers.py`, `a_replica_that_was_refilled_from_a_predecessor_joins_the_newcomers_only_once_it_is_empty` in `crates/log/tests/logs/moves.rs`, and the one in `joining.rs`.
+
+**During an upgrade.** A third server that ran 0.4.0 takes no tenure beside two empty mates, so the advised `trust-disk` on it did nothing. One that does not speak format 9 is now not doubted, as 0.4.0 doubted none.
+The two still record when they were refilled. The test is `tests/bugs/earlier/177_two_empty_hosts_beside_an_earlier_third.py`.
+
 **What is left.** Beside a third server that was only cut off, and has never restarted, a second cluster takes writes until it is called. To wait there too would stop every cluster that has lost two disks, until its operator came.
+`tests/bugs/open/177_second_cluster_beside_a_host_that_was_cut_off.py` shows that. The rest follows from the rules, and was not run. A leftover that does not speak format 9 makes a second cluster though it has restarted.
+After only one move, two disks of the first cluster are lost, and the move is taken over like any other. A host without a log server can still take the second cluster's catalog from the third replica.
+And the refusal compares two hosts' clocks, and ends if the later servers take new tenures by `trust-disk`.
