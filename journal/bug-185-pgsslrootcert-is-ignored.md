@@ -19,3 +19,12 @@ Every connection now takes it for `verify-ca`. Unlike libpq, the feed then fails
 
 `PGSSLCRL` was ignored too, so that a revoked certificate was taken. It is refused now, as are `PGSSLCRLDIR`, `PGSSLCERTMODE=require` and `PGSSLMINPROTOCOLVERSION=TLSv1.3`.
 The test is `tests/bugs/185_a_certificate_that_psql_refuses.py`.
+
+## A third time
+
+A tester found that this check refuses the certificates of Postgres's manual, which psql takes: rustls wants X.509 version 3, and no authority's certificate as a server's.
+`pg_walstream` has no hook for another verifier, so **they are still refused**. The error, the guide and the notes for the upgrade now give the two ways on: a new certificate, or no check, as before.
+The test is `tests/bugs/185_the_certificates_of_the_manual.py`.
+
+The feed also took a certificate that psql refuses by its default file, `~/.postgresql/root.crt`. If that exists, a mode from `require` on now refuses to start without an `sslrootcert`.
+The test is `tests/bugs/185_the_default_file_of_roots.py`.

@@ -55,7 +55,7 @@ impl Connection {
             }
             error => error,
         });
-        let mut connection = Connection(connection.context("cannot connect to Postgres")?);
+        let mut connection = Connection(connection.map_err(explain).context("cannot connect to Postgres")?);
         connection.execute(&format!("{SAFE_PATH}; {SETTINGS}"))?;
         catalog::check_server(&mut connection)?;
         connection.execute("SET idle_session_timeout = 0")?;
@@ -106,4 +106,16 @@ pub(super) fn literal(text: &str) -> String {
 /// A name, quoted for SQL.
 pub(super) fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Adds the way on for a certificate that OpenSSL takes and rustls does not, such as those of Postgres's manual.
+fn explain(error: ReplicationError) -> anyhow::Error {
+    let (reason, error) = (error.to_string(), anyhow::Error::from(error));
+    if !reason.contains("CaUsedAsEndEntity") && !reason.contains("UnsupportedCertVersion") {
+        return error;
+    }
+    error.context(
+        "the feed can check only a certificate of X.509 version 3 that is not marked as an authority's. Make the server's \
+         with the extension basicConstraints=CA:FALSE; or, to check nothing, give sslmode=require and no sslrootcert",
+    )
 }

@@ -77,6 +77,9 @@ const VARIABLES: [(&str, &str, &str); 16] = [
     ("PGSSLMINPROTOCOLVERSION", "", "TLSv1 TLSv1.1 TLSv1.2"),
 ];
 
+/// What libpq takes for `sslrootcert` if it is given none, within the home folder.
+const DEFAULT_ROOTS: &str = ".postgresql/root.crt";
+
 /// Refuses what psql would heed and no connection of the feed does, as the two could then read different tables.
 pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
     let parameters = Parameters::of(text);
@@ -94,6 +97,13 @@ pub(super) fn refuse_what_is_ignored(text: &str) -> Result<()> {
         ensure!(
             !is_ignored,
             "the feed does not read {variable}; unset it, and say in --database where to connect and how"
+        );
+    }
+    let default_roots = env::home_dir().map(|home| home.join(DEFAULT_ROOTS)).filter(|file| file.exists());
+    if let Some(file) = default_roots.filter(|_| checks && parameters.nonempty("sslrootcert").is_none()) {
+        bail!(
+            "the feed does not read {} unasked, as psql does; name it with sslrootcert in --database, or move it away",
+            file.display()
         );
     }
     Ok(())
