@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwater_api::Row;
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, value::RawValue};
 
 use super::Options;
 use crate::{Column, ColumnType, Relation, Sink};
@@ -70,7 +70,7 @@ impl Topic {
             self.relation.check_size(&key)?;
             return Ok(Change::Delete(key));
         };
-        let fields: Fields = serde_json::from_slice(value).context("the value is not a JSON object")?;
+        let fields = parse_fields(value, &self.relation.columns)?;
         let convert = |(index, column): (usize, &Column)| {
             let field = fields.get(&column.name);
             let Some(key) = key.as_ref().filter(|_| column.is_key) else { return self.convert_field(index, field) };
@@ -88,8 +88,7 @@ impl Topic {
         if key.is_some() {
             return self.convert(key, None).ok();
         }
-        let mut fields: Fields = serde_json::from_slice(value?).ok()?;
-        fields.retain(|name, _| self.relation.columns.iter().any(|column| column.is_key && column.name == *name));
+        let fields = parse_fields(value?, self.relation.columns.iter().filter(|column| column.is_key)).ok()?;
         self.convert(Some(&serde_json::to_vec(&fields).ok()?), None).ok()
     }
 
@@ -152,6 +151,15 @@ impl Change {
         let (Change::Upsert(row) | Change::Delete(row)) = self;
         row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum()
     }
+}
+
+/// Parses only the fields of these columns. Another may have JSON that no [`Value`] holds, such as `1e999`.
+fn parse_fields<'a>(value: &[u8], columns: impl IntoIterator<Item = &'a Column>) -> Result<Fields> {
+    let texts: BTreeMap<String, &RawValue> = serde_json::from_slice(value).context("the value is not a JSON object")?;
+    let parse = |(name, text): (&String, &&RawValue)| {
+        Ok((name.clone(), serde_json::from_str(text.get()).with_context(|| format!("column `{name}`"))?))
+    };
+    columns.into_iter().filter_map(|column| texts.get_key_value(&column.name)).map(parse).collect()
 }
 
 fn path_of(relation: &Relation, column: &Column) -> String {
