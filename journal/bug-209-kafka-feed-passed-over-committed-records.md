@@ -18,3 +18,9 @@ If the text ever changes, the feed waits and loses nothing, and `a_snapshot_ends
 **The test.** `tests/bugs/kafka/209_…`, two scripts, which `scripts/test-kafka` runs. **No Apache Kafka was used.** The brokers are stand-ins (`kafkakit.py`), and the client is the real librdkafka 2.16.
 What the library makes of their answers was checked in its source. That Kafka gives those answers rests on its documents as we know them (KIP-392, KIP-320), and not on a run.
 The stand-ins are laxer in two ways: they ignore the leader epoch of a fetch, and give no error for an offset beyond their end.
+
+## Again
+
+A tester found that a feed which was *started* while the replica was behind exited after 10 s: the look at its witness was now unanswered, and at the first start that was fatal.
+It now waits there too, as it does after `DestroyBroker`, with which the library ends its requests to a deposed leader that is no longer listed. What a wrong option can cause is still fatal at the start.
+The test is `209_a_restart_while_a_follower_is_behind.py`. `DestroyBroker` needs a race, and has no test.

@@ -11,3 +11,9 @@
 **The cost.** None.
 
 **The test.** `tests/bugs/kafka/211_brokers_away_at_a_restore.py`, with stand-in brokers. No Apache Kafka was used.
+
+## Again
+
+A reviewer saw that a start which had decided on a snapshot made the sink forget its checkpoint, and only then asked for the offsets. If that went unanswered, the next attempt found no checkpoint,
+and took a snapshot of whatever was there by then: another Kafka cluster, or topics whose records had expired. The sink now forgets it after the last request.
+The test is `211_another_cluster_while_a_snapshot_waits.py`.

@@ -54,6 +54,18 @@ const FIXED: [(&str, &str); 6] = [
 #[error("cannot look up {0}")]
 pub(super) struct Unanswered(String);
 
+/// Why a record is [`Unanswered`], though the brokers have told that its partition reaches so far.
+#[derive(Debug, thiserror::Error)]
+#[error("the broker that serves it is behind, or away")]
+struct Behind;
+
+/// Whether something is [`Unanswered`] for a reason that no wrong option can be the cause of.
+pub(super) fn is_passing(error: &anyhow::Error) -> bool {
+    let code = error.downcast_ref().copied().or_else(|| error.downcast_ref::<KafkaError>()?.rdkafka_error_code());
+    // The library drops its requests to a broker that another no longer lists.
+    error.is::<Behind>() || code == Some(Code::DestroyBroker)
+}
+
 /// A Kafka cluster.
 pub(super) struct Brokers {
     config: ClientConfig,
@@ -175,7 +187,7 @@ impl Brokers {
                 Polled::End | Polled::Nothing => {}
             }
         }
-        bail!(Unanswered(format!("{partition}, offset {offset}")))
+        Err(Behind).context(Unanswered(format!("{partition}, offset {offset}")))
     }
 
     /// Reads these partitions, given the next offset of each.

@@ -33,7 +33,7 @@ pub use self::consumer::read_properties;
 use self::{
     boundary::{Batch, Boundaries, Offsets, Partition, Record, offset_in},
     checkpoint::Checkpoint,
-    consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL},
+    consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL, is_passing},
     continuity::{Unproven, Witness},
     tombstones::{Lapsed, Lease, Renewal},
     topic::{AmbiguousKey, Change, Topic},
@@ -77,7 +77,7 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
         let mut sink = Sink::open_for_feed(client, source, &relations)?;
         let error = loop {
             let Err(error) = Feed::start(&mut sink, options, resnapshot, lapsed.clone()).and_then(Feed::stream);
-            if !has_begun || !error.is::<Unanswered>() {
+            if !(error.is::<Unanswered>() && (has_begun || is_passing(&error))) {
                 break error;
             }
             tracing::warn!("waiting for Kafka: {error:#}");
@@ -145,8 +145,6 @@ impl<'a> Feed<'a> {
             given = resumed;
         } else {
             topics.keys().try_for_each(|name| given.update(name, brokers.describe(name)?))?;
-            sink.restart();
-            topics.values().for_each(|topic| sink.clear(&topic.relation));
         }
         for (name, topic) in &topics {
             let retention = retention(&brokers, name, topic)?;
@@ -162,6 +160,11 @@ impl<'a> Feed<'a> {
                 }
                 needed.insert(partition, kept.end);
             }
+        }
+        // This comes after all that can fail, as another attempt must find the checkpoint, and check it again.
+        if is_snapshot {
+            sink.restart();
+            topics.values().for_each(|topic| sink.clear(&topic.relation));
         }
         let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
         let (skip_bad_rows, renewals, now) = (options.skip_bad_rows, BTreeMap::new(), Instant::now());
