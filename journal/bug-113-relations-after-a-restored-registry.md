@@ -46,3 +46,14 @@ That costs two messages at each tick while in doubt. A real conflict stops the s
 Before format 9 it stops at once. The test is `tests/bugs/113_folder_of_an_undone_history_*`.
 
 **Still open.** The stop before format 9 is shown by `tests/bugs/open/113_folder_of_an_undone_history_before_format_9.py`, which is expected to fail.
+
+## The registry is put back to while a relation was staged
+The revision had then been refused and sent again, so the relation's rows were at the next index. The staged one committed by itself, with the name at the earlier index. Answers lacked the
+acknowledged rows, and the source's servers stopped at every start. A tester found that.
+
+A staged revision that has the index or the name of a lost relation is now discarded, in the step that puts that back (`topology/src/catalog/lost.rs`). So that it does not commit first, the rollout waits until two of the
+three servers of each source that gets a relation [agree](bug-201-lost-sources-come-back-on-other-servers.md) with the table, as it is or as it was before the staging. And a replica also withholds
+rows whose relation's name the catalog has at another index.
+
+The cost is that such a revision waits, and is refused at its timeout, if two of those servers go down after it was staged. A server that has missed a discard and the next staging neither publishes
+that source nor takes its writes until it is verified. The tests are `tests/bugs/113_registry_put_back_to_a_staging_that_was_refused.py`, and two in `lost.rs`. None shows the wait or the withholding alone.

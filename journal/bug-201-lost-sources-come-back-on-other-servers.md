@@ -32,3 +32,15 @@ during the undone `apply`. A digest names no version or epoch, so a report about
 **The cost.** Such a request gets `503` after 5 s while two servers of such a set are down, or have another table. The digest is a counter in the report, which version 0.4.0 passes on and ignores.
 A server of that version counts as agreeing once it has caught up, and a gateway of that version does not wait, so the race is closed only once all hosts are upgraded. No script shows that, as it needs an earlier binary.
 The test is `tests/bugs/201_lost_relations_get_their_indexes_before_an_apply.py`.
+
+## An empty server agreed
+One server had missed an `apply`, a second lost its disk, and the registry was put back. Those two agreed before the third had started, and the next `apply` gave the lost relation's index to another.
+They were then sent its rows, and their records cleared the third's doubt. So an answer had those rows in the wrong relation, and no server stopped. A tester found that.
+
+A folder without a record now neither begins one nor agrees until both mates have sent theirs, and what those have is put back (`log/src/relation_record/blank.rs`). Before format 9, or if a disk is trusted, it waits
+until its logs have recovered. That costs a few messages at its first start. And it does not count for an `apply` or a backup while a mate that it has not heard is down, just as it does not for its logs.
+The test is `tests/bugs/201_empty_server_does_not_agree_before_it_has_heard_its_mates.py`.
+
+**Still open.** The answer is wrong in the same way if the second server's folder is put back with the registry's, as it then has a record. `tests/bugs/open/201_two_servers_that_never_knew_a_relation_give_its_index_away.py`
+shows that, and is expected to fail. The same wait after every start should mend it, but has not been tried: it would refuse backups while one server is down and another has restarted.
+And an empty server asks only about the sources that the catalog has, and a relation whose place is taken by a staged one does not hold it back.

@@ -11,7 +11,7 @@ use cutwater_protocol::{
     Cut, Epoch,
     catalog::CatalogChange,
     log::{Command, Reply, Request},
-    report::Report,
+    report::{Report, SOURCES_AGREED},
 };
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId, SourceId, Staged};
@@ -233,7 +233,26 @@ impl Reports<'_> {
                 units.entry(unit).or_insert((node, false)).1 |= last.is_some();
             }
         }
-        units.into_values().find_map(|(node, lives)| (!lives).then_some(node))
+        units.into_values().find_map(|(node, lives)| (!lives).then_some(node)).or_else(|| self.yet_to_agree(staged))
+    }
+
+    /// A server of a source that gets new relations, unless most of them have found that the catalog has lost none. They had when the
+    /// revision was staged, but the registry may have been put back to then.
+    fn yet_to_agree(&self, staged: &Staged) -> Option<NodeId> {
+        let digests = [self.catalog.source_table_digest(), self.catalog.source_table_digest_before_staging()];
+        // Version 0.4.0 has no such counter.
+        let agrees =
+            |report: &Report| report.counters.iter().all(|(name, it)| name != SOURCES_AGREED || digests.contains(it));
+        let had = |id: usize| self.catalog.network().sources.get(id).map_or(0, |source| source.relations.len());
+        let sources = staged.revision.network.sources.iter().enumerate();
+        sources
+            .filter(|&(id, source)| !source.is_removed && source.schema().any(|(index, _)| index >= had(id)))
+            .find_map(|(id, _)| {
+                let servers = self.catalog.layout.copies(Publisher::Source(SourceId(id)));
+                let awaited =
+                    servers.iter().filter(|&&server| !self.of(server).is_some_and(|last| agrees(&last.report)));
+                awaited.copied().nth(servers.len() / 2)
+            })
     }
 
     /// One that only waits for an input that is in force is as prompt as it can be.

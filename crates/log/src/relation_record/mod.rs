@@ -9,11 +9,13 @@
 //!   may be a guess at version 0, or of an undone history.
 //! - It reports the table of sources that it has found to lack nothing. Gateways give out an id, and take a backup, only by a table
 //!   that most servers of a set have reported.
+//! - An empty folder may have forgotten a relation, so it neither records nor reports before it has [heard its mates](blank).
 //!
 //! Of its own sources it also records the relations that are staged, as it may miss their commit. One of those is put back only if it
 //! has rows. If an index with rows has been given to another relation all the same, the source publishes nothing more, and the server
 //! stops, unless its mates show that the rows are those of the later relation: see [`doubt`].
 
+mod blank;
 mod doubt;
 
 use std::{collections::BTreeMap, io, time::Duration};
@@ -26,7 +28,7 @@ use cutwater_protocol::{
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, FORMAT_9, KnownRelations, Publisher, SourceRecords};
 
-use self::doubt::Doubt;
+use self::{blank::Blank, doubt::Doubt};
 use crate::{
     consensus::{Envelope, Peers},
     machine::StateMachine,
@@ -48,6 +50,8 @@ pub(crate) struct RelationRecord {
     file: small_file::Writer<BTreeMap<String, Vec<u8>>>,
     /// The sources whose record has relations that the catalog lacks.
     doubts: BTreeMap<Publisher, Doubt>,
+    /// Until a folder that had no record may begin one.
+    blank: Option<Blank>,
     /// Whether the registry has been seen to have this server's catalog, or one that it continues.
     is_confirmed: bool,
     /// The version of the catalog with which the whole record agrees, and the digest of its table of sources.
@@ -65,6 +69,7 @@ impl RelationRecord {
         let (file, client) = (small_file::Writer::new(FILE, recorded.clone()), Client::new(io, catalog.layout.clone()));
         Ok(RelationRecord {
             me,
+            blank: recorded.is_empty().then(Blank::default),
             recorded,
             file,
             doubts: BTreeMap::new(),
@@ -89,6 +94,9 @@ impl RelationRecord {
 
     /// Takes that from a mate.
     pub(crate) fn on_answer(&mut self, mate: NodeId, log: Publisher, recorded: Option<Vec<u8>>) {
+        if let Some(blank) = &mut self.blank {
+            blank.on_answer(mate, log, recorded.as_deref());
+        }
         self.doubts.entry(log).and_modify(|doubt| doubt.on_answer(mate, recorded.as_deref()));
     }
 
@@ -110,6 +118,7 @@ impl RelationRecord {
         }
         let is_latest = matches!(reply, Some(((), Reply::Catalog(stored))) if catalog.is_stored_as(&stored.bytes));
         self.is_confirmed |= is_latest;
+        self.blank.take_if(|blank| blank.hear_mates(self.me, catalog, peers, replicas) && self.is_confirmed);
         let mut next = catalog.with_lost_sources(&self.sources(catalog));
         self.has_lost_sources = next.is_some();
         let mut all_agree = self.may_record();
@@ -179,12 +188,13 @@ impl RelationRecord {
             }
             self.doubts.insert(replica.log, doubt);
         }
-        replica.set_may_be_misread(indexes.iter().any(|&index| catalog.relation_name(source, index).is_some()));
+        let is_index_taken = indexes.iter().any(|&index| catalog.relation_name(source, index).is_some());
+        replica.set_may_be_misread(is_index_taken || names.iter().any(|name| present.has_name(name)));
         Ok(indexes.is_empty())
     }
 
     fn may_record(&self) -> bool {
-        self.is_confirmed && !self.has_lost_sources
+        self.is_confirmed && !self.has_lost_sources && self.blank.is_none()
     }
 
     /// Whether the folder knows of a source or a relation that has been in force, and that the catalog lacks.

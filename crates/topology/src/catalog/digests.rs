@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
+use super::numbering::SourceTable;
 use super::{Catalog, Revision, RevisionId};
 use crate::{Definition, NodeKind, Output, ProgramId, Publisher};
 
@@ -29,10 +30,19 @@ impl Catalog {
     /// Equal for two catalogs in which the same sources and relations have the same ids, be they removed or staged. Gateways
     /// compare it with the log servers' reports.
     pub fn source_table_digest(&self) -> u64 {
+        self.digest_of(&self.past.sources)
+    }
+
+    /// The same, as it was before the staged revision added to the table.
+    pub fn source_table_digest_before_staging(&self) -> u64 {
+        self.digest_of(&self.past.sources.before_staging(self.network()))
+    }
+
+    fn digest_of(&self, table: &SourceTable) -> u64 {
         let mut digest = Sha256::new();
-        for source in self.past.sources.ids() {
-            let lasting = self.past.sources.lasting_relations(source, self.network());
-            add(&mut digest, &(self.source_name(source), self.known_relations(source), lasting));
+        for source in table.ids() {
+            let lasting = table.lasting_relations(source, self.network());
+            add(&mut digest, &(table.name(source), table.relations(source), lasting));
         }
         finish(digest)
     }

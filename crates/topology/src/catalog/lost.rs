@@ -68,9 +68,29 @@ impl Catalog {
     }
 
     /// The next version, which has the sources and relations of an `earlier` catalog that this one lacks. `None` if there are
-    /// none, other than relations whose index or name is now another's.
+    /// none, other than relations whose index or name is now another's. A staged revision that is in the way of one is discarded.
     pub fn with_lost_sources(&self, earlier: &SourceRecords) -> Option<Catalog> {
-        let mut next = self.next();
+        let mut next = self.put_back_into(self.next(), earlier);
+        if self.staged.is_some() && next.count_lacking(earlier) > 0 {
+            let reason =
+                "it would have taken the place of a relation that a restore of the registry had undone; apply it again";
+            let without = self.put_back_into(self.discard(reason.to_owned()), earlier);
+            if without.count_lacking(earlier) < next.count_lacking(earlier) {
+                next = without;
+            }
+        }
+        (next.past.sources != self.past.sources).then_some(next)
+    }
+
+    /// How many `earlier` relations of the sources that it knows are not at their indexes.
+    fn count_lacking(&self, earlier: &SourceRecords) -> usize {
+        let count = |SourceRecord { name, relations, .. }: &SourceRecord| {
+            Some(relations.not_in(&self.known_relations(SourceId(self.past.sources.find(name)?))).count())
+        };
+        earlier.0.iter().filter_map(count).sum()
+    }
+
+    fn put_back_into(&self, mut next: Catalog, earlier: &SourceRecords) -> Catalog {
         for SourceRecord { name, server, relations } in &earlier.0 {
             if let Some(id) = self.past.sources.find(name) {
                 next.past.sources.put_back_relations(SourceId(id), relations, self.network());
@@ -82,7 +102,7 @@ impl Catalog {
             next.past.lost_sources.remove(name);
             layout.add_log_at(Publisher::Source(next.past.sources.put_back(name, relations.clone())), *server);
         }
-        (next.past.sources != self.past.sources).then_some(next)
+        next
     }
 }
 
@@ -153,7 +173,33 @@ mod tests {
             let later = stage(&mended, "later, r");
             assert_eq!([1, 2].map(|index| later.relation_name(SourceId(0), index)), [Some("undone"), Some("later")]);
         }
-        assert!(stage(&first, "later, r").with_lost_sources(&records).is_none());
+        assert!(stage(&first, "later, r").commit().with_lost_sources(&records).is_none());
+    }
+
+    #[test]
+    fn a_staged_revision_is_discarded_only_if_it_has_the_index_or_the_name_of_a_lost_relation() {
+        let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+        let stage =
+            |catalog: &Catalog, relations| catalog.stage(&network_with(&["a", "b"], relations), AT, options).unwrap();
+        let first = Catalog::first(network(&["a", "b"]), layout(&["a", "b"]));
+        let staged = stage(&first, "undone, r");
+        let (at_once, sent_again) = (staged.commit(), stage(&staged.discard(String::new()), "undone, r").commit());
+        for (catalog, undone) in [(&staged, &sent_again), (&stage(&first, "later, r"), &at_once)] {
+            let mended = catalog.with_lost_sources(&undone.source_records()).unwrap();
+            assert!(mended.staged.is_none() && mended.version == catalog.version + 1);
+            assert_eq!(mended.source_records(), undone.source_records());
+        }
+        assert!(staged.with_lost_sources(&at_once.source_records()).unwrap().staged.is_some());
+    }
+
+    #[test]
+    fn a_staged_catalog_knows_the_digest_of_the_table_before_it() {
+        let (_, mended) = undone_and_mended();
+        for before in [&mended, &stage(&mended, &["a", "new"]).discard(String::new())] {
+            let staged = stage(before, &["a", "eu", "new", "refused"]);
+            assert_ne!(staged.source_table_digest(), before.source_table_digest());
+            assert_eq!(staged.source_table_digest_before_staging(), before.source_table_digest());
+        }
     }
 
     #[test]

@@ -68,6 +68,11 @@ impl KnownRelations {
         self.0.get(index).is_some_and(|own| own.is_some() && other.0.get(index) == Some(own))
     }
 
+    /// Whether it has a relation of this name, at any index.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.0.iter().flatten().any(|own| own.name == name)
+    }
+
     /// The index and the name of each of its relations that the `other` lacks at that index.
     pub fn not_in<'a>(&'a self, other: &'a KnownRelations) -> impl Iterator<Item = (usize, &'a str)> {
         let differing = self.0.iter().enumerate().filter(|&(index, own)| other.0.get(index) != Some(own));
@@ -85,7 +90,7 @@ impl Catalog {
 
     /// The relations that a source has had.
     pub fn known_relations(&self, source: SourceId) -> KnownRelations {
-        KnownRelations(self.past.sources.0[source.0].relations.clone())
+        self.past.sources.relations(source)
     }
 
     /// The next version, in which some of a source's `earlier` relations have their indexes again, as if they had been removed.
@@ -177,6 +182,22 @@ impl SourceTable {
             let kept = known.lasting(present.sources.get(id));
             known.relations[kept..].fill(None);
         }
+    }
+
+    /// Without the relations that are staged after the present network, and the sources that have no others.
+    pub(super) fn before_staging(&self, present: &Network) -> SourceTable {
+        let mut table = self.clone();
+        for (id, known) in table.0.iter_mut().enumerate() {
+            let kept = known.lasting(present.sources.get(id));
+            let discarded = known.relations[kept..].iter().take_while(|it| it.is_none()).count();
+            known.relations.truncate(kept + discarded);
+        }
+        while table.0.len() > present.sources.len() && table.0.pop_if(|known| known.relations.is_empty()).is_some() {}
+        table
+    }
+
+    pub(super) fn relations(&self, source: SourceId) -> KnownRelations {
+        KnownRelations(self.0[source.0].relations.clone())
     }
 
     pub(super) fn ids(&self) -> impl DoubleEndedIterator<Item = SourceId> + use<> {
