@@ -337,3 +337,8 @@ server's start (bug 214) made seed 0 one of the others. They now come in the sam
 
 `174_metrics_that_nodes_report_only_at_times.py` polled for a metric that lasts only until a gap is logged, and saw it in 4 of 8 tries. It failed once for that. With `--pace 1s` it saw it in 4 of 4. Its verdicts and limits are the same.
 `141_producers_with_odd_names.py` no longer expects the producer `.` to be taken with gaps in its `seq`, as that [cannot be done safely](bug-141-producers-write-on-top-of-a-restore.md). Nobody else has checked these two.
+
+## A staged revision in a lost relation's way
+
+A test in `topology/src/catalog/lost.rs` expected that nothing is put back while a staged revision has the lost relation's index. That was [bug 113](bug-113-relations-after-a-restored-registry.md)'s wrong answer.
+It now expects that of a committed revision, and a new test expects the staged one to be discarded. Someone who did not write the change has read it, and found it as strict.
