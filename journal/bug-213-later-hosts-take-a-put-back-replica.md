@@ -26,3 +26,22 @@ With more than three log servers, one that shares no log with a later server's m
 A put-back server that hears the later ones before it has heard its mates cannot be told from a lone old disk, and joins them before the put-back cluster has acknowledged anything.
 
 Only the case without `tenures` was run: the third server took the undone moves, and nothing was served after the next restart. `tests/bugs/open/213_later_hosts_without_their_tenures_take_a_put_back_replica.py` shows that, and is expected to fail.
+
+## Two ways past the fix
+
+A reviewer found both. Neither is a regression, as 0.4.0 has no guard.
+
+**A lost disk.** Beside later hosts that had been turned away, the third host restarted without its log server's folder. A blank server judged no hello, so it joined the later servers, and all hosts took the undone history.
+Now it notes the tenures in every standing that it hears, and judges hellos and pending links by them (`Peers::overhear`). For 5 s from its start it does not act while a pending link has news of several moves, so that its mates can be heard.
+Meanwhile a predecessor's hello does not replace such a link: otherwise the wait would hand the server to the leftovers of two real moves.
+
+**A server that moved again.** The put-back cluster gave one of the two servers the same incarnation on another host, so only one undone move counted as news. Now the same incarnation at another address counts too (`Fence::unknown`),
+and likewise in the host's warning.
+
+**The cost.** An empty replica whose catalog lacks two real moves joins up to 5 s later, unless the catalog comes first. No message or file changes.
+
+**The tests.** The two scripts `tests/bugs/213_*.py`, and `an_empty_replica_rejoins_its_put_back_mates_though_it_hears_the_undone_moves_first` in `moves.rs`.
+`an_empty_replica_joins_two_real_newcomers_though_their_predecessors_dial_it` guards what must still work.
+
+**What is left,** by reading. An empty replica that hears neither mate in those 5 s joins the later servers, and so does one whose emptied host has taken their catalog (167). If a server has moved twice since the put-back, its undone move
+looks like an old one. To count those too would turn away a real newcomer that has missed a mate's later move.

@@ -268,7 +268,9 @@ impl Call {
     /// Those to which several replicas have moved from the known places. One alone is no cluster, and the registry may take its
     /// move over, after which its host is needed.
     fn hosts_to_stop(&self, known: &AddressBook) -> Option<String> {
-        let moved = self.registry.iter().filter(|&(node, address)| address.incarnation > known.incarnation(node));
+        let moved = self.registry.iter().filter(|&(node, to)| {
+            to.incarnation.0 > 0 && to.incarnation >= known.incarnation(node) && known.get(node) != Some(to)
+        });
         let hosts = Vec::from_iter(moved.map(|(_, address)| &*address.host));
         (hosts.len() > 1).then(|| hosts.join(", "))
     }
@@ -423,6 +425,10 @@ mod tests {
         };
         let to_stop = [1, 2].map(|moved| call("2", places(moved), 3).hosts_to_stop(&places(0)));
         assert_eq!(to_stop, [None, Some("0, 1".into())]);
+
+        let mut moved_again = places(0);
+        moved_again.learn(NodeId(1), &Address { host: "new".into(), port: 0, incarnation: Incarnation(1) });
+        assert_eq!(call("2", places(2), 3).hosts_to_stop(&moved_again), Some("0, 1".into()));
     }
 
     #[test]

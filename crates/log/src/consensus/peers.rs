@@ -13,10 +13,10 @@
 
 mod admission;
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, time::SystemTime};
 
 use bytes::Bytes;
-use cutwater_protocol::{EntryId, Epoch};
+use cutwater_protocol::{ClusterId, EntryId, Epoch};
 use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
 use cutwater_topology::{FORMAT_7, FORMAT_8, FORMAT_9, Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
@@ -160,6 +160,9 @@ pub(crate) struct Peers {
     /// Those of its mates.
     tenures: Tenures,
     tenures_file: Writer<Tenures>,
+    /// When each seat was last taken, by all that this process heard while it was blank.
+    overheard: BTreeMap<(ClusterId, NodeId), SystemTime>,
+    started: Instant,
     /// Whether it is for this server to found the cluster.
     is_founder: bool,
     has_format_7: bool,
@@ -240,6 +243,8 @@ impl Peers {
             tenure: None,
             tenures_file: Writer::new(tenure::FILE, tenures.clone()),
             tenures,
+            overheard: BTreeMap::new(),
+            started: io.now(),
             is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
             has_format_7: false,
             has_format_8: false,
@@ -332,17 +337,24 @@ impl Peers {
             let Some(Envelope::Standing(standing)) = envelopes.pop_if(|it| matches!(it, Envelope::Standing(_))) else {
                 return Ok(PeerEvent::Received(if is_admitted { envelopes } else { Vec::new() }));
             };
-            greeted.on_standing(standing);
+            greeted.on_standing(standing.clone());
+            self.overhear(io, link.peer, &standing)?;
         } else {
             let (address, standing) = decode_hello(&frame)?;
             if address.incarnation < self.fence.moved().incarnation(link.peer) {
                 return Ok(peer.close(io, link));
             }
+            if let Some(standing) = &standing {
+                self.overhear(io, link.peer, standing)?;
+            }
             let greeted = Greeted { link, address, standing, told: None, turned_away: 0 };
-            let split = self.split_from(io, &greeted)?;
+            let (split, is_outranked) = (self.split_from(io, &greeted)?, self.is_outranked(&greeted));
             let peer = self.peers.get_mut(&link.peer).expect("a peer");
             if let Some(split) = split {
                 peer.split = Some((greeted.address, split));
+                return Ok(peer.close(io, link));
+            }
+            if is_outranked {
                 return Ok(peer.close(io, link));
             }
             if let Some(older) = peer.pending.replace(greeted) {

@@ -164,6 +164,39 @@ fn two_moves_that_a_put_back_has_undone_take_no_replica_from_it() {
 }
 
 #[test]
+fn an_empty_replica_rejoins_its_put_back_mates_though_it_hears_the_undone_moves_first() {
+    let mut cluster = Cluster::small();
+    let (newcomers, copies) = move_two_and_stop(&mut cluster);
+    let first = [0, 1, 2].map(NodeId);
+    cluster.world.run_for(SECOND);
+    first.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    let have_recovered = |world: &World| first.iter().all(|&server| Cluster::has_recovered(world, server));
+    cluster.world.run_until(have_recovered);
+    newcomers.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.world.run_for(LINKS_CLOSE);
+
+    first[..2].iter().for_each(|&server| cluster.world.pause(server));
+    cluster.restart_on(first[2], None);
+    cluster.world.run_for(2 * SECOND);
+    first[..2].iter().for_each(|&server| cluster.world.resume(server));
+    cluster.world.run_for(LINKS_CLOSE);
+    assert!(!cluster.world.disk(first[2]).image().contains_key("moved-servers"));
+    cluster.world.run_until(have_recovered);
+}
+
+#[test]
+fn an_empty_replica_joins_two_real_newcomers_though_their_predecessors_dial_it() {
+    let mut cluster = Cluster::small();
+    let (newcomers, _) = move_two_and_stop(&mut cluster);
+    newcomers.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.restart_on(NodeId(2), None);
+    cluster.world.run_for(2 * SECOND);
+    [NodeId(0), NodeId(1)].into_iter().for_each(|predecessor| cluster.world.start(predecessor));
+    cluster.settle();
+    assert_eq!(cluster.write(SOURCE), Position(1));
+}
+
+#[test]
 fn a_lone_disk_from_before_two_moves_learns_of_them_from_the_newcomers() {
     let mut cluster = Cluster::small();
     let (newcomers, [.., copy]) = move_two_and_stop(&mut cluster);

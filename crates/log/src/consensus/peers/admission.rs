@@ -26,6 +26,8 @@ const SEAT_HELD: Duration = Duration::from_secs(2);
 const TICKS_TURNED_AWAY: u32 = 100;
 /// A server whose disk has not saved a tenure within this time makes do with the third server's.
 const SAVE_STALLED: Duration = Duration::from_secs(2);
+/// For this long after its start, a blank server does not join on the word of servers that have news of several moves.
+const MATES_AWAITED: Duration = Duration::from_secs(5);
 /// What keeps a server waiting is logged once in this many ticks.
 const TICKS_BETWEEN_WARNINGS: u32 = 100;
 
@@ -151,31 +153,68 @@ impl Peers {
 
     /// Why a hello is of [another history](crate::consensus::fence) than this folder, if it is, and so must not be answered.
     pub(super) fn split_from(&self, io: &mut dyn Io, hello: &Greeted) -> io::Result<Option<Split>> {
-        let Some(theirs) = hello.standing.as_ref().filter(|_| hello.is_with(&self.identity)) else { return Ok(None) };
-        let news = Vec::from_iter(
-            theirs.moved.iter().filter(|&(node, it)| it.incarnation > self.fence.moved().incarnation(node)),
-        );
-        if news.len() < 2 {
-            return Ok(None);
-        }
+        let matters = (self.identity.is_blank || hello.is_with(&self.identity)) && self.has_several_moves(hello);
+        let Some(theirs) = hello.standing.as_ref().filter(|_| matters) else { return Ok(None) };
         let refilled_at = refilled_at(&*io.disk())?;
-        let mut newcomers = news
-            .into_iter()
+        let mut newcomers = self
+            .fence
+            .unknown(&theirs.moved)
             .filter_map(|(seat, to)| theirs.known.of(seat).filter(|it| it.incarnation == to.incarnation));
         if newcomers.any(|tenure| refilled_at > Some(tenure.taken_at())) {
             return Ok(Some(Split::Refilled));
         }
         let is_undone = self.peers.iter().any(|(&seat, peer)| {
             let linked = peer.admitted.as_ref().and_then(|admitted| admitted.standing.as_ref()?.tenure);
-            let latest = self.tenures.of(seat).max(linked).map(Tenure::taken_at);
+            let overheard = theirs.identity.cluster.and_then(|cluster| self.overheard.get(&(cluster, seat)).copied());
+            let latest = self.tenures.of(seat).max(linked).map(Tenure::taken_at).max(overheard);
             let told = theirs.known.of(seat).map(Tenure::taken_at);
             told.is_some() && latest > told
         });
         Ok(is_undone.then_some(Split::PutBack))
     }
 
+    /// Whether a peer has news of several moves.
+    fn has_several_moves(&self, greeted: &Greeted) -> bool {
+        greeted.standing.as_ref().is_some_and(|theirs| self.fence.unknown(&theirs.moved).count() > 1)
+    }
+
+    /// While this server is blank, notes the tenures in a peer's standing, and closes the pending links that they show to be undone.
+    pub(super) fn overhear(&mut self, io: &mut dyn Io, from: NodeId, standing: &Standing) -> io::Result<()> {
+        let Some(cluster) = standing.identity.cluster.filter(|_| self.identity.is_blank) else { return Ok(()) };
+        let seats = Vec::from_iter(self.peers.keys().copied());
+        for &seat in &seats {
+            if let Some(tenure) = standing.known.of(seat).max(standing.tenure.filter(|_| seat == from)) {
+                let latest = self.overheard.entry((cluster, seat)).or_insert(tenure.taken_at());
+                *latest = tenure.taken_at().max(*latest);
+            }
+        }
+        for seat in seats {
+            if let Some(pending @ &Greeted { link, .. }) = self.peers[&seat].pending.as_ref()
+                && self.split_from(io, pending)?.is_some()
+            {
+                self.peers.get_mut(&seat).expect("a peer").close(io, link);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a hello is from the predecessor of one that this blank server has yet to judge, and must not take its place.
+    pub(super) fn is_outranked(&self, hello: &Greeted) -> bool {
+        let outranks = |it: &Greeted| it.address.incarnation > hello.address.incarnation && self.has_several_moves(it);
+        self.identity.is_blank && self.peers[&hello.link.peer].pending.as_ref().is_some_and(outranks)
+    }
+
+    /// Whether this server is blank, and gives its mates time to show that the moves it has heard of were undone.
+    fn awaits_mates(&self, now: Instant) -> bool {
+        let mut pending = self.peers.values().filter_map(|peer| peer.pending.as_ref());
+        self.identity.is_blank && now - self.started < MATES_AWAITED && pending.any(|it| self.has_several_moves(it))
+    }
+
     /// Acts on all standings, and tells the peers what has come of it.
     pub(super) fn review(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        if self.awaits_mates(io.now()) {
+            return Ok(());
+        }
         self.settle_identity(io)?;
         self.learn_from_standings(io)?;
         self.settle_tenure(io)?;
