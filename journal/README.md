@@ -357,3 +357,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 216: a `range` was enumerated before the test that guards it](bug-216-a-range-is-enumerated-before-its-guard.md)
 - [Bug 217: a bad Kafka record without a key left the earlier row in place](bug-217-a-bad-kafka-record-without-a-key.md)
 - [Bug 218: a Postgres that ended while it checked the feed's password ended the feed](bug-218-postgres-ends-during-scram.md)
+- [Bug 219: a cut log that is put back to before two moves never starts beside sources' servers that kept their folders](bug-219-a-put-back-cut-log-beside-later-sources.md)

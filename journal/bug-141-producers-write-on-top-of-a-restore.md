@@ -21,5 +21,5 @@ The Rust `Producer` remembered only the latest `seq` under its own name. It now 
 That costs a read before each line that does not directly follow the one before. The test is `tests/bugs/141_write_with_its_own_producer_through_a_restore.py`.
 
 A tester of that fix found that it missed a `seq` of 0, and took a producer with a tab in its name for one that had been put back, as the path lost the tab. Both are mended, with scripts beside that one.
-A producer named `.` or `..` cannot be read by any path, so no restore could be noticed after it but by `consecutive`. Any other line after one of its own is now refused, with the advice to use another name.
+A producer named `.` or `..` cannot be asked about by the Rust client, whose library for URLs drops such a step of a path, though the gateway would answer. So no restore could be noticed after it but by `consecutive`. Any other line after one of its own is now refused, with the advice to use another name. That is a cost: 0.4.0 wrote such lines.
 The test is `tests/bugs/141_a_producer_named_dot_writes_through_a_restore.py`.

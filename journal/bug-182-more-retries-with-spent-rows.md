@@ -29,3 +29,4 @@ a generator or a built-in iterator is now refused whether or not a call has fail
 
 **A fourth attack** found that Python took any iterator without weak references for one that cannot be filled anew, such as a `csv.reader` that follows a file, and forgot the oldest of over 10,000.
 It now goes by the iterator's module, and forgets none that something else refers to. So one that is in a cycle of references is never freed.
+A tester has shown that, in `tests/bugs/open/182_an_iterator_in_a_cycle_is_kept_alive.py`. A bound would bring back the emptied relation, which is worse.

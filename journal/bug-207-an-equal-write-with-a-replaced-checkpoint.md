@@ -17,3 +17,4 @@ The test is `tests/bugs/207_retry_with_a_checkpoint_brings_no_row_back.py`.
 
 **Still open.** Nothing tells such a retry from a new write, and the clients promise to take it. So if two writes with the checkpoints `a` and `b` both meet an outage, a third with `a` is taken for a retry of the first. It is confirmed, and the checkpoint stays `b`.
 `tests/bugs/open/207_checkpoint_after_two_writes_met_an_outage.py` shows it for Python, and is expected to fail.
+So it is after a `flush` too, as calls that have failed may still be repeated then: `tests/bugs/open/207_checkpoint_after_a_flush.py`.

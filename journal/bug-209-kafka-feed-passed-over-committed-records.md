@@ -24,3 +24,6 @@ The stand-ins are laxer in two ways: they ignore the leader epoch of a fetch, an
 A tester found that a feed which was *started* while the replica was behind exited after 10 s: the look at its witness was now unanswered, and at the first start that was fatal.
 It now waits there too, as it does after `DestroyBroker`, with which the library ends its requests to a deposed leader that is no longer listed. What a wrong option can cause is still fatal at the start.
 The test is `209_a_restart_while_a_follower_is_behind.py`. `DestroyBroker` needs a race, and has no test.
+
+**Still open.** A tester found that a feed which waits at its start exits if the follower is restarted, as each retry counts as a first start. No fix has been tried yet.
+`tests/bugs/kafka/open/209_a_follower_restarts_while_a_feed_waits_at_its_start.py` is expected to fail.

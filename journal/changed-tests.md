@@ -307,10 +307,10 @@ A reviewer who wrote none of these read them as they stood at 5897664, and ran t
 ## The known issue of `sightings.rs`
 
 `known_issue_a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since` gave a host only a caller's latest move, from which nothing can be told. A call now has the earlier ones too (bug 167).
-The test that replaces it makes both moves, and must pass. Nobody else has checked this change.
+The test that replaces it makes both moves, and must pass. A reviewer has found it at least as strict.
 ## `sslmode=require` in `test_the_connection_that_reads_the_tables_checks_the_certificate_too`
 
-It expected a feed with `sslmode=require` and `sslrootcert` to take a certificate of another authority, which psql refuses (bug 185). It now expects that to be refused, and one of the named authority to be taken. Nobody else has checked this change.
+It expected a feed with `sslmode=require` and `sslrootcert` to take a certificate of another authority, which psql refuses (bug 185). It now expects that to be refused, and one of the named authority to be taken. A reviewer has found it at least as strict.
 
 `a_host_that_is_restored_among_those_of_the_old_cluster_stays_apart_from_them` took any file `catalog` for the other cluster's. It failed once on a machine so busy that it took 90 s, in which the old cluster may move nodes off a silent host, and so get a later catalog of its own.
 The restored host must still have none. For the others it now reads whose the catalog is. A reviewer found it as strict, and so the next, and the replaced tests of `sightings.rs` and of `sslmode=require` stricter.
@@ -326,19 +326,23 @@ It also counted the comment lines that had come during the reshard against the d
 ## The undone relation without rows
 
 `113_empty_undone_relation_stops_no_server.py` knew that the registry had gone back by a server's forgetting the undone relation. That is now put back, so it waits for the first revision to be in force, and for the servers to recover. Putting back takes a version, so the undone history has one more `apply`. Its faults and its verdict are the same.
-A server no longer goes by one mate that has given a relation up, so the test of `doubt.rs` has lost that case. `113_folder_of_an_undone_history_*` tests what is left of that protocol. Nobody else has checked this change.
+A server no longer goes by one mate that has given a relation up, so the test of `doubt.rs` has lost that case. `113_folder_of_an_undone_history_*` tests what is left of that protocol. A reviewer has found it at least as strict.
 
 ## The setting of `alone_beyond_its_memory`
 
 Two stories of `sim/src/edges.rs` first give a copy that has just restarted as many rows as fitted another in small steps. In one write those fitted in only 5 of 12 seeds, and one more message at a log
-server's start (bug 214) made seed 0 one of the others. They now come in the same steps, as they already did with `cramped`. The seed, the rows, the memory and the verdicts are the same. Nobody else has checked this change.
+server's start (bug 214) made seed 0 one of the others. They now come in the same steps, as they already did with `cramped`. The seed, the rows, the memory and the verdicts are the same. A reviewer has found it at least as strict.
 
 ## Two new scripts
 
 `174_metrics_that_nodes_report_only_at_times.py` polled for a metric that lasts only until a gap is logged, and saw it in 4 of 8 tries. It failed once for that. With `--pace 1s` it saw it in 4 of 4. Its verdicts and limits are the same.
-`141_producers_with_odd_names.py` no longer expects the producer `.` to be taken with gaps in its `seq`, as that [cannot be done safely](bug-141-producers-write-on-top-of-a-restore.md). Nobody else has checked these two.
+`141_producers_with_odd_names.py` no longer expects the producer `.` to be taken with gaps in its `seq`, as the Rust client [cannot do that safely](bug-141-producers-write-on-top-of-a-restore.md). A reviewer found the first as strict. The second is weaker by that case, which is now refused on purpose.
 
 ## A staged revision in a lost relation's way
 
 A test in `topology/src/catalog/lost.rs` expected that nothing is put back while a staged revision has the lost relation's index. That was [bug 113](bug-113-relations-after-a-restored-registry.md)'s wrong answer.
 It now expects that of a committed revision, and a new test expects the staged one to be discarded. Someone who did not write the change has read it, and found it as strict.
+
+## The list of gateways in `record.py`
+
+After a loss of power it read the hosts' lists before any had been written again, and its clients ended. It now waits for one. Someone who did not write the change has read it: no verdict is affected.

@@ -50,3 +50,28 @@ Each bug's own entry has what its fix costs in availability, formats and message
 
 So a start takes about a second longer, and in the wide storm the evaluators use a tenth more CPU. Latency is level within the noise, and the reference workload takes less memory than before.
 **On this machine the wide storm missed the 2 s of promise 4,** in all three runs of 72210aa and in two of 4162ba9. Programs with `workers` were not timed.
+
+## Those of 0.5.0
+
+5603e5a was timed in turn with 4162ba9 in the same way, three times each. No answer was checked against the oracle. Every other check held, but for that of latency in the first wide storm of 4162ba9.
+
+| the reference workload, with the deep storm | 4162ba9 | 5603e5a |
+|---|---|---|
+| p99 outside storms, ms | 40, 42, 43 | 52, 45, 54 |
+| p99 of all diffs, ms | 869, 828, 866 | 915, 930, 956 |
+| the storm's last diff, ms | 1,730, 1,570, 1,570 | 1,710, 1,590, 1,640 |
+| start, s | 7.0, 5.9, 6.1 | 7.8, 7.7, 7.7 |
+| cores | 9.8, 9.4, 9.8 | 10.3, 10.4, 10.5 |
+| peak memory, MiB | 6,990, 7,127, 7,068 | 6,671, 6,497, 6,542 |
+
+| `ledger`, with the wide storm | 4162ba9 | 5603e5a |
+|---|---|---|
+| p99 of all diffs, ms | 2,520, 1,350, 1,620 | 1,460, 1,790, 1,860 |
+| the storm's last diff, ms | 3,150, 2,150, 2,610 | 2,160, 2,470, 2,640 |
+| start, s | 8.2, 7.7, 7.9 | 9.8, 9.4, 10.0 |
+| cores | 17.5, 17.0, 16.5 | 17.8, 18.0, 18.0 |
+| of those, the query evaluators' | 6.9, 6.6, 6.7 | 7.5, 7.9, 8.1 |
+| peak memory, MiB | 12,734, 13,005, 12,585 | 12,791, 12,957, 13,008 |
+
+So all the fixes since 4162ba9 together cost about 6% more CPU, 10 ms of the p99 outside storms, 7% of it over all diffs of the reference workload, and up to 2 s of a start. The wide storm's latency is level within the noise.
+Programs with `workers` were not timed.
