@@ -89,7 +89,8 @@ impl Derived {
                     })?;
                 }
                 join.maintenance = stratum.maintenance;
-                Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings) }.run(uncounted)
+                Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings), collect_at: 0, collected: 0 }
+                    .run(uncounted)
             })
         })
     }
@@ -135,6 +136,10 @@ struct Rules<'s, 'a, 'r> {
     stratum: &'s Stratum,
     rounds: &'s mut i64,
     pruner: Pruner<'s>,
+    /// How many rows must be touched for the next collection: twice what the last left, which amortizes its cost.
+    collect_at: usize,
+    /// How many rows the last one removed. They may all have come back, so the next waits for displaced rows to pay for that.
+    collected: usize,
 }
 
 impl<'a> Rules<'_, 'a, '_> {
@@ -152,7 +157,7 @@ impl<'a> Rules<'_, 'a, '_> {
         } else {
             return Ok(());
         }
-        self.recurse(Pass::DERIVE)?;
+        self.derive()?;
         if self.pruner.drop_displaced(&mut self.join.store, &mut self.join.scratch.pending) {
             self.recurse(Pass::PRUNE)?;
             self.rederive()?;
@@ -161,6 +166,44 @@ impl<'a> Rules<'_, 'a, '_> {
         for &table in self.join.code.numbers(self.stratum.tables) {
             self.join.store.tables[table as usize].order_touched();
         }
+        Ok(())
+    }
+
+    /// Inserts all that follows from the pending rows, and collects displaced rows on the way.
+    fn derive(&mut self) -> Metered {
+        self.recurse(Pass::DERIVE)?;
+        while self.is_collection_due() {
+            self.collect()?;
+            self.recurse(Pass::DERIVE)?;
+        }
+        // A group may need a row that it has displaced, so none is collected while the groups fall back.
+        self.collect_at = usize::MAX;
+        self.pruner.rederive(&self.join.store, self.join.meter)?;
+        self.recurse(Pass::DERIVE)
+    }
+
+    fn is_collection_due(&self) -> bool {
+        self.pruner.has_displaced_and_swept(self.collected) && self.touched_rows() >= self.collect_at
+    }
+
+    fn touched_rows(&self) -> usize {
+        self.recursive_tables().map(|id| self.join.store.tables[id].touched().len()).sum()
+    }
+
+    /// Between two sweeps: deletes the displaced rows with what follows from them, and frees their records.
+    fn collect(&mut self) -> Metered {
+        self.pruner.drop_displaced(&mut self.join.store, &mut self.join.scratch.pending);
+        self.recurse(Pass::PRUNE)?;
+        self.pruner.forget_absent(&self.join.store);
+        let touched = self.touched_rows();
+        for id in self.recursive_tables() {
+            let table = &mut self.join.store.tables[id];
+            let before = size_of_table(table);
+            table.remove_transient(|table, row| self.pruner.needs(id as TableId, table, row));
+            self.join.meter.grow(size_of_table(table) - before)?;
+        }
+        (self.collect_at, self.collected) = (2 * self.touched_rows(), touched - self.touched_rows());
+        self.rederive_counted();
         Ok(())
     }
 
@@ -234,25 +277,32 @@ impl<'a> Rules<'_, 'a, '_> {
         Ok(())
     }
 
-    /// Whether there is another round. Pruned relations choose more rows only once all else has reached a fixed point.
+    /// Whether there is another round. Pruned relations choose more rows only once all else has reached a fixed point,
+    /// and not while a collection is due.
     fn has_pending_rows(&mut self, inserting: bool) -> Metered<bool> {
         while self.recursive_tables().all(|table| self.join.scratch.pending[table].is_empty()) {
+            let may_choose = inserting && !self.is_collection_due();
             let Join { store, scratch, meter, .. } = self.join;
-            if !inserting || !self.pruner.choose(store, &mut scratch.pending, &mut scratch.derived, meter)? {
+            if !may_choose || !self.pruner.choose(store, &mut scratch.pending, &mut scratch.derived, meter)? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// Makes each absent row that has a derivation pending: those that were overdeleted, and new rows of an input.
+    /// Once overdeletion has ended, brings back what still has a derivation, or is now the best of its group.
     fn rederive(&mut self) -> Metered {
+        self.rederive_counted();
+        self.pruner.rederive(&self.join.store, self.join.meter)
+    }
+
+    /// Makes each absent row that has a derivation pending: those that were overdeleted, and new rows of an input.
+    fn rederive_counted(&mut self) {
         for id in self.recursive_tables() {
             let table = &self.join.store.tables[id];
             let derivable = table.touched().iter().filter(|&&row| table.flags(row) & NEW == 0 && table.count(row) > 0);
             self.join.scratch.pending[id].extend(derivable);
         }
-        self.pruner.rederive(&self.join.store, self.join.meter)
     }
 }
 

@@ -10,6 +10,10 @@
 //! - When a chosen row is overdeleted, the best remaining candidate of its group is queued.
 //! - A row that a better one has displaced is deleted at the end of the step, once its successor has derived its
 //!   consequences. If the successor itself depends on it, both are overdeleted and chosen again, and then both stay.
+//! - Each sweep may displace a row in every group, so displaced rows are also *collected* between sweeps. That deletes
+//!   what follows from them too, as in Tarjan's subtree disassembly (1981). A group that so loses its row waits for what
+//!   the successors derive, and falls back on its other candidates only once the queue is empty. Until then a candidate
+//!   is queued only when it is inserted, so collections cannot undo one another for ever.
 //!
 //! Between steps, each group that has candidates has chosen the best, and seldom any other.
 
@@ -29,6 +33,9 @@ use crate::{
         words::{BATCH_ROWS, Batch, join_words},
     },
 };
+
+/// How many collected rows each displaced one pays for.
+const COLLECTED_PER_DISPLACED: usize = 16;
 
 /// The two tables of a pruned relation.
 pub(crate) struct Pruning {
@@ -61,6 +68,11 @@ impl Pruning {
     #[inline]
     fn priority(&self, words: &[u32]) -> i64 {
         self.best.key(join_words(&words[self.number..]))
+    }
+
+    /// The head of a chosen row's chain, present or not.
+    fn first_of_group(&self, chosen: &Table, id: RowId) -> RowId {
+        chosen.first(self.chosen_by_group, chosen.words(id), &self.group).expect("a row is in a chain")
     }
 
     fn tables<'s>(&self, store: &'s mut Store) -> [&'s mut Table; 2] {
@@ -170,6 +182,35 @@ impl<'a> Pruner<'a> {
         meter.spend(work)?;
         meter.spend_on_indexes(pending.len(), chosen.index_count())?;
         Ok(true)
+    }
+
+    /// Whether enough rows have been displaced since so many were `collected`, and the next candidates would begin another sweep.
+    pub fn has_displaced_and_swept(&self, collected: usize) -> bool {
+        let last = || self.queue.last_key_value();
+        self.displaced.len() > collected / COLLECTED_PER_DISPLACED
+            && last().is_some_and(|(&(priority, _), _)| priority < self.sweep)
+    }
+
+    /// Once a collection has overdeleted, lets go of the absent rows, but for those that it [`needs`](Pruner::needs).
+    /// A candidate that is rederived will be queued again.
+    pub fn forget_absent(&mut self, store: &Store) {
+        self.queue.retain(|&(_, place), tied| {
+            let candidates = &store.tables[self.prunings[place].candidates as usize];
+            tied.retain(|&id| candidates.flags(id) & NEW != 0);
+            !tied.is_empty()
+        });
+        for (place, id) in &mut self.overdeleted {
+            let pruning = &self.prunings[*place];
+            *id = pruning.first_of_group(&store.tables[pruning.chosen as usize], *id);
+        }
+        self.overdeleted.sort_unstable();
+        self.overdeleted.dedup();
+        self.sweep = i64::MIN;
+    }
+
+    /// Whether a record must outlast a collection, as it may stand for its group among the overdeleted.
+    pub fn needs(&self, id: TableId, table: &Table, row: RowId) -> bool {
+        self.prunings.iter().any(|pruning| pruning.chosen == id && pruning.first_of_group(table, row) == row)
     }
 
     /// Makes the displaced rows pending for overdeletion. Returns whether there are any.

@@ -2,7 +2,7 @@
 //! records.
 //!
 //! So a key costs no allocation, and a row is linked or unlinked in constant time. A row is linked behind the first,
-//! and none is unlinked during a step, so a search can walk a chain while rows are added.
+//! and none is unlinked during a join, so a search can walk a chain while rows are added.
 //!
 //! An `interval` index has no chains.
 

@@ -4,8 +4,8 @@
 //! links for each index. So a row costs no allocation, and usually one cache line. A `hash` table finds it by its
 //! `words`, and `codec` converts between those and encoded rows.
 //!
-//! Until [`Table::commit`], ids are stable and no row is removed: a deleted one only loses its [`NEW`] flag. The order
-//! of ids, of changes and of chains depends on the history of the table, and never on a hash.
+//! Until [`Table::commit`], ids are stable and only [`Table::remove_transient`] removes rows: a deleted one just loses
+//! its [`NEW`] flag. The order of ids, of changes and of chains depends on the history of the table, and never on a hash.
 //!
 //! A few rows are inserted in `batches`, and very many in `bulk`, on several threads.
 
@@ -303,6 +303,20 @@ impl Table {
             touched.clear();
             self.touched = touched;
         }
+    }
+
+    /// Removes the rows that have come and gone in this step and have no count, unless they are needed. Other ids stay.
+    /// No search may be under way.
+    pub fn remove_transient(&mut self, is_needed: impl Fn(&Table, RowId) -> bool) {
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.retain(|&id| {
+            let stays = self.flags(id) & (OLD | NEW) != 0 || self.count(id) != 0 || is_needed(self, id);
+            if !stays {
+                self.remove(id);
+            }
+            stays
+        });
+        self.touched = touched;
     }
 
     /// Between steps: gives back the memory of the rows that have gone. Ids change.

@@ -11,10 +11,10 @@
 //! A tenant is also charged for the view's indexes that it uses, whoever has built them, except for a few on one column.
 //! Of those a view can have only so many, however many tenants there are.
 
-use std::sync::Arc;
+use std::{collections::hash_map::Entry, sync::Arc};
 
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use crate::{
     budget::{COUNT_WORK, Limit, Meter, Metered, Size},
@@ -57,8 +57,10 @@ pub(crate) struct PublicCache {
     pub row_bytes: usize,
     /// That of the tenant's next or present commit, and how many rows the view has there.
     pub version: u64,
-    size: usize,
+    pub size: usize,
     held: Rows,
+    /// The rows that it has gained or lost since the last verdict.
+    pub changed: HashMap<SharedRow, Sign>,
     /// The view's indexes that it holds, the oldest first.
     indexes: Vec<Columns>,
     /// The hashes of the keys that are read, and of some that were: those that have been reported, and those that have
@@ -78,8 +80,9 @@ pub(crate) struct Update {
 
 impl PublicCache {
     pub fn new(view: PublicView) -> PublicCache {
-        let (held, indexes, reported, fetched, dropped) = Default::default();
-        PublicCache { view, table: None, row_bytes: 0, version: 0, size: 0, held, indexes, reported, fetched, dropped }
+        let (held, changed, indexes, reported, fetched, dropped) = Default::default();
+        let (table, row_bytes, version, size) = (None, 0, 0, 0);
+        PublicCache { view, table, row_bytes, version, size, held, changed, indexes, reported, fetched, dropped }
     }
 
     /// Gives it a table, whose rows have so many words.
@@ -89,7 +92,21 @@ impl PublicCache {
 
     /// What it is charged, beside its symbols.
     pub fn bytes(&self) -> usize {
-        self.held.len() * self.row_bytes + self.charged_indexes() * self.size * INDEX_BYTES
+        self.held.len() * self.row_bytes + self.size * self.index_bytes()
+    }
+
+    /// What each row of the view is charged for the indexes.
+    pub fn index_bytes(&self) -> usize {
+        charged(self.indexes.iter()) * INDEX_BYTES
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &SharedRow> {
+        self.held.iter()
+    }
+
+    /// The version that it comes to if it is to advance up to one.
+    pub fn reachable(&self, version: u64) -> u64 {
+        version.min(self.view.latest()).max(self.version)
     }
 
     /// The view's index on some columns. The work of building it is charged either way, as who asks first differs from
@@ -115,12 +132,9 @@ impl PublicCache {
         self.indexes.retain(|columns| paths.iter().any(|(_, key)| Arc::ptr_eq(key, columns)));
     }
 
-    /// If the indexes would grow by more than `room` bytes up to a version, the newest of those that are charged.
-    pub fn outgrown_index(&self, version: u64, room: usize) -> Option<Columns> {
-        let charged = self.charged_indexes();
-        let growth = if charged > 0 { self.view.size(version).saturating_sub(self.size) } else { 0 };
-        let newest = (0..self.indexes.len()).rfind(|&place| !self.is_free(place));
-        newest.filter(|_| charged * growth * INDEX_BYTES > room).map(|place| self.indexes[place].clone())
+    /// The newest of the indexes that are charged.
+    pub fn last_index(&self) -> Option<&Columns> {
+        (0..self.indexes.len()).rfind(|&place| !self.is_free(place)).map(|place| &self.indexes[place])
     }
 
     /// What it takes to advance to a version, whose indexes the tenant can afford.
@@ -170,6 +184,7 @@ impl PublicCache {
         let mut changes = ChangesBuilder::default();
         for row in rows.into_iter().filter(|row| self.held.insert(row.clone())) {
             changes.push(Sign::Insert, Row::from_bytes(&row));
+            note(&mut self.changed, row, Sign::Insert);
         }
         changes.finish()
     }
@@ -215,6 +230,7 @@ impl PublicCache {
         let mut changes = ChangesBuilder::default();
         for row in rows.into_iter().filter(|row| self.held.swap_remove(row)) {
             changes.push(Sign::Delete, Row::from_bytes(&row));
+            note(&mut self.changed, row, Sign::Delete);
         }
         if self.held.capacity() > 4 * self.held.len() {
             self.held.shrink_to(2 * self.held.len());
@@ -227,15 +243,23 @@ impl PublicCache {
         is_narrow(&&self.indexes[place]) && self.indexes[..place].iter().filter(is_narrow).count() < FREE_INDEXES
     }
 
-    fn charged_indexes(&self) -> usize {
-        let narrow = self.indexes.iter().filter(|columns| columns.len() <= 1).count();
-        self.indexes.len() - narrow.min(FREE_INDEXES)
-    }
-
     /// The size of the view beyond which a budget is sure not to pay for an index and those before it.
     fn max_rows(&self, place: usize, budget: usize) -> usize {
         let charged = (0..=place).filter(|&place| !self.is_free(place)).count();
         if self.is_free(place) { usize::MAX } else { budget / (charged * INDEX_BYTES) }
+    }
+}
+
+/// For how many of these indexes a tenant is charged.
+fn charged<'a>(indexes: impl ExactSizeIterator<Item = &'a Columns>) -> usize {
+    indexes.len() - indexes.filter(|columns| columns.len() <= 1).count().min(FREE_INDEXES)
+}
+
+/// Notes the change of a row, which undoes any earlier one.
+fn note(changed: &mut HashMap<SharedRow, Sign>, row: SharedRow, sign: Sign) {
+    match changed.entry(row) {
+        Entry::Occupied(earlier) => _ = earlier.remove(),
+        Entry::Vacant(first) => _ = first.insert(sign),
     }
 }
 

@@ -9,6 +9,7 @@
 //! A query fails only while it grows (`verdict`), or for its own work at one cut, and not for how it is evaluated
 //! (`rebuild`). Its failure frees all that only it needed.
 
+mod blame;
 pub(crate) mod cache;
 mod parallel;
 pub(crate) mod public;
@@ -77,6 +78,14 @@ pub struct Tenant {
     is_replaying: bool,
     /// What its queries needed at the last verdict.
     settled: Need,
+    /// The part of that which was symbols.
+    settled_symbol_bytes: usize,
+    /// By how many bytes the changes of the views had grown that when this commit began.
+    staged_bytes: i64,
+    /// By how many rows the views with charged indexes have grown at this cut.
+    grown_views: BTreeMap<usize, i64>,
+    /// What each query has given up since the last verdict, and so may take again without having grown.
+    freed: BTreeMap<QueryId, Need>,
     /// That of the context is smaller if the budget is.
     parallelism: Parallelism,
     context: Context,
@@ -111,6 +120,8 @@ pub struct Tenant {
     work: u64,
     /// If the next commit rebuilds every query, on which basis.
     rebuilding: Option<Basis>,
+    /// Whether only some queries are to be rebuilt by it. No change is routed to those, as they have no reads.
+    has_restarted: bool,
 }
 
 /// The progress of a commit.
@@ -193,7 +204,7 @@ impl Tenant {
 
     /// Stages changes of a view, which has any number that the caller likes. Its rows are counted, as the inputs of
     /// an [`Evaluator`](crate::Evaluator) are. This takes time in proportion to the changes, and is not metered.
-    /// A query fails at once if an index that it needs would not fit.
+    /// A query fails at once if an index that it needs cannot fit, whatever else the commit frees.
     pub fn change(&mut self, view: usize, changes: &Changes) {
         self.change_all(view, std::slice::from_ref(changes));
     }
@@ -204,10 +215,11 @@ impl Tenant {
         let Some((_, first)) = lists.iter().flat_map(Changes::iter).next() else { return };
         let kind = |value| if matches!(value, Value::Number(_)) { Type::Number } else { Type::Symbol };
         let table = self.views.table(view, || first.values().map(kind).collect());
-        self.afford_indexes(table, lists);
-        let before = self.context.symbols.bytes();
+        self.afford_indexes(view, table, lists);
+        let (before, rows) = (self.context.symbols.bytes(), self.views.tables()[table as usize].present());
         views::add(&mut self.views.store.tables[table as usize], lists, (&mut self.context.symbols, self.parallelism));
         self.view_symbol_bytes += self.context.symbols.bytes() - before;
+        self.note_growth(view, self.views.tables()[table as usize].present() as i64 - rows as i64);
     }
 
     /// Forgets the rows of a view that no query reads. Their symbols go with the next commit.
@@ -367,6 +379,11 @@ impl Tenant {
         self.context.symbols.bytes() - self.view_symbol_bytes
     }
 
+    /// A run adds to this the memory of the symbols that it makes, and not of those that it fetches.
+    fn made_symbol_bytes(&self) -> i64 {
+        self.charged_symbol_bytes() as i64 - self.views.fetched_symbol_bytes as i64
+    }
+
     fn check_turn(&self, commit: &Commit) -> Result<(), Interrupted> {
         if self.work < commit.turn_end { Ok(()) } else { Err(Interrupted) }
     }
@@ -388,6 +405,8 @@ impl Tenant {
         commit.basis = self.rebuilding.or(commit.basis);
         commit.waiting.retain(|&slot| self.slots[slot as usize].is_some());
         if !commit.is_summarized {
+            let freed = self.freed.values().map(|need| need.size.bytes).sum::<i64>();
+            self.staged_bytes = ((self.need() - self.settled).size.bytes + freed).max(0);
             self.summarize(commit)?;
         }
         if commit.routes.is_none() {
@@ -395,6 +414,12 @@ impl Tenant {
             let routes = self.reads.route(&self.views, (&self.context.symbols, self.context.parallelism), &mut meter);
             self.consume_fuel(commit, commit.fuel - meter.work);
             commit.waiting = commit.routes.insert(routes.map_err(|_| Interrupted)?).slots();
+        }
+        if std::mem::take(&mut self.has_restarted) {
+            // They run last, as they may take all the room that there is until the verdict.
+            let restarted = self.slots_where(|query| query.rebuild.is_some());
+            commit.waiting.retain(|slot| !restarted.contains(slot));
+            commit.waiting.splice(..0, restarted);
         }
         if self.rebuilding.take().is_some() {
             commit.waiting = self.slot_of.values().rev().copied().collect();
@@ -508,7 +533,7 @@ impl Tenant {
             self.check_turn(commit)?;
             let mut query = self.slots[slot as usize].take().expect("a query in each waiting slot");
             let (id, before, fetched, symbols) =
-                (query.id, self.need(), self.fetched_bytes(), self.charged_symbol_bytes());
+                (query.id, self.need(), self.fetched_bytes(), self.made_symbol_bytes());
             let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
             let ran = self.try_run(&mut query, slot, commit);
             if ran.is_err() {
@@ -516,8 +541,10 @@ impl Tenant {
             }
             self.queries_size = self.queries_size + query.measure();
             self.slots[slot as usize] = Some(query);
-            let symbols = self.charged_symbol_bytes() as i64 - symbols as i64;
-            commit.growths.push(Growth { query: id, need: self.need() - before, symbols });
+            // What it has fetched is the growth of all who read that.
+            let symbols = self.made_symbol_bytes() - symbols;
+            let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64 - symbols);
+            commit.growths.push(Growth { query: id, need: self.need() - before - shared, symbols });
             if self.or_fail(commit, id, ran?).is_none() {
                 self.remove_query(slot);
                 self.sweep();
@@ -571,13 +598,20 @@ impl Tenant {
             let needs_step = |query: &mut Box<Query>| {
                 query.uncounted == Uncounted::Changes || query.rebuild.is_some_and(|rebuild| rebuild.rewinds)
             };
-            if let Some(mut query) = self.slots[slot as usize].take_if(needs_step) {
-                self.restart(&mut query, slot);
-                query.rebuild = Some(Rebuild::new(Basis::Merged));
-                self.slots[slot as usize] = Some(query);
+            if let Some(query) = self.slots[slot as usize].take_if(needs_step) {
+                self.rebuild_alone(query, slot);
             }
         }
         self.commit_views();
+    }
+
+    /// Puts a query back into its slot, to be rebuilt. What it had is then not its growth.
+    fn rebuild_alone(&mut self, mut query: Box<Query>, slot: QuerySlot) {
+        let before = self.need();
+        self.restart(&mut query, slot);
+        self.note_freed(query.id, before - self.need());
+        query.rebuild = Some(Rebuild::new(Basis::Merged));
+        self.slots[slot as usize] = Some(query);
     }
 
     /// Makes a query's next run start from scratch. Its rows no longer count, so that the budget allows deriving them
@@ -613,6 +647,10 @@ impl Tenant {
             return Ok(());
         }
         query.derived.run(query.uncounted, run)?;
+        // It cannot pass the verdict, and must leave the others their room until then.
+        if query.derived.store.need().rows > self.limit(query.rebuild.map(|rebuild| rebuild.basis)).size.rows {
+            return Err(Limit::Rows);
+        }
         self.reads.commit();
 
         let (changes, growth) = query.finish(room, (&self.context.symbols, self.context.parallelism), meter)?;

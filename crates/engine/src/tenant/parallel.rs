@@ -64,7 +64,7 @@ impl Tenant {
         let Some(routes) = commit.routes.take() else { return };
         let mut members = self.take_members(&commit.waiting, &routes);
         let mut done = BTreeSet::new();
-        if members.len() > 1 && self.fetch_ahead(&mut members, &routes, commit).is_ok() {
+        if members.len() > 1 && self.fetch_ahead(&mut members, &routes).is_ok() {
             done = self.run_members(&mut members, &routes, commit);
         }
         for Member { slot, mut query, .. } in members {
@@ -105,21 +105,15 @@ impl Tenant {
 
     /// Fetches the keys that the members will read. Those of one public view may lead to those of another, so it can
     /// take several rounds. All of them together have the work of one query.
-    fn fetch_ahead(&mut self, members: &mut [Member], routes: &Routes, commit: &mut Commit) -> Metered {
+    fn fetch_ahead(&mut self, members: &mut [Member], routes: &Routes) -> Metered {
         let meter = &mut Meter::new(clamp_amount(self.budget.work), self.share_of_headroom());
-        let fetched = self.fetch_in_rounds(members, routes, commit, meter);
+        let fetched = self.fetch_in_rounds(members, routes, meter);
         self.work += (clamp_amount(self.budget.work) - meter.work) as u64;
         self.measure_views();
         fetched
     }
 
-    fn fetch_in_rounds(
-        &mut self,
-        members: &mut [Member],
-        routes: &Routes,
-        commit: &mut Commit,
-        meter: &mut Meter,
-    ) -> Metered {
+    fn fetch_in_rounds(&mut self, members: &mut [Member], routes: &Routes, meter: &mut Meter) -> Metered {
         loop {
             let mut unsure = Vec::from_iter(members.iter_mut().filter(|member| member.dry_runs > 0));
             if unsure.is_empty() {
@@ -132,18 +126,14 @@ impl Tenant {
                     let ran =
                         self.run_shared(member, (routes, parallelism), meter, |query, run| query.derived.dry_run(run));
                     member.dry_runs = if ran.unfetched.is_empty() { 0 } else { member.dry_runs - 1 };
-                    (member.slot, member.query.id, ran)
+                    (member.slot, ran)
                 };
                 Vec::from_iter(group.iter_mut().map(dry_run))
             });
-            for (slot, query, Ran { result, unfetched, work, .. }) in groups.into_iter().flatten() {
+            for (slot, Ran { result, unfetched, work, .. }) in groups.into_iter().flatten() {
                 meter.spend(work as usize).and(result)?;
                 let mut reader = Reader { views: &mut self.views, hits: routes.to(slot), slot, reads: &mut self.reads };
-                let before = meter.headroom.bytes;
-                let fetched = reader.fetch_ahead(unfetched, &mut self.context.symbols, meter);
-                let bytes = before - meter.headroom.bytes;
-                commit.growths.push(Growth { query, need: Need::of_bytes(bytes), symbols: bytes });
-                fetched?;
+                reader.fetch_ahead(unfetched, &mut self.context.symbols, meter)?;
             }
         }
     }

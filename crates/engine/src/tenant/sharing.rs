@@ -1,7 +1,9 @@
 //! Holds the growth of a tenant's views to its budget, as far as that is for its queries.
 //!
 //! A public view can gain any number of rows under a key that is read, and the indexes of any view grow with it.
-//! Both are charged before they are spent. If they do not fit, the queries that they are for fail.
+//! Both are charged before they are spent, but the commit may be about to free the room for them. So the verdict judges
+//! them (`blame`), and here they are only bounded. Indexes may grow by a budget. Rows may take the room that there is: beyond
+//! that their readers, which may be about to leave those keys, are rebuilt, and fetch only what they still search for.
 
 use std::collections::BTreeMap;
 
@@ -25,31 +27,60 @@ impl Tenant {
     /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
     pub fn advance_public(&mut self, version: u64) {
         self.assert_finished();
+        self.afford_public_indexes(version);
         for view in self.views.shared() {
-            self.apply_removals();
             self.views.budget = self.ceiling(self.rebuilding).size.bytes as usize;
             let update = loop {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
                     Ok(update) => break update,
-                    Err(slots) => slots.into_iter().for_each(|slot| self.fail_for_bytes(slot)),
+                    Err(slots) => slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot)),
                 }
             };
             self.views.advance(view, update, (&mut self.context.symbols, self.parallelism));
         }
     }
 
-    /// Makes sure that the indexes of a view's table fit once it has taken some changes. The last ones go first.
-    pub(super) fn afford_indexes(&mut self, table: TableId, lists: &[Changes]) {
+    /// Makes sure that the indexes of the public views may grow up to a version.
+    fn afford_public_indexes(&mut self, version: u64) {
+        let mut sizes = Vec::new();
+        for view in self.views.shared() {
+            self.apply_removals();
+            let (cache, _) = self.views.cache(view);
+            if cache.index_bytes() > 0 {
+                let size = cache.view.size(cache.reachable(version)) as i64;
+                self.note_growth(view, size - cache.size as i64);
+                sizes.push((view, size));
+            }
+        }
+        sizes.into_iter().for_each(|(view, size)| self.bound_indexes(view, size, 0));
+    }
+
+    /// Fails queries until the indexes of a view fit the limit if it has so many rows and gains some more, and until all
+    /// indexes together grow by no more than the limit. Otherwise the verdict could not be passed.
+    fn bound_indexes(&mut self, view: usize, rows: i64, more: i64) {
+        let limit = self.limit(self.rebuilding).size.bytes;
+        let mut grown = self.grown_views.clone();
+        *grown.entry(view).or_default() += more;
+        while (rows + more) * self.views.index_bytes(view) as i64 > limit {
+            self.fail_for_index(view);
+        }
+        while self.index_bytes(&grown).map(|(bytes, _)| bytes.max(0)).sum::<i64>() > limit {
+            let (_, view) = self.index_bytes(&grown).max().expect("a view that has grown");
+            self.fail_for_index(view);
+        }
+    }
+
+    /// Fails the newest query that needs the last index of a view, as the verdict would.
+    fn fail_for_index(&mut self, view: usize) {
+        self.fail_for_bytes(self.slot_of[self.users_of_last_index(view).last().expect("an index that is charged")]);
+    }
+
+    /// Makes sure that the indexes of an own view may grow by some changes of its table.
+    pub(super) fn afford_indexes(&mut self, view: usize, table: TableId, lists: &[Changes]) {
         if self.views.surcharge(table) > 0 {
             self.apply_removals();
-            let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum::<i64>();
-            let fits = |tenant: &Tenant| growth * tenant.views.surcharge(table) as i64 <= tenant.room().bytes;
-            while !fits(self) && !fits(self.swept()) {
-                let path = self.views.last_index(table).expect("an index that is charged");
-                self.slots_where(|query| query.refs.contains(path))
-                    .into_iter()
-                    .for_each(|slot| self.fail_for_bytes(slot));
-            }
+            let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum();
+            self.bound_indexes(view, self.views.tables()[table as usize].present() as i64, growth);
         }
         let table = &mut self.views.store.tables[table as usize];
         // That copies the table, so it waits for changes that are worth it, unless too many are left.
@@ -64,7 +95,7 @@ impl Tenant {
         self
     }
 
-    fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
+    pub(super) fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
         let slots = self.slot_of.values().copied();
         slots.filter(|&slot| self.slots[slot as usize].as_deref().is_some_and(&is_wanted)).collect()
     }
@@ -72,10 +103,7 @@ impl Tenant {
     /// The version that a cache comes to and its update, or else some queries that make that too large.
     fn afford(&self, view: usize, version: u64) -> Result<(u64, Update), Vec<QuerySlot>> {
         let ((cache, paths), room) = (self.views.cache(view), self.room().bytes as usize);
-        let version = version.min(cache.view.latest()).max(cache.version);
-        if let Some(index) = cache.outgrown_index(version, room) {
-            return Err(self.slots_where(|query| self.views.is_indexed_by(&index, &query.refs)));
-        }
+        let version = cache.reachable(version);
         let update = cache.update_to(version, &paths, &self.reads, self.views.budget);
         let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.surcharge(table));
         let room = room + update.lost.iter().map(|row| row_bytes + row.len()).sum::<usize>();
@@ -120,6 +148,15 @@ impl Tenant {
         }
         let most = by_query.values().copied().max();
         by_query.into_iter().filter(|&(_, bytes)| Some(bytes) == most).map(|(slot, _)| slot).collect()
+    }
+
+    /// Has the next commit evaluate a query from scratch, unless that is due already and has not made room.
+    fn rebuild_or_fail(&mut self, slot: QuerySlot) {
+        let Some(query) = self.slots[slot as usize].take_if(|query| query.rebuild.is_none()) else {
+            return self.fail_for_bytes(slot);
+        };
+        self.rebuild_alone(query, slot);
+        self.has_restarted = true;
     }
 
     fn fail_for_bytes(&mut self, slot: QuerySlot) {

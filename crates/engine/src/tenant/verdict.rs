@@ -3,19 +3,26 @@
 //! The verdict comes when the queries have run, and counts no garbage. So it depends neither on their order nor on the
 //! tenant's past. If they need more than the budget, and more than before, those that have grown most fail.
 //!
-//! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free.
+//! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free,
+//! which includes what the changes of the views have added before any query ran.
 
-use std::ops::{Add, Sub};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Add, Sub},
+};
 
 use cutwater_datalog::QueryId;
 
-use super::{Commit, Outcome, Tenant, clamp_amount, query::Query, read_set::QuerySlot, rebuild::Basis};
+use super::{Commit, Outcome, Tenant, blame::ByReaders, clamp_amount, query::Query, rebuild::Basis};
 use crate::budget::{Budget, Limit, Size};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
 const SLACK_SHARE: i64 = 4;
 /// A query that has passed its cut is stopped only at this many times any budget that it is likely to have had.
 const PASSED_BUDGETS: u64 = 2;
+
+/// So many queries fail one by one at a verdict. Each costs a sweep, so further ones fail with all that share their growth.
+const SINGLE_CULPRITS: usize = 8;
 
 /// What some queries need, or may need, or a difference of two such.
 #[derive(Clone, Copy, Default)]
@@ -28,7 +35,7 @@ pub(super) struct Need {
 /// One of the amounts of a need.
 type Measure = fn(Need) -> i64;
 
-/// What a query's run, or a summary that it reads, has added to its tenant's need.
+/// What a query's run, or something that it shares, has added to its tenant's need.
 pub(super) struct Growth {
     pub query: QueryId,
     pub need: Need,
@@ -96,43 +103,53 @@ impl Tenant {
     /// The most that it may take before the verdict.
     pub(super) fn ceiling(&self, basis: Option<Basis>) -> Need {
         let limit = self.limit(basis);
-        limit + self.settled + Need::of_bytes(limit.size.bytes / SLACK_SHARE)
+        limit + self.settled + Need::of_bytes(self.staged_bytes + limit.size.bytes / SLACK_SHARE)
     }
 
-    /// By how much a run may grow it until then. No query alone has more rows than the limit, or a larger answer.
+    /// By how much a run may grow it until then. No query alone has a larger answer than the limit, or gains more rows.
+    /// All the rows that it has may be about to go, in a later stratum than the one that grows.
     pub(super) fn headroom(&self, basis: Option<Basis>, query: Option<&Query>) -> Need {
         let (left, limit) = (self.ceiling(basis) - self.need(), self.limit(basis));
-        let (rows, answer) = query.map_or((0, 0), |query| (query.size.rows, query.answer_bytes));
-        let size = Size { rows: left.size.rows.min(limit.size.rows - rows).max(0), bytes: left.size.bytes.max(0) };
+        let answer = query.map_or(0, |query| query.answer_bytes);
+        let size = Size { rows: left.size.rows.min(limit.size.rows).max(0), bytes: left.size.bytes.max(0) };
         Need { size, answers: left.answers.min(limit.answers - answer).max(0) }
     }
 
     /// Gives the verdict on the queries that have run. Only between steps.
     pub(super) fn settle(&mut self, commit: &mut Commit) {
-        let limit = self.limit(commit.basis.take());
-        while let Some((slot, exceeded)) = self.culprit(limit, commit) {
-            let id = self.slots[slot as usize].as_ref().expect("a query in its slot").id;
-            // It may have replaced a query of its number that failed.
-            commit.outcomes.retain(|(of, outcome)| *of != id || matches!(outcome, Outcome::Failed(_)));
-            commit.outcomes.push((id, Outcome::Failed(self.budget.exceeded(exceeded))));
-            self.remove_query(slot);
+        let (limit, mut shared) = (self.limit(commit.basis.take()), ByReaders::new());
+        for round in 0.. {
+            let together = round >= SINGLE_CULPRITS;
+            let Some((culprits, exceeded)) = self.culprits(limit, commit, &mut shared, together) else { break };
+            // One may have replaced a query of its number that failed.
+            commit.outcomes.retain(|(of, outcome)| !culprits.contains(of) || matches!(outcome, Outcome::Failed(_)));
+            for id in culprits {
+                commit.outcomes.push((id, Outcome::Failed(self.budget.exceeded(exceeded))));
+                self.remove_query(self.slot_of[&id]);
+            }
             self.commit_views();
         }
         commit.growths.clear();
         commit.summary_growths.clear();
-        self.settled = self.need();
+        self.views.take_changed();
+        (self.grown_views, self.freed) = Default::default();
+        (self.settled, self.settled_symbol_bytes, self.staged_bytes) = (self.need(), self.charged_symbol_bytes(), 0);
     }
 
-    /// If the tenant is beyond a limit, the query that has grown most towards it.
-    fn culprit(
+    /// If the tenant is beyond a limit, the query that has grown most towards it. If that was mostly by an index or by
+    /// public keys, and they are to fail `together`, all that need the same, as that goes only with the last of them.
+    fn culprits(
         &mut self,
         limit: Need,
         Commit { growths, summary_growths, .. }: &mut Commit,
-    ) -> Option<(QuerySlot, Limit)> {
+        shared: &mut ByReaders,
+        together: bool,
+    ) -> Option<(BTreeSet<QueryId>, Limit)> {
         if self.need().size.bytes > limit.size.bytes {
             self.sweep_now();
         }
         let excess = self.need() - limit;
+        let new_symbols = self.charged_symbol_bytes().saturating_sub(self.settled_symbol_bytes) as i64;
         let measures: [(Limit, Measure); 3] =
             [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
         measures.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
@@ -144,15 +161,29 @@ impl Tenant {
                     symbols: 0,
                 }));
             }
-            growths.retain(|growth| self.slot_of.contains_key(&growth.query));
-            growths.sort_by_key(|growth| growth.query);
-            let ranked = growths.chunk_by(|a, b| a.query == b.query).map(|own| {
-                let all = own.iter().map(|growth| measure(growth.need)).sum::<i64>();
-                let symbols = own.iter().map(|growth| measure(Need::of_bytes(growth.symbols))).sum::<i64>();
-                (all > symbols, all, own[0].query)
+            growths.extend(self.take_cache_growths(shared));
+            // Who has the last index of a view changes as queries fail.
+            let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
+            for growth in growths.iter().chain(&indexes).filter(|growth| self.slot_of.contains_key(&growth.query)) {
+                let (all, symbols) = sums.entry(growth.query).or_default();
+                *all += measure(growth.need);
+                *symbols += measure(Need::of_bytes(growth.symbols));
+            }
+            // One that has only taken again what it had freed comes last, but does come: no growth stays without a culprit.
+            let ranked = sums.into_iter().filter(|&(_, (all, _))| all > 0).map(|(query, (all, symbols))| {
+                let net = all - self.freed.get(&query).copied().map_or(0, measure);
+                // Its symbols have only replaced others, as far as the tenant's have not grown.
+                let gained = net - (symbols - new_symbols).max(0);
+                (net > 0, gained.max(0), net, query)
             });
-            let (.., query) = ranked.filter(|&(_, all, _)| all > 0).max()?;
-            Some((self.slot_of[&query], exceeded))
+            let (.., net, query) = ranked.max()?;
+            let is_cause = |bytes| together && 2 * measure(Need::of_bytes(bytes)) > net.max(0);
+            let views = self.index_bytes(&self.grown_views).filter(|&(bytes, _)| is_cause(bytes));
+            let users = views.map(|(_, view)| self.users_of_last_index(view)).find(|users| users.contains(&query));
+            let readers = shared.iter().filter(|(readers, _)| readers.binary_search(&query).is_ok());
+            let readers = readers.max_by_key(|&(_, bytes)| bytes).filter(|&(_, &bytes)| is_cause(bytes));
+            let culprits = users.or(readers.map(|(readers, _)| readers.clone())).unwrap_or(vec![query]);
+            Some((culprits.into_iter().filter(|query| self.slot_of.contains_key(query)).collect(), exceeded))
         })
     }
 }

@@ -5,7 +5,8 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
 
-use cutwater_rows::{Changes, Type};
+use cutwater_rows::{Changes, Sign, Type};
+use foldhash::HashMap;
 
 use crate::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size},
@@ -18,7 +19,7 @@ use crate::{
     },
     tenant::{
         cache::{Interest, PublicCache, Update},
-        public::{Columns, PublicView},
+        public::{Columns, PublicView, SharedRow},
         read_set::ReadSet,
     },
 };
@@ -115,8 +116,9 @@ pub(crate) struct Views {
     surcharges: BTreeMap<TableId, usize>,
     /// All the memory that the tenant may have.
     pub budget: usize,
-    /// How many rows have ever been fetched.
+    /// How many rows have ever been fetched, and the memory of the symbols that were new with them.
     pub fetched_rows: usize,
+    pub fetched_symbol_bytes: usize,
 }
 
 impl Views {
@@ -175,9 +177,30 @@ impl Views {
         self.surcharges.get(&table).copied().unwrap_or(0)
     }
 
-    /// The path of the last of a table's indexes.
-    pub fn last_index(&self, table: TableId) -> Option<PathId> {
-        self.paths().filter(|(_, path)| path.table == table).max_by_key(|(_, path)| path.index).map(|(id, _)| id)
+    /// What each row of a view is charged for the indexes that grow with it. Of a public view, those are the shared ones.
+    pub fn index_bytes(&self, view: usize) -> usize {
+        let own = || self.table_of(view).map_or(0, |table| self.surcharge(table));
+        self.caches.get(&view).map_or_else(own, PublicCache::index_bytes)
+    }
+
+    /// The paths that need the last of those indexes.
+    pub fn last_index(&self, view: usize) -> Vec<PathId> {
+        if let Some(cache) = self.caches.get(&view) {
+            let is_last = |key: &Columns| cache.last_index().is_some_and(|last| Arc::ptr_eq(key, last));
+            return paths_into(&self.paths, view).iter().filter(|(_, key)| is_last(key)).map(|&(id, _)| id).collect();
+        }
+        let paths = self.paths().filter(|(_, path)| Some(path.table) == self.table_of(view));
+        Vec::from_iter(paths.max_by_key(|(_, path)| path.index).map(|(id, _)| id))
+    }
+
+    /// The rows that each cache has gained or lost since the last call.
+    pub fn take_changed(&mut self) -> Vec<(usize, HashMap<SharedRow, Sign>)> {
+        let changed = self.caches.iter_mut().map(|(&view, cache)| (view, std::mem::take(&mut cache.changed)));
+        changed.filter(|(_, rows)| !rows.is_empty()).collect()
+    }
+
+    fn table_of(&self, view: usize) -> Option<TableId> {
+        self.numbers.binary_search_by_key(&view, |&(view, _)| view).ok().map(|at| self.numbers[at].1)
     }
 
     /// The tables of the views that are the tenant's own.
@@ -261,8 +284,10 @@ impl Views {
             if changes.is_empty() {
                 continue;
             }
+            let symbol_bytes = symbols.bytes();
             let rows = add_and_list(&mut self.store.tables[table as usize], changes, (symbols, Parallelism::default()));
             self.fetched_rows += rows.len();
+            self.fetched_symbol_bytes += symbols.bytes() - symbol_bytes;
             let summaries = self.store.summaries.iter().filter(|summary| summary.shape.source == table).count();
             let growth = self.store.extend_summaries(table, &rows, symbols).max(0) as usize;
             let growth = growth + rows.len() * self.surcharges.get(&table).unwrap_or(&0);
@@ -325,11 +350,6 @@ impl Views {
             }
         }
         self.caches.iter_mut().for_each(|(&view, cache)| cache.release_indexes(&paths_into(&self.paths, view)));
-    }
-
-    /// Whether a query with these references reads a public view through an index.
-    pub fn is_indexed_by(&self, index: &Columns, refs: &PathRefs) -> bool {
-        refs.0.iter().filter_map(|&path| self.path(path).public.as_ref()).any(|(_, key)| Arc::ptr_eq(key, index))
     }
 
     /// Whether a query with these references reads a table.

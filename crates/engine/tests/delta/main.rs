@@ -15,6 +15,7 @@ mod queries;
 mod rebuilds;
 mod sharing;
 mod subsumption;
+mod verdicts;
 
 use cutwater_datalog::{Plan, QueryId, compile_query, plan::Column};
 use cutwater_engine::{Basis, Budget, Evaluator, Interest, Outcome, PublicView, Tenant, Transaction};

@@ -1,0 +1,203 @@
+//! Whom the growth of a cache or an index ends. The model is a tenant without limits that starts at the cut in question.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::*;
+
+const BYTES: u64 = 256 << 10;
+const SMALL: Budget = Budget { rows: 100_000, bytes: BYTES, work: 100_000_000 };
+const WIDE: usize = 3;
+
+/// Each row of `step` is in a group, of which one query reads each. `shared` and `score` are public.
+const QUERIES: [&str; 8] = [
+    "answer(n) :- step(0, n).",
+    "answer(n) :- step(1, n). answer(n) :- step(2, key), shared(key, n), n < 3.",
+    "answer(n) :- step(3, key), shared(key, n), n < 3.",
+    "answer(n) :- step(4, n), !shared(-1, n).",
+    r#"answer(n) :- step(4, n), !score("none", n)."#,
+    "answer(n) :- step(5, n), score(text, n), strlen(text) < 3.",
+    "answer(n) :- step(6, n).",
+    "answer(n) :- wide(n, -1, _, _, _, _); wide(n, _, -1, _, _, _); wide(n, _, _, -1, _, _); wide(n, _, _, _, -1, _);
+        wide(n, _, _, _, _, -1); wide(-1, n, _, _, _, _); wide(-1, -1, n, _, _, _); wide(-1, _, -1, n, _, _);
+        wide(-1, _, _, -1, n, _); wide(-1, _, _, _, -1, n); wide(n, -1, -1, _, _, _); wide(n, -1, _, -1, _, _).",
+];
+
+/// For a view and a key, the numbers that its rows have.
+type State = BTreeMap<(usize, usize), std::ops::Range<usize>>;
+
+fn difference(view: usize, from: &State, to: &State) -> Changes {
+    let row = |sign, key, n| match view {
+        SCORE => format!("{sign}a text of some length {key} {n},{key}"),
+        WIDE => format!("{sign}{n},0,0,0,0,0"),
+        _ => format!("{sign}{key},{n}"),
+    };
+    let only_in = |sign, one: &State, other: &State| {
+        let rows =
+            one.iter().filter(|(key, _)| key.0 == view).flat_map(|(key, all)| all.clone().map(move |n| (key, n)));
+        let rows = rows.filter(|(key, n)| !other.get(key).is_some_and(|all| all.contains(n)));
+        Vec::from_iter(rows.map(|(key, n)| row(sign, key.1, n)))
+    };
+    changes([only_in('-', from, to), only_in('+', to, from)].concat())
+}
+
+#[derive(Default)]
+struct World {
+    states: Vec<State>,
+    publics: [PublicView; 2],
+}
+
+impl World {
+    fn cut(&mut self, changed: impl IntoIterator<Item = ((usize, usize), std::ops::Range<usize>)>) -> usize {
+        if self.states.is_empty() {
+            self.states.push(State::new());
+        }
+        let (cut, mut state) = (self.states.len(), self.states.last().unwrap().clone());
+        state.extend(changed);
+        for (view, public) in [SCORE, SHARED].into_iter().zip(&self.publics) {
+            public.publish(cut as u64, [difference(view, &self.states[cut - 1], &state)].iter());
+        }
+        self.states.push(state);
+        cut
+    }
+
+    /// Takes a tenant from one cut to another. Returns the queries that end.
+    fn advance(&self, tenant: &mut Tenant, from: usize, to: usize) -> Vec<u64> {
+        tenant.advance_public(to as u64);
+        for view in [STEP, WIDE] {
+            tenant.change(view, &difference(view, &self.states[from], &self.states[to]));
+        }
+        ended(tenant)
+    }
+
+    fn tenant(&self, budget: Budget, cut: usize, queries: impl IntoIterator<Item = u64>) -> Tenant {
+        let mut tenant = Tenant::new(budget);
+        [SCORE, SHARED].into_iter().zip(&self.publics).for_each(|(view, public)| tenant.share(view, public));
+        self.advance(&mut tenant, 0, cut);
+        queries.into_iter().for_each(|query| add(&mut tenant, query, "n: number", QUERIES[query as usize]));
+        assert_eq!(ended(&mut tenant), [0; 0]);
+        tenant
+    }
+}
+
+fn ended(tenant: &mut Tenant) -> Vec<u64> {
+    let outcomes = tenant.commit(u64::MAX).unwrap().into_iter();
+    outcomes.filter(|(_, outcome)| matches!(outcome, Outcome::Failed(_))).map(|(query, _)| query.0).collect()
+}
+
+/// Which of some queries end with the second of two cuts.
+fn ends<const A: usize, const B: usize>(
+    queries: &[u64],
+    before: [((usize, usize), std::ops::Range<usize>); A],
+    after: [((usize, usize), std::ops::Range<usize>); B],
+) -> Vec<u64> {
+    let mut world = World::default();
+    let (from, to) = (world.cut(before), world.cut(after));
+    world.advance(&mut world.tenant(SMALL, from, queries.iter().copied()), from, to)
+}
+
+#[test]
+fn what_a_cache_gains_is_the_growth_of_all_its_readers() {
+    let grown = || [((SHARED, 1), 0..5000), ((STEP, 0), 0..2500)];
+    assert_eq!(ends(&[0, 2], [((STEP, 3), 1..2)], grown()), [2]);
+    let first_searches = [((STEP, 2), 1..2), ((STEP, 3), 1..2), ((STEP, 0), 0..2500)];
+    assert_eq!(ends(&[0, 1, 2], [((SHARED, 1), 0..5000)], first_searches), [1, 2]);
+}
+
+#[test]
+fn rows_of_a_cache_that_replace_others_are_no_growth() {
+    let before = [((STEP, 5), 1..2), ((SCORE, 1), 1000..3000)];
+    assert_eq!(ends(&[0, 5], before, [((SCORE, 1), 3000..5001), ((STEP, 0), 0..3000)]), [0]);
+}
+
+#[test]
+fn what_an_index_gains_is_the_growth_of_its_users() {
+    assert_eq!(ends(&[0, 3], [], [((SHARED, 1), 0..3500), ((STEP, 0), 0..2500)]), [3]);
+    assert_eq!(ends(&[0, 7], [], [((WIDE, 0), 0..3500), ((STEP, 0), 0..2500)]), [7]);
+}
+
+#[test]
+fn the_users_of_an_index_that_does_not_fit_end_together() {
+    let mut world = World::default();
+    let (from, to) = (world.cut([]), world.cut([((SHARED, 1), 0..4000)]));
+    let mut tenant = world.tenant(SMALL, from, [0]);
+    (10..110).for_each(|query| add(&mut tenant, query, "n: number", QUERIES[3]));
+    assert_eq!(ended(&mut tenant), [0; 0]);
+    assert_eq!(world.advance(&mut tenant, from, to), Vec::from_iter(10..110));
+}
+
+#[test]
+fn so_do_the_readers_of_a_key() {
+    let mut world = World::default();
+    let (from, to) = (world.cut([((STEP, 3), 1..2)]), world.cut([((SHARED, 1), 0..4000), ((STEP, 0), 0..1000)]));
+    let mut tenant = world.tenant(SMALL, from, [0]);
+    (10..110).for_each(|query| add(&mut tenant, query, "n: number", QUERIES[2]));
+    assert_eq!(ended(&mut tenant), [0; 0]);
+    assert_eq!(world.advance(&mut tenant, from, to), Vec::from_iter(10..110));
+}
+
+#[test]
+fn an_index_may_grow_into_the_room_that_its_cut_frees() {
+    let (full, empty) = (((STEP, 0), 0..5000), ((STEP, 0), 0..0));
+    assert_eq!(ends(&[0, 3], [full.clone()], [empty.clone(), ((SHARED, 1), 0..3000)]), [0; 0]);
+    assert_eq!(ends(&[0, 7], [full], [empty, ((WIDE, 0), 0..3000)]), [0; 0]);
+    assert_eq!(ends(&[3, 4], [((SHARED, 1), 0..3000)], [((SHARED, 1), 0..0), ((SCORE, 1), 0..3000)]), [0; 0]);
+}
+
+#[test]
+fn a_change_of_a_views_size_wakes_nobody_for_an_index() {
+    let (public, mut tenant) = (PublicView::default(), Tenant::new(SMALL));
+    tenant.share(SHARED, &public);
+    add(&mut tenant, 0, "n: number", QUERIES[3]);
+    commit(&mut tenant);
+    assert_eq!(tenant.take_interests(), []);
+}
+
+#[test]
+fn a_tenant_that_fits_loses_nothing_and_any_other_ends_within_its_budget_as_its_copy_does() {
+    let seeds = std::env::var("SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    let (mut fitted, mut exceeded) = (0, 0);
+    for seed in 0..seeds {
+        let (random, mut world) = (&mut fastrand::Rng::with_seed(seed), World::default());
+        let mut live = BTreeSet::from_iter((0..QUERIES.len() as u64).filter(|_| random.u8(..3) > 0));
+        let first = world.cut([]);
+        let mut tenant = world.tenant(SMALL, first, live.clone());
+        for _ in 0..8 {
+            // A cut frees about as much as it takes, so that the order of the two matters.
+            let large = world.states.last().unwrap().iter().filter(|(_, rows)| rows.len() > 1);
+            let mut changed = Vec::from_iter(large.filter(|_| random.u8(..3) > 0).map(|(&key, _)| (key, 0..0)));
+            changed.extend((0..random.usize(2..7)).map(|_| random_change(random)));
+            let cut = world.cut(changed);
+            let model = world.tenant(Budget::default(), cut, live.clone());
+            let mut copy = world.tenant(SMALL, cut - 1, live.clone());
+            let (ended, context) = (world.advance(&mut tenant, cut - 1, cut), format!("cut {cut} of seed {seed}"));
+            assert_eq!(ended, world.advance(&mut copy, cut - 1, cut), "{context}");
+            let fits = model.usage().bytes <= BYTES;
+            assert_eq!(ended.is_empty(), fits, "{context}: {ended:?} of {live:?} need {:?}", model.usage());
+            *(if fits { &mut fitted } else { &mut exceeded }) += 1;
+            live.retain(|query| !ended.contains(query));
+            assert!(tenant.usage().bytes <= BYTES, "{context}");
+            assert!(world.tenant(Budget::default(), cut, live.clone()).usage().bytes <= BYTES, "{context}");
+            for &query in &live {
+                assert_eq!(
+                    written(&tenant.answer(QueryId(query))),
+                    written(&model.answer(QueryId(query))),
+                    "{context}"
+                );
+            }
+        }
+    }
+    assert!(fitted > seeds && exceeded > seeds / 2, "{fitted} cuts fitted, and {exceeded} did not");
+}
+
+fn random_change(random: &mut fastrand::Rng) -> ((usize, usize), std::ops::Range<usize>) {
+    let (key, start) = (random.usize(..3), random.usize(..2) * 2000);
+    let most = [300, 3000, 4000, 4000, 7000][random.usize(..5)];
+    let rows = start..start + random.usize(..most);
+    match random.u8(..10) {
+        0..3 => ((STEP, [2, 3, 5][random.usize(..3)]), key..key + 1),
+        3..6 => ((STEP, [0, 1, 4, 6][random.usize(..4)]), rows),
+        6..8 => ((SHARED, key), rows),
+        8 => ((SCORE, key), rows),
+        _ => ((WIDE, 0), rows),
+    }
+}
