@@ -236,9 +236,9 @@ pub struct Relation {
     pub name: String,
     /// Its columns, in order.
     pub columns: Vec<Column>,
-    /// The names of its key's columns, if it has a key.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub key: Vec<String>,
+    /// The names of its key's columns, if it has a key. Under one without columns it has at most one row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<Vec<String>>,
 }
 
 /// Rules over sources and other programs.

@@ -150,7 +150,7 @@ mod tests {
     fn check(format: Format, text: &str) -> String {
         let column = |name: &str, kind| Column { name: name.into(), kind, is_key: false };
         let columns = vec![column("vm", ColumnType::Symbol), column("port", ColumnType::Number)];
-        let (relation, mut rows) = (Relation { name: "open".into(), columns }, Vec::new());
+        let (relation, mut rows) = (Relation { name: "open".into(), columns, has_key: false }, Vec::new());
         let outcome = read(text.as_bytes(), format, &relation, |row| {
             rows.push(row);
             Ok(())

@@ -17,6 +17,8 @@ pub struct Relation {
     pub name: String,
     /// Its columns, in order.
     pub columns: Vec<Column>,
+    /// Whether the network file gives it a key, which may have no columns.
+    pub has_key: bool,
 }
 
 /// A column of a [`Relation`].
@@ -56,14 +58,14 @@ impl Relation {
     fn new(status::Relation { name, columns, key }: status::Relation) -> Relation {
         let column = |status::Column { name, r#type }| Column {
             kind: if r#type == "number" { ColumnType::Number } else { ColumnType::Symbol },
-            is_key: key.contains(&name),
+            is_key: key.as_ref().is_some_and(|key| key.contains(&name)),
             name,
         };
-        Relation { name, columns: columns.into_iter().map(column).collect() }
+        Relation { name, columns: columns.into_iter().map(column).collect(), has_key: key.is_some() }
     }
 
-    /// Whether the network file gives it a key.
-    pub fn has_key(&self) -> bool {
+    /// Whether it has a key that tells rows apart. Only such a key can stand for the keys of another system.
+    pub fn has_key_columns(&self) -> bool {
         self.columns.iter().any(|column| column.is_key)
     }
 
@@ -78,8 +80,7 @@ impl Relation {
 
     /// What deletes the row with the same key: null in all other columns. Without a key that is the row itself.
     pub(crate) fn key_of(&self, row: &Row) -> Row {
-        let has_key = self.has_key();
-        let value = |(value, column): (&Value, &Column)| match column.is_key || !has_key {
+        let value = |(value, column): (&Value, &Column)| match column.is_key || !self.has_key {
             true => value.clone(),
             false => Value::Null,
         };

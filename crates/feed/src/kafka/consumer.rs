@@ -133,6 +133,15 @@ impl Brokers {
         ask().inspect_err(|_| self.log_errors()).with_context(|| Unanswered(format!("topic `{topic}`")))
     }
 
+    /// A leader that has not heard of its successor gives a reader no error, and no more records. So that asks all brokers
+    /// too. Its requests wait behind its long polls, and the library heeds their answers though nobody waits for them.
+    pub(super) fn redirect(&self, reader: &Reader, topic: &str) {
+        if let Ok(metadata) = self.metadata.fetch_metadata(Some(topic), REFRESH_TIMEOUT) {
+            let brokers = Vec::from_iter(metadata.brokers().iter().map(|broker| broker.id()));
+            _ = describe(reader.0.client(), &brokers, topic, Duration::ZERO);
+        }
+    }
+
     pub(super) fn configuration(&self, topic: &str) -> Result<BTreeMap<String, String>> {
         let answer = configuration(self.metadata.client(), topic, REQUEST_TIMEOUT);
         answer.with_context(|| Unanswered(format!("the configuration of topic `{topic}`")))

@@ -77,7 +77,9 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
         let mut sink = Sink::open_for_feed(client, source, &relations)?;
         let error = loop {
             let Err(error) = Feed::start(&mut sink, options, resnapshot, lapsed.clone()).and_then(Feed::stream);
-            if !(error.is::<Unanswered>() && (has_begun || is_passing(&error))) {
+            // The brokers have then answered once, so the options are right.
+            has_begun |= is_passing(&error);
+            if !(error.is::<Unanswered>() && has_begun) {
                 break error;
             }
             tracing::warn!("waiting for Kafka: {error:#}");
@@ -198,7 +200,7 @@ impl<'a> Feed<'a> {
 
     fn step(&mut self, reader: &Reader) -> Result<()> {
         self.read(reader)?;
-        match self.look_up() {
+        match self.look_up(reader) {
             Err(error) if error.is::<Unanswered>() => {
                 self.report(|_| format!("waiting for Kafka: {error:#}"));
                 thread::sleep(IDLE_POLL);
@@ -255,10 +257,11 @@ impl<'a> Feed<'a> {
     }
 
     /// Asks the brokers what is needed to go on. Nothing is read meanwhile, so their answers are later than every record.
-    fn look_up(&mut self) -> Result<()> {
+    fn look_up(&mut self, reader: &Reader) -> Result<()> {
         if self.checked.elapsed() >= CHECK_INTERVAL {
             self.brokers.log_errors();
             self.check_topics()?;
+            self.topics.keys().for_each(|name| self.brokers.redirect(reader, name));
             self.pass_over_removed_records()?;
             self.renew_leases()?;
             if self.checked.elapsed() >= LONG_ABSENCE {
@@ -394,7 +397,7 @@ impl<'a> Feed<'a> {
 
 /// For how long the topic keeps tombstones, if it removes them and they could delete a row.
 fn retention(brokers: &Brokers, name: &str, topic: &Topic) -> Result<Option<u64>> {
-    Ok(if topic.relation.has_key() { tombstones::retention(&brokers.configuration(name)?) } else { None })
+    Ok(if topic.relation.has_key_columns() { tombstones::retention(&brokers.configuration(name)?) } else { None })
 }
 
 /// Gives the checkpoint to go on from, or `None` if there must be a snapshot, and that would lose no record.

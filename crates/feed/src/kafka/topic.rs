@@ -64,7 +64,7 @@ impl Topic {
 
     /// An error names the column, if one is at fault.
     pub(super) fn convert(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> Result<Change> {
-        let key = key.filter(|_| self.relation.has_key()).map(|key| self.convert_key(key)).transpose()?;
+        let key = key.filter(|_| self.relation.has_key_columns()).map(|key| self.convert_key(key)).transpose()?;
         let Some(value) = value else {
             let key = key.context("a tombstone needs a key, and so does its relation")?;
             self.relation.check_size(&key)?;
@@ -176,7 +176,7 @@ mod tests {
     fn convert(keys: &[&str], key: Option<&str>, value: Option<&str>) -> String {
         let columns = [("name", ColumnType::Symbol), ("zone", ColumnType::Symbol), ("port", ColumnType::Number)]
             .map(|(name, kind)| Column { name: name.into(), kind, is_key: keys.contains(&name) });
-        let relation = Relation { name: "vm".into(), columns: columns.into() };
+        let relation = Relation { name: "vm".into(), columns: columns.into(), has_key: !keys.is_empty() };
         let topic = Topic::new(relation, &[("vm.zone".into(), "none".into())]).unwrap();
         match topic.convert(key.map(str::as_bytes), value.map(str::as_bytes)) {
             Ok(Change::Upsert(row)) => format!("+{}", json!(row)),

@@ -177,8 +177,9 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
 
 pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Relation> {
     let describe = |(index, relation): (usize, &cutwater_datalog::plan::Relation)| {
-        let key = source.keys.get(&index).into_iter().flatten().map(|&column| relation.columns[column].name.clone());
-        Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key: key.collect() }
+        let name = |&column: &usize| relation.columns[column].name.clone();
+        let key = source.keys.get(&index).map(|columns| columns.iter().map(name).collect());
+        Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key }
     };
     source.schema().map(describe).collect()
 }

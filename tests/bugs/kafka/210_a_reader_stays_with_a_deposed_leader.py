@@ -1,9 +1,5 @@
 """Bug 210. A broker has not heard that it no longer leads a partition, and the feed reads from it. A transaction at the new leader must come within 20 s.
 With CONTROL=1 it has heard."""
-import sys
-from pathlib import Path
-
-sys.path.append(str(Path(__file__).parent.parent))
 from kafkakit import *
 
 kafka = Kafka(1, 2)
