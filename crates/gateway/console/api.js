@@ -9,9 +9,9 @@ const SUBJECT = /^(operator|monitor|(tenant|source):.+)$/;
 
 /** The cluster said no, or ended a watch. Any other error leaves the outcome unknown. */
 export class Refusal extends Error {
-  constructor({ code, detail, errors }) {
+  constructor({ code, detail, errors, status }) {
     super(detail);
-    Object.assign(this, { code, errors });
+    Object.assign(this, { code, errors, status });
   }
 }
 
@@ -93,7 +93,9 @@ export async function* watch(query, signal) {
         yield { kind: event, cursor: id, ...data };
       }
     } catch (error) {
-      if (error instanceof Refusal && !signal.aborted) throw error;
+      // A stream that is lost counts against the quota for a while.
+      const isCrowded = error.status === 429 && parameters.has("after");
+      if (error instanceof Refusal && !isCrowded && !signal.aborted) throw error;
     }
     if (!signal.aborted) yield { kind: "broken" };
     await sleep(RETRY_AFTER_MS);

@@ -3,7 +3,8 @@
 //! In Raft a client tries a server and is redirected (Ongaro's dissertation, §6.2). This one keeps a link to every
 //! replica, and each announces which logs it leads. So it never waits for a leader that is dead, paused or partitioned:
 //! it fails over as soon as the successor announces itself. A request is sent a second time only if it is known to have
-//! had no effect, or if it is idempotent. Otherwise its reply is [`Reply::Unknown`].
+//! had no effect, or if it is idempotent. Otherwise its reply is [`Reply::Unknown`]. So it is if a request that was sent twice
+//! meets a refusal that the first attempt may have escaped, or caused.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -12,7 +13,7 @@ use std::{
 };
 
 use cutwater_protocol::log::{
-    Overload, Reply, Request,
+    Command, Overload, Reply, Request,
     envelope::{Call, Notice},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
@@ -65,6 +66,8 @@ struct Pending<T> {
     final_deadline: Instant,
     /// Who may be acting on it.
     sent_to: Option<Leader>,
+    /// Whether an earlier leader may have acted on it.
+    is_in_doubt: bool,
 }
 
 impl<T> Client<T> {
@@ -103,7 +106,8 @@ impl<T> Client<T> {
         let id = self.next_id;
         let deadline = io.now() + timeout;
         let leader = self.leader(request.log());
-        let mut pending = Pending { tag, request, weight, deadline, final_deadline: deadline, sent_to: None };
+        let mut pending =
+            Pending { tag, request, weight, deadline, final_deadline: deadline, sent_to: None, is_in_doubt: false };
         pending.send(io, id, leader);
         self.next_id += 1;
         self.pending_bytes += weight;
@@ -192,6 +196,7 @@ impl<T> Client<T> {
                 continue;
             }
             if pending.sent_to.is_none() || pending.request.is_idempotent() {
+                pending.is_in_doubt |= pending.sent_to.is_some();
                 pending.send(io, id, leader);
             } else if timeout < pending.deadline {
                 self.deadlines.remove(&(pending.deadline, id));
@@ -205,6 +210,7 @@ impl<T> Client<T> {
         let Some(pending) = self.pending.remove(&id) else { return };
         self.deadlines.remove(&(pending.deadline, id));
         self.pending_bytes -= pending.weight;
+        let reply = if pending.is_in_doubt && leaves_doubt(&pending.request, &reply) { Reply::Unknown } else { reply };
         self.replies.push_back((pending.tag, reply));
     }
 }
@@ -216,6 +222,15 @@ impl<T> Pending<T> {
             io.send(link, &Call::Ask { id, term, request: &self.request });
         }
     }
+}
+
+/// Whether a request can get this refusal though an earlier attempt at it has taken effect.
+fn leaves_doubt(request: &Request, reply: &Reply) -> bool {
+    matches!(
+        (request, reply),
+        (Request::Write { .. } | Request::Change(Command::SetCatalog(_)), Reply::Conflict)
+            | (Request::Change(Command::Acknowledge { .. }), Reply::NoSuchQuery(_) | Reply::Gone)
+    )
 }
 
 /// Of the replicas that say that they lead a log, the one with the latest term.

@@ -236,7 +236,7 @@ pub(crate) mod tests {
     use cutwater_protocol::log::Transaction;
     use cutwater_rows::Sign;
     use cutwater_runtime::simulated::World;
-    use cutwater_topology::{Placement, Publisher};
+    use cutwater_topology::{Placement, ProgramId, Publisher};
 
     use super::*;
     use crate::{
@@ -249,7 +249,7 @@ pub(crate) mod tests {
     /// A replica that is cut off from the others serves the epoch before `trust-disk`, whose first cut lacks the trigger.
     #[test]
     fn a_failed_program_recovers_although_its_trials_have_read_an_earlier_epoch() {
-        for seat in 0..3 {
+        for (seat, hears_only_stale) in (0..3).flat_map(|seat| [(seat, true), (seat, false)]) {
             let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
             let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
             let views = vec![View { from: vec![(1, 0)], public: true }];
@@ -271,6 +271,12 @@ pub(crate) mod tests {
                 cluster.world().heal();
                 for (from, to) in [(stale, trusted), (trusted, stale), (stale, third), (third, stale)] {
                     cluster.world().block(from, to);
+                }
+                if hears_only_stale {
+                    // The program still hears of the change. But only the stale replica answers its trial's survey of the epochs.
+                    let program = cluster.layout.copies(Publisher::Program(ProgramId(0)))[0];
+                    cluster.sleep(STANDING_TIME).await;
+                    [trusted, third].into_iter().for_each(|replica| cluster.world().block(program, replica));
                 }
                 write(cluster, Sign::Insert, &[["a", "change", "brings a trial"]]).await;
                 cluster.sleep(STANDING_TIME).await;

@@ -24,12 +24,16 @@ use crate::{
 
 /// Long enough for an election and a checkpoint.
 const TERM_TIME: Duration = Duration::from_secs(4);
+/// How the name of the file begins by which a log server marks its folder as replaced.
+const MARK: &str = "replaced-";
 
 /// What these faults have done in a run.
 #[derive(Default)]
 pub(crate) struct Impostors {
     /// The other clusters whose disks have been used.
     clusters: RefCell<BTreeSet<ClusterId>>,
+    /// The machines that have a twin, or whose seat was given up as replaced while they had one.
+    may_retire: RefCell<BTreeSet<NodeId>>,
     twins_started: Cell<u32>,
     twins_ended: Cell<u32>,
 }
@@ -47,13 +51,27 @@ impl Impostors {
 impl Cluster {
     /// Does what a log server that has stood aside asks of the operator.
     pub(crate) fn follow_advice(&self, machine: NodeId) {
+        self.assert_not_wrongly_retired(machine);
         if self.cluster_of(machine).is_some_and(|it| self.impostors.clusters.borrow().contains(&it)) {
             self.world().kill(machine);
             self.world().disk(machine).wipe();
         }
         let world = self.world();
-        let marks = world.disk(machine).list().into_iter().flatten().filter(|name| name.starts_with("replaced-"));
+        let marks = world.disk(machine).list().into_iter().flatten().filter(|name| name.starts_with(MARK));
         marks.for_each(|mark| _ = world.disk(machine).remove(&mark));
+    }
+
+    /// A mark that was rightly made may come back at any time: with an old disk, or as its removal is not synced.
+    fn assert_not_wrongly_retired(&self, machine: NodeId) {
+        assert!(
+            self.impostors.may_retire.borrow().contains(&machine) || !self.has_retired(machine),
+            "{machine:?} stands aside as replaced, though no other machine had its name"
+        );
+    }
+
+    /// Whether a machine has ever stopped for a mark, which its error names.
+    fn has_retired(&self, machine: NodeId) -> bool {
+        self.world().fatal_errors().iter().any(|(node, why)| *node == machine && why.contains(MARK))
     }
 
     fn cluster_of(&self, machine: NodeId) -> Option<ClusterId> {
@@ -105,6 +123,8 @@ impl Nemesis<'_> {
         let [old, misled, _] = replicas;
         self.announce(Fault::ReplacedHost, &[old]);
         impostors.twins_started.update(|count| count + 1);
+        cluster.assert_not_wrongly_retired(old);
+        impostors.may_retire.borrow_mut().insert(old);
         let (new, dialers) = (cluster.start_twin(old), cluster.machines());
         cluster.world().isolate(&[old]);
         cluster.world().break_links(old, 1.0);
@@ -129,6 +149,9 @@ impl Nemesis<'_> {
         others.iter().for_each(|&dialer| cluster.world().point(dialer, old));
         impostors.twins_ended.update(|count| count + 1);
         self.heal(&[old], true);
+        if !cluster.has_retired(old) && !cluster.has_retired(new) {
+            impostors.may_retire.borrow_mut().remove(&old);
+        }
     }
 }
 

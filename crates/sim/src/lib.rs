@@ -22,6 +22,8 @@ mod explanations;
 mod failures;
 #[cfg(test)]
 mod forks;
+#[cfg(test)]
+mod freshness;
 mod history;
 mod hosts;
 mod impostors;

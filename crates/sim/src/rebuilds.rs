@@ -27,7 +27,7 @@ const MOMENT: Duration = Duration::from_millis(100);
 const ROW: [&str; 3] = ["a row", "that is longer than", "the smallest step"];
 
 /// Two copies of a program that passes its input on to a view, in small steps. Gives the workers of the first too.
-fn start(workers: u32) -> (Cluster, Vec<NodeId>) {
+pub(crate) fn start(workers: u32) -> (Cluster, Vec<NodeId>) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: true }];
     let views = vec![View { from: vec![(1, 0)], public: true }];
@@ -51,17 +51,34 @@ fn rebuild(cluster: &Cluster, node: NodeId) {
 /// The copy has passed over the gap's first cut, and is still busy with an earlier one when it hears that the gap is forgotten.
 #[test]
 fn a_copy_that_was_about_to_enter_a_forgotten_gap_misses_no_row() {
+    stall_until_a_gap_is_forgotten(true);
+}
+
+#[test]
+fn a_copy_that_loads_until_a_gap_is_forgotten_misses_no_row() {
+    stall_until_a_gap_is_forgotten(false);
+}
+
+fn stall_until_a_gap_is_forgotten(has_loaded: bool) {
     let (cluster, first) = &start(1);
     let (slow, stall) = (first[0], 8 * RETENTION);
     cluster.block_on(async {
         let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
         ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
+        if has_loaded {
+            cluster.sleep(RETENTION).await;
+        }
         write(cluster, Sign::Insert, &[ROW]).await;
-        cluster.sleep(RETENTION).await;
+        cluster.sleep(if has_loaded { 3 * MOMENT } else { RETENTION }).await;
         write(cluster, Sign::Insert, &[TRIGGER, ["the", "gap's", "first cut"]]).await;
         await_failures(cluster, 1).await;
 
         rebuild(cluster, slow);
+        if has_loaded {
+            // A copy takes in no cut while it loads. So it is the job after its load that stalls, which is that of the row.
+            cluster.world().delay_jobs(slow, 10 * MOMENT);
+            cluster.sleep(5 * MOMENT).await;
+        }
         cluster.world().delay_jobs(slow, stall);
         cluster.sleep(10 * MOMENT).await;
         cluster.world().delay_jobs(slow, Duration::ZERO);
@@ -85,6 +102,8 @@ fn a_copy_that_was_about_to_enter_a_forgotten_gap_misses_no_row() {
         let at_least = vec![(SourceId(0), Position(4))];
         assert_eq!(rows(first_event(cluster, "ada", WatchStart::Answer { at_least }).await.1).len(), 3);
     });
+    let has_stopped = cluster.world().fatal_errors().iter().any(|(_, why)| why.contains("was about to enter"));
+    assert!(has_stopped || !has_loaded, "the story no longer comes to its point");
 }
 
 /// It hears late that it has been replaced: after each of its steps with a later cut in turn.

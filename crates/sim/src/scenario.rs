@@ -4,11 +4,16 @@
 //! Groce et al., 2012), since a cluster that suffers all at once gets too little done to go wrong. In a phase of recovery,
 //! every node must come back and catch up.
 
-use std::time::Duration;
+use std::{future::Ready, time::Duration};
 
+use cutwater_compute::QueryEvaluator;
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request};
-use cutwater_protocol::log::{NodeStatus, Status};
+use cutwater_protocol::{
+    Cut,
+    log::{NodeStatus, Status},
+    report::Report,
+};
 use cutwater_runtime::{
     NodeId,
     simulated::{Latencies, World},
@@ -36,6 +41,8 @@ pub(crate) const TENANTS: [&str; 3] = ["ada", "bob", "cy"];
 
 /// How long a cluster in which all is healed may take over anything.
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// A hold on the floor is waited for like any lag, until only so much of that time is left.
+const LAST_LOOKS: Duration = Duration::from_secs(5);
 /// After this long, a link that died in a phase of faults has been noticed.
 const SETTLING_TIME: Duration = Duration::from_secs(11);
 /// In some runs one symbol is this long, so that a few rows fill a chunk, a block and a piece.
@@ -155,7 +162,7 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         producer: producer.map(String::from),
         symbols: &symbols,
     };
-    // The indexes 2 and 3 are those of the subscribers that come afterwards.
+    // The indexes 2, 3 and 7 are those of the subscribers that come afterwards.
     let owners = if cluster.spec.has_one_tenant {
         [0, 1, 4, 5, 6].map(|index| (TENANTS[0], index))
     } else {
@@ -183,10 +190,11 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
     let positions = Vec::from_iter(sources.iter().map(|&source| (source, cluster.history().position(source))));
     join_all(subscribers.iter_mut().map(|subscriber| task(subscriber.catch_up(&positions)))).await;
 
+    let mut has_faults = false;
     if cluster.spec.failures != Failures::Never {
         let writers = sources.iter().map(|&source| writer(&mut rng, source, Some("outlasted"))).collect();
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[0], 3);
-        let has_faults = rng.bool();
+        has_faults = rng.bool();
         outlast_a_failure(writers, subscriber, has_faults.then(|| suffer_while_waiting(cluster, rng.fork()))).await;
     }
 
@@ -204,6 +212,13 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         let writer = writer(&mut rng, source, Some("partly restored"));
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[2], 2);
         restore_some_logs(&mut rng, writer, subscriber).await;
+    }
+
+    // Those faults may have ended the waiting watch. So another waits without any, and must stay open.
+    if has_faults {
+        let writers = sources.iter().map(|&source| writer(&mut rng, source, Some("outlasted again"))).collect();
+        let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[0], 7);
+        outlast_a_failure(writers, subscriber, None::<Ready<()>>).await;
     }
 }
 
@@ -301,8 +316,13 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     let most = cluster.history().forks.max(forks);
     cluster.history().forks = most;
     fail_on_timeout(cluster, "a node does not catch up");
-    let passed = |node: &NodeStatus| node.report.progress.is_some_and(|progress| progress.needs > cut);
-    let straggler = |Status { nodes, .. }| nodes.into_iter().find(|(_, node)| !node.as_ref().is_some_and(passed));
+    let last_looks = cluster.now() + TIMEOUT - LAST_LOOKS;
+    let passed = |id, NodeStatus { report, .. }: &NodeStatus| {
+        report.progress.is_some_and(|progress| progress.needs > cut)
+            || cluster.now() >= last_looks && only_awaits_room(cluster, id, report, cut)
+    };
+    let straggler =
+        |Status { nodes, .. }| nodes.into_iter().find(|(id, node)| !node.as_ref().is_some_and(|it| passed(*id, it)));
     while let Some(straggler) = straggler(status().await) {
         tracing::info!("{:?} waits for {straggler:?}", cluster.now());
         cluster.sleep(Duration::from_millis(500)).await;
@@ -317,6 +337,16 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     while cluster.closing.get() && cluster.retention < SETTLING_TIME && has_replaced() {
         cluster.sleep(Duration::from_millis(500)).await;
     }
+}
+
+/// Whether an evaluator and all its tenants are past a cut, and it holds the floor only until there is room for a gap's answers.
+/// That may last until the floor has come to the hold, and so for a retention.
+fn only_awaits_room(cluster: &Cluster, id: NodeId, report: &Report, cut: Cut) -> bool {
+    let Some(progress) = report.progress else { return false };
+    let (machine, floor) = (World::machine(id, report.incarnation), cluster.history().floor);
+    let hold = cluster.world().try_role::<QueryEvaluator>(machine).and_then(QueryEvaluator::hold_for_room);
+    let has_caught_up = progress.cut > cut && report.slowest_tenant.is_none();
+    has_caught_up && hold == Some(progress.needs) && progress.needs > floor && cluster.retention > TIMEOUT
 }
 
 async fn time_a_write(mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {

@@ -48,7 +48,7 @@ use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, Reconfigure, Revisi
 
 use self::{
     events::{ReadResult, Requester, TenantEvent},
-    ingest::{InputStreams, Upstream},
+    ingest::{InputStreams, NO_LIMIT, Upstream},
     registry_client::RegistryClient,
     schedule::{LagLimit, Tenants},
     subscribe::Watches,
@@ -107,6 +107,12 @@ impl QueryEvaluator {
     pub fn saving_in(mut self, pieces: usize) -> Self {
         self.registry_client.pieces = pieces;
         self
+    }
+
+    /// Where it holds the floor until the logs have room for a gap's answers, if no other answer and no revision holds it.
+    /// Its report does not tell that from the other holds, which the simulation must.
+    pub fn hold_for_room(&self) -> Option<Cut> {
+        self.tenants.hold_for_room().filter(|_| self.inputs.floor_limit(&self.tenants) == NO_LIMIT)
     }
 
     /// Dispatches the tenants' events. This runs before any watch is served, so no progress is sent for a query that

@@ -532,17 +532,16 @@ impl WatchState {
             EndReason::Gone | EndReason::Trimmed if self.opened => {
                 Err(Refusal::new(ErrorCode::Unavailable, "the watch has fallen below the floor"))
             }
-            EndReason::Gone if matches!(self.start, Start::After(_)) => Err(gone(
+            EndReason::Gone if matches!(self.start, Start::After(_)) => Err(expired(
+                "retention",
                 "what comes next is no longer kept; beyond the retention a cursor lasts only if it is acknowledged, and its \
                  answer fits the tenant's quota `saved_answers` and the logs' disks",
             )),
             EndReason::Gone => Err(new_epoch()),
             EndReason::Trimmed => {
                 let limit = context.shared.catalog.network().quotas.of(&self.request.tenant).history;
-                Err(gone(&format!(
-                    "what comes next is no longer kept: {}",
-                    QuotaExceeded { quota: Quota::History, limit }
-                )))
+                let exceeded = QuotaExceeded { quota: Quota::History, limit };
+                Err(expired(Quota::History.key(), &format!("what comes next is no longer kept: {exceeded}")))
             }
             EndReason::Stalled => self.fail_over(context, FailoverReason::Lost),
             // A client that is told of a failure must find it when it reads the query, at any gateway.
@@ -566,4 +565,9 @@ impl WatchState {
 
 fn gone(why: &str) -> Refusal {
     Refusal::new(ErrorCode::CursorGone, format!("{why}; start from a snapshot"))
+}
+
+/// By its `limit` a client tells this from a cursor that was undone, after which it must not go on from an earlier one.
+fn expired(limit: &'static str, why: &str) -> Refusal {
+    Refusal { limit: Some(limit), ..gone(why) }
 }

@@ -195,11 +195,13 @@ impl DiskAdmission {
     }
 
     fn fits(&self, needed: u64, room: Room, hold: HoldPart) -> bool {
-        let amplification = AMPLIFICATION * REPLICAS.min(1 + self.space.neighbours.count);
+        let sharers = REPLICAS.min(1 + self.space.neighbours.count);
+        let amplification = AMPLIFICATION * sharers;
         let recent = self.recent.iter().sum::<u64>();
+        // The others on its volume may be admitting as much at this moment.
+        let unnoticed = (sharers * self.recent[0] + self.recent[1]).max(self.in_flight);
         let available = room.available.min(self.space.available().saturating_sub(amplification * self.replicated));
-        let leaves =
-            |more: u64| available >= self.low_watermark + amplification * (recent.max(self.in_flight) + needed + more);
+        let leaves = |more: u64| available >= self.low_watermark + amplification * (unnoticed + needed + more);
         match hold {
             HoldPart::None => leaves(0),
             HoldPart::Behind(held) => leaves(held),
@@ -246,5 +248,26 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(Command::Save { answer, piece, .. }) => rest(answer).or(Some(piece.len() as u64)),
         Request::Write { .. } | Request::Change(_) => Some(request.size() as u64),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn three_leaders_on_one_volume_together_leave_its_watermark() {
+        const WRITE: u64 = 1 << 20;
+        let (limits, spare) = (Limits::default(), 180 * WRITE);
+        let mut admission = DiskAdmission::new(&limits, Some(1));
+        admission.update(Instant::START, limits.log_low_watermark + spare, Reserve::default(), 0);
+        admission.space.neighbours.count = 2;
+        let room = Room { available: u64::MAX, spare: u64::MAX };
+        while admission.fits(WRITE, room, HoldPart::None) {
+            admission.recent[0] += WRITE;
+        }
+        // Each may have admitted its last write at the same moment.
+        let together = REPLICAS * (admission.recent[0] - WRITE);
+        assert!(together > 0 && together * AMPLIFICATION * REPLICAS <= spare, "{together}");
     }
 }

@@ -265,6 +265,7 @@ mod tests {
     use std::time::Duration;
 
     use cutwater_protocol::report::Progress;
+    use cutwater_runtime::Incarnation;
     use cutwater_topology::{Definition, Network, Placement};
 
     use super::*;
@@ -315,6 +316,22 @@ mod tests {
             is_unserved(now, ProgramId(0), &failed_at(10).failure.unwrap(), &layout, &health)
         });
         assert_eq!(is_sure, [false, true]);
+    }
+
+    #[test]
+    fn the_failure_of_a_copy_that_has_moved_does_not_count_though_the_catalog_lacks_the_move() {
+        let definition = Definition::new("programs.p.rules = 'p.dl'", [("p.dl", ".decl r(x: number) .output r")]);
+        let layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
+        let (mut health, copies) = (Health::new(&layout), layout.copies(Publisher::Program(ProgramId(0))));
+        health.on_report(Instant::START, copies[0], Report { incarnation: Incarnation(1), ..at(1) }, Duration::ZERO);
+        health.on_report(Instant::START, copies[0], at(4), Duration::ZERO);
+        let begins = [1, 60].map(|seconds| {
+            let now = Instant::START + Duration::from_secs(seconds);
+            health.on_report(now, copies[0], failed_at(5), Duration::ZERO);
+            health.on_report(now, copies[1], failed_at(10), Duration::ZERO);
+            failure_of_all(now, ProgramId(0), &layout, &health).map(|failure| failure.cut.0)
+        });
+        assert_eq!(begins, [None, Some(10)]);
     }
 
     #[test]

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, log::NodeStatus, report::Report};
-use cutwater_runtime::{Instant, NodeId};
+use cutwater_runtime::{Incarnation, Instant, NodeId};
 use cutwater_topology::{Layout, NodeKind, ProgramId};
 
 /// A node is silent once its last report is this old.
@@ -20,6 +20,8 @@ const GROWING_REPORTS: u32 = 4;
 const LAG_LIMIT: Duration = Duration::from_secs(3);
 /// It stays so until its lag is down to this.
 const LAG_CLEARED: Duration = Duration::from_secs(1);
+/// For so long a node's report shows that it has moved, though the catalog here does not say so. A move may also have been undone.
+const MOVE_BELIEVED: Duration = Duration::from_secs(60);
 
 pub(super) struct Health {
     units: Vec<Vec<NodeId>>,
@@ -35,6 +37,8 @@ pub(super) struct LastReport {
     at: Instant,
     pub(super) lag: Duration,
     trend: LagTrend,
+    /// The latest incarnation that has reported, and when it last did.
+    latest: (Incarnation, Instant),
 }
 
 /// How the lag of a copy has developed since it last kept up.
@@ -87,6 +91,13 @@ impl Health {
     /// Takes a report from a node that lags by so much.
     pub(super) fn on_report(&mut self, now: Instant, node: NodeId, report: Report, lag: Duration) {
         let Some(last) = self.nodes.get_mut(&node) else { return };
+        let later = last.as_ref().map(|last| last.latest);
+        let later = later.filter(|&(incarnation, at)| incarnation > report.incarnation && now - at < MOVE_BELIEVED);
+        // Its successor may be serving the cut at which it has failed.
+        if later.is_some() && report.failure.is_some() {
+            return;
+        }
+        let latest = later.unwrap_or((report.incarnation, now));
         let before = last.as_ref().map(|last| last.trend).unwrap_or_default();
         let trend = match report.progress {
             Some(progress) if lag > LAG_CLEARED => {
@@ -95,7 +106,7 @@ impl Health {
             }
             _ => LagTrend::default(),
         };
-        *last = Some(LastReport { report, at: now, lag, trend });
+        *last = Some(LastReport { report, at: now, lag, trend, latest });
     }
 
     /// The last cut that every unit has reached, but not above `latest`. `None` if a unit has no fresh report of any.

@@ -7,6 +7,7 @@
 use std::io;
 
 use cutwater_runtime::{Io, Job};
+use cutwater_topology::Publisher;
 
 use crate::{
     machine::{Effects, Head, State},
@@ -23,17 +24,17 @@ pub(super) struct Compaction {
 }
 
 impl Compaction {
-    /// Starts on the snapshot at a committed head, if that is worth it. `empty` is the state of an empty log.
+    /// Starts on the snapshot at a committed head, if that is worth it.
     /// Small entries can drop much, so it is also worth it if the `live` state takes far less than the last snapshot.
     pub(super) fn start(
         io: &mut dyn Io,
         store: &mut LogStore,
-        empty: State,
+        log: Publisher,
         head: Head,
         live: u64,
         format: u32,
     ) -> io::Result<Option<Self>> {
-        let replay = Replay::new(store, empty, head)?;
+        let replay = Replay::new(store, log, head)?;
         let saved: u64 = replay.blocks.iter().map(|block| block.size() as u64).sum();
         let size = replay.snapshot.as_ref().map_or(0, Snapshot::plain_size);
         if (saved + size.saturating_sub(live)) * COMPACTION_RATIO < size {
@@ -76,19 +77,19 @@ impl Compaction {
 pub(super) struct Replay {
     pub(super) head: Head,
     snapshot: Option<Snapshot>,
-    /// Where it starts if there is no snapshot.
-    empty: State,
+    log: Publisher,
     blocks: Vec<Block>,
 }
 
 impl Replay {
     /// The head must be committed, and not before the store's snapshot.
-    pub(super) fn new(store: &mut LogStore, empty: State, head: Head) -> io::Result<Replay> {
-        Ok(Replay { head, snapshot: store.snapshot().cloned(), empty, blocks: store.blocks_through(head.end.index)? })
+    pub(super) fn new(store: &mut LogStore, log: Publisher, head: Head) -> io::Result<Replay> {
+        Ok(Replay { head, snapshot: store.snapshot().cloned(), log, blocks: store.blocks_through(head.end.index)? })
     }
 
-    pub(super) fn run(self) -> io::Result<State> {
-        let mut state = self.snapshot.map_or(Ok(self.empty), |snapshot| snapshot.read(State::decode))?;
+    pub(super) fn run(&self) -> io::Result<State> {
+        let mut state =
+            self.snapshot.as_ref().map_or_else(|| Ok(State::new(self.log)), |snapshot| snapshot.read(State::decode))?;
         for block in &self.blocks {
             let mut effects = Effects::default();
             for (end, data) in read_entries(block)?.between(state.head.end.index, self.head.end.index).iter() {

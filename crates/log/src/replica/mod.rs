@@ -300,9 +300,8 @@ impl Replica {
             && self.group.commit_if_present(head.end)
         {
             self.compaction_checked_at = head.end.index;
-            let empty = State::new(self.log);
             self.compaction =
-                Compaction::start(io, self.group.store_mut(), empty, head, applier.state.snapshot_bytes(), format)?;
+                Compaction::start(io, self.group.store_mut(), self.log, head, applier.state.snapshot_bytes(), format)?;
         }
         Ok(self.compaction.is_some())
     }

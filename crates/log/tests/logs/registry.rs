@@ -340,6 +340,40 @@ fn a_query_is_either_found_by_the_revision_that_removes_its_view_or_refused_afte
     assert_eq!(cluster.ask(register("late", "rules")), Reply::NoSuchView);
 }
 
+/// The reply to the first of some requests, all of which a leader commits. Its replies are lost, and it dies.
+fn first_reply_after_a_failover(cluster: &mut Cluster, requests: Vec<Request>) -> Reply {
+    // The client looks for the leader when it first needs it.
+    cluster.status();
+    let leader = cluster.leader(Publisher::Registry).unwrap();
+    cluster.world.block(leader, cluster.client);
+    let ids = Vec::from_iter(requests.into_iter().map(|request| cluster.send(request)));
+    cluster.world.run_for(SECOND / 2);
+    cluster.world.kill(leader);
+    cluster.reply(ids[0])
+}
+
+#[test]
+fn a_change_of_the_catalog_that_was_sent_twice_is_not_said_to_conflict_with_the_next() {
+    let mut cluster = Cluster::small();
+    let change = |version| {
+        let catalog = StoredCatalog { tag: CatalogTag { version, checksum: 0 }, ..StoredCatalog::default() };
+        let change = CatalogChange { catalog, revision: RevisionId(1), views: Vec::new(), spares_queries_of: None };
+        Request::Change(Command::SetCatalog(change))
+    };
+    assert_eq!(first_reply_after_a_failover(&mut cluster, vec![change(1), change(2)]), Reply::Unknown);
+    assert_eq!(cluster.ask(change(1)), Reply::Conflict);
+}
+
+#[test]
+fn an_acknowledgement_that_was_sent_twice_is_not_refused_for_a_query_that_has_gone_between() {
+    let mut cluster = Cluster::small();
+    let [_, (id, cut)] = ["a", "b"].map(|name| create(&mut cluster, name));
+    let (epoch, names) = (cluster.client().cut_follower.epoch().unwrap(), vec!["a".into(), "b".into()]);
+    let ack = Request::Change(Command::Acknowledge { tenant: TENANT.into(), names, epoch, cut, registry: id.into() });
+    assert_eq!(first_reply_after_a_failover(&mut cluster, vec![ack.clone(), delete("b")]), Reply::Unknown);
+    assert_eq!(cluster.ask(ack), Reply::NoSuchQuery("b".into()));
+}
+
 /// The request, at the present version of the name `a`.
 fn at_present(cluster: &mut Cluster, request: Request) -> Request {
     let Reply::Version(version) = cluster.ask(Request::Version { tenant: TENANT.into(), name: "a".into() }) else {

@@ -51,6 +51,19 @@ fn a_replaced_host_that_returns_breaks_no_promise() {
 }
 
 #[test]
+#[should_panic = "though no other machine had its name"]
+fn healing_hides_no_server_that_has_retired_without_a_twin() {
+    let cluster = &small(1);
+    play(cluster, async {
+        let [server, ..] = cluster.replicas(Publisher::Cuts);
+        cluster.world().disk(server).open("replaced-0").unwrap();
+        cluster.world().restart(server);
+        cluster.sleep(TERM_TIME).await;
+        Nemesis { cluster, faults: &[], end: cluster.now(), lossy_replica: 0 }.heal(&[server], false);
+    });
+}
+
+#[test]
 fn a_recovering_replica_passes_on_no_catalog_of_another_cluster() {
     for (id, digest) in [(Some(ClusterId(7)), None), (None, Some([7; 32]))] {
         let cluster = &small(1);

@@ -38,7 +38,7 @@ use self::{
 };
 use super::{revisions::Revisions, schedule::Tenants};
 
-const NO_LIMIT: Cut = Cut(u64::MAX);
+pub(super) const NO_LIMIT: Cut = Cut(u64::MAX);
 
 /// Where an evaluator started.
 #[derive(Clone, Copy)]

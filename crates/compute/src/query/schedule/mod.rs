@@ -353,6 +353,12 @@ impl Tenants {
         Ok(first)
     }
 
+    /// The first cut whose gap answers wait for room, unless any others are being saved.
+    pub(crate) fn hold_for_room(&self) -> Option<Cut> {
+        let all = || self.tenants.values().map(|tenant| &tenant.gap_answers);
+        all().filter_map(|it| it.first_without_room()).min().filter(|_| all().all(|it| it.due.is_empty()))
+    }
+
     /// Goes on with the round, or begins the next. Returns by when to look for finished tasks.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> io::Result<Instant> {
         for task in self.pool.collect(io.now())? {

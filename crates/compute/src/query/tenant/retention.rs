@@ -42,6 +42,11 @@ pub(crate) struct GapAnswers {
 }
 
 impl GapAnswers {
+    /// The first cut whose answers waited for room at the last review.
+    pub(crate) fn first_without_room(&self) -> Option<Cut> {
+        self.crowded.intersection(&self.without_room).next().copied()
+    }
+
     /// Whether an answer at a cut was refused and is to be tried again. That happens once the cut `is_crowded` no more.
     fn awaits_room(&mut self, cut: Cut, is_crowded: bool) -> bool {
         if is_crowded {
@@ -180,10 +185,14 @@ impl Tenant {
     }
 
     /// The cut by which every subscriber that waits at this one can go on, or the `floor` if that is later; `None` if some still wait.
-    /// A query that has no answer there is in no such watch, so its gaps do not count.
-    fn end_of_wait(&self, cut: Cut, floor: Cut) -> Option<Cut> {
+    /// A query that has no answer there is in no such watch, so its gaps do not count. But the other copy may have saved one at a
+    /// cut that is within a gap here, if that gap has begun at a cut that was already served.
+    pub(super) fn end_of_wait(&self, cut: Cut, floor: Cut) -> Option<Cut> {
         let answered = self.queries.iter().filter(|(_, query)| cut >= floor || query.has_saved(cut));
-        let gaps = answered.map(|(&id, _)| self.suspensions.gaps_of(&[id])).filter(|own| !own.contains(cut));
+        let gaps = answered.filter_map(|(&id, query)| {
+            Some(self.suspensions.gaps_of(&[id]))
+                .filter(|own| !own.contains(cut) || query.gap_answers.contains_key(&cut))
+        });
         let gaps = gaps.fold(Gaps::default(), |all, own| all.union(&own));
         gaps.first_outside(cut.next().max(floor)).filter(|&end| end <= self.cut)
     }

@@ -187,3 +187,26 @@ impl Switch {
 pub(super) fn rows_of_sign(net: &Tally, sign: Sign) -> Changes {
     net.iter().filter(|&(_, count)| count == sign.count()).map(|(row, _)| (sign, row)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_log_client::registry::QueryAttribute;
+    use cutwater_protocol::Epoch;
+
+    use super::*;
+    use crate::query::tenant::TenantId;
+
+    #[test]
+    fn an_answer_that_the_other_copy_has_saved_within_a_gap_is_waited_at_until_that_ends() {
+        let (query, cut, floors) = (QueryId(1), Cut(31), [Cut(31), Cut(40)]);
+        let mut tenant = Tenant::new(TenantId(0), "ada".into(), Default::default(), Default::default());
+        tenant.cut = Cut(1000);
+        tenant.suspensions.gaps.entry(query).or_default().set(Cut(7), true);
+        let saved = QueryAttribute::GapAnswer { epoch: Epoch { began: 1, nonce: 1 }, since: cut, cut, size: 0 };
+        tenant.queries.entry(query).or_default().apply_attribute(Sign::Insert, saved);
+        assert_eq!(floors.map(|floor| tenant.end_of_wait(cut, floor)), [None; 2]);
+
+        tenant.suspensions.gaps.entry(query).or_default().set(Cut(900), false);
+        assert_eq!(floors.map(|floor| tenant.end_of_wait(cut, floor)), [Some(Cut(900)); 2]);
+    }
+}

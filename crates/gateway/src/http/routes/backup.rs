@@ -33,6 +33,8 @@ use crate::{
 /// For how long a log that does not answer is asked again, and a cut with all earlier writes is waited for.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A leader keeps a pin for six times as long.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
 /// Take a backup
 ///
@@ -65,8 +67,15 @@ pub(super) async fn take_backup(
     let mut unsent = MAGIC.to_vec();
     record::put_value(&mut unsent, &catalog.format);
     record::put_value(&mut unsent, &header);
-    let backup =
-        Backup { at, format: catalog.format, logs: Header::logs(sources).collect(), unused, offset: 0, unsent };
+    let backup = Backup {
+        at,
+        format: catalog.format,
+        logs: Header::logs(sources).collect(),
+        unused,
+        offset: 0,
+        unsent,
+        renewed: Instant::now(),
+    };
     Ok(backup.respond(app, (account, expiry), "application/octet-stream").await?)
 }
 
@@ -136,10 +145,24 @@ struct Backup {
     /// Those that get no pages.
     unused: BTreeSet<Publisher>,
     unsent: Vec<u8>,
+    renewed: Instant,
+}
+
+impl Backup {
+    /// Keeps the pins of the logs that are yet to be read. Whether one is lost shows when its turn comes.
+    async fn renew_pins(&mut self, app: &AppState) {
+        let export = |&log| Export { log, at: self.at.clone(), offset: None, format: self.format };
+        let later = self.logs.iter().skip(1).filter(|log| !self.unused.contains(log));
+        futures_util::future::join_all(later.map(|log| app.role.call(Request::Export(export(log))))).await;
+        self.renewed = Instant::now();
+    }
 }
 
 impl PagedResponse for Backup {
     async fn fetch(&mut self, app: &AppState, _: usize) -> Result<(), Refusal> {
+        if self.renewed.elapsed() >= RENEWAL_INTERVAL {
+            self.renew_pins(app).await;
+        }
         let export = Export { log: self.logs[0], at: self.at.clone(), offset: Some(self.offset), format: self.format };
         let is_unused = self.unused.contains(&export.log);
         let exported = if is_unused { Exported::Page(Default::default()) } else { ask(app, export).await? };

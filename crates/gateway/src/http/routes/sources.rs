@@ -21,7 +21,10 @@ use cutwater_topology::{FORMAT_7, FORMAT_8, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{revisions::confirm_refusal, status::describe_relations};
+use super::{
+    revisions::{confirm_refusal, latest_catalog},
+    status::describe_relations,
+};
 use crate::{
     Refusal, Reply, Request,
     http::{
@@ -218,7 +221,12 @@ pub(super) async fn list_relations(
     Caller { subject, account, .. }: Caller,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<Relation>>, HttpError> {
-    let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
+    let reader = reader(subject, &name);
+    own_source((&app, &account), &reader, &name).await?;
+    // A feed takes the list for all that it has to write, so it must not be of a gateway that has missed a revision.
+    let asker = app.clone();
+    account.fetch(async move { latest_catalog(&asker).await }).await?;
+    let source = own_source((&app, &account), &reader, &name).await?;
     Ok(Json(describe_relations(&app.network().sources[source.0])))
 }
 
