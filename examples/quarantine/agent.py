@@ -42,29 +42,39 @@ def apply(db: sqlite3.Connection, event: Event) -> None:
         print(f"cut {event.cut}:", *action, flush=True)
 
 
-def acknowledge(client: Client, cursor: str) -> None:
+def acknowledge(client: Client, cursor: str) -> bool:
     """An event from beyond the retention cannot be acknowledged. Its stream goes on all the same, to those that can."""
     try:
         client.acknowledge(QUERY, cursor=cursor)
     except Refused as refusal:
         if refusal.code != "cursor_gone":
             raise
+        return False
+    return True
+
+
+def stored_cursor(db: sqlite3.Connection) -> str | None:
+    cursor: str | None = (db.execute("SELECT cursor FROM applied").fetchone() or (None,))[0]
+    return cursor
 
 
 def follow(client: Client, db: sqlite3.Connection) -> None:
-    (cursor,) = db.execute("SELECT cursor FROM applied").fetchone() or (None,)
-    if cursor:
-        # It may have been killed between storing this and saying so.
-        acknowledge(client, cursor)
+    cursor = stored_cursor(db)
+    # It may have been killed between storing this and saying so.
+    is_acknowledged = not cursor or acknowledge(client, cursor)
     for event in client.watch(QUERY, after=cursor):
         if event.kind != "progress":
             apply(db, event)
             # Now the cursor stays good however long the agent is away.
-            acknowledge(client, event.cursor)
+            is_acknowledged = acknowledge(client, event.cursor)
+        elif not is_acknowledged and (is_acknowledged := acknowledge(client, event.cursor)):
+            # The stored cursor has expired, and the next alarm may be days away.
+            apply(db, event)
 
 
 def run(client: Client, db: sqlite3.Connection) -> None:
     db.executescript(SCHEMA)
+    doubted = None
     while True:
         try:
             follow(client, db)
@@ -74,8 +84,12 @@ def run(client: Client, db: sqlite3.Connection) -> None:
             if refusal.code in PASSING_QUOTAS:
                 print(f"still trying: {refusal}", file=sys.stderr)
                 time.sleep(1)
+            elif refusal.code == "cursor_gone" and stored_cursor(db) != doubted:
+                # Perhaps only some later `progress` was undone, and the stored cursor is still good.
+                doubted = stored_cursor(db)
             elif refusal.code == "cursor_gone":
                 # What happened since is lost, but a snapshot of the present says what is left to do.
+                print(f"alarms may have been missed: {refusal}", file=sys.stderr)
                 with db:
                     db.execute("UPDATE applied SET cursor = NULL")
             else:

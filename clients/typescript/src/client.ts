@@ -1,6 +1,6 @@
 /** Writing, querying and watching. */
 
-import { latestWrite } from "./delivery.js";
+import { guardingRows, latestWrite, noteFailure } from "./delivery.js";
 import {
   type Answer,
   type Explanation,
@@ -66,6 +66,8 @@ export class Client {
   readonly #gateways: Gateways;
   /** What `latestWrite` has last given, by source and producer. Any other `seq` may never have been written. */
   readonly #latestSeqs = new Map<string, number>();
+  /** The cursor that it has last acknowledged, by query. */
+  readonly #acknowledged = new Map<string, string>();
   /** Closes each producer that has something queued, or a failure that nobody has heard of. */
   readonly #unfinished = new Set<() => Promise<void>>();
 
@@ -95,7 +97,7 @@ export class Client {
 
   /** Where the producer of this name left off, if it has written. */
   async latestWrite(source: string, producer: string, { signal }: CallOptions = {}): Promise<LatestWrite | undefined> {
-    const latest = await latestWrite(this.#gateways, source, producer, { signal });
+    const latest = await guardingRows(() => latestWrite(this.#gateways, source, producer, { signal }));
     this.#latestSeqs.set(JSON.stringify([source, producer]), latest?.seq ?? 0);
     return latest;
   }
@@ -103,32 +105,33 @@ export class Client {
   /** Registers a query. It is no error if the same one exists. */
   async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<void> {
     const body = { type: "text/plain", text: rules };
-    await this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    await guardingRows(() => this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal }));
   }
 
   /** The rules of each query, by its name. */
   async queries({ signal }: CallOptions = {}): Promise<Map<string, string>> {
-    const listed = await this.#gateways.send({ method: "GET", path: "queries", signal });
+    const listed = await guardingRows(() => this.#gateways.send({ method: "GET", path: "queries", signal }));
     return new Map((JSON.parse(listed) as { name: string; text: string }[]).map(({ name, text }) => [name, text]));
   }
 
   /** Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it. */
   async removeQuery(name: string, { signal }: CallOptions = {}): Promise<void> {
     const path = `queries/${segment(name)}`;
-    await this.#changeQuery({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
+    await guardingRows(() => this.#changeQuery({ method: "DELETE", path, signal }).catch(ignore("unknown_query")));
   }
 
   /** A query's answer. It is no older than any that was served before. */
   async answer(name: string, options: SnapshotOptions = {}): Promise<Answer> {
     const path = `queries/${segment(name)}/answer?${new URLSearchParams(snapshotParameters(options))}`;
-    return readAtCut(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
+    return readAtCut(await guardingRows(() => this.#gateways.send({ method: "GET", path, signal: options.signal })));
   }
 
   /** Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources. */
   async why(name: string, row: Row, { signal, ...options }: WhyOptions = {}): Promise<Explanation> {
     const text = JSON.stringify({ row: [], ...options }).replace("[]", () => `[${row.map(stringifyValue).join()}]`);
     const body = { type: "application/json", text };
-    return readAtCut(await this.#gateways.send({ method: "POST", path: `queries/${segment(name)}/why`, body, signal }));
+    const path = `queries/${segment(name)}/why`;
+    return readAtCut(await guardingRows(() => this.#gateways.send({ method: "POST", path, body, signal })));
   }
 
   /**
@@ -144,19 +147,38 @@ export class Client {
     if (names.some((name) => name.includes(","))) {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
+    try {
+      return yield* this.#watch(names, options);
+    } catch (error) {
+      if (!options.signal?.aborted) noteFailure();
+      throw error;
+    }
+  }
+
+  async *#watch<Query extends string>(
+    names: readonly Query[],
+    options: WatchOptions,
+  ): AsyncGenerator<WatchEvent<Query>, never> {
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
-    for (let after = options.after, resumes = false; ; resumes = true) {
+    const place = new Place(options.after);
+    for (let resumes = false; ; resumes = true) {
+      const { after } = place;
       const path = `watch?${new URLSearchParams({ ...fixed, ...(after ? { after } : snapshotParameters(options)) })}`;
       const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes });
-      for await (const { event, id, data } of readEvents(stream)) {
-        options.signal?.throwIfAborted();
-        if (event === "snapshot" || event === "diff" || event === "progress") {
-          after = id;
-          yield readEvent(event, id, data, names);
-        } else if (event === "error") {
-          const problem = JSON.parse(data) as Problem;
-          if (!TRANSIENT.includes(problem.code)) throw new Refused(problem);
+      try {
+        for await (const { event, id, data } of readEvents(stream)) {
+          options.signal?.throwIfAborted();
+          if (event === "snapshot" || event === "diff" || event === "progress") {
+            const read = readEvent(event, id, data, names);
+            if (place.advance(read)) yield read;
+            if (names.every((name) => this.#acknowledged.get(name) === place.after)) place.fallback = place.after;
+          } else if (event === "error") {
+            const problem = JSON.parse(data) as Problem;
+            if (!TRANSIENT.includes(problem.code)) throw new Refused(problem);
+          }
         }
+      } catch (error) {
+        place.fallBack(error);
       }
     }
   }
@@ -164,7 +186,10 @@ export class Client {
   /** Has the cluster keep a cursor good beyond the retention. Call it once the event is applied. */
   async acknowledge(queries: string | readonly string[], cursor: string, { signal }: CallOptions = {}): Promise<void> {
     const body = { type: "application/json", text: JSON.stringify({ queries: [queries].flat(), cursor }) };
-    await this.#gateways.change({ method: "POST", path: "acks", body, signal });
+    // A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
+    const verdicts = [queries].flat().length > 1 ? [] : undefined;
+    await guardingRows(() => this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts));
+    for (const name of [queries].flat()) this.#acknowledged.set(name, cursor);
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
@@ -176,6 +201,38 @@ export class Client {
       const path = known ? `${call.path}?version=${(JSON.parse(known) as { version: string }).version}` : call.path;
       if (await this.#gateways.change({ ...call, path }).then(() => true, ignore("version_conflict"))) return;
     }
+  }
+}
+
+/** Where a watch resumes: after its last event, or else after the last that was a change or is acknowledged. */
+class Place {
+  after: string | undefined;
+  fallback: string | undefined;
+  #cut = 0;
+  #refusal: Refused | undefined;
+
+  constructor(after: string | undefined) {
+    this.after = after;
+    // Another subscriber may move `ACKED` beyond this one.
+    this.fallback = after === ACKED ? undefined : after;
+  }
+
+  /** Whether the event is new. A change among cuts that had none is of another history. */
+  advance({ kind, cursor, cut }: WatchEvent): boolean {
+    if (this.#refusal && cut <= this.#cut) {
+      if (kind === "progress") return false;
+      throw this.#refusal;
+    }
+    [this.after, this.#cut, this.#refusal] = [cursor, cut, undefined];
+    if (kind !== "progress") this.fallback = cursor;
+    return true;
+  }
+
+  /** Throws the error, unless a cursor that only progress has given has expired. One that was undone has not. */
+  fallBack(error: unknown): void {
+    const hasExpired = error instanceof Refused && error.code === "cursor_gone" && error.limit !== undefined;
+    if (!hasExpired || !this.fallback || this.fallback === this.after) throw error;
+    [this.after, this.#refusal] = [this.fallback, error];
   }
 }
 

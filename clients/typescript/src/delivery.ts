@@ -37,6 +37,11 @@ const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
 const spent = new WeakSet<object>();
 /** Other iterables may be good for one reading too. For each, how many failures there had been when it was read. */
 const readings = new WeakMap<object, number>();
+/**
+ * A new wrapper around spent rows looks like any empty iterable. So, by source and relation, this has how many failures
+ * there had been when an iterable that can be used up last gave it rows.
+ */
+const filled = new Map<string, number>();
 /** Of all calls, as a caller may repeat more than the one that failed, and through another producer or client. */
 let failures = 0;
 const USED_UP = "an earlier call has used these rows up; wait for its receipt, or give the rows as an array";
@@ -133,7 +138,7 @@ export class Delivery {
       // Ever smaller batches write all that precedes the bad one, and single it out.
       this.#transactions = batch.slice(0, batch.length >> 1);
     } else if (latest) {
-      this.#fence = [{ ...encode({}), checkpoint: JSON.stringify(latest.checkpoint) }, answer];
+      this.#fence = [{ ...encode(this.#source, {}), checkpoint: JSON.stringify(latest.checkpoint) }, answer];
     } else {
       return batch.map(() => answer);
     }
@@ -230,34 +235,75 @@ function positions(count: number, last: number): number[] {
   return Array.from({ length: count }, (_, index) => last + 1 - count + index);
 }
 
-export function encode(transaction: Transaction): Encoded {
+export function encode(source: string, transaction: Transaction): Encoded {
   check(transaction);
+  for (const relation of transaction.clear ?? []) {
+    if (isCollection(transaction.insert?.[relation] ?? [])) filled.delete(JSON.stringify([source, relation]));
+  }
   const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
+  const deletes = encodeRelations(transaction.delete, (_, rows) => encodeRows(rows));
+  const inserts = encodeRelations(transaction.insert, (relation, rows) =>
+    encodeInserts(source, relation, rows, transaction.clear?.includes(relation) ?? false),
+  );
   return {
-    changes: `${clear}"delete":${encodeRows(transaction.delete)},"insert":${encodeRows(transaction.insert)}`,
+    changes: `${clear}"delete":${deletes},"insert":${inserts}`,
     follows: JSON.stringify(transaction.follows ?? {}),
     checkpoint: JSON.stringify(transaction.checkpoint ?? null),
   };
 }
 
-function encodeRows(relations: Rows<Value | null> = {}): string {
+type SomeRows = Iterable<readonly (Value | null)[]>;
+
+function encodeRelations(
+  relations: Rows<Value | null> = {},
+  encodeEach: (relation: string, rows: SomeRows) => string[],
+): string {
+  const member = ([name, rows]: [string, SomeRows]) => `${JSON.stringify(name)}:[${encodeEach(name, rows).join()}]`;
+  return `{${Object.entries(relations).map(member).join()}}`;
+}
+
+/** No iterable that can be used up replaces a relation with nothing, if a call has failed since one gave it rows. */
+function encodeInserts(source: string, relation: string, rows: SomeRows, isCleared: boolean): string[] {
+  if (isCollection(rows)) return encodeRows(rows);
+  const key = JSON.stringify([source, relation]);
+  const earlier = filled.get(key);
+  // The reading may fail, and use the rows up.
+  filled.set(key, earlier ?? failures);
+  const encoded = encodeRows(rows);
+  if (encoded.length > 0) filled.set(key, failures);
+  else if (isCleared && earlier !== undefined && earlier < failures) {
+    throw new TypeError(
+      `the rows for ${relation} are empty, and a call has failed since it was given some, so they may be used up; ` +
+        "give the rows as an array, which may be empty",
+    );
+  } else if (isCleared || earlier === undefined) filled.delete(key);
+  return encoded;
+}
+
+function encodeRows(rows: SomeRows): string[] {
   const encodeRow = (row: readonly (Value | null)[]) => `[${row.map(stringifyValue).join()}]`;
-  const members = Object.entries(relations).map(([relation, rows]) => {
-    const isCollection = Array.isArray(rows) || rows instanceof Set || rows instanceof Map;
-    const earlier = readings.get(rows);
-    if (!isCollection) readings.set(rows, earlier ?? failures);
-    // Until its last row has come, it counts as read in part.
-    const encoded = Array.from(rows, (row, index) => {
-      if (index === 0 && !isCollection) spent.add(rows);
-      return encodeRow(row);
-    });
-    if (!("next" in Object(rows))) spent.delete(rows);
-    if (encoded.length > 0 && !isCollection) readings.set(rows, failures);
-    else if (earlier === undefined) readings.delete(rows);
-    else if (earlier < failures) throw new TypeError(USED_UP);
-    return `${JSON.stringify(relation)}:[${encoded.join()}]`;
+  if (isCollection(rows)) return Array.from(rows, encodeRow);
+  const earlier = readings.get(rows);
+  readings.set(rows, earlier ?? failures);
+  // Until its last row has come, it counts as read in part.
+  const encoded = Array.from(rows, (row, index) => {
+    if (index === 0) spent.add(rows);
+    return encodeRow(row);
   });
-  return `{${members.join()}}`;
+  if (!("next" in Object(rows))) spent.delete(rows);
+  if (encoded.length > 0) readings.set(rows, failures);
+  else if (earlier === undefined) readings.delete(rows);
+  else if (earlier < failures) throw new TypeError(USED_UP);
+  return encoded;
+}
+
+function isCollection(rows: SomeRows): boolean {
+  return Array.isArray(rows) || rows instanceof Set || rows instanceof Map;
+}
+
+/** A caller hears of a failure, and may give its rows again. */
+export function noteFailure(): void {
+  failures++;
 }
 
 /** Runs a call. If that fails, all rows that have been read are refused should they be given again, and be empty by then. */
@@ -265,7 +311,7 @@ export async function guardingRows<T>(call: () => Promise<T>): Promise<T> {
   try {
     return await call();
   } catch (error) {
-    failures++;
+    noteFailure();
     throw error;
   }
 }

@@ -126,7 +126,7 @@ export class Producer {
   }
 
   async #send(transaction: Transaction): Promise<Receipt> {
-    const entry = { ...encode(transaction), stopsProducer: true, seq: 0, waiters: [] };
+    const entry = { ...encode(this.#source, transaction), stopsProducer: true, seq: 0, waiters: [] };
     while (this.#deciding) await this.#deciding;
     await this.#enqueue(entry, performance.now());
     return this.#receipt(entry);
@@ -144,7 +144,8 @@ export class Producer {
   }
 
   async #write(transaction: Transaction): Promise<number> {
-    const [fresh, began] = [{ ...encode(transaction), stopsProducer: false, seq: 0, waiters: [] }, performance.now()];
+    const fresh = { ...encode(this.#source, transaction), stopsProducer: false, seq: 0, waiters: [] };
+    const began = performance.now();
     while (this.#deciding) await this.#deciding;
     let entry: Entry = Array.from(this.#unheard.values()).find((other) => isEqual(other, fresh)) ?? fresh;
     this.#unheard.delete(entry.seq);
@@ -268,7 +269,8 @@ export class Producer {
       }
       const checkpoint = JSON.parse(written.checkpoint) as string | null;
       const isReplaced = doRowsStand && checkpoint !== null && checkpoint !== latest.checkpoint;
-      if (isReplaced && this.#confirmed > written.seq) yield { producer: this.name, seq: latest.seq };
+      const isByWrite = this.#confirmed > written.seq || this.#unheard.has(latest.seq);
+      if (isReplaced && isByWrite) yield { producer: this.name, seq: latest.seq };
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
       yield {};

@@ -224,3 +224,48 @@ test("a retry with rows that are used up is refused, though they are no iterator
   await assert.rejects(producer.write(transaction), TypeError);
   await producer.flush();
 });
+
+test("nor does a new wrapper around them empty a relation, whichever call has failed", async (t) => {
+  const client = (await Cluster.start(t)).client("source:shop");
+  const [producer, unread] = [client.producer("shop"), item(1).item];
+  function* wrapper() {
+    yield* unread.splice(0);
+  }
+  const replace = () => producer.write({ clear: ["item"], insert: { item: wrapper() } });
+  // While nothing has failed, no rows are taken at their word.
+  assert.deepEqual([await replace(), await replace()], [1, 2]);
+  unread.push(...item(2).item);
+  await replace();
+  await assert.rejects(client.answer("unknown"), Refused);
+  await assert.rejects(replace(), TypeError);
+  await assert.rejects(replace(), TypeError);
+  assert.equal(await producer.write({ insert: { item: wrapper() } }), 4);
+  assert.equal(await producer.write({ clear: ["item"], insert: { item: [] } }), 5);
+  // An array has replaced the rows that were at stake.
+  assert.equal(await replace(), 6);
+});
+
+test("an equal write is not confirmed once its checkpoint has been replaced", async (t) => {
+  const [cluster, network] = [await Cluster.start(t), faulty()];
+  const client = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 });
+  const producer = client.producer("shop");
+  const giveUp = async (...checkpoints: string[]) => {
+    network.otherwise = drop;
+    for (const checkpoint of checkpoints) await assert.rejects(producer.write({ checkpoint }), Unavailable);
+    network.otherwise = pass;
+  };
+  await giveUp("a");
+  assert.equal(await producer.write({ checkpoint: "b" }), 2);
+  assert.equal(await producer.write({ checkpoint: "a" }), 3);
+
+  await giveUp("c", "d");
+  await producer.flush();
+  const ambiguous = await failure(producer.write({ checkpoint: "c" }));
+  assert.ok(ambiguous instanceof Ambiguous);
+  assert.equal(await ambiguous.receipt.position(), 4);
+  assert.equal(await producer.write({ checkpoint: "c" }), 6);
+  assert.equal((await client.latestWrite("shop", producer.name))?.checkpoint, "c");
+
+  await giveUp("e", "f", "e");
+  await assert.rejects(producer.flush(), Ambiguous);
+});

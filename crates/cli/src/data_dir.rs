@@ -7,7 +7,7 @@
 //! cluster.bin    the catalog, checked and packed, in which commands find the gateways
 //! restoring      a mark and a backup, from `restore`, until the first `up` has made the logs from it
 //! restored       the catalog with which that `up` began the cluster
-//! sightings      when this host has heard the whole registry, and since when it has had a replica that has moved
+//! sightings      when this host has heard the whole registry, since when it has had a replica that has moved, and the terms
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores; a log server's has a `label`, with copies of cluster.json and the catalog
@@ -221,12 +221,19 @@ impl DataDir {
         self.replace(RECORD, &serde_json::to_vec(record)?[..], READABLE, File::sync_all)
     }
 
-    /// Saves the record of a start. If the disk takes none, the last will do, unless it differs in more than the network that was given.
-    pub fn renew_record(&self, record: ClusterRecord) -> Result<()> {
+    /// Saves the record of a start. If the disk takes none, the last will do, unless it differs in more than the network that was given,
+    /// the retention that a gateway has told, and a plan that does not give the cluster's ids.
+    pub fn renew_record(&self, mut record: ClusterRecord) -> Result<()> {
         let Err(error) = self.save_record(&record) else { return Ok(()) };
-        let last = self.record()?;
-        let given = last.as_ref().and_then(|last| last.given.clone());
-        ensure!(last == Some(ClusterRecord { given, ..record }), error);
+        let Some(mut last) = self.record()? else { return Err(error) };
+        (last.given, record.given) = (None, None);
+        last.retention = last.retention.and(record.retention);
+        if record.unplanned.is_some() {
+            (last.plan, record.plan) = (None, None);
+            // The host has run without it since the catalog first changed.
+            last.unplanned = last.unplanned.or(record.unplanned);
+        }
+        ensure!(last == record, error);
         tracing::warn!("{error:#}");
         Ok(())
     }

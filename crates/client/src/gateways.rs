@@ -26,7 +26,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Credential, Error};
+use crate::{Credential, Error, TOKEN_TTL};
 
 /// The time between two health checks.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -103,6 +103,11 @@ impl Attempt {
             _ = left.changed() => Err(self.unavailable("another gateway answers sooner".to_owned())),
             answer = timeout(within, answer) => answer.map_err(|_| self.unavailable("operation timed out".to_owned())),
         }
+    }
+
+    /// Whether its gateway has been left for one that answers sooner.
+    pub(crate) fn is_left(&self) -> bool {
+        self.left.has_changed().unwrap_or(false)
     }
 
     pub(crate) fn unavailable(&self, reason: String) -> Error {
@@ -247,7 +252,7 @@ impl Gateways {
             let (has_succeeded, moves) = (take(&mut list.has_succeeded), take(&mut list.moves));
             let is_old = list.learned.is_none_or(|(at, _)| at.elapsed() >= LIST_LASTS);
             let is_due = has_succeeded && is_old || list.learned.map_or(is_idle, |(_, known)| known < moves);
-            (list.gateways[list.current].url.clone(), is_due.then(|| self.credential.token())?.ok()?)
+            (list.gateways[list.current].url.clone(), is_due.then(|| self.credential.token(TOKEN_TTL))?.ok()?)
         };
         let request = self.http.get(below(&own, &["v1", "gateways"])).bearer_auth(token).header(CONNECTION, "close");
         let answer = request.timeout(CANDIDATE_TIMEOUT).send().await.ok()?;

@@ -54,6 +54,8 @@ const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a token lasts that the client signs for one request.
 const TOKEN_TTL: Duration = Duration::from_secs(3600);
+/// The same for a backup, which ends with its token and cannot be resumed.
+const BACKUP_TOKEN_TTL: Duration = Duration::from_secs(24 * 3600);
 
 /// How a client proves who it is.
 #[derive(Clone)]
@@ -99,11 +101,11 @@ impl From<serde_json::Error> for Error {
 }
 
 impl Credential {
-    fn token(&self) -> Result<String, Error> {
+    fn token(&self, ttl: Duration) -> Result<String, Error> {
         match self {
             Credential::Token(token) => Ok(token.clone()),
             Credential::Secret(secret, subject) => {
-                mint(secret, subject, SystemTime::now() + TOKEN_TTL).map_err(|error| Error::Unusable(error.to_string()))
+                mint(secret, subject, SystemTime::now() + ttl).map_err(|error| Error::Unusable(error.to_string()))
             }
         }
     }
@@ -118,6 +120,8 @@ struct Trail {
     in_doubt: usize,
     /// Whether it resumes a watch. A `429` then passes: all streams of a gateway come at once, and a lost one counts for a while.
     is_resuming: bool,
+    /// How long a token that is signed for it lasts, if not [`TOKEN_TTL`].
+    token_ttl: Option<Duration>,
 }
 
 /// One subject's connection to one cluster.
@@ -135,6 +139,8 @@ pub struct Client {
     doubted: RefCell<BTreeMap<(String, String), u64>>,
     /// By source, the `seq` of its own latest write if that was `continued`. The rest must not be written without it.
     parts: RefCell<BTreeMap<String, u64>>,
+    /// By query, the cursor that it has last acknowledged.
+    acknowledged: RefCell<BTreeMap<String, String>>,
 }
 
 impl Client {
@@ -168,6 +174,7 @@ impl Client {
             seq: Cell::new(0),
             doubted: RefCell::default(),
             parts: RefCell::default(),
+            acknowledged: RefCell::default(),
         })
     }
 
@@ -216,6 +223,7 @@ impl Client {
 
     /// Writes a transaction that has its own `producer` and `seq`, so that the caller can send it again.
     /// One without them is [written](Client::write) as usual, or the client's own retries would each be applied.
+    /// A refusal says nothing of an earlier call, of which only `write` keeps track.
     pub fn write_as_is(&self, source: &str, transaction: &Transaction) -> Result<u64, Error> {
         if transaction.producer.is_none() && transaction.seq.is_none() {
             return self.write(source, transaction.clone());
@@ -267,7 +275,14 @@ impl Client {
             queries: queries.iter().map(|query| query.as_ref().to_owned()).collect(),
             cursor: cursor.to_owned(),
         };
-        self.change(Method::POST, &["acks"], &mut Trail::default(), |request| request.json(&body)).map(drop)
+        let mut trail = Trail::default();
+        match self.change(Method::POST, &["acks"], &mut trail, |request| request.json(&body)) {
+            // A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
+            Err(Error::Refused(why)) if trail.in_doubt > 0 && queries.len() > 1 => return Err(self.unsettled(&why)),
+            outcome => outcome?,
+        };
+        self.acknowledged.borrow_mut().extend(body.queries.into_iter().map(|query| (query, cursor.to_owned())));
+        Ok(())
     }
 
     /// Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources.
@@ -322,7 +337,7 @@ impl Client {
         let (attempt, mut response) = self.retry(
             &["backup"],
             RESPONSE_TIMEOUT,
-            &mut Trail::default(),
+            &mut Trail { token_ttl: Some(BACKUP_TOKEN_TTL), ..Trail::default() },
             |url| self.http.get(url),
             async |_, head| Ok(head),
         )?;
@@ -357,14 +372,11 @@ impl Client {
         trail: &mut Trail,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
-        use ErrorCode::{CursorGone, QueryConflict, SeqConflict, TooManyQueries, UnknownQuery};
+        use ErrorCode::{CursorGone, QueryConflict, TooManyQueries, UnknownQuery};
         match self.call_within(RESPONSE_TIMEOUT, method, path, trail, complete) {
             Err(Error::Refused(why))
                 if trail.in_doubt > 0
-                    && !matches!(
-                        why.code,
-                        CursorGone | QueryConflict | SeqConflict | TooManyQueries | UnknownQuery
-                    ) =>
+                    && !matches!(why.code, CursorGone | QueryConflict | TooManyQueries | UnknownQuery) =>
             {
                 Err(self.unsettled(&why))
             }
@@ -420,6 +432,7 @@ impl Client {
                 outcome => return outcome.map(|answer| (attempt, answer)),
             };
             let is_redirected = trail.location.as_ref().is_some_and(|location| self.gateways.follow(location));
+            let has_better = is_redirected || attempt.is_left();
             if !is_redirected {
                 self.gateways.note_failure(&attempt);
             }
@@ -429,7 +442,9 @@ impl Client {
                 continue;
             }
             attempts += 1;
-            if attempts >= self.gateways.named + usize::from(is_redirected) {
+            // The only one that was named may have used up the timeout by a rightful wait.
+            let has_another = self.gateways.attempt().url != attempt.url;
+            if attempts >= (self.gateways.named + usize::from(has_better)).max(1 + usize::from(has_another)) {
                 if began.elapsed() >= self.timeout {
                     return Err(error);
                 }
@@ -446,7 +461,7 @@ impl Client {
 
     /// Sends a request once. It is in doubt unless it found no gateway, or was redirected or refused.
     async fn send(&self, attempt: &Attempt, request: RequestBuilder, trail: &mut Trail) -> Result<Response, Error> {
-        let token = self.credential.token()?;
+        let token = self.credential.token(trail.token_ttl.unwrap_or(TOKEN_TTL))?;
         let failed = |error| explain(attempt, &error);
         trail.in_doubt += 1;
         let response = request.bearer_auth(token).send().await;

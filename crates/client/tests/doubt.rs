@@ -72,3 +72,24 @@ fn the_refusal_of_a_numbered_write_is_not_its_outcome_if_an_earlier_call_may_hav
     assert!(matches!(client.write("cloud", transaction), Err(Error::InDoubt(_))));
     assert!(matches!(client.write("cloud", client.number(Transaction::default())), Err(Error::Refused(_))));
 }
+
+#[test]
+fn a_conflict_is_not_the_outcome_of_a_write_whose_earlier_attempt_may_have_made_it() {
+    const CONFLICT: Response =
+        (409, r#"{"title": "", "status": 409, "code": "seq_conflict", "detail": "a later seq"}"#);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        let mut response = UNAVAILABLE;
+        for stream in listener.incoming().flatten() {
+            let mut first = [0];
+            let is_write = stream.peek(&mut first).is_ok() && first == *b"P";
+            _ = respond(&stream, &Mutex::new(response));
+            response = if is_write { CONFLICT } else { response };
+        }
+    });
+    let client = Client::new(vec![url.parse().unwrap()], Credential::Token("token".into()), None).unwrap();
+    let transaction = client.number(Transaction::default());
+    assert!(matches!(client.write_as_is("cloud", &transaction), Err(Error::Unavailable { .. })));
+    assert!(matches!(client.write_as_is("cloud", &transaction), Err(Error::Refused(_))));
+}

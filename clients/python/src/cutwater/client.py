@@ -11,8 +11,9 @@ from httpx_sse import EventSource, ServerSentEvent
 from .delivery import latest_write
 from .documents import Answer, Event, Explanation, LatestWrite, Positions, read_answer, read_event, read_explanation
 from .errors import Error, Refused
-from .gateways import Gateways, segment
+from .gateways import VERDICTS, Gateways, segment
 from .producer import BUFFER_BYTES, Producer
+from .spent import noting_failure
 
 ACKED: Final = "acked"
 """As `after`: the cursor that was last acknowledged for the queries."""
@@ -44,6 +45,8 @@ class Client:
         """Those with something queued, or with a failure that nobody has heard of."""
         self._latest_seqs: dict[tuple[str, str | None], int] = {}
         """What `latest_write` has last given, by source and producer. Any other `seq` may never have been written."""
+        self._acknowledged: dict[str, str] = {}
+        """The cursor that it has last acknowledged, by query."""
 
     def __enter__(self) -> "Client":
         return self
@@ -55,6 +58,7 @@ class Client:
             if failure is None:
                 raise
 
+    @noting_failure()
     def close(self) -> None:
         """Waits until all that its producers were given is written, and closes its connections.
 
@@ -77,20 +81,24 @@ class Client:
         producer._follow(min(seq, self._latest_seqs.get((source, name), 0)))
         return producer
 
+    @noting_failure()
     def latest_write(self, source: str, producer: str) -> LatestWrite | None:
         """Where the producer of this name left off, if it has written."""
         latest = latest_write(self._gateways, source, producer)
         self._latest_seqs[source, producer] = latest.seq if latest else 0
         return latest
 
+    @noting_failure()
     def add_query(self, name: str, rules: str) -> None:
         """Registers a query. It is no error if the same one exists."""
         self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})
 
+    @noting_failure()
     def queries(self) -> dict[str, str]:
         """The rules of each query, by its name."""
         return {query["name"]: query["text"] for query in self._gateways.send("GET", "queries").json()}
 
+    @noting_failure()
     def remove_query(self, name: str) -> None:
         """Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it."""
         try:
@@ -99,6 +107,7 @@ class Client:
             if refusal.code != "unknown_query":
                 raise
 
+    @noting_failure()
     def answer(self, name: str, *, at_least: Positions | None = None, stale: bool = False) -> Answer:
         """A query's answer, at some cut that includes the positions `at_least`.
 
@@ -107,6 +116,7 @@ class Client:
         parameters = _snapshot(at_least, stale)
         return read_answer(self._gateways.send("GET", f"{_query(name)}/answer", params=parameters).json())
 
+    @noting_failure()
     def why(
         self,
         name: str,
@@ -142,18 +152,32 @@ class Client:
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
-        resumes = False
+        place, resumes = _Place(after), False
         while True:
-            parameters = fixed | ({"after": after} if after else _snapshot(at_least, stale))
-            with self._gateways.stream("watch", params=parameters, silence=LONGEST_SILENCE, resumes=resumes) as stream:
-                resumes = True
-                for sent in _whole_events(stream):
-                    after = sent.id
-                    yield read_event(sent.event, sent.id, sent.json(), queries)
+            parameters = fixed | ({"after": place.after} if place.after else _snapshot(at_least, stale))
+            waits = not place.after and (bool(at_least) or not stale)
+            opening = self._gateways.stream(
+                "watch", params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
+            )
+            try:
+                with noting_failure(), opening as stream:
+                    resumes = True
+                    for sent in _whole_events(stream):
+                        event = read_event(sent.event, sent.id, sent.json(), queries)
+                        if place.advance(event):
+                            yield event
+                        if all(self._acknowledged.get(name) == place.after for name in queries):
+                            place.fallback = place.after
+            except Refused as refusal:
+                place.fall_back(refusal)
 
+    @noting_failure()
     def acknowledge(self, *queries: str, cursor: str) -> None:
         """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
-        self._gateways.change("POST", "acks", json={"queries": queries, "cursor": cursor})
+        # A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
+        verdicts = VERDICTS if len(queries) == 1 else ()
+        self._gateways.change("POST", "acks", verdicts, json={"queries": queries, "cursor": cursor})
+        self._acknowledged.update(dict.fromkeys(queries, cursor))
 
     def _change_query(self, method: str, name: str, **parts: Any) -> None:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
@@ -172,6 +196,34 @@ class Client:
             if refusal.code != "unknown_path":
                 raise
             return {}
+
+
+class _Place:
+    """Where a watch resumes: after its last event, or else after the last that was a change or is acknowledged."""
+
+    def __init__(self, after: str | None) -> None:
+        self.after = after
+        # Another subscriber may move `ACKED` beyond this one.
+        self.fallback = None if after == ACKED else after
+        self._cut = 0
+        self._refusal: Refused | None = None
+
+    def advance(self, event: Event) -> bool:
+        """Whether the event is new. A change among cuts that had none is of another history."""
+        if self._refusal and event.cut <= self._cut:
+            if event.kind == "progress":
+                return False
+            raise self._refusal
+        self.after, self._cut, self._refusal = event.cursor, event.cut, None
+        if event.kind != "progress":
+            self.fallback = event.cursor
+        return True
+
+    def fall_back(self, refusal: Refused) -> None:
+        """Raises the refusal, unless a cursor that only progress has given has expired. One that was undone has not."""
+        if refusal.code != "cursor_gone" or not refusal.limit or self.fallback in (None, self.after):
+            raise refusal
+        self.after, self._refusal = self.fallback, refusal
 
 
 def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:

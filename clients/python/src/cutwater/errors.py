@@ -21,6 +21,8 @@ class Refused(Error):
         """Stable, such as `bad_query` or `cursor_gone`."""
         self.status: int | None = problem.get("status")
         """That of the response; none at the end of a watch."""
+        self.limit: str | None = problem.get("limit")
+        """The quota or other limit that was reached, if that is the reason."""
 
 
 class Aborted(Error):

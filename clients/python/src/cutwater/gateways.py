@@ -9,7 +9,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -81,23 +81,28 @@ class Gateways:
         self._health.release(gateway)
         return response
 
-    def change(self, method: str, path: str, **parts: Any) -> None:
+    def change(self, method: str, path: str, verdicts: Container[str] = VERDICTS, **parts: Any) -> None:
         """Sends a request that changes the registry, and raises `Refused` only if no attempt has."""
         doubt = Doubt()
         try:
             self.send(method, path, doubt=doubt, **parts)
         except Refused as refusal:
-            if doubt.attempts and refusal.code not in VERDICTS:
+            if doubt.attempts and refusal.code not in verdicts:
                 raise Unavailable(f"an attempt may have taken effect, and the next was refused: {refusal}") from refusal
             raise
 
     @contextmanager
-    def stream(self, path: str, *, silence: float, resumes: bool, **parts: Any) -> Iterator[httpx.Response]:
+    def stream(
+        self, path: str, *, silence: float, waits: bool, resumes: bool, **parts: Any
+    ) -> Iterator[httpx.Response]:
         """A good response whose body is yet to come. If that ends, the gateway has failed.
 
+        If the gateway `waits` for a cut, it may take as long to begin as for an answer.
         If it `resumes` one, a `429` passes: a gateway's streams all come at once, and a lost one counts for a while.
         """
-        gateway, response = self._persist("GET", path, True, silence, parts, Doubt(), self.patience, resumes)
+        within = ANSWER_WITHIN if waits else silence
+        gateway, response = self._persist("GET", path, True, within, parts, Doubt(), self.patience, resumes)
+        response.request.extensions["timeout"]["read"] = silence
         try:
             with closing(response):
                 yield response
@@ -144,10 +149,15 @@ class Gateways:
                     raise
                 if "CERTIFICATE_VERIFY_FAILED" in str(error):
                     raise Error(f"{gateway.url}: {error}; say with `tls` whom to trust") from error
+                has_left = self._health.has_left(gateway)
                 is_redirected = self._health.follow(location)
                 if not is_redirected:
                     self._health.note_failure(gateway)
-                if attempts >= self._count + is_redirected:
+                least = self._count + is_redirected
+                if patience:
+                    # The only one that was named may have used it up by a rightful wait.
+                    least = max(least, self._count + has_left, 1 + self._health.has_left(gateway))
+                if attempts >= least:
                     if time.monotonic() - began >= patience:
                         why = f"no gateway served the request ({gateway.url}: {error}); is the cluster up?"
                         raise Unavailable(why) from error

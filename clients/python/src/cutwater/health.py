@@ -124,6 +124,9 @@ class Health:
             if self._current is gateway:
                 self._current = min(self._gateways, key=rank)
 
+    def has_left(self, gateway: Gateway) -> bool:
+        return self._current is not gateway
+
     def follow(self, location: str) -> bool:
         """Turns to the gateway of a redirect, if it is a known one. No other may have the token."""
         known = next((gateway for gateway in self._gateways if location.startswith(f"{gateway.url}/")), None)

@@ -116,11 +116,14 @@ class Producer:
                 if self._process != os.getpid():
                     for transaction in self._queue:
                         transaction.outcome = InDoubt("only the process that sent it learns its outcome")
-                    is_bound = self._given_name or 0 < self._last_part == self.seq
+                    is_bound = self._given_name or self._is_between_parts()
                     forked = Error("it belongs to the process from which this one was forked; make another here")
                     self._unfinished.discard(self)
                     self._begin(0, self._failure or (forked if is_bound else None))
         return self._condition
+
+    def _is_between_parts(self) -> bool:
+        return 0 < self._last_part == self.seq
 
     def __enter__(self) -> "Producer":
         return self
@@ -147,7 +150,7 @@ class Producer:
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        with guarding(insert, delete) as (insert, delete):
+        with guarding(self._source, insert, delete, clear, self._is_between_parts()) as (insert, delete):
             changes = encode(insert, delete, clear)
             transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
             self._enqueue(transaction, time.monotonic())
@@ -169,7 +172,7 @@ class Producer:
         the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
         if another may have, it raises `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
         """
-        with guarding(insert, delete) as (insert, delete):
+        with guarding(self._source, insert, delete, clear, self._is_between_parts()) as (insert, delete):
             return self._write(Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued))
 
     def _write(self, transaction: Transaction) -> int:
@@ -281,7 +284,8 @@ class Producer:
                 do_rows_stand = False
                 yield undoer
             is_replaced = written.checkpoint not in (None, latest.checkpoint)
-            if do_rows_stand and is_replaced and self._confirmed > written.seq:
+            is_by_write = self._confirmed > written.seq or latest.seq in self._unheard
+            if do_rows_stand and is_replaced and is_by_write:
                 yield self.name, latest.seq
         except Refused:
             yield None, None

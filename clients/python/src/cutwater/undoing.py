@@ -26,7 +26,7 @@ def undoers(gateways: Gateways, source: str, transaction: Transaction) -> Iterat
     keys = {}
     for relation in gateways.send("GET", f"{path}/relations").json():
         columns = [column["name"] for column in relation["columns"]]
-        keys[relation["name"]] = [columns.index(name) for name in relation.get("key") or columns]
+        keys[relation["name"]] = [columns.index(name) for name in relation.get("key", columns)]
     cleared, rows = set(first.get("clear", ())), _rows_by_key(first, keys)
     filled = {relation for (relation, _), row in rows.items() if row is not None}
     assert isinstance(transaction.outcome, int)

@@ -4,14 +4,16 @@
 //! names both, so no token is ever sent to an address that its cluster does not have.
 
 use std::{
-    fs,
+    env, fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
 use reqwest::{Certificate, Url};
+use serde_json::{Map, Value};
 
 use crate::data_dir::{ClusterRecord, DataDir, read_secret};
 
@@ -55,10 +57,17 @@ pub struct Owner {
 
 impl SecretFlags {
     pub fn secret(&self) -> Result<Vec<u8>> {
-        match &self.secret_file {
-            Some(path) => read_secret(path),
-            None => read_secret(&self.record(&[])?.secret_file),
+        let recorded = || read_secret(&self.record(&[])?.secret_file);
+        let Some(path) = &self.secret_file else { return recorded() };
+        let secret = read_secret(path)?;
+        if self.has_data_flag() && is_inherited(path, "CUTWATER_SECRET_FILE") && secret != recorded()? {
+            bail!("--data names one cluster's secret and CUTWATER_SECRET_FILE another; leave one of them out");
         }
+        Ok(secret)
+    }
+
+    fn has_data_flag(&self) -> bool {
+        self.data.as_ref().is_some_and(|data| !is_inherited(data, "CUTWATER_DATA"))
     }
 
     /// That of `--data`, or else of the one cluster on this machine that has these gateways.
@@ -91,6 +100,9 @@ impl Access {
     /// A client that acts as `subject`, unless a token says otherwise.
     pub fn client(&self, subject: Subject) -> Result<Client> {
         let record = || self.keys.record(&self.url);
+        if self.environment_overrides_data() && !record()?.gateways().iter().any(|url| self.url.contains(url)) {
+            bail!("--data names one cluster and CUTWATER_URL another; leave one of them out");
+        }
         let gateways = if self.url.is_empty() { record()?.gateways() } else { self.url.clone() };
         let credential = match (&self.token, &self.keys.secret_file) {
             (Some(token), _) => Credential::Token(token.trim().to_owned()),
@@ -99,6 +111,18 @@ impl Access {
         };
         Ok(Client::new(gateways, credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
     }
+
+    /// Whether `--data` is on the command line, and would count for nothing beside the environment's gateways.
+    fn environment_overrides_data(&self) -> bool {
+        let inherited: Option<Vec<Url>> =
+            env::var("CUTWATER_URL").ok().and_then(|urls| urls.split(',').map(|url| url.parse().ok()).collect());
+        let has_credential = self.token.is_some() || self.keys.secret_file.is_some();
+        self.keys.has_data_flag() && has_credential && inherited.as_ref() == Some(&self.url)
+    }
+}
+
+fn is_inherited(path: &Path, variable: &str) -> bool {
+    env::var_os(variable).is_some_and(|value| value == path)
 }
 
 pub fn read_certificate(path: &Path) -> Result<Certificate> {
@@ -109,6 +133,29 @@ pub fn read_certificate(path: &Path) -> Result<Certificate> {
 impl Owner {
     pub fn client(&self) -> Result<Client> {
         let subject = self.tenant.as_ref().map_or(Ok(Subject::Operator), |name| format!("tenant:{name}").parse());
-        self.access.client(subject.context("--tenant names no tenant")?)
+        let subject = subject.context("--tenant names no tenant")?;
+        if let (Some(name), Some(token)) = (&self.tenant, &self.access.token)
+            && !is_of_tenant(token, name)
+        {
+            bail!(
+                "a token acts as its own subject, and this one does not name the tenant {name} alone; leave out --tenant \
+                 (CUTWATER_TENANT), or --token (CUTWATER_TOKEN) to sign with the cluster's secret"
+            );
+        }
+        self.access.client(subject)
+    }
+}
+
+/// Whether a token names this tenant and nobody else. Nothing is verified.
+///
+/// An identity provider's token may do so in any claim, and may leave the `tenant:` to the gateway.
+fn is_of_tenant(token: &str, name: &str) -> bool {
+    let payload = token.trim().split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
+    let claims: Map<String, Value> = payload.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default();
+    let texts = || claims.values().filter_map(Value::as_str);
+    let subjects: Vec<Subject> = texts().filter_map(|text| text.parse().ok()).collect();
+    match subjects.is_empty() {
+        true => texts().any(|text| text == name),
+        false => subjects.iter().all(|subject| *subject == Subject::Tenant(name.into())),
     }
 }

@@ -53,8 +53,11 @@ impl Load {
         // The sink waits for as long as it takes, and says for what.
         Logging::warnings().start();
         let client = connect()?;
+        // A file may be written anew while the cluster is waited for. A pipe cannot, and may take long, so it is read afterwards.
+        let copies = Vec::from_iter(paths.iter().map(|path| (!is_pipe(path)).then(|| spool(path))));
         let relations = Relation::list(&client, source)?;
-        let inputs = paths.iter().map(|path| self.open(path, &relations)).collect::<Result<Vec<_>>>()?;
+        let inputs = paths.iter().zip(copies).map(|(path, copy)| self.open(path, copy, &relations));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
         read_all(&inputs, "checking", |_, _| Ok(()))?;
 
         let mut sink = if self.replace {
@@ -78,7 +81,7 @@ impl Load {
         Ok(sink.flush()?)
     }
 
-    fn open<'a>(&self, path: &'a Path, relations: &[Relation]) -> Result<Input<'a>> {
+    fn open<'a>(&self, path: &'a Path, copy: Option<Result<File>>, relations: &[Relation]) -> Result<Input<'a>> {
         let format = match (self.delimiter, extension(path)) {
             (Some(delimiter), _) => Format::Csv(delimiter),
             (None, "facts") => Format::Facts,
@@ -90,9 +93,14 @@ impl Load {
         let stem = path.file_stem().unwrap_or_default().to_string_lossy();
         let name = self.relation.as_deref().or(stem.rsplit('.').next()).unwrap_or_default();
         let relation = Relation::find(relations, name)?;
-        let file = spool(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file = copy.unwrap_or_else(|| spool(path)).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Input { path, file, format, relation })
     }
+}
+
+/// Whether an input is anything but a file. One that is missing is not, or it could be found half written later.
+fn is_pipe(path: &Path) -> bool {
+    if path == "-" { !Path::new("/dev/stdin").is_file() } else { path.exists() && !path.is_file() }
 }
 
 /// A copy of an input that nobody else can change, so that what is written is what was checked.

@@ -4,7 +4,7 @@ use std::{
     io,
     io::{BufWriter, Write},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anstyle::{AnsiColor, Style};
@@ -22,8 +22,12 @@ use crate::counted;
 const INSERTED: Style = AnsiColor::Green.on_default();
 const DELETED: Style = AnsiColor::Red.on_default();
 const HEADING: Style = Style::new().dimmed();
-/// The pause before an acknowledgement that was beyond the quota `requests` is sent again.
+/// The pause before an acknowledgement that was beyond one of the [`PASSING_QUOTAS`] is sent again.
 const CROWDED_PAUSE: Duration = Duration::from_millis(200);
+/// After so long at the quota `connections`, a watch gives up its own, as the others may all be such watches too.
+/// For as long again it then acknowledges nothing, or it would fall ever further behind.
+const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
+const PASSING_QUOTAS: [ErrorCode; 2] = [ErrorCode::TooManyRequests, ErrorCode::TooManyConnections];
 
 /// What `answer` and `watch` have in common.
 #[derive(clap::Args)]
@@ -101,18 +105,25 @@ impl Watch {
         };
         let mut watch = client.watch(&self.queries, start);
         let mut event = watch.next_event()?;
-        let mut printed = 0;
+        let (mut printed, mut is_acknowledged, mut catches_up_until) = (0, true, Instant::now());
         loop {
-            if self.progress || event.kind != EventKind::Progress {
+            let is_shown = self.progress || event.kind != EventKind::Progress;
+            if is_shown {
                 if self.reading.json {
                     print_json(&event)?
                 } else {
                     print_event(&event)?
                 }
                 printed += 1;
-                if self.ack {
-                    self.acknowledge(&client, &event, self.count == Some(printed))?;
-                }
+            }
+            if self.ack && (is_shown || !is_acknowledged) {
+                let is_last = self.count == Some(printed);
+                let is_due = is_last || Instant::now() >= catches_up_until;
+                let give_way = || {
+                    watch.disconnect();
+                    catches_up_until = Instant::now() + CROWDED_PATIENCE;
+                };
+                is_acknowledged = is_due && self.acknowledge(&client, &event, is_last, give_way)?;
             }
             if self.count.is_some_and(|count| printed >= count) {
                 return Ok(());
@@ -122,13 +133,20 @@ impl Watch {
     }
 
     /// An event from beyond the retention cannot be acknowledged. Its stream goes on all the same, to those that can.
-    fn acknowledge(&self, client: &Client, event: &Event, is_last: bool) -> Result<()> {
+    fn acknowledge(&self, client: &Client, event: &Event, is_last: bool, mut give_way: impl FnMut()) -> Result<bool> {
+        let began = Instant::now();
         retry_while_unavailable(|| match client.acknowledge(&self.queries, &event.cursor) {
+            Err(Error::Refused(problem))
+                if problem.code == ErrorCode::TooManyConnections && began.elapsed() >= CROWDED_PATIENCE =>
+            {
+                give_way();
+                Err(Error::Refused(problem))
+            }
             Err(Error::Refused(problem)) if problem.code == ErrorCode::CursorGone && !is_last => {
                 eprintln!("warning: an event is not acknowledged, and the watch goes on: {problem}");
-                Ok(())
+                Ok(false)
             }
-            outcome => outcome,
+            outcome => outcome.map(|()| true),
         })
     }
 }
@@ -138,7 +156,7 @@ fn retry_while_unavailable<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> 
     loop {
         match attempt() {
             Err(error @ Error::Unavailable { .. }) => writeln!(io::stderr(), "still trying: {error}")?,
-            Err(Error::Refused(problem)) if problem.code == ErrorCode::TooManyRequests => thread::sleep(CROWDED_PAUSE),
+            Err(Error::Refused(problem)) if PASSING_QUOTAS.contains(&problem.code) => thread::sleep(CROWDED_PAUSE),
             outcome => return Ok(outcome?),
         }
     }

@@ -92,15 +92,17 @@ fn adopt(
         data.0.display()
     );
     let follows = |known: &Catalog| catalog.continues(known) && !catalog.undoes_moves_of(known);
-    if let Some(known) = known.filter(|known| !follows(known) || finds_registry(known, &catalog)) {
+    if let Some(known) = known.clone().filter(|known| !follows(known) || finds_registry(known, &catalog)) {
         return Ok((known, retention));
     }
     if catalog.version > 0 {
-        data.save_catalog(&StoredCatalog {
-            tag: CatalogTag::of(catalog.version, &bytes),
-            bytes: bytes.into(),
-            cluster: None,
-        })?;
+        let stored = StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes: bytes.into(), cluster: None };
+        if let Err(error) = data.save_catalog(&stored) {
+            // On a full disk, it starts as if no gateway had answered.
+            let Some(known) = known else { return Err(error) };
+            tracing::warn!("{error:#}");
+            return Ok((known, retention));
+        }
     }
     Ok((Arc::new(catalog), retention))
 }

@@ -154,7 +154,7 @@ fn bad_input_is_explained() {
 #[test]
 fn a_watch_waits_for_its_positions_for_as_long_as_its_gateway_does() {
     let cluster = Cluster::start();
-    let acme = cluster.client("tenant:acme", &["gateway-0"]);
+    let acme = cluster.pinned_client("tenant:acme", "gateway-0");
     acme.add_query("far", &rules("far")).unwrap();
     let acme = acme.with_timeout(std::time::Duration::ZERO);
     let never = cutwater_client::Start::Snapshot([("cloud".to_owned(), 1000)].into());

@@ -10,19 +10,20 @@ use crate::harness::{Cluster, wait_for};
 #[test]
 fn a_client_that_was_told_of_one_gateway_learns_of_the_other_and_turns_to_it_without_a_timeout() {
     let cluster = Cluster::start();
-    let client = cluster.client("source:cloud", &["gateway-0"]).with_timeout(Duration::ZERO);
-    let write = || client.write("cloud", Transaction::default());
-    // Nothing shows when the client has learned, so the gateway is paused again until it has.
-    let left = wait_for("the client to leave a paused gateway", || {
+    // Nothing shows when the client has learned, so new ones try until one has. A timeout would end the write.
+    let client = wait_for("the client to leave a paused gateway", || {
+        let client = cluster.client("source:cloud", &["gateway-0"]).with_timeout(Duration::ZERO);
+        let write = || client.write("cloud", Transaction::default());
         write().ok()?;
         thread::sleep(Duration::from_secs(1));
         cluster.signal(&["gateway-0"], Signal::STOP);
         let outcome = write();
         cluster.signal(&["gateway-0"], Signal::CONT);
-        outcome.err().filter(|error| error.to_string().contains("another gateway answers sooner"))
+        let is_left = |error: &Error| error.to_string().contains("another gateway answers sooner");
+        assert!(!outcome.as_ref().is_err_and(is_left), "the gateway that answers sooner was not asked");
+        outcome.ok().map(|_| client)
     });
-    assert!(matches!(left, Error::Unavailable { .. }));
     cluster.signal(&["gateway-0"], Signal::STOP);
-    write().unwrap();
+    client.write("cloud", Transaction::default()).unwrap();
     cluster.signal(&["gateway-0"], Signal::CONT);
 }

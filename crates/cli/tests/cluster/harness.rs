@@ -158,7 +158,16 @@ impl Cluster {
 
     /// A client of these gateways, which it tries in this order.
     pub fn client(&self, subject: &str, gateways: &[&str]) -> Client {
-        let urls = gateways.iter().map(|name| self.node(name).url.unwrap().parse().unwrap()).collect();
+        self.client_at(subject, gateways.iter().map(|name| self.node(name).url.unwrap()))
+    }
+
+    /// A client that stays with one gateway, however slow. It calls that by another name, and so learns of no other.
+    pub fn pinned_client(&self, subject: &str, gateway: &str) -> Client {
+        self.client_at(subject, [format!("http://localhost:{}", self.node(gateway).port)])
+    }
+
+    fn client_at(&self, subject: &str, urls: impl IntoIterator<Item = String>) -> Client {
+        let urls = urls.into_iter().map(|url| url.parse().unwrap()).collect();
         let secret = fs::read(self.path("data/secret")).unwrap().trim_ascii().to_vec();
         Client::new(urls, Credential::Secret(secret, subject.parse().unwrap()), None).unwrap().with_timeout(TIMEOUT)
     }

@@ -121,7 +121,7 @@ fn an_explanation_has_the_rules_of_its_cuts_revision() {
 fn a_gateway_that_has_missed_a_commit_explains_nothing_by_the_old_rules() {
     const WAITED_FOR: [&str; 2] = ["query-operator-0", "query-operator-1"];
     let cluster = start(&[], "");
-    let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS[..1]), cluster.client("operator", &GATEWAYS));
+    let (acme, operator) = (cluster.pinned_client("tenant:acme", GATEWAYS[0]), cluster.client("operator", &GATEWAYS));
     let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
     let mut watch = acme.watch(&["hops"], Start::After(before));
 
@@ -136,7 +136,7 @@ fn a_gateway_that_has_missed_a_commit_explains_nothing_by_the_old_rules() {
     let cursor = Some(next_diff(&mut watch).cursor);
     let ask = |client: &Client| quotes(client, Why { cursor: cursor.clone(), ..row(json!([1, 3])) }, TWO_HOPS);
     // The watch has told its own gateway the cut's revision.
-    let meanwhile = ask(&cluster.client("operator", &GATEWAYS[1..]).with_timeout(Duration::ZERO));
+    let meanwhile = ask(&cluster.pinned_client("operator", GATEWAYS[1]).with_timeout(Duration::ZERO));
     cluster.signal_up(Signal::CONT);
     assert!(matches!(meanwhile, Err(Error::Unavailable { .. })), "{meanwhile:?}");
     assert_eq!(ask(&operator).unwrap(), (2, true));
@@ -149,7 +149,7 @@ fn a_gateway_that_has_missed_a_revision_does_not_call_a_request_wrong() {
     let cluster = start(&[], "");
     let (acme, operator) = (cluster.client("tenant:acme", &GATEWAYS), cluster.client("operator", &GATEWAYS));
     let before = write(&cluster, json!({"insert": {"edge": [["acme", 1, 2], ["acme", 2, 3], ["acme", 3, 4]]}}));
-    let first = cluster.client("tenant:acme", &GATEWAYS[..1]);
+    let first = cluster.pinned_client("tenant:acme", GATEWAYS[0]);
     let mut watch = first.watch(&["hops"], Start::After(before));
     cluster.signal(&WAITED_FOR, Signal::STOP);
     cluster.edit("reach.dl", REACH, TWO_HOPS);
@@ -166,8 +166,13 @@ fn a_gateway_that_has_missed_a_revision_does_not_call_a_request_wrong() {
     next_diff(&mut watch);
 
     let text = ".decl answer(a: number) .output answer answer(a) :- fresh(_, a, _).";
-    let meanwhile = cluster.client("tenant:acme", &GATEWAYS[1..]).with_timeout(Duration::ZERO).add_query("fresh", text);
+    let lister = cluster.pinned_client("operator", GATEWAYS[1]).with_timeout(Duration::ZERO);
+    let listing = std::thread::spawn(move || lister.relations("cloud"));
+    let meanwhile =
+        cluster.pinned_client("tenant:acme", GATEWAYS[1]).with_timeout(Duration::ZERO).add_query("fresh", text);
+    let listed = listing.join().unwrap();
     cluster.signal_up(Signal::CONT);
+    assert!(matches!(listed, Err(Error::Unavailable { .. })), "{listed:?}");
     assert!(matches!(meanwhile, Err(Error::Unavailable { .. })), "{meanwhile:?}");
     acme.add_query("fresh", text).unwrap();
     command.wait().unwrap();

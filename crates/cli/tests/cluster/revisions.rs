@@ -214,7 +214,7 @@ fn a_rollback_that_loses_the_cluster_does_not_say_to_run_it_again() {
 #[test]
 fn quotas_change_at_every_gateway_and_for_clients_that_are_connected() {
     let cluster = Cluster::start();
-    let tenant = cluster.client("tenant:acme", &GATEWAYS[1..]);
+    let tenant = cluster.pinned_client("tenant:acme", GATEWAYS[1]);
     tenant.add_query("far", &rules("far")).unwrap();
     let mut watch = tenant.watch(&["far"], Start::Snapshot(Default::default()));
     watch.next_event().unwrap();
