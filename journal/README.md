@@ -17,6 +17,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A review of every change to a test since 3f52bfe](changed-tests.md)
 - [An independent check of revisions, moves, backups and explanations together](checking-changes-together.md)
 - [Checks of version 0.2](checks-of-version-0.2.md)
+- [Checks of version 0.6](checks-of-version-0.6.md)
 - [What failures cost at the full load](failures-at-full-load.md)
 - [What showed on 400 machines, and what would limit 1,000](a-thousand-machines.md)
 - [Scaling from 102 machines to 399](scaling-runs.md)
@@ -358,3 +359,36 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 217: a bad Kafka record without a key left the earlier row in place](bug-217-a-bad-kafka-record-without-a-key.md)
 - [Bug 218: a Postgres that ended while it checked the feed's password ended the feed](bug-218-postgres-ends-during-scram.md)
 - [Bug 219: a cut log that is put back to before two moves never starts beside sources' servers that kept their folders](bug-219-a-put-back-cut-log-beside-later-sources.md)
+- [Bug 220: a plain Kafka key and one in quotes became one row](bug-220-a-plain-kafka-key-and-one-in-quotes.md)
+- [Bug 221: a watch gave up though its last diff was acknowledged](bug-221-watch-resumed-from-a-progress-cursor.md)
+- [Bug 222: the commands ignored `--tenant` beside a token](bug-222-tenant-flag-beside-a-token.md)
+- [Bug 223: a key without columns was listed as none, so a client confirmed a write that it dropped](bug-223-a-key-without-columns.md)
+- [Bug 224: one write ended a query that fitted its quota before the cut and after it](bug-224-a-stratum-grows-before-another-shrinks.md)
+- [Bug 225: a query was ended for the rows of a public view that it no longer searched for](bug-225-charged-for-a-key-that-it-leaves.md)
+- [Bug 226: a watch gave a gateway only 7 s for its snapshot](bug-226-watch-gave-up-on-its-snapshot.md)
+- [Bug 227: a restart or a small deletion ended longest paths that were far within their quotas](bug-227-longest-paths-keep-every-sweep.md)
+- [Bug 228: the order of two recursive atoms decides whether a rule with an aggregate is refused](bug-228-order-of-atoms-decides-a-refusal.md)
+- [Bug 229: a write's only request got `409` though it was written](bug-229-a-write-got-409-though-it-was-written.md)
+- [Bug 230: a request ended because another gateway answered sooner](bug-230-a-request-ended-as-its-gateway-was-left.md)
+- [Bug 231: a leader of another version forgot a drained host's `--max-format`](bug-231-a-drained-hold-is-forgotten-by-another-version.md)
+- [Bug 232: what a public view gained was nobody's growth, so a bystander was ended](bug-232-what-a-public-view-gains-is-nobodys-growth.md)
+- [Bug 233: a query was ended for an index that fitted, if the same cut freed the room](bug-233-an-index-is-judged-before-the-queries-run.md)
+- [Bug 234: a restart ends a query for the size that a public view had once had](bug-234-copies-judge-an-index-at-different-cuts.md)
+- [Bug 235: one `apply` came into force twice, and undid a `rollback`](bug-235-an-apply-that-its-gateway-sent-twice.md)
+- [Bug 236: a feed left a relation out, as a gateway that was cut off listed the old ones](bug-236-a-stale-list-of-relations.md)
+- [Bug 237: an acknowledgement got `404` though it had moved the cursors of its other queries](bug-237-an-acknowledgement-got-404-though-it-moved-cursors.md)
+- [Bug 238: the quarantine agent kept an expired cursor until the next alarm](bug-238-the-agent-kept-an-expired-cursor.md)
+- [Bug 239: a host that had joined, or was restored, did not start on a full disk](bug-239-a-joined-host-on-a-full-disk.md)
+- [Bug 240: a backup with the secret failed if it took over an hour](bug-240-a-backup-ended-after-an-hour.md)
+- [Bug 241: `cutwater watch --ack` ended when its tenant was at `connections` for a moment](bug-241-an-acknowledgement-at-the-quota-of-connections.md)
+- [Bug 242: an edited `memory` stopped a cluster in which a host had been replaced with `--join`](bug-242-a-replacement-had-no-files.md)
+- [Bug 243: a second put-back of the cut log made the sources' log servers panic](bug-243-a-second-put-back-panics-log-servers.md)
+- [Bug 244: one evaluator dropped the gap answers that the other saved, and the floor stood still](bug-244-evaluators-drop-each-others-gap-answers.md)
+- [Bug 245: a joined host keeps an old retention](bug-245-a-joined-host-keeps-an-old-retention.md)
+- [Bug 246: the failure of a copy that had moved began a gap at a served cut](bug-246-a-copy-that-had-moved-began-a-gap.md)
+- [Bug 247: Rust's `write_as_is` was `Refused` though it had written](bug-247-write-as-is-was-refused-though-written.md)
+- [Bug 248: an old disk never caught up if its host had since been given another log server](bug-248-an-old-disk-whose-host-has-another-log-server.md)
+- [Bug 249: an empty host began a second history with an old disk and a host that was left](bug-249-an-empty-host-joined-two-leftovers.md)
+- [Bug 250: an old disk that has heard both hosts that were left takes itself for a put-back](bug-250-an-old-disk-takes-itself-for-a-put-back.md)
+- [Bug 251: stalls of the cut log's leader keep a log server on a dead host](bug-251-stalls-keep-a-log-server-on-a-dead-host.md)
+- [Bug 252: the floor and a gap's answers can wait for each other](bug-252-the-floor-and-a-gaps-answers-wait-for-each-other.md)

@@ -23,7 +23,7 @@ of an earlier move that it lacks. No folder of a put-back has such a time, nor d
 
 That costs availability: if two folders of the cut log are lost, and the third server restarts before they are refilled, the cluster waits for `trust-disk`, which voids the cursors. It had gone on by itself, though writes may have been lost.
 The stop compares two hosts' clocks, as [the sightings](bug-167-replaced-first-hosts-found-a-second-cluster.md) do. The tests are `177_one_old_and_two_new_disks_are_called_late.py`, and
-`two_empty_disks_are_refilled_from_a_third_that_has_restarted_only_if_one_is_trusted` in `crates/log/tests/logs/identity.rs`.
+`two_empty_disks_are_refilled_from_a_third_on_another_host_only_if_one_is_trusted` in `crates/log/tests/logs/identity.rs`.
 
 **When only two log servers had moved.** A tester of that stop found that it missed the third host, whose replica is in both registries. That joined the later two with the second history. They had only restarted, and so
 gave up acknowledged writes for it, or served nothing. And if the second cluster's catalog had got further, the later hosts took that, from the third replica or from a gateway, and stopped their log servers. Now:
@@ -38,7 +38,28 @@ That costs no change of a message or file. After a put-back to before two moves,
 **During an upgrade.** A third server that ran 0.4.0 takes no tenure beside two empty mates, so the advised `trust-disk` on it did nothing. One that does not speak format 9 is now not doubted, as 0.4.0 doubted none.
 The two still record when they were refilled. The test is `tests/bugs/earlier/177_two_empty_hosts_beside_an_earlier_third.py`.
 
-**What is left.** Beside a third server that was only cut off, and has never restarted, a second cluster takes writes until it is called. To wait there too would stop every cluster that has lost two disks, until its operator came.
-`tests/bugs/open/177_second_cluster_beside_a_host_that_was_cut_off.py` shows that. The rest follows from the rules, and was not run. A leftover that does not speak format 9 makes a second cluster though it has restarted.
-After only one move, two disks of the first cluster are lost, and the move is taken over like any other. A host without a log server can still take the second cluster's catalog from the third replica.
-And the refusal compares two hosts' clocks, and ends if the later servers take new tenures by `trust-disk`.
+## A third that was only cut off
+
+Beside a third server that had never restarted, or that ran 0.4.0, a second cluster still took writes until it was called.
+
+**The third cannot tell.** In one history its mates fall silent, as they have lost their disks. In another it is cut off, and two servers move to hosts that have joined since. In both it then hears two empty mates, and nothing else.
+Nor does the length of the silence help, as two moves can take less time than the replacement of a host. So it must go on in both or in neither, and only one lost disk at a time is promised. It now goes on in neither.
+
+**The fix.** Two empty servers are refilled from a third on another host only if one of the three is trusted (`Peers::may_have_been_left`). The third shows its tenure to an empty peer only while it is trusted and has had no mate since,
+so no message changes. One that runs 0.4.0 cannot say so, and the warning then advises `trust-disk` on an empty one. That also covers the case in which only one server had moved.
+
+A newcomer is exempt if the third knows only its predecessor's tenure. Its move cannot have ended without the third, and no other begins before that. So a disk that is lost just as another replica moves needs no operator.
+
+**The cost.** A cluster that loses two disks of the cut log waits for `trust-disk`, which voids the cursors. So does one that loses a host with two of those replicas. It had gone on by itself, though writes may have been lost.
+
+**The tests.** `177_second_cluster_beside_a_host_that_was_cut_off.py`, and the two above, which have [changed](changed-tests.md). `a_disk_that_is_lost_just_as_another_replica_moves_needs_no_operator` guards what must still work.
+
+**What is left.** Empty hosts that run 0.4.0 are refilled as before. That is the released build's decision, made on the third's id, which it must be told in order to rejoin after one lost disk.
+
+Otherwise a second cluster now needs a `trust-disk` on a folder that the log servers have left, which the warning advises against, and which is promised only to lose what that disk lacks. A host without a log server can take that cluster's catalog.
+Its replicas refuse the later servers without a clock or a tenure, by the [last rule of bug 213](bug-213-later-hosts-take-a-put-back-replica.md#moves-out-of-turn).
+
+A tester who held a record to the promises found that the first form of this wait also stopped a cluster that had lost only one disk, during a drain, and then its power: the newcomer counted as a second empty disk.
+The exception for a move mends that. The test is `tests/bugs/177_a_drain_a_lost_disk_and_a_loss_of_power.py`.
+
+**Since then.** What is told above of the time after 0.5.0 was never released. Those fixes and their scripts were dropped for the designs that remove the root: explicit founding, a history that never goes back, and relations that are declared in their own log.

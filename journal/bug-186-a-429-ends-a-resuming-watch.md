@@ -11,3 +11,5 @@
 **The cost.** A watch whose tenant stays beyond its quota ends only after the timeout, with `Unavailable`, which names the quota.
 
 **The test.** `tests/bugs/186_a_429_ends_no_resuming_watch.py`, for Python and Rust. TypeScript has `a watch that resumes waits out a 429`.
+
+**The console** had it too, as a later tester found: it said that the watch had ended. It now waits likewise. The test is `test_a_watch_that_resumes_waits_out_a_quota` in `tests/test_console.py`.

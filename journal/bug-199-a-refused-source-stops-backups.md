@@ -14,3 +14,5 @@ version reads. Since format 9, one before others has no pages. A restored regist
 **The test.** `tests/bugs/199_*.py`, which restores a backup of each form, and applies the source again.
 
 **Still open** before format 9. `tests/bugs/open/199_a_refused_source_stops_backups_before_format_9.py` shows it, and is expected to fail.
+Since [bug 201](bug-201-lost-sources-come-back-on-other-servers.md), a new source needs the word of every log server before format 10, so the script's later one waited for the host that is down. It now stages both sources in the `apply` that is refused,
+and then applies the second alone, which needs only that one's servers.

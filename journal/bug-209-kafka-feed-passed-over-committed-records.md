@@ -25,5 +25,5 @@ A tester found that a feed which was *started* while the replica was behind exit
 It now waits there too, as it does after `DestroyBroker`, with which the library ends its requests to a deposed leader that is no longer listed. What a wrong option can cause is still fatal at the start.
 The test is `209_a_restart_while_a_follower_is_behind.py`. `DestroyBroker` needs a race, and has no test.
 
-**Still open.** A tester found that a feed which waits at its start exits if the follower is restarted, as each retry counts as a first start. No fix has been tried yet.
-`tests/bugs/kafka/open/209_a_follower_restarts_while_a_feed_waits_at_its_start.py` is expected to fail.
+A feed that waited at its start still exited if the follower was restarted, as each retry counted as a first start. Once it has waited for such a reason the brokers have answered, so it now waits out whatever they leave unanswered.
+The test is `209_a_follower_restarts_while_a_feed_waits_at_its_start.py`.

@@ -12,9 +12,12 @@ To make the brokers agree on the leaders was not chosen: it would hold the feed 
 
 **What it rests on.** Leader epochs, which librdkafka trusts from Kafka 2.4 on; before that the last answer counts. And the broker that lists the others must list one that knows of the new leader.
 
-**The cost.** Two more round trips for each topic before each write, and a connection more to each broker. A reader that is with the deposed leader stays there until that hears of it, or until librdkafka's
-next refresh (5 minutes) finds the new one. The source stays as it was meanwhile, and the feed says that it waits.
+**The cost.** Two more round trips for each topic before each write, and a connection more to each broker.
 
 **The test.** `tests/bugs/kafka/210_a_deposed_leader_tells_its_old_end.py`. **No Apache Kafka was used:** see [bug 209](bug-209-kafka-feed-passed-over-committed-records.md).
 
-**Still open** is that wait. `tests/bugs/kafka/open/210_a_reader_stays_with_a_deposed_leader.py` is expected to fail. It was written from the test above, without a build that has Kafka at hand, so it has not been seen to.
+## The reader
+
+It stayed with the deposed leader until that heard of its successor, or until librdkafka's next refresh, after 5 minutes. Every 3 s the reader's own client now has all brokers describe the topics. Nobody waits for the answers, as they come only after its long polls.
+That costs a round trip for each topic, a request to each broker, and the reader's connection to each.
+The test is `tests/bugs/kafka/210_a_reader_stays_with_a_deposed_leader.py`.

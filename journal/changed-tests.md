@@ -158,7 +158,7 @@ A reviewer who wrote none of these read each changed line of `crates/sim`.
 | `the_registry_goes_on_if_power_fails…` shares `move_a_replica_unheard` | As strict: the same steps and the same assertion. |
 | Disks are lost in the same phases as drains; four new faults | Stricter, as two exemptions went. A run draws from 22 kinds of fault for 19, so each old one comes a little less often. |
 | An outage is not judged if a twin ran meanwhile | As strict in every run that was possible before, which had no twins. A twin may hold the seat that is thought to be down. |
-| `heal` follows the advice of a server that has stood aside | It wipes only the disk of a foreign cluster that the run has planted. But it removes a mark `replaced-…` from **any** folder, also where no twin ever ran. So a server that wrongly retired itself during a fault would be started again. No check from before is weaker, as the mark is new. |
+| `heal` follows the advice of a server that has stood aside | It wipes only the disk of a foreign cluster that the run has planted. But it removes a mark `replaced-…` from **any** folder, also where no twin ever ran. So a server that wrongly retired itself during a fault would be started again. No check from before is weaker, as the mark is new. [Since mended](#two-checkers-that-had-become-weaker). |
 | A third of the lost hosts are replaced, and not drained | It adds a case. A loss for good, with the same checks, comes two thirds as often. |
 | The recorder passes over the cuts of an ended epoch | As strict: `ended_epoch` is set only by the new restore of some logs, and until then every epoch is beyond it. |
 | A subscriber registers and deletes at a version | Stricter: a query is excused for reappearing only if an unanswered attempt had no version. A conflict is retried, as the clients do, and one that never ends fails by the run's limit. |
@@ -232,7 +232,7 @@ A reviewer who wrote none of these read them as they stood at af81616, against 8
 | `cursors_last` allows a merged diff where `may_precede_a_gap` (7d0aceb) | The old form was wrong: a gap answer serves every query of its tenant. **Weaker than it needed to be, and mended.** It took a failure of any program, at any cut up to the latest, whether or not that tenant read it and whether or not the merged diff reached it; under `Erratic` it took none at all. So in runs with failures, "an old cursor that was never acknowledged is not served merged" was all but unchecked, also for queries that read no program. Within the retention it is as strict, but for `--trimming`, and the rows are always checked. |
 | `gaps_are_crossed_alike` allows a merged diff without a gap of its own queries (7d0aceb, b6ccd9a) | As strict on every old seed: it needs a tiny `history`, which only `--trimming` has. b6ccd9a narrowed it to a failure within the diff. That could still be of a program which the tenant does not read, and no longer can. |
 | The same check skips where a merged diff ends, and `may_be_trimmed` excuses a young cursor | As strict on every old seed, since b6ccd9a took the tiny `history` out of them. Within `--trimming` any refusal of an unacknowledged cursor passes, whether or not the quota was reached. That is a loose new check, and no loss. An acknowledged cursor and one that waits for a gap are still held. |
-| `outlast_a_failure` may resume, with faults or a tiny `history` | Stricter for the cursor. "A healthy cluster ends no waiting watch" is asserted as before, but by half as many seeds. |
+| `outlast_a_failure` may resume, with faults or a tiny `history` | Stricter for the cursor. "A healthy cluster ends no waiting watch" is asserted as before, but by half as many seeds. [Since mended](#two-checkers-that-had-become-weaker). |
 | `Erratic` no longer excuses a lost cursor; `Starved` does (af81616) | Stricter for `Erratic`, as far as refusals go. `Starved` has the old fault (`with_at_most`) and exactly the old excuse, so the old check is back, on 24 other seeds. |
 | `was_waiting` | New, and stricter: a cursor that waits for a failed program may not be refused. |
 | `work` is 20,000 again, and 200,000 with ballast for long symbols (1f93a39) | As strict as at 8eb817c for nine runs in ten. The tenth has ten times the quota, with ballast in one rule only; bug 130 explains why the old one was wrong. `restarts.rs` keeps its 20,000. The look-ahead draws from a clone, so no seed changes. Nothing asserts that it agrees with the clients' own draw. |
@@ -346,3 +346,136 @@ It now expects that of a committed revision, and a new test expects the staged o
 ## The list of gateways in `record.py`
 
 After a loss of power it read the hosts' lists before any had been written again, and its clients ended. It now waits for one. Someone who did not write the change has read it: no verdict is affected.
+
+## Three scripts of bugs 182 and 207, as they left `tests/bugs/open`
+
+The two `207_checkpoint_after_….py` now follow the advice of `Ambiguous`, and still demand the checkpoint. `182_retries_whose_spent_rows_are_not_seen.py` flushes before it looks at the rows.
+Someone who did not write the change has run all three, and found them as strict on their promises.
+
+## Two lost disks, and moves out of turn
+
+Three tests expected two empty servers to be refilled without an operator, which is [bug 177](bug-177-one-old-and-two-new-disks.md#a-third-that-was-only-cut-off) as the third sees it. `178_replaced_hosts_follow_the_last_replica.py` now runs `trust-disk` once the
+two hosts have followed the call, and expects the same write. `earlier/177_two_empty_hosts_beside_an_earlier_third.py` and the one in `identity.rs` expect the wait, and then the same as before.
+The script of the third that was cut off ends at the warning that the two wait, as `177_one_old_and_two_new_disks_are_called_late.py` does, and not after 60 s.
+
+Three tests in `moves.rs` expected an old or empty replica to believe two newcomers, which is [bug 213](bug-213-later-hosts-take-a-put-back-replica.md#moves-out-of-turn) as it sees it. They now give it the catalog, as its host would, and expect the same.
+A fourth pauses the empty replica's mates for 60 s, and not for 2 s.
+
+Someone who did not write the change has checked these. The script of bug 178 is weaker on purpose, and hides no promise, as two disks are lost. **Two of the tests in `moves.rs` are weaker, and hid a broken promise:**
+beside a predecessor that runs, a real host may never get that catalog. Two scripts showed that, under bug 213. The others are as strict.
+
+That stall has since been [mended](bug-213-later-hosts-take-a-put-back-replica.md#histories-are-told-apart-by-their-terms), and the two `tests/bugs/213_*_waits_beside_a_host_that_was_left.py` must now pass, with the same steps and limits.
+The two tests in `moves.rs` cannot be as they were. They have no supervisors, and a log server that believed the newcomers by itself is the very bug. The scripts demand of whole hosts what those demanded of the servers.
+
+## Two scripts whose fixes were undone (bugs 182 and 220)
+
+`182_a_replacement_in_parts_with_new_wrappers.py` demanded a refusal between parts, which [holds the source](bug-182-more-retries-with-spent-rows.md). Its demand that the relation keep its rows is now `open/182_a_retry_in_parts_with_new_wrappers.py`.
+Its other half is `182_rows_that_are_truly_empty_are_written.py`, with one case more. `kafka/220_a_plain_key_and_one_in_quotes.py` has moved to `kafka/open`, and demands the same.
+Someone who did not write the change found the first weaker, and the added case one that demanded a loss. On that advice the first demands both rows again, and the case is gone.
+
+## The script of bug 201 before format 10
+
+It demanded that an `apply` is taken without the third server, which is the bug. It now lets that wait for the third, and demands the same answer. For a lost source it crashes that host, as it does in later formats.
+Someone who did not write the change has run it, found it as strict on the answer, and seen it fail without the fix.
+
+## Two new scripts of bug 187
+
+`187_a_stalled_backup_goes_on.py` and `187_two_backups_begin_at_one_cut.py` pass if a backup fails after a change of leader, which the documents allow. Their finders' forms gave no verdict then. Such a run shows nothing.
+
+## A client that leaves a paused gateway
+
+`a_client_that_was_told_of_one_gateway_…` in `crates/cli/tests/cluster/gateways.rs` waited for a write to fail with "another gateway answers sooner", which is [bug 230](bug-230-a-request-ended-as-its-gateway-was-left.md).
+It now waits for that write to succeed while the gateway is paused, and fails on that error.
+Someone who did not write the change found the old test wrong, and the first new form weaker, as a timeout could turn the client for a later try. On that advice each try has a new client.
+
+## Clients that outlived their tests
+
+`test_a_user_signs_in_…` failed once, as the audit log began with somebody else's `401`. A Python client that an earlier test had left open still asked for `/v1/gateways` every 2 s, at the port that the next cluster had, with the old cluster's token.
+Eight such clients make it fail each time, in the same words. `close_clients` in `tests/conftest.py` now closes all clients after each test, and then it passes with them. No assertion has changed.
+
+## Two tests that read a cut too early
+
+`show` and `--preview` are of the latest cut, which need not have a write or a query that has just been acknowledged. With a pace of 300 ms both of these failed, and they now pass. Their verdicts are the same.
+
+- `test_a_relation_is_replaced_in_parts_that_appear_at_one_cut` in `test_client.py` read the routes straight after it wrote one, and so could put back too few. It failed once for that on a busy machine. It now reads them after a snapshot that has the write.
+- `164_preview_of_a_mend_misjudges_queries_that_came_late.py` now waits until the latest cut has the queries that it has registered.
+
+## A feed's log in `feedkit.py`
+
+`Feed.log` moved the offset of a file that the feed was writing to, so lines could be lost: 1,544 of 5,000 in a tight loop. It now reads without that. No script is changed.
+
+## Four tests that took a client to stay at its gateway
+
+A client learns of the other gateways, and leaves one that stalls for 80 ms. These tests need it at the one that they name, so they now call that `localhost`, by which it learns of no other. Their clusters, limits and verdicts are the same.
+
+- `a_watch_waits_for_its_positions_for_as_long_as_its_gateway_does` has no time to retry, and failed if its client moved twice in the 30 s. The move itself is tested by the script of [bug 230](bug-230-a-request-ended-as-its-gateway-was-left.md).
+- `quotas_change_at_every_gateway_and_for_clients_that_are_connected` expects a second stream to be refused, which holds only at the gateway that has the first.
+- The two `a_gateway_that_has_missed_…` in `inside.rs` watch at one gateway, and expect the other not to know the revision.
+
+With the gateways paused in turn, the first two failed, and all four now pass. The last two were found by reading.
+
+## Tests that the fixes of bugs 221, 231 and 236 have added to
+
+The stand-in gateway in the last test of `watch.test.ts` now gives an expired cursor its `limit`, as a real one does. Its expectations are the same, and it has one case more.
+`the_last_hold_is_not_drained_away_…` and `a_gateway_that_has_missed_a_revision_…` each have one assertion more.
+Two scripts failed in the same way when gateways were paused for 250 ms at random, as a client whose timeout is over has only so many attempts. Both now pass that, and still fail without their fixes.
+
+- The clients of `226_a_watch_waits_for_its_snapshot.py` now call one gateway, as `localhost`.
+- In `230_a_request_goes_to_the_gateway_that_answers_sooner.py` the second gateway is now out of reach until the first hangs. So the command moves once, and only after its timeout.
+
+## Five planted bugs that got through
+
+None was dropped, and each is planted as before. Each time, a later guard kept the test from the planted line, which is still needed where that guard does not reach.
+
+| planted | why it got through | the test now |
+|---|---|---|
+| `trusting-a-trial-of-an-earlier-epoch` | An inlet first surveys its copies, and passes over an earlier epoch. | The same story, in which only the stale replica answers the trial's survey. Its checks are the same. |
+| `going-on-without-the-first-cut-of-a-forgotten-gap` | A copy takes in no cut while it loads, and the story stalled the load. So no cut was passed over. | The same story, which stalls the job after the load. It also asserts that the copy stops for that gap, so it cannot drift unseen. |
+| `serving-a-stale-answer` | An evaluator puts off a subscription until its registry has the gateway's latest cut. So a stale answer takes a view that lags while the registry does not, and the even seeds no longer showed one. | A new story of that, in `sim/src/freshness.rs`. |
+| `taking-another-clusters-disk-for-an-old-one` | A server takes no tenure before it has heard both mates, and stops if they have another cluster. So one foreign disk only stops writes, which the story does not judge. | The new `the_disks_of_three_clusters_make_no_log`, in which no server is outvoted. `the_disk_of_another_cluster_takes_no_part…` fails on it too. |
+| `honouring-a-cursor-of-an-ended-epoch` | A cursor's MAC also has its cut's branch, and a new epoch has other branches. So `a_cursor_of_an_ended_epoch_is_gone…` passes without the epoch. That still matters for a cut without a branch. | Since 7fb00d2, `a_cursor_is_good_only_for_its_own_cut_history_and_secret`, which changes only the epoch. Neither test was changed. |
+
+The tests that were named before all remain.
+
+## Two checkers that had become weaker
+
+- **"A healthy cluster ends no waiting watch"** is asserted by every seed with failures again, but for those with a tiny `history`, as before. A run that has had faults in `outlast_a_failure` does it once more without any.
+  That is its last step, so all before it is drawn as it was.
+- **`heal` fails the run if a server has stood aside as replaced,** unless its machine has a twin, or that seat was given up while it had one. It goes by the server's errors, so a wiped disk hides nothing.
+  After a rightful retirement that machine stays excused, as an old disk or a loss of power may bring the mark back. It draws nothing. `healing_hides_no_server_that_has_retired_without_a_twin` shows it fail.
+
+## A hold on the floor that was taken for lag
+
+`recover` in `sim/src/scenario.rs` wanted every node's `needs` past a new cut within 120 s. In seed 8008249 with `--hosts` an evaluator had no lag, and no tenant behind. But the logs had had no room for its answers at cut 116, before
+a second gap, so it held the floor there until those of the first gap were dropped. [That is documented](../docs/limits.md), and may take a retention, which was 600 s. So the old form was wrong.
+
+It waits as before, and has the same limit. Only in the last 5 s does it let an evaluator pass whose `needs` is short, and only if all of this holds:
+
+- Its streams are past the cut, and no tenant is behind them.
+- `needs` is the very cut at which answers wait for room, no other answer is being saved, and no revision holds the floor. The report does not tell these apart, so `QueryEvaluator::hold_for_room` does, which only reads.
+- The floor has yet to come to that cut, and the retention is longer than the limit.
+
+So a run that caught up within 115 s is the same as before.
+
+## A review of the changes from 7433a28 to 1f209ef
+
+A reviewer who wrote none of them has read each.
+
+| change | verdict |
+|---|---|
+| The stories of a trial of an earlier epoch, and of a forgotten gap | **Weaker, and mended.** The old forms were not wrong: they only missed the planted lines. With them went a program that hears all three replicas, and a load that outlasts a gap. Both stories are now told in both forms. |
+| The three other planted bugs | As strict. Tests were only added, or named. |
+| `heal`, and the healthy waiting watch | Stricter. |
+| `recover` | The old form was wrong, as the hold is documented. The new one takes the evaluator's word for why it holds, but only with the retention of 600 s. The other seeds demand all that they did, and a story in `waiting.rs` that such a hold ends. |
+| The two tests that read a cut too early, the four pinned clients, `Feed.log` and `close_clients` | The old forms were wrong, and no assertion is lost. |
+| The scripts of bugs 226 and 230 | As strict. Version 0.5.0 fails both, in the words of their bugs. |
+| `watch.test.ts`, the stand-in gateway of `test_catching_up.py`, and the tests of bugs 231 and 236 | Stricter. A `410` without a `limit`, which the first used to give, now means an undone cursor, and has its own case. |
+| The four scripts of bugs 213 and 225 that have left `tests/bugs/open` | Their steps and limits are the same, and they must now pass. |
+| The test of `datagrams.rs` | As strict. Only a type has changed. |
+
+## A file system that aborted
+
+`002_failed_writeback_then_reboot_loses_writes.py` failed in about one run of thirty. A reviewer found the cause: if the kernel wrote the blocks of the cluster's folders in place during the outage, the volume refused them too, and ext4 aborted for good.
+That is not the fault that the script means, and no cluster recovers from it. The script now has those blocks written beforehand. If its own probe finds the file system aborted all the same, it begins again on a new volume, twice at most. Its verdicts are the same.
+
+`Cluster.nodes` in `tests/bugs/kit.py` now takes a blank `nodes.json`, which is never synced, for a missing one. That reviewer found it as strict, and so too the producers that the scripts of bugs 248 to 250 now write with.

@@ -146,7 +146,7 @@ The header of each names the tests that must then fail.
 | A deposed leader holds other rows at the same positions. | `serving-a-deposed-leaders-entries` | `a_deposed_leader_publishes_no_cut_from_its_own_entries`, simulation |
 | `follows` waits for a committed cut. The other source's commit is not enough. | `ignoring-follows`, `following-any-cut`, `following-a-commit` | `a_write_follows_only_what_a_committed_cut_holds`, simulation |
 | Trusting a disk starts a new epoch. | `trusting-a-disk-within-the-epoch`, `trusting-a-sources-disk-within-the-epoch` | `a_trusted_disk_starts_a_new_epoch_in_which_a_replica_…`, `a_trusted_disk_that_holds_only_sources_starts_a_new_…` |
-| Derived data then goes, and old cursors answer `410`. | `reading-on-into-a-new-epoch`, `honouring-a-cursor-of-an-ended-epoch` | `a_reader_that_was_away_when_the_epoch_ended_gets_no_…`, `a_cursor_of_an_ended_epoch_is_gone_though_the_new_one_…` |
+| Derived data then goes, and old cursors answer `410`. | `reading-on-into-a-new-epoch`, `honouring-a-cursor-of-an-ended-epoch` | `a_reader_that_was_away_when_the_epoch_ended_gets_no_…`, `a_cursor_is_good_only_for_its_own_cut_history_and_secret` |
 | A truncated segment is damage, and not "no change". | `reading-over-a-truncated-segment`, `reading-over-a-lost-first-segment`, `recovering-half-a-cut`, `recovering-half-a-snapshot` | `whatever_is_recovered_from_damaged_files_is_right` |
 | A reader changes copy within a cut. (It takes the cut anew, so copies need not share an order.) | `keeping-half-a-cut-of-the-last-copy` | `a_reader_leaves_a_copy_that_dies_pauses_or_is_cut_off_…`, `a_change_of_copy_repeats_and_skips_nothing` |
 | The floor's age is by monotonic clocks. | `ageing-the-floor-by-the-calendar` | `the_floor_is_one_retention_old_by_the_monotonic_clock_…` |

@@ -75,3 +75,29 @@ So a start takes about a second longer, and in the wide storm the evaluators use
 
 So all the fixes since 4162ba9 together cost about 6% more CPU, 10 ms of the p99 outside storms, 7% of it over all diffs of the reference workload, and up to 2 s of a start. The wide storm's latency is level within the noise.
 Programs with `workers` were not timed.
+
+## Those of 0.6.0
+
+4b0f51c was timed in turn with 4162ba9 in the same way, three times each. It lacks the last mends of bugs 60, 182, 225, 227 and 230. No answer was checked against the oracle.
+The machine was noisier than before: in two runs of 4b0f51c and one of 4162ba9, its cores waited four times as long for the host's.
+
+| the reference workload, with the deep storm | 4162ba9 | 4b0f51c |
+|---|---|---|
+| p99 outside storms, ms | 45, 53, 57 | 70, 57, 43 |
+| p99 of all diffs, ms | 1,010, 1,120, 1,090 | 1,080, 1,190, 937 |
+| the storm's last diff, ms | 1,650, 2,060, 1,810 | 1,800, 1,910, 1,650 |
+| start, s | 7.1, 6.6, 6.3 | 8.3, 8.2, 8.0 |
+| cores | 10.4, 10.5, 10.9 | 11.4, 11.3, 10.8 |
+| peak memory, MiB | 6,349, 6,864, 7,039 | 6,400, 6,408, 6,423 |
+
+| `ledger`, with the wide storm | 4162ba9 | 4b0f51c |
+|---|---|---|
+| p99 of all diffs, ms | 2,940, 1,510, 2,960 | 2,870, 2,560, 1,920 |
+| the storm's last diff, ms | 2,840, 2,400, 3,690 | 3,910, 3,660, 3,070 |
+| start, s | 8.6, 7.9, 8.8 | 9.9, 11.0, 10.5 |
+| cores | 17.6, 16.7, 17.5 | 17.8, 17.9, 18.5 |
+| of those, the query evaluators' | 7.0, 6.5, 7.4 | 8.2, 8.1, 8.2 |
+| peak memory, MiB | 12,626, 12,756, 12,488 | 13,060, 12,716, 12,587 |
+
+So all the fixes together cost 2 to 8% more CPU, and about 2 s of a start, much as those of 0.5.0 did. The p99s are level within the noise; the wide storm's last diff came 0.8 s later in the median.
+**The wide storm missed the 2 s of promise 4** in two runs of each commit. Every other check held. Programs with `workers` were not timed.

@@ -197,9 +197,10 @@ def test_a_relation_is_replaced_in_parts_that_appear_at_one_cut(demo):
     acme, infra = demo.client("tenant:acme"), demo.client("source:infra")
     producer = infra.producer("infra", "snapshot")
     producer.write(insert=ROUTE)
-    routes = demo.run("show", "infra.route").stdout.splitlines()
     watch = acme.watch("alarms", at_least=FIRST_ROWS | {"infra": 2}, progress_ms=10)
     assert next(watch).changes["alarms"].insert >= DATABASE
+    # Only now is the write sure to be in the latest cut.
+    routes = demo.run("show", "infra.route", check=True).stdout.splitlines()
 
     producer.write(clear=["route"], continued=True)
     assert infra.latest_write("infra", "snapshot").continued

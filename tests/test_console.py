@@ -1,6 +1,7 @@
 """The console, in a real browser: the `chromium` on the PATH, or the one that CHROMIUM names."""
 
 import itertools
+import json
 import os
 import re
 import shutil
@@ -117,6 +118,28 @@ def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):
     page.get_by_role("button", name="Delete").click()
     page.get_by_role("button", name="Delete alarms").click()
     expect(page.locator("#query-list")).to_have_text("None yet")
+
+
+def test_a_watch_that_resumes_waits_out_a_quota(page, demo):
+    def serve(route):
+        """One whole event, then a 429, and then the gateway's own streams."""
+        if not (served := next(count)):
+            route.fulfill(
+                content_type="text/event-stream", body=f"event: progress\nid: {answer.cursor}\ndata: {data}\n\n"
+            )
+        elif served == 1:
+            route.fulfill(status=429, json={"status": 429, "code": "too_many_streams", "detail": "too many"})
+        else:
+            route.continue_()
+
+    count, answer = itertools.count(), demo.client("tenant:acme").answer("alarms")
+    data = json.dumps(
+        {"cut": answer.cut, "revision": 1, "time": answer.time.isoformat(), "positions": {}, "changes": {}}
+    )
+    page.route("**/v1/watch?*", serve)
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    demo.infra().write(insert=ROUTE)
+    expect(page.locator("#changes li")).to_contain_text(["infra:2, policy:1+"])
 
 
 def steps(page, kind):

@@ -1,9 +1,11 @@
 """What the Python client, and the Rust one behind the commands, do about attempts whose outcome they do not know."""
 
+import base64
 import json
 import signal
 import subprocess
 import threading
+import time
 from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -243,6 +245,21 @@ def test_a_late_attempt_neither_deletes_a_new_query_nor_brings_back_a_deleted_on
     remove()
     proxy.stalled.pop(0)()
     assert client.queries() == {}
+
+
+def test_a_backup_signs_a_token_that_outlasts_hours_of_it(tmp_path):
+    lasts = []
+
+    def respond(_method, path, headers, _body):
+        if path == "/v1/backup":
+            claims = httpx.Headers(headers)["authorization"].split(".")[1]
+            lasts.append(json.loads(base64.urlsafe_b64decode(claims + "=="))["exp"] - time.time())
+        return refuse(None)
+
+    (tmp_path / "secret").write_text("s" * 32)
+    with serving(respond) as url:
+        subprocess.run([BINARY, "backup", tmp_path / "saved", "--url", url, "--secret-file", tmp_path / "secret"])
+    assert lasts[0] > 23 * 3600
 
 
 def test_a_request_without_a_version_counts_for_those_with_one(demo):

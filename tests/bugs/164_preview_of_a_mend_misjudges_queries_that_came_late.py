@@ -22,6 +22,9 @@ with Cluster({"network.toml": NETWORK % "s.f", "s.dl": ".decl e, f(x: number)\n"
     assert apply().returncode == 0
     for tenant, rules in RULES.items():
         register(tenant, rules)
+    # A preview is of the latest cut. `why` answers 410 at a cut that lacks the query.
+    latest = lambda: c.call("operator", "GET", "/v1/relations/s/f")[1]["cursor"]
+    assert wait_for(lambda: c.call("tenant:dear", "POST", "/v1/queries/q/why", {"row": [0], "cursor": latest()})[0] == 409, 60)
     c.define({"p.dl": PROGRAM % -2})
     preview = json.loads(apply("--preview").stdout)
     assert apply().returncode == 0 and read("cheap") == read("dear") == read("moved") == 200

@@ -1,0 +1,30 @@
+# Bug 221: a watch gave up though its last diff was acknowledged
+
+**How it showed.** A subscriber acknowledged each diff, got a `progress` event, and was then out of reach for longer than the retention while its answer changed. The three clients and `cutwater watch --ack`
+ended with `cursor_gone`, though `after=acked` worked. The quarantine agent threw its good cursor away for that, took a snapshot, and never heard of alarms that had come and gone within the retention.
+
+**Found by.** A tester of the clients.
+
+**The cause.** A watch resumes after its last event, and that was the `progress`. Only the acknowledged cursor outlasts the retention.
+
+**The fix.** If a cursor that only progress has given is gone, each client tries that of its last snapshot or diff, or the one that the watch began with. The answers are the same there.
+Progress that it has already passed is dropped, and a change among those cuts, which only a restore can bring, ends the watch with the first refusal.
+
+A watch that began with `acked` and has had no diff does not fall back. Another subscriber may have acknowledged a later cursor meanwhile, and it would skip diffs. Its caller gets the refusal, and can ask for `acked` again.
+
+**The cost.** One more request before a watch ends with `cursor_gone`.
+
+**The test.** `tests/bugs/221_watch_outlasts_the_retention_after_progress.py` for Python, Rust and the agent, and the last one of TypeScript's `watch.test.ts`.
+
+**A later attack.** A tester of the fix found that it missed a subscriber that acknowledges `progress` too, as `cutwater watch --ack --progress` does. A watch now also falls back to a later event that its own client has acknowledged
+before it asked for the next. The test is `tests/bugs/221_watch_that_acknowledges_progress_goes_on.py`; Python's part has none.
+
+**The fix had brought a wrong answer,** which another tester of the clients found. A watch also fell back from `progress` that a put-back had undone, so it raised nothing, and its positions went backwards.
+A gateway now gives a cursor that has merely expired the `limit` `retention` or `history`, and a watch falls back only from such a one. So at a gateway of an earlier version it does not, as before.
+The tests are `test_a_watch_goes_on_from_its_last_diff_…` in `tests/test_catching_up.py`, the last one of `watch.test.ts`, and `tests/bugs/by-hand/221_*.py`.
+
+**What is left** is the watch that began with `acked`, and one whose `progress` is acknowledged later or by another client. Each ends with `cursor_gone`, and loses nothing if it is begun again with `acked`.
+`tests/bugs/open/221_watch_that_began_with_acked.py` is expected to fail.
+
+**The agent.** A tester found that the quarantine agent then dropped its stored cursor though only later `progress` had been undone, and so could miss alarms. It now tries that cursor first:
+`test_the_agent_keeps_its_cursor_if_only_later_progress_was_undone` in `tests/test_catching_up.py`.

@@ -1,0 +1,28 @@
+# Bug 227: a restart or a small deletion ended longest paths that were far within their quotas
+
+**How it showed.** A query of longest paths over 20 chains of 1,500 jobs had grown write by write to under 1% of the default quotas. A restart of its evaluator ended it for `rows`, for good. So did deleting the first link of each chain.
+A restart likewise failed a program that held 15% of its `memory`, and no trial got it back. 0.4.0 has it too.
+
+**Found by.** A tester of the core.
+
+**The cause.** Each sweep of the pruner's queue improved every job by one hop, and the displaced rows and their candidates went only at the end of the step. So the step held jobs × depth rows, 45 million, to leave 90,000.
+
+**The fix.** Displaced rows are collected between sweeps, in any run: they are deleted with what follows from them, and the records that came and went in this step are freed. The first collection follows the first sweep that displaces a row, and each
+further one waits until the touched rows have doubled. That depends on counts of rows alone, and not on threads, garbage or the room that is left.
+
+The end of a step could not simply be repeated. There a group that loses its row falls back on its best candidate. Between sweeps that would start each job from 0 again, and a cycle that improves up to a bound would start again for ever.
+So groups fall back only once the queue is empty, and nothing is collected from then on. Meanwhile they take what the successors derive, as in Tarjan's subtree disassembly, which also makes a chain's work linear.
+
+**What is left. The bug is open** for programs with `workers`, whose dataflow keeps the best row of every round for as long as it runs, restart or not. Nothing has been tried: the rounds are what differential dataflow updates by, so it needs another way to recurse.
+The way on is to leave `workers` out, or to give the depth 0 only to jobs that follow no other.
+In one process, what follows from a cycle that improves up to a bound is still held until the step ends, as that cycle needs the rows that it displaces.
+
+**The cost.** Where a row's successor follows from it, or leads to the same rows, a collection deletes rows that are then derived again. So such a recursion may count more work than before. A recursion whose numbers never improve along a path has one sweep, and is as before.
+
+**The test.** `longest_paths_hold_few_more_rows_than_they_leave` in `crates/engine/tests/delta/subsumption.rs`, from scratch and after a deletion. Its neighbours have the cycle, and six such recursions on random graphs against the reference.
+A collection has no least size, so the random programs of `cross_check.rs` meet it too. `tests/bugs/open/227_workers_keep_every_round_of_longest_paths.py` is expected to fail.
+
+**A later attack.** A tester of the fix found that it made a healthy recursion quadratic: one row improved in every sweep, and 20,000 behind it were collected and came back unchanged each time.
+A collection now also waits until a sixteenth as many rows have been displaced as the last one removed. So a recursion with over sixteen candidates for each displaced row is collected ever more seldom, and may hold as much as it did before the fix.
+The test is `tests/bugs/227_a_large_part_behind_a_deadline_is_derived_seldom.py`.
+A tester has shown that remainder, in `tests/bugs/open/227_longest_paths_with_many_links_into_each_job.py`.

@@ -1,0 +1,30 @@
+# Bug 232: what a public view gained was nobody's growth, so a bystander was ended
+
+**How it showed.** Under `memory = "2MiB"`, one cut added 41,000 rows to the public key that one query read, and 8,000 rows to a small query. The small one was ended, and the reader lived.
+
+**Found by.** A tester of the core.
+
+**The cause.** Caches and indexes grow before any query runs, and the verdict knew only what runs and summaries had added.
+
+**The fix.** What they have gained is the growth of the queries that need it at the verdict (`engine/src/tenant/blame.rs`). That is every reader of a row that a cache has gained, whoever fetched it,
+and the users of a view's last charged index. Rows that a reader's keys have lost are set against that, but only to rank it: a query that has gained anything can be ended, once those that have grown are gone.
+
+**The cost.** One more entry in a hash table for each row that a cache gains or loses, until the verdict. During an upgrade, a copy of an earlier version can still end the bystander, and the tenant then loses both.
+
+**What is left.** By reading, a query counts all its rows as growth when its whole tenant is rebuilt, as before.
+And a tester showed that unswept symbols make the growth of texts seem smaller, so a restart can change which of two queries that have grown about alike is ended.
+
+**The test.** `tests/bugs/232_the_reader_of_a_public_key_that_grows_ends.py`, and `crates/engine/tests/delta/verdicts.rs`.
+That also takes tenants through random cuts: one that fits loses no query, any other ends within its quota, and a copy that started a cut earlier ends the same queries.
+
+**A fault of that fix.** A tester found that one new row of a public view now ended all users of its index, when another query had outgrown `memory` by longer texts: new symbols ranked below any other growth, as they may only have replaced others.
+They now count as far as the tenant's symbols have really grown. The test is `tests/bugs/232_a_row_of_an_index_is_not_blamed_for_longer_texts.py`.
+
+**Another.** All queries that moved from one large key to another were ended, where only the first to fetch it had been. Rows that nobody reads any more now count as freed by the queries that have gained in that view, each by its share.
+So one whose key truly grows in that very cut may rank too low. The tests are `tests/bugs/232_queries_that_move_to_another_key_have_not_grown.py`, and `232_a_key_that_was_left_is_credited_once.py` for a first form that gave each all of it.
+
+**A third.** The readers of one key were ended one by one, and 3,000 held up their tenant for 51 s. They now end together, as [the users of an index](bug-233-an-index-is-judged-before-the-queries-run.md) do, if most of the culprit's growth is under keys that just they read.
+The tests are `so_do_the_readers_of_a_key` in `verdicts.rs`, and `tests/bugs/by-hand/232_*.py`.
+
+**Still open.** A tester of those fixes showed two cases that 0.5.0 judged better. A query that only moves to another key is ended in place of one whose key grows by less than that. And the ninth culprit of a cut takes all the readers of its key with it, though it alone was enough.
+`tests/bugs/open/232_*.py` are expected to fail. The fixes stay, as the cases that they mend need only one key or index that grows.

@@ -1,0 +1,16 @@
+# Bug 244: one evaluator dropped the gap answers that the other saved, and the floor stood still
+
+**How it showed.** An evaluator without lag held the floor at the last cut before a gap for as long as the gap lasted, at a retention of 2 s. No answer had been refused for lack of room.
+
+**Found by.** The simulation, in seed 9100106 with `--starved`.
+
+**The cause.** A starved program got a gap from cut 7, although its other copy had served the cuts up to 31: what is left of bug 80. One copy of each evaluator started again, and had the gap from cut 7. The other went on, as it
+changed copy only within a gap from cut 32, and saved its answers at cut 31. To the first, no subscriber could be waiting at a cut within the gap, so it dropped those answers. The second saved them again, once a second, and held the floor for that.
+
+**The fix.** A query's gap counts towards the wait at a cut if the registry has a gap answer there, even if the cut is within that gap. Where the copies have the same gaps there is no such answer, and nothing changes.
+
+**The cost.** Those answers take their room until the gap is over, like any others.
+
+**What is left,** by reading alone. If the registry refuses the answers of all the queries whose gaps differ, and takes one of another query of that tenant, the first copy still finds nobody waiting. The floor may then be held until the gap ends.
+
+**The test.** That seed, in `crates/sim/tests/seeds.rs`. A change of timing may take a seed off its point, so one in `tenant/suspension.rs` checks the rule itself.

@@ -1,0 +1,32 @@
+"""A watch that began with `acked`, and has had only progress, is suspended for longer than the retention. `acked` still works, so it must go on."""
+from feedkit import *
+
+RETENTION = 4
+with Cluster(network("open(vm: symbol)", "other(id: number)"), "--retention", f"{RETENTION}s") as cluster:
+    cluster.call("operator", "PUT", "/v1/queries/q", ".decl a(vm: symbol) .output a a(vm) :- open(vm).")
+    cluster.write("db", insert={"open": [["first"]]})
+    proxy, told = Proxy(PORT + 91, cluster.urls()[0]), (cluster.folder / "told").read_text
+    assert cluster.cli("watch", "q", "--ack", "--count", 1, "--at-least", "db:1").returncode == 0
+    command = [BINARY, "watch", "q", "--after", "acked", "--progress"]
+    watch = subprocess.Popen(command, env=access(cluster) | {"CUTWATER_URL": proxy.url}, stdout=open(cluster.folder / "told", "a"), stderr=subprocess.STDOUT)
+
+    def write_elsewhere(seconds):
+        for _ in range(2 * seconds):
+            cluster.write("db", insert={"other": [[random.randrange(1 << 30)]]})
+            time.sleep(0.5)
+
+    try:
+        wait_for(lambda: told(), 60) or unclear(told())
+        write_elsewhere(3)
+        watch.send_signal(signal.SIGSTOP)
+        write_elsewhere(3)  # A progress event is on its way.
+        proxy.mode = "drop"
+        cluster.write("db", insert={"open": [["second"]]})
+        write_elsewhere(4 * RETENTION)
+        proxy.mode = "pass"
+        watch.send_signal(signal.SIGCONT)
+        wait_for(lambda: "second" in told() or watch.poll() is not None, 60)
+        resumed = cluster.open("operator", "GET", "/v1/watch?queries=q&after=acked").status
+        holds("it has gone on") if "second" in told() else broken(f"`after=acked` answers {resumed}, and the watch said {told()[-600:]}")
+    finally:
+        watch.kill()
