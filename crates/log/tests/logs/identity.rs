@@ -57,6 +57,21 @@ fn the_disk_of_another_cluster_takes_no_part_and_is_left_as_it_is() {
     }
 }
 
+/// No two of the three name another cluster than the third, so none is stopped for its folder.
+#[test]
+fn the_disks_of_three_clusters_make_no_log() {
+    let mut cluster = Cluster::small();
+    cluster.write(SOURCE);
+    cluster.settle();
+    let mut third = Cluster::of(3, 3, 1, Settings::default());
+    third.write(SOURCE);
+    cluster.restart_on(NodeId(1), Some(foreign_disk(NodeId(1))));
+    cluster.restart_on(NodeId(2), Some(third.world.disk(NodeId(2)).image()));
+    cluster.world.run_for(LINKS_CLOSE);
+    assert!([1, 2].iter().all(|&server| !Cluster::has_recovered(&cluster.world, NodeId(server))));
+    assert_stopped(&mut cluster);
+}
+
 #[test]
 fn an_empty_disk_joins_neither_of_two_clusters() {
     let (mut cluster, [empty, foreign]) = (Cluster::small(), [0, 1].map(NodeId));
