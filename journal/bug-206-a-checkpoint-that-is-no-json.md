@@ -10,4 +10,4 @@
 
 **The cost.** They are encoded twice.
 
-**The test.** `tests/bugs/206_a_checkpoint_that_is_no_json.py`.
+**The test.** `tests/system/clients/test_bad_checkpoint.py`.

@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The test.** `tests/bugs/218_postgres_ends_during_scram.py`.
+**The test.** `tests/system/feeds/test_postgres_sessions.py`.

@@ -1,0 +1,27 @@
+"""What the tests on real processes share: a cluster, a Postgres, a feed and a proxy. See tests/README.md."""
+
+from .cluster import BINARY, PORT, ROOT, Cluster, events
+from .postgres import Feed, Postgres
+from .proxy import Proxy
+from .source_db import logged, network, rows, settled
+from .typescript import node
+from .waiting import HarnessError, eventually, wait_for
+
+__all__ = [
+    "BINARY",
+    "PORT",
+    "ROOT",
+    "Cluster",
+    "Feed",
+    "HarnessError",
+    "Postgres",
+    "Proxy",
+    "events",
+    "eventually",
+    "logged",
+    "network",
+    "node",
+    "rows",
+    "settled",
+    "wait_for",
+]

@@ -1,0 +1,226 @@
+"""A real cluster on loopback addresses, which a test can break, and a plain HTTP client of it."""
+
+import base64
+import hmac
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import urlsplit
+
+from .waiting import HarnessError, wait_for
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = str(
+    ROOT / os.environ.get("CUTWATER_BINARY", Path(os.environ.get("CARGO_TARGET_DIR", "target"), "debug/cutwater"))
+)
+PORT = 21000
+"""A cluster's first port. Each test has a network of its own, so all ports are free."""
+
+Body = str | bytes | dict[str, Any] | None
+Outcome = tuple[int | None, Any]
+Node = dict[str, Any]
+
+
+class Cluster:
+    """`files` maps names to texts, and has a network.toml. `flags` are those of `cutwater up`.
+
+    Host N is 127.0.0.N, with its data in `data(N)` and its log in `log(N)`. It runs within a `with` block.
+    """
+
+    def __init__(
+        self, files: Mapping[str, str], *flags: object, hosts: int = 1, port: int = PORT, binary: str = BINARY
+    ) -> None:
+        self.folder = Path(tempfile.mkdtemp(prefix="cutwater-"))
+        self.ups: dict[int, subprocess.Popen[bytes]] = {}
+        self.flags, self.hosts, self.port, self.binary = [*map(str, flags)], hosts, port, binary
+        self.secret = os.urandom(32).hex().encode()
+        (self.folder / "secret").touch(0o600)
+        (self.folder / "secret").write_bytes(self.secret)
+        self.define(files)
+
+    def __enter__(self) -> Self:
+        try:
+            self.start()
+        except BaseException as error:
+            self.__exit__(type(error))
+            raise
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None = None, *_: object) -> None:
+        self.crash()
+        if failure:
+            for log in sorted(self.folder.glob("up-*.log")):
+                print(f"--- the end of {log}\n{log.read_text(errors='replace')[-4000:]}")
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(self.folder, ignore_errors=True)
+
+    def define(self, files: Mapping[str, str]) -> None:
+        """Writes these files into its folder."""
+        for name, text in files.items():
+            (self.folder / name).write_text(text)
+
+    def data(self, host: int = 1) -> Path:
+        return self.folder / f"data-{host}"
+
+    def log(self, host: int = 1) -> str:
+        return (self.folder / f"up-{host}.log").read_text(errors="replace")
+
+    def launch(self, host: int = 1, *flags: object, join: bool = False) -> None:
+        """Starts `cutwater up` for one host, and does not wait."""
+        address = f"127.0.0.{host}"
+        what: list[object]
+        if join:
+            what = ["--join", ",".join(self.urls()), "--host", address]
+        else:
+            what = [self.folder / "network.toml", "--port", self.port, *self.flags]
+            if self.hosts > 1:
+                what += ["--hosts", ",".join(f"127.0.0.{n + 1}" for n in range(self.hosts)), "--host", address]
+        command = [self.binary, "up", *what, "--data", self.data(host), "--secret-file", self.folder / "secret", *flags]
+        with open(self.folder / f"up-{host}.log", "a") as log:
+            self.ups[host] = subprocess.Popen(
+                [*map(str, command)],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"NO_COLOR": "1"},
+                start_new_session=True,
+            )
+
+    def start(self) -> None:
+        """Starts the hosts, and waits until a gateway is ready."""
+        for host in range(1, self.hosts + 1):
+            self.launch(host)
+        if not wait_for(lambda: self.urls() and self.once(None, "GET", "/readyz")[0] == 200, 120):
+            raise HarnessError("the cluster did not start: " + self.log()[-1000:])
+
+    def stop(self, *hosts: int) -> None:
+        """SIGTERM to the supervisors of these hosts, or of all."""
+        for up in [self.ups.pop(host) for host in hosts or list(self.ups)]:
+            up.terminate()
+            up.wait()
+
+    def crash(self, *hosts: int) -> None:
+        """SIGKILL to the supervisors of these hosts, or of all, and to their nodes."""
+        for host in hosts or list(self.ups):
+            nodes, up = self.nodes(host=host), self.ups.pop(host)
+            pids = [node["pid"] for node in nodes if node.get("pid")] if up.poll() is None else []
+            up.kill()
+            for pid in pids:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            up.wait()
+
+    def nodes(self, role: str | None = None, host: int | None = None) -> list[Node]:
+        """The entries of nodes.json, on one host or on all that run."""
+        listings = [self.data(n) / "nodes.json" for n in ([host] if host else self.ups)]
+        return [node for file in listings for node in _listed(file) if role in (None, node["role"])]
+
+    def node(self, name: str) -> Node:
+        return next(node for node in self.nodes() if node["name"] == name)
+
+    def signal(self, name: str, number: int = signal.SIGKILL) -> None:
+        os.kill(self.node(name)["pid"], number)
+
+    def urls(self) -> list[str]:
+        return [node["url"] for node in self.nodes("gateway")]
+
+    def token(self, subject: str, seconds: float = 3600) -> str:
+        """A token for a subject such as `operator`, `tenant:t` or `source:s`."""
+        claims = {"sub": subject, "exp": int(time.time() + seconds)}
+        signed = _base64(b'{"alg":"HS256","typ":"JWT"}') + b"." + _base64(json.dumps(claims).encode())
+        return (signed + b"." + _base64(hmac.digest(self.secret, signed, "sha256"))).decode()
+
+    def open(
+        self, who: str | None, method: str, target: str, body: Body = None, url: str | None = None, timeout: float = 40
+    ) -> http.client.HTTPResponse:
+        """One request as the subject `who`, to `url` or to any gateway. It follows a 307."""
+        headers = {"Content-Type": "text/plain" if isinstance(body, str) else "application/json"}
+        headers |= {"Authorization": f"Bearer {self.token(who)}"} if who else {}
+        text = json.dumps(body) if isinstance(body, dict) else body
+        connection = http.client.HTTPConnection(urlsplit(url or random.choice(self.urls())).netloc, timeout=timeout)
+        connection.request(method, target, text.encode() if isinstance(text, str) else text, headers)
+        response = connection.getresponse()
+        if response.status == 307:
+            return self.open(who, method, target, body, response.getheader("Location"), timeout)
+        return response
+
+    def once(self, *request: Any, **how: Any) -> Outcome:
+        """The status and the body of `open`, parsed if it is JSON. The status is None if no response came."""
+        try:
+            with closing(self.open(*request, **how)) as response:
+                body = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return None, repr(error)
+        try:
+            return response.status, json.loads(body)
+        except ValueError:
+            return response.status, body.decode(errors="replace")
+
+    def call(self, *request: Any, patience: float = 60, **how: Any) -> Outcome:
+        """Repeats `once` until its outcome is known, or patience ends."""
+        deadline = time.monotonic() + patience
+        while (outcome := self.once(*request, **how))[0] in (None, 503) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return outcome
+
+    def ok(self, *request: Any, **how: Any) -> Any:
+        """The body of a `call` that must succeed."""
+        status, answer = self.call(*request, **how)
+        if status is None or not 200 <= status < 300:
+            raise HarnessError(f"{request[:3]} got {status}: {answer}")
+        return answer
+
+    def write(self, source: str, **transaction: Any) -> int:
+        """Writes a transaction, and gives its position."""
+        return int(self.ok(f"source:{source}", "POST", f"/v1/sources/{source}/transactions", transaction)["position"])
+
+    def register(self, tenant: str, name: str, rules: str) -> None:
+        self.ok(f"tenant:{tenant}", "PUT", f"/v1/queries/{name}", rules)
+
+    def access(self) -> dict[str, str]:
+        """The environment in which a command of `cutwater` uses this cluster."""
+        secret = str(self.folder / "secret")
+        return os.environ | {"CUTWATER_URL": ",".join(self.urls()), "CUTWATER_SECRET_FILE": secret, "NO_COLOR": "1"}
+
+    def cli(self, *words: object, timeout: float = 120, **how: Any) -> subprocess.CompletedProcess[str]:
+        """Runs a command of `cutwater` against it. `how` is for `subprocess.run`."""
+        command = [self.binary, *map(str, words)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=self.access(), **how)
+
+
+def events(response: http.client.HTTPResponse) -> Iterator[tuple[str, str | None, Any]]:
+    """Each (kind, cursor, document) of a watch, until it ends. A comment line gives ("comment", None, None)."""
+    kind, cursor, data = None, None, []
+    while line := response.readline().decode():
+        field, _, value = line.rstrip("\n").partition(":")
+        if line.startswith(":"):
+            yield "comment", None, None
+        elif field == "event":
+            kind = value.strip()
+        elif field == "id":
+            cursor = value.strip()
+        elif field == "data":
+            data.append(value.removeprefix(" "))
+        elif line == "\n" and kind:
+            yield kind, cursor, json.loads("\n".join(data))
+            kind, cursor, data = None, None, []
+
+
+def _listed(file: Path) -> list[Node]:
+    """The file is never synced, so after a loss of power it can be blank until `up` has written it again."""
+    text = file.read_text().strip("\0") if file.exists() else ""
+    return list(json.loads(text)) if text else []
+
+
+def _base64(data: bytes) -> bytes:
+    return base64.urlsafe_b64encode(data).rstrip(b"=")
