@@ -26,9 +26,7 @@ use cutwater_runtime::{
     Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{CatalogCheck, Config, Process, SmallProcesses, Waker},
 };
-use cutwater_topology::{
-    Catalog, FORMAT, FORMAT_7, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, Reconfigure, this_build,
-};
+use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Publisher, Reconfigure, this_build};
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -174,7 +172,6 @@ impl RunNode {
                 server => Box::new(server?),
             },
             NodeKind::Program { program, .. } => {
-                check_meaning(&catalog, program)?;
                 discard_other_rules(&*process.disk(), catalog.rules_digest(program))?;
                 process.pin_among(programs_beside(layout, me));
                 Box::new(ProgramNode::new(&mut process, catalog, me)?.with_at_most(memory_for_rows()))
@@ -200,14 +197,6 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
-}
-
-/// During an upgrade, a gateway of version 0.2.0 may take rules to which this version gives another meaning. Two copies would
-/// then differ, so this one does not start.
-fn check_meaning(catalog: &Catalog, program: ProgramId) -> Result<()> {
-    let first = catalog.all_revisions().find(|revision| revision.network.programs.contains_key(&program));
-    let checked = first.filter(|_| catalog.format < FORMAT_7).map(|it| it.network.definition.check_as_in_0_2());
-    checked.unwrap_or(Ok(())).context("version 0.2.0 has taken rules that it reads otherwise; `apply` others")
 }
 
 /// Empties a program's folder unless it is marked as that of these rules. The program of an undone revision may have had its name.

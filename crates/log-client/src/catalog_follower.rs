@@ -18,7 +18,7 @@ use cutwater_protocol::{
     report::INTERVAL,
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, ReconnectingLink, Role, Service, decode};
-use cutwater_topology::{Catalog, FORMAT_7, Publisher};
+use cutwater_topology::{Catalog, Publisher};
 
 /// A replica whose catalog was refused is asked again after this long.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
@@ -153,8 +153,7 @@ impl CatalogFollower {
     fn accept(&self, stored: &StoredCatalog) -> Result<Option<Arc<Catalog>>, Fatal> {
         let is_possible = match (self.cluster(), stored.cluster) {
             (Some(expected), Some(named)) => expected == named,
-            // The catalog that brings format 7 comes from replicas that may have yet to learn their cluster.
-            (Some(_), None) => self.catalog.format < FORMAT_7,
+            (Some(_), None) => false,
             (None, named) => named.is_none() || !self.logs.have_entries,
         };
         let has_own_digest = stored.tag.version == 0 || Catalog::digest_in(&stored.bytes) == Some(self.catalog.cluster);

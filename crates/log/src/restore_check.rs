@@ -6,7 +6,7 @@
 //! shows that the cut log has gone back if it has published a cut that was undone, or been compacted beyond the floor.
 //!
 //! A log that has gone back begins a new generation, as after `trust-disk`, and the cut log answers that with a new epoch. If only
-//! the cut log has, the server asks it to end that very epoch, which does nothing if it comes late. Before format 9 it too begins a generation.
+//! the cut log has, the server asks it to end that very epoch, which does nothing if it comes late.
 //! `replica/continuity.rs` has the verdicts. This module gets what they need from the cut log, in rounds.
 
 use std::{io, time::Duration};
@@ -18,7 +18,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Catalog, FORMAT_9};
+use cutwater_topology::Catalog;
 
 use crate::{
     cut_dispatcher::CutDispatcher,
@@ -37,8 +37,6 @@ pub(crate) struct RestoreCheck {
     /// The version of the catalog that this server started by, until the registry is known to have it. If the registry has gone
     /// back, so will the host, and a write to a source or a relation of the later catalog could never appear.
     unconfirmed_catalog: Option<u64>,
-    /// The format in force.
-    pub(crate) format: u32,
     /// An epoch that has lost cuts which a replica here has known.
     undone: Option<Epoch>,
     round: Option<Round>,
@@ -62,7 +60,6 @@ impl RestoreCheck {
         RestoreCheck {
             client: Client::new(io, catalog.layout.clone()),
             unconfirmed_catalog: Some(catalog.version).filter(|&version| version > 0),
-            format: catalog.format,
             undone: small_file::read(&*io.disk(), UNDONE_FILE).ok().flatten(),
             round: None,
             next_round: Instant::START,
@@ -95,7 +92,7 @@ impl RestoreCheck {
         mut is_due: bool,
     ) -> io::Result<Instant> {
         // Such a stream is about to be discarded, and may be all that shows the restore.
-        for replica in replicas.iter().filter(|_| self.format >= FORMAT_9) {
+        for replica in replicas.iter() {
             if let Some(epoch) = replica.undone_epoch(outlet) {
                 note_undone(io, &mut self.undone, epoch, replica);
             }
@@ -155,10 +152,9 @@ impl RestoreCheck {
         if cuts.has_reached(tip) {
             for (replica, &base) in replicas.iter_mut().zip(&*bases).filter(|(replica, _)| replica.awaits_verdict()) {
                 let evidence = Evidence { tip, base, floor: *floor, has_catalog: self.unconfirmed_catalog.is_none() };
-                let can_end_epoch = self.format >= FORMAT_9;
-                let verdict = replica.judge(evidence, can_end_epoch)?;
+                let verdict = replica.judge(evidence)?;
                 *is_asking |= verdict == Verdict::NeedsFloor;
-                if verdict == Verdict::CutsUndone && can_end_epoch {
+                if verdict == Verdict::CutsUndone {
                     note_undone(io, &mut self.undone, tip.epoch, replica);
                 }
             }

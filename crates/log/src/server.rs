@@ -21,7 +21,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Catalog, FORMAT_8, Layout, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::{DiskAdmission, Reserve},
@@ -127,8 +127,7 @@ impl LogServer {
         let (identity, is_trusted) = (Identity::recover(io)?, startup::is_trusted(&*io.disk())?);
         let (replicas, wal) = startup::recover(io, &catalog, me, is_trusted, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
-        let mut peers = Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted })?;
-        peers.set_format(catalog.format);
+        let peers = Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted })?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         let mut server = LogServer {
@@ -267,9 +266,7 @@ impl LogServer {
         self.bytes_needed = reserve.total + self.replicas.iter().map(Replica::bytes_stored).sum::<u64>();
         let in_flight = self.replicas.iter().map(Replica::bytes_in_flight).sum::<usize>();
         self.disk.update(io.now(), io.disk().free_bytes()?, reserve, in_flight as u64);
-        if self.catalog.format >= FORMAT_8 {
-            self.peers.broadcast(&Envelope::Usage(self.disk.space.usage()), false);
-        }
+        self.peers.broadcast(&Envelope::Usage(self.disk.space.usage()), false);
         Ok(())
     }
 
@@ -287,7 +284,7 @@ impl LogServer {
         let mut leadership_moved = false;
         for replica in &mut self.replicas {
             let served = replica.serving_term();
-            replica.submit(io, self.catalog.format)?;
+            replica.submit(io)?;
             replica.group.drive(&mut self.wal, &mut self.peers)?;
             leadership_moved |= replica.serving_term() != served;
             if let Some(term) = replica.serving_term().filter(|&term| Some(term) != served) {
@@ -429,7 +426,6 @@ impl LogServer {
 impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.follow(io, &catalog.layout)?;
-        self.peers.set_format(catalog.format);
         let logs = self.replicas.len();
         startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
         if self.replicas.len() > logs {
@@ -439,7 +435,6 @@ impl Reconfigure for LogServer {
             cutter.reconfigure(catalog);
         }
         self.reporter.reconfigure(catalog);
-        self.restore_check.format = catalog.format;
         self.catalog_standing.iter_mut().for_each(|standing| standing.reconfigure(io, catalog));
         self.catalog = catalog.clone();
         self.name_leavers(false);

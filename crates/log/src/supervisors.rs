@@ -17,7 +17,7 @@ use cutwater_protocol::{
     log::{Command, Reply, Request, envelope::Notice},
 };
 use cutwater_runtime::{AddressBook, Event, Fatal, Instant, Io, Link, decode};
-use cutwater_topology::{Catalog, FORMAT_8};
+use cutwater_topology::Catalog;
 
 use crate::{
     consensus::generation,
@@ -216,7 +216,7 @@ impl Supervisors {
     /// Once nobody has sent version 0 for long, the change to the host's catalog. Only in a new generation, whose epoch is after all the
     /// cuts that the catalog names.
     fn resume(&mut self, now: Instant, term: u64, own: &Catalog, needs_catalog: bool) -> Option<Command> {
-        let is_possible = needs_catalog && own.format >= FORMAT_8 && generation(term) > 0;
+        let is_possible = needs_catalog && generation(term) > 0;
         let since = self.lacking_since.filter(|&(earlier, _)| earlier == term).map_or(now, |(_, since)| since);
         self.lacking_since = is_possible.then_some((term, since));
         let is_due = is_possible && (own.is_restored() || now - since >= FIRST_TIMEOUT);
@@ -237,25 +237,18 @@ impl Supervisors {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_topology::{Definition, FORMAT_7, Layout, Network, Placement};
+    use cutwater_topology::{Definition, Layout, Network, Placement};
 
     use super::*;
     use crate::consensus::first_term;
 
-    /// Whether the leader of a registry that was lost, and hears of no version 0, comes to store its host's catalog.
-    fn resumes_in(format: u32) -> bool {
+    #[test]
+    fn the_leader_of_a_lost_registry_that_hears_of_no_version_0_stores_its_hosts_catalog() {
         let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
         let network = Network::check(&definition).unwrap();
         let layout = Layout::plan(&network, &Placement::default()).unwrap();
-        let (own, mut supervisors) = (Catalog::first(network, layout).with_format(format), Supervisors::default());
+        let (own, mut supervisors) = (Catalog::first(network, layout), Supervisors::default());
         let times = [Instant::START, Instant::START + FIRST_TIMEOUT];
-        times.into_iter().any(|now| supervisors.resume(now, first_term(1), &own, true).is_some())
-    }
-
-    #[test]
-    #[should_panic(expected = "bug 148")]
-    fn known_issue_a_registry_that_is_lost_before_format_8_needs_no_first_host() {
-        assert!(resumes_in(FORMAT_8));
-        assert!(resumes_in(FORMAT_7), "bug 148: the registry stays without a catalog");
+        assert!(times.into_iter().any(|now| supervisors.resume(now, first_term(1), &own, true).is_some()));
     }
 }

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Address, Build, Disk, Fatal, Formats, Incarnation, Instant};
+use crate::{Address, Build, Disk, Fatal, Incarnation, Instant};
 
 const SMALL_MESSAGE_BYTES: usize = 1024;
 
@@ -130,16 +130,6 @@ pub trait Io {
 
     /// The build that this node runs.
     fn build(&self) -> Build;
-
-    /// Whether the peer of a link on which a message has come is of a release before format 8, whichever format it is held to.
-    fn is_peer_before_format_8(&self, _link: Link) -> bool {
-        false
-    }
-
-    /// The formats that the peer of a link speaks, if a message has come on it and the handshake has told them.
-    fn peer_formats(&self, _link: Link) -> Option<Formats> {
-        None
-    }
 
     /// This node's own folder.
     fn disk(&self) -> Arc<dyn Disk>;

@@ -155,69 +155,20 @@ fn two_nodes_talk_only_while_each_speaks_the_format_that_the_other_sends() {
     }
 }
 
-/// Whether a log server admits a gateway with other sources, which speaks formats up to `max`. Only since format 8 does a build name its catalog.
-fn admits_other_sources(format: u32, max: u32) -> bool {
+#[test]
+fn a_log_server_refuses_a_gateway_with_other_sources() {
     let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-    let node = |me, host, max: u32| {
-        let build = Build { formats: Formats { min: 5, max }, ..Build::default() };
-        let config = Config { build, format: format.min(max), ..config(me, port, host, "secret") };
-        let mut process = Process::new(config).unwrap();
-        if max >= 8 {
-            let host_digests = Box::new(move || Some(CatalogDigests { ids: me as u64, sources: me as u64 }));
-            let (is_log_server, is_gateway) = (me == 0, me == 1);
-            process.check_catalogs(CatalogCheck { registry: Vec::new(), is_log_server, is_gateway, host_digests });
-        }
+    let node = |me, host| {
+        let mut process = Process::new(config(me, port, host, "secret")).unwrap();
+        let host_digests = Box::new(move || Some(CatalogDigests { ids: me as u64, sources: me as u64 }));
+        let (is_log_server, is_gateway) = (me == 0, me == 1);
+        process.check_catalogs(CatalogCheck { registry: Vec::new(), is_log_server, is_gateway, host_digests });
         process
     };
-    let (mut server, mut gateway) = (node(0, "127.0.0.1", 9), node(1, "another-host", max));
+    let (mut server, mut gateway) = (node(0, "127.0.0.1"), node(1, "another-host"));
     thread::spawn(move || server.run(&mut Echo));
     let link = gateway.connect(NodeId(0), Service::Log);
-    is_echoed(&mut (gateway, link))
-}
-
-/// Workers choose their circuit by this, so `--max-format` must not change it.
-#[test]
-fn both_ends_of_a_link_tell_a_release_before_format_8_by_its_handshake() {
-    struct Teller;
-    impl Role for Teller {
-        fn handle(&mut self, io: &mut dyn Io, link: Link, _: Event) -> Result<(), Fatal> {
-            io.send_bytes(link, &[io.is_peer_before_format_8(link).into()]);
-            Ok(())
-        }
-
-        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
-            Ok(Instant::NEVER)
-        }
-    }
-    for is_earlier in [[false, false], [false, true], [true, false]] {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        let [mut listener, mut dialer] = [(0, "127.0.0.1"), (1, "another-host")].map(|(me, host)| {
-            let build = Build { formats: Formats { min: 5, max: 7 }, ..Build::default() };
-            let mut process = Process::new(Config { build, format: 7, ..config(me, port, host, "secret") }).unwrap();
-            if !is_earlier[me] {
-                let (registry, host_digests) = (Vec::new(), Box::new(|| None));
-                process.check_catalogs(CatalogCheck { registry, is_log_server: true, is_gateway: false, host_digests });
-            }
-            process
-        });
-        thread::spawn(move || listener.run(&mut Teller));
-        let link = dialer.connect(NodeId(0), Service::Group);
-        dialer.send_bytes(link, b"hello");
-        assert_eq!(dialer.run(&mut Expect(vec![vec![is_earlier[1].into()]])).to_string(), "all came back");
-        assert_eq!(dialer.is_peer_before_format_8(link), is_earlier[0]);
-    }
-}
-
-#[test]
-fn a_gateway_with_an_undone_catalog_is_refused_by_its_claim_or_else_by_its_format() {
-    assert!(!admits_other_sources(7, 8));
-    assert!(!admits_other_sources(8, 7));
-}
-
-#[test]
-#[should_panic(expected = "bug 166")]
-fn known_issue_a_gateway_of_an_earlier_version_with_an_undone_catalog_is_refused_before_format_8() {
-    assert!(!admits_other_sources(7, 7), "bug 166: it makes no claim, and is admitted");
+    assert!(!is_echoed(&mut (gateway, link)));
 }
 
 /// Sends messages of random sizes, a few at a time, and expects each back in its turn.

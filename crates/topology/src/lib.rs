@@ -41,4 +41,4 @@ pub use packed::PackedCatalog;
 pub use placement::{Host, Machine, Placement, PlacementError};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};
 pub use size::ByteSize;
-pub use versions::{FORMAT, FORMAT_7, FORMAT_8, FORMAT_9, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, VERSION, this_build};
+pub use versions::{FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, VERSION, this_build};

@@ -6,19 +6,10 @@
 use cutwater_runtime::{Build, Formats};
 
 /// The latest format. A data folder of a later one is refused before anything is changed.
-pub const FORMAT: u32 = FORMAT_9;
+pub const FORMAT: u32 = 10;
 
-/// The format that version 0.5.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
-pub const FORMAT_9: u32 = 9;
-
-/// The format that version 0.4.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
-pub const FORMAT_8: u32 = 8;
-
-/// The format that version 0.3.0 brought. Its entries and messages are used only once the catalog names it, or a later one.
-pub const FORMAT_7: u32 = 7;
-
-/// The earliest format that this build can write and send: the earliest that the release before it spoke.
-pub const OLDEST_SPOKEN_FORMAT: u32 = 5;
+/// The earliest format that this build can write and send. A cluster of an earlier one stops all its hosts to upgrade.
+pub const OLDEST_SPOKEN_FORMAT: u32 = 10;
 
 /// The earliest format that is still read from disk. It never rises.
 pub const OLDEST_FORMAT: u32 = 3;

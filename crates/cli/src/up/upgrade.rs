@@ -9,10 +9,13 @@ use anyhow::{Result, bail};
 use cutwater_log_client::PASSING_OVER;
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, FORMAT, FORMAT_7, OLDEST_FORMAT};
+use cutwater_topology::{Catalog, FORMAT, OLDEST_FORMAT};
 
 use super::following::Known;
 use crate::data_dir::{ClusterRecord, Plan};
+
+/// The format of version 0.3.0.
+const FORMAT_7: u32 = 7;
 
 /// The plan that a folder has from another build.
 pub fn inherited<'a>(record: Option<&'a ClusterRecord>, build: &Build) -> Option<&'a Plan> {

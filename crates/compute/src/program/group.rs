@@ -62,8 +62,6 @@ pub(super) struct Group {
     is_lost: bool,
     /// Whether this worker has said so, since the group formed.
     has_finished: bool,
-    /// Whether the format in force has [`Message::Unchanged`].
-    pub(super) speaks_format_8: bool,
     current: EvaluationId,
     /// Whether that is a trial, and this worker's inputs are those of its last.
     is_unchanged: bool,
@@ -115,7 +113,6 @@ impl Group {
             is_formed: false,
             is_lost: false,
             has_finished: false,
-            speaks_format_8: false,
             current,
             is_unchanged: false,
             own: None,
@@ -133,7 +130,7 @@ impl Group {
         match (event, peer.session.as_mut().filter(|session| session.link == link)) {
             (Event::Received(message), Some(session)) => {
                 if !session.has_answered {
-                    session.circuit = circuit_of(io, link, &message);
+                    session.circuit = circuit_of(&message);
                 }
                 self.inbox.extend(session.receive(decode(&message)?, self.current))
             }
@@ -148,7 +145,7 @@ impl Group {
             }
             (Event::Received(hello), None) => {
                 peer.disconnect(io);
-                let circuit = circuit_of(io, link, &hello);
+                let circuit = circuit_of(&hello);
                 peer.session = Some(Session { has_answered: true, circuit, ..Session::open(io, link) });
             }
             (Event::Closed, None) => {}
@@ -252,7 +249,7 @@ impl Group {
             let kept = stream.filter(|stream| stream.epoch == start.epoch).map(|stream| stream.upper);
             self.own = Some(Statements { is_unchanged: self.is_unchanged, ..Statements::new(start, kept) });
             self.broadcast(io, &Message::Start(self.current, start, kept));
-            if self.is_unchanged && self.speaks_format_8 {
+            if self.is_unchanged {
                 self.broadcast(io, &Message::Unchanged);
             }
         }
@@ -405,8 +402,8 @@ impl Session {
 }
 
 /// The releases that send no number have two circuits among them, so only the handshake tells.
-fn circuit_of(io: &dyn Io, link: Link, hello: &[u8]) -> CircuitVersion {
-    let unnumbered = if io.is_peer_before_format_8(link) { CircuitVersion::V0 } else { CircuitVersion::V1 };
+fn circuit_of(hello: &[u8]) -> CircuitVersion {
+    let unnumbered = CircuitVersion::V1;
     decode(hello).map_or(unnumbered, |(_, number): (Message, u32)| CircuitVersion::known_up_to(number))
 }
 

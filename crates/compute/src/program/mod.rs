@@ -35,7 +35,7 @@ use cutwater_protocol::{
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Stream};
-use cutwater_topology::{Audience, Catalog, FORMAT_8, Layout, Network, NodeKind, Program, Publisher, Span};
+use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
     evaluation::{Evaluation, Output, Steps},
@@ -157,8 +157,7 @@ impl ProgramNode {
             is_ulimited: false,
             steps,
         };
-        let mut group = Group::new(&layout.group(me), me);
-        group.speaks_format_8 = catalog.format >= FORMAT_8;
+        let group = Group::new(&layout.group(me), me);
         Ok(ProgramNode {
             publisher,
             span,

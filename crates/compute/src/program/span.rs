@@ -11,7 +11,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Fatal, Instant, Io};
-use cutwater_topology::{Catalog, FORMAT_8, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, Publisher, Reconfigure};
 
 use super::ProgramNode;
 
@@ -57,7 +57,6 @@ impl ProgramNode {
 impl Reconfigure for ProgramNode {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.setup.steps.shards.store(catalog.layout.shards, Relaxed);
-        self.group.speaks_format_8 = catalog.format >= FORMAT_8;
         // Its supervisor is about to stop a node that the catalog lacks.
         if let Publisher::Program(program) = self.publisher
             && catalog.program(program).is_some()

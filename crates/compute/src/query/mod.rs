@@ -44,7 +44,7 @@ use cutwater_protocol::{
     watch::{HEARTBEAT, Heartbeat},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
-use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, Reconfigure, RevisionId, Shard};
+use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
 
 use self::{
     events::{ReadResult, Requester, TenantEvent},
@@ -130,7 +130,7 @@ impl QueryEvaluator {
                 TenantEvent::RecordWork(tenant, query, work) => registry_client.record_work(tenant, query, work),
                 TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
                 TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
-                TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts, tenants),
+                TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts),
                 TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
                 TenantEvent::OpenView(view, cut) => inputs.open(io, view, cut, tenants)?,
                 TenantEvent::CloseView(tenant, view) => inputs.close(io, (tenant, view), tenants),
@@ -168,7 +168,7 @@ impl QueryEvaluator {
     /// The evaluator's lag is that of its streams. One busy tenant holds the floor for a while, but must not have writes refused.
     fn report(&mut self, io: &mut dyn Io) -> Result<Report, Fatal> {
         let stats = self.tenants.stats(io);
-        let gap = if self.registry_client.has_format_8 { self.tenants.review_gap_answers()? } else { None };
+        let gap = self.tenants.review_gap_answers()?;
         let floor_limit = gap.into_iter().fold(self.inputs.floor_limit(&self.tenants), Cut::min);
         let (ingested, stream) = self.tenants.backlog.slowest();
         let oldest = self.lag.oldest(io.now(), ingested.unwrap_or_default());
@@ -194,7 +194,6 @@ impl QueryEvaluator {
 impl Reconfigure for QueryEvaluator {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.reporter.reconfigure(catalog);
-        self.registry_client.has_format_8 = catalog.format >= FORMAT_8;
         self.tenants.reconfigure(catalog);
         self.inputs.reconfigure(io, catalog.clone(), &self.tenants)
     }

@@ -25,7 +25,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::Changes;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
-use cutwater_topology::{Catalog, FORMAT_8};
+use cutwater_topology::Catalog;
 
 use super::{
     events::{ReadRequest, Reason, Requester, SavedAnswer, SignedRows},
@@ -50,9 +50,7 @@ pub(crate) struct RegistryClient {
     client: Client<PendingRequest>,
     /// The requests to be sent, in the order of their due times.
     queue: VecDeque<(Instant, PendingRequest)>,
-    /// Whether format 8 is in force. Until then no gap answer is saved, and trimming or a slow tenant costs cursors.
-    pub(crate) has_format_8: bool,
-    /// The work that is to be recorded once it is.
+    /// The work that is to be recorded.
     unrecorded: BTreeMap<QueryId, (TenantId, u64)>,
     /// The answers that wait to be saved.
     unsaved: BTreeSet<(Reason, SavedAnswer)>,
@@ -114,7 +112,6 @@ impl RegistryClient {
         RegistryClient {
             client,
             queue: [(Instant::START, PendingRequest::Tip)].into(),
-            has_format_8: catalog.format >= FORMAT_8,
             unrecorded: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             awaited: BTreeMap::new(),
@@ -160,10 +157,8 @@ impl RegistryClient {
     }
 
     /// Drops some queries' diffs up to these cuts, once no acknowledged cursor depends on them.
-    pub(crate) fn trim(&mut self, tenant: TenantId, cuts: Vec<(QueryId, Cut)>, tenants: &mut Tenants) {
-        if !self.has_format_8 {
-            tenants.trim(tenant, &cuts, false);
-        } else if self.sealing.insert(tenant) {
+    pub(crate) fn trim(&mut self, tenant: TenantId, cuts: Vec<(QueryId, Cut)>) {
+        if self.sealing.insert(tenant) {
             self.schedule(Instant::START, PendingRequest::Seal(tenant, cuts));
         }
     }
@@ -245,9 +240,7 @@ impl RegistryClient {
     }
 
     pub(crate) fn poll(&mut self, io: &mut dyn Io, epoch: Epoch, tenants: &mut Tenants) -> Instant {
-        while self.has_format_8
-            && let Some((query, (tenant, work))) = self.unrecorded.pop_first()
-        {
+        while let Some((query, (tenant, work))) = self.unrecorded.pop_first() {
             self.schedule(io.now(), PendingRequest::RecordWork(tenant, query, work));
         }
         while let Some((_, pending)) = self.queue.pop_front_if(|(due, _)| *due <= io.now()) {
@@ -327,8 +320,7 @@ impl RegistryClient {
             }
             // A history that is short for another reason is a fault of this copy alone, which must not expire a cursor.
             PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::unsavable)?),
-            PendingRequest::Postpone(answer) if self.has_format_8 => Command::Postpone(acked(answer, Query::unsaved)?),
-            PendingRequest::Postpone(answer) => Command::Expire(acked(answer, Query::unsaved)?),
+            PendingRequest::Postpone(answer) => Command::Postpone(acked(answer, Query::unsaved)?),
             PendingRequest::Forgo(answer) => Command::Postpone(id(answer)?),
             PendingRequest::Fetch(answer, ref bytes) => {
                 tenants.query(answer.tenant, answer.query)?.unfetched(answer.cut)?;
@@ -386,7 +378,7 @@ impl RegistryClient {
                     Some(SavedAnswer { tenant, query, cut })
                 };
                 if settled {
-                    tenants.trim(tenant, &cuts, true);
+                    tenants.trim(tenant, &cuts);
                     self.complete(&PendingRequest::Seal(tenant, cuts));
                 } else {
                     self.queue_saves(Reason::Acked, cuts.iter().filter_map(unsaved));

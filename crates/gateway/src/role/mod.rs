@@ -29,7 +29,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
-use cutwater_topology::{Catalog, FORMAT_7, Publisher, Reconfigure, SourceId};
+use cutwater_topology::{Catalog, Publisher, Reconfigure, SourceId};
 
 use self::{
     calls::{CallTag, Purpose, TIMEOUT},
@@ -152,7 +152,6 @@ impl Gateway {
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
         let (ready, is_cut_off) = (self.is_ready(), self.is_partly_cut_off(io.now()));
         let shared = &mut self.shared;
-        let has_versions = shared.catalog.format >= FORMAT_7;
         match request {
             // Sources do not need the cut log. But with neither in reach, another gateway is more likely to succeed.
             Request::Write { source, batch } if self.receives_cuts || shared.can_reach(source) => {
@@ -180,12 +179,8 @@ impl Gateway {
             Request::Ready => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "some logs or query evaluators are still starting"));
             }
-            Request::Version { .. } if !has_versions => shared.replies.push((request_id, Reply::Version(None))),
             Request::Version { tenant, name } => {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Version { tenant, name });
-            }
-            Request::Register(_, Some(_)) | Request::Delete { version: Some(_), .. } if !has_versions => {
-                return Err(Refusal::new(ErrorCode::Unavailable, "this gateway knows no versions yet; try another"));
             }
             Request::Register(registration, None) => shared.change(io, request_id, Command::Register(registration)),
             Request::Register(registration, Some(version)) => {
@@ -372,11 +367,8 @@ impl Shared {
         self.logs.submit(io, CallTag { request_id, purpose }, request, TIMEOUT);
     }
 
-    /// Before format 7 the whole catalog comes with it.
     fn ask_for_catalog_version(&mut self, io: &mut dyn Io, request_id: RequestId, purpose: Purpose) {
-        let request =
-            if self.catalog.format >= FORMAT_7 { log::Request::CatalogVersion } else { log::Request::Catalog };
-        self.call(io, request_id, purpose, request);
+        self.call(io, request_id, purpose, log::Request::CatalogVersion);
     }
 
     fn change(&mut self, io: &mut dyn Io, request_id: RequestId, command: Command) {

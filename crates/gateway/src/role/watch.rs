@@ -29,7 +29,7 @@ use cutwater_protocol::{
     watch::{EndReason, Piece, PieceKind, Start, Subscription},
 };
 use cutwater_runtime::{Instant, Io, NodeId};
-use cutwater_topology::{FORMAT_8, Publisher, Quota, QuotaExceeded, Revision, RevisionId, SourceId, ViewId};
+use cutwater_topology::{Publisher, Quota, QuotaExceeded, Revision, RevisionId, SourceId, ViewId};
 
 use super::{
     Ack, Reply, RequestId, Shared, Watch, WatchStart, calls,
@@ -341,10 +341,10 @@ impl WatchState {
     }
 
     /// Whether it begins below the floor, at the acknowledged cursor of all its queries.
-    fn has_to_catch_up(&self, Shared { catalog, cuts, .. }: &Shared, queries: &[Query]) -> bool {
+    fn has_to_catch_up(&self, Shared { cuts, .. }: &Shared, queries: &[Query]) -> bool {
         let Start::After(cut) = self.start else { return false };
         let is_acked = queries.iter().all(|query| query.acked == Some((cuts.epoch(), cut)));
-        catalog.format >= FORMAT_8 && !self.opened && is_acked && cut < cuts.follower.floor()
+        !self.opened && is_acked && cut < cuts.follower.floor()
     }
 
     /// Records which of an acknowledgement's queries may be in a gap at its cut. Only an evaluator can tell whether they are.
@@ -354,8 +354,7 @@ impl WatchState {
             versions.flat_map(|view| &view.from).any(|output| matches!(output.publisher, Publisher::Program(_)))
         };
         // The registry refuses the others without a change, or has none to make.
-        let is_in_time =
-            catalog.format >= FORMAT_8 && cut >= cuts.follower.floor() && found.iter().all(Option::is_some);
+        let is_in_time = cut >= cuts.follower.floor() && found.iter().all(Option::is_some);
         let moves = |query: &Query| is_in_time && query.failure.is_none() && query.acked < Some((cuts.epoch(), cut));
         let doubtful =
             found.into_iter().flatten().filter(|query| moves(query) && query.views.iter().any(reads_a_program));
@@ -402,7 +401,7 @@ impl WatchState {
             not_before = not_before.max(reached.ok_or((Publisher::Source(source), position.0))?);
         }
         self.needs_cuts_from = Some(not_before);
-        let may_wait = self.needs_tip() || !self.at_least().is_empty() || context.shared.catalog.format < FORMAT_8;
+        let may_wait = self.needs_tip() || !self.at_least().is_empty();
         let subscription = Subscription {
             tenant: self.request.tenant.clone(),
             queries: self.ids.clone(),

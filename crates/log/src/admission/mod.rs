@@ -20,7 +20,7 @@ use cutwater_protocol::{
     log::{Command, GapAnswerPiece, Overload, Registration, Request},
 };
 use cutwater_runtime::Instant;
-use cutwater_topology::{ByteSize, FORMAT_8, Limits, Network};
+use cutwater_topology::{ByteSize, Limits, Network};
 
 use self::space::Space;
 pub(crate) use self::space::{Neighbours, Reserve, Usage};
@@ -61,16 +61,6 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
         }
         other => return other,
     })
-}
-
-/// The form in which a request is logged while this format is in force.
-pub(crate) fn in_format(request: Request, format: u32) -> Request {
-    match request {
-        Request::Change(Command::Seal { epoch, cut }) if format >= FORMAT_8 => {
-            Request::Change(Command::SealAndExpire { epoch, cut })
-        }
-        other => other,
-    }
 }
 
 /// The least that the disks of a log's replicas have.
@@ -160,7 +150,7 @@ impl DiskAdmission {
         (room, hold): (Room, HoldPart),
         registry: Option<&Registry>,
     ) -> Result<Request, Overload> {
-        if let Request::Change(Command::Seal { cut, .. }) = request
+        if let Request::Change(Command::SealAndExpire { cut, .. }) = request
             && std::mem::replace(&mut self.seal, cut) != cut
         {
             self.waiting_since = None;
@@ -231,7 +221,7 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
     // All the rest of an answer must fit before any more of it is taken, or it would be what stops the writes.
     let rest = |answer| registry.and_then(|registry| registry.bytes_to_come(answer));
     match request {
-        Request::Change(Command::Seal { .. } | Command::Fail { .. } | Command::Expire(_)) => None,
+        Request::Change(Command::SealAndExpire { .. } | Command::Fail { .. } | Command::Expire(_)) => None,
         Request::Change(Command::SealQueries { .. } | Command::Postpone(_) | Command::DropGapAnswers { .. }) => None,
         Request::Change(Command::SaveGapAnswer(piece)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))

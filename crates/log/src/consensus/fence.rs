@@ -7,13 +7,10 @@
 //! 1. A server writes a higher incarnation to its disk, and drops its link to the lower, before it acts on the news.
 //! 2. Servers tell one another all the moves that they know, ahead of any request for recovery and any answer.
 //! 3. A recovering replica forgets the answer of one that has since moved.
-//! 4. An answer to a replica that has moved counts only if it is *witnessed*: the third replica has told the sender that it
-//!    knows of the move too. Otherwise each could forget the move in turn, and recover from the other before that one knew.
+//! 4. The newcomer takes a later [tenure](super::tenure) than its predecessor. Otherwise its mates could each forget the move in
+//!    turn, and recover from the other before that one knew.
 //! 5. A server knows all the moves in its layout.
 //! 6. Of a log's replicas, one moves at a time. That is for whoever changes the layout to ensure.
-//!
-//! `tests/fence_model.rs` searches a model of these exhaustively, and loses a write without any one of them. Since format 7 a newcomer
-//! also has a later [tenure](super::tenure), which does the work of rules 2 and 4 unless a mate runs an earlier build.
 //!
 //! Rule 6 does not hold across a put-back of all folders to before two moves. The two newcomers of the history that was undone may
 //! come up again, and dial the third replica. If it believed them, it would make a majority with them, and its mates another. But
@@ -25,9 +22,9 @@
 //! Nor does it answer one if its folder was [refilled](super::identity) after such a move. It was so from a predecessor, and the
 //! newcomers, which have only restarted, would give up their history for that one's. They wait until its folder is empty.
 
-use std::{collections::BTreeMap, io};
+use std::io;
 
-use cutwater_runtime::{Address, AddressBook, Incarnation, Io, NodeId};
+use cutwater_runtime::{Address, AddressBook, Io, NodeId};
 
 use crate::storage::small_file;
 
@@ -37,8 +34,6 @@ const FILE: &str = "moved-servers";
 pub(super) struct Fence {
     /// As it is on the disk.
     moved: AddressBook,
-    /// What each peer's latest incarnation last said that it knows.
-    told: BTreeMap<NodeId, AddressBook>,
 }
 
 impl Fence {
@@ -46,7 +41,7 @@ impl Fence {
     pub(super) fn recover(io: &mut dyn Io) -> io::Result<Self> {
         let moved: AddressBook = small_file::read(&*io.disk(), FILE)?.unwrap_or_default();
         moved.iter().for_each(|(node, address)| io.set_address(node, address));
-        Ok(Fence { moved, told: BTreeMap::new() })
+        Ok(Fence { moved })
     }
 
     pub(super) fn moved(&self) -> &AddressBook {
@@ -67,7 +62,6 @@ impl Fence {
         let news = Vec::from_iter(addresses.iter().filter(is_news));
         for &(node, address) in &news {
             self.moved.learn(node, address);
-            self.told.remove(&node);
             io.set_address(node, address);
         }
         if !news.is_empty() {
@@ -75,22 +69,11 @@ impl Fence {
         }
         Ok(news.into_iter().map(|(node, _)| node).collect())
     }
-
-    /// A peer has said which moves it knows.
-    pub(super) fn on_told(&mut self, peer: NodeId, moved: AddressBook) {
-        self.told.insert(peer, moved);
-    }
-
-    /// Whether a peer has said that it knows the latest incarnation of a server. All know the first.
-    pub(super) fn is_witnessed(&self, server: NodeId, by: NodeId) -> bool {
-        let known = self.told.get(&by).map_or(Incarnation(0), |told| told.incarnation(server));
-        known >= self.moved.incarnation(server)
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use cutwater_runtime::decode;
+    use cutwater_runtime::{Incarnation, decode};
 
     use super::*;
 

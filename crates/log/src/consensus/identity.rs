@@ -3,8 +3,7 @@
 //! Raft takes two entries with one term and index for the same entry, and every cluster uses the same terms and indexes. So
 //! logs of two clusters must never meet, though their network, hosts and secret be the same. Each folder draws a random id at
 //! its first start. The cluster is *founded* once the cut log's first server has heard from all log servers, and none belongs to
-//! a cluster yet: its [`ClusterId`] is then made of all their ids. A cluster of an earlier format is founded likewise, as soon as
-//! all have format 7.
+//! a cluster yet: its [`ClusterId`] is then made of all their ids. A cluster from before format 7 is founded likewise.
 //!
 //! | a folder | joins a cluster |
 //! |---|---|

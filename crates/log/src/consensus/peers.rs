@@ -17,8 +17,10 @@ use std::{collections::BTreeMap, io, time::SystemTime};
 
 use bytes::Bytes;
 use cutwater_protocol::{ClusterId, EntryId, Epoch};
-use cutwater_runtime::{Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service};
-use cutwater_topology::{FORMAT_7, FORMAT_8, FORMAT_9, Layout, NodeKind, Publisher};
+use cutwater_runtime::{
+    Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode,
+};
+use cutwater_topology::{Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
 use self::admission::{Greeted, Split, Standing};
@@ -54,36 +56,36 @@ pub(crate) enum Envelope {
     Pong,
     /// The log servers that the sender knows to have moved. It comes first on a link, and again whenever it changes.
     Moved(AddressBook),
-    /// In a frame of its own, and only to a server whose hello had one.
+    /// In a frame of its own.
     Standing(Standing),
-    /// Since format 7, ahead of the answer to a `RecoveryRequest`: the sender's replica of this log is [verified](crate::restore_check).
+    /// Ahead of the answer to a `RecoveryRequest`: the sender's replica of this log is [verified](crate::restore_check).
     Verified(Publisher),
-    /// Since format 7, to the cut log's servers at each tick: the sender leads a source in this generation, and a producer has
+    /// To the cut log's servers at each tick: the sender leads a source in this generation, and a producer has
     /// held it at this head since an earlier one.
     Held {
         log: Publisher,
         head: Head,
         generation: u64,
     },
-    /// Since format 7, from the cut log's leader at each tick: this epoch has a source in a later generation than its head shows.
+    /// From the cut log's leader at each tick: this epoch has a source in a later generation than its head shows.
     Generation {
         log: Publisher,
         epoch: Epoch,
         generation: u64,
     },
-    /// Since format 8, at each check of the sender's disk: what its logs may yet write there.
+    /// At each check of the sender's disk: what its logs may yet write there.
     Usage(Usage),
     /// The answer to that, from one of the cut log's servers.
     Neighbours(Neighbours),
-    /// Since format 8, to mates: the tenures that the sender's disk has.
+    /// To mates: the tenures that the sender's disk has.
     Saved(Tenures),
-    /// Since format 8, to the cut log's servers at each tick: the logs that the sender leads, and whether each is known to have all that the cuts name.
+    /// To the cut log's servers at each tick: the logs that the sender leads, and whether each is known to have all that the cuts name.
     Continuity(Vec<(Publisher, bool)>),
-    /// Since format 9, to the cut log's servers at each tick: the sender has known cuts that this epoch no longer has.
+    /// To the cut log's servers at each tick: the sender has known cuts that this epoch no longer has.
     CutsUndone(Epoch),
-    /// Since format 9, on a new link and at each tick, unless every log server holds the registry.
+    /// On a new link and at each tick, unless every log server holds the registry.
     Sources(ConfirmedSources),
-    /// Since format 9, to mates at each tick: the sender cannot tell which relation some of this source's rows are of.
+    /// To mates at each tick: the sender cannot tell which relation some of this source's rows are of.
     RelationsWanted(Publisher),
     /// The answer to that: the encoded relations that the sender has recorded, if any.
     Relations(Publisher, Option<Vec<u8>>),
@@ -100,8 +102,6 @@ pub(crate) enum PeerMessage {
     RecoveryState {
         term: u64,
         end: EntryId,
-        /// Whether the third replica has told the sender of the incarnation that asked.
-        is_witnessed: bool,
     },
     /// At each tick, from a replica without a leader: I could vote, and my disk would save that quickly.
     ReadyToVote,
@@ -116,7 +116,7 @@ pub(crate) enum PeerMessage {
         index: u64,
         chunk: SnapshotChunk,
     },
-    /// Since format 9, at each tick, between the two that stay: my disk has synced since this replica was marked as leaving.
+    /// At each tick, between the two that stay: my disk has synced since this replica was marked as leaving.
     Synced {
         leaver: u64,
     },
@@ -165,9 +165,6 @@ pub(crate) struct Peers {
     started: Instant,
     /// Whether it is for this server to found the cluster.
     is_founder: bool,
-    has_format_7: bool,
-    has_format_8: bool,
-    pub(super) has_format_9: bool,
     /// Whether the operator has said to trust this disk.
     is_trusted: bool,
     /// Whether the disk had any at the start.
@@ -246,9 +243,6 @@ impl Peers {
             overheard: BTreeMap::new(),
             started: io.now(),
             is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
-            has_format_7: false,
-            has_format_8: false,
-            has_format_9: false,
             is_trusted,
             has_entries,
             is_confirmed: false,
@@ -267,19 +261,6 @@ impl Peers {
         let is_log_server = |&(node, _): &(NodeId, &Address)| matches!(layout.node(node).kind, NodeKind::Log { .. });
         let addresses = layout.addresses();
         self.learn(io, &addresses.iter().filter(is_log_server).map(|(node, address)| (node, address.clone())).collect())
-    }
-
-    /// Takes note of the format in force.
-    pub(crate) fn set_format(&mut self, format: u32) {
-        (self.has_format_7, self.has_format_8) = (format >= FORMAT_7, format >= FORMAT_8);
-        self.has_format_9 = format >= FORMAT_9;
-    }
-
-    /// Takes an [`Envelope::Moved`].
-    pub(crate) fn on_moved(&mut self, io: &mut dyn Io, peer: NodeId, moved: AddressBook) -> io::Result<()> {
-        self.learn(io, &moved)?;
-        self.fence.on_told(peer, moved);
-        Ok(())
     }
 
     /// The servers that have a new link, perhaps after a restart. Nothing more comes of any earlier one.
@@ -302,9 +283,9 @@ impl Peers {
         self.fence.moved()
     }
 
-    /// Whether a peer has said that it knows the latest incarnation of a server.
-    pub(super) fn is_witnessed(&self, server: NodeId, by: NodeId) -> bool {
-        self.fence.is_witnessed(server, by)
+    /// Takes an [`Envelope::Moved`].
+    pub(crate) fn on_moved(&mut self, io: &mut dyn Io, moved: &AddressBook) -> io::Result<()> {
+        self.learn(io, moved)
     }
 
     fn learn(&mut self, io: &mut dyn Io, addresses: &AddressBook) -> io::Result<()> {
@@ -340,13 +321,11 @@ impl Peers {
             greeted.on_standing(standing.clone());
             self.overhear(io, link.peer, &standing)?;
         } else {
-            let (address, standing) = decode_hello(&frame)?;
+            let (address, standing): (Address, Standing) = decode(&frame)?;
             if address.incarnation < self.fence.moved().incarnation(link.peer) {
                 return Ok(peer.close(io, link));
             }
-            if let Some(standing) = &standing {
-                self.overhear(io, link.peer, standing)?;
-            }
+            self.overhear(io, link.peer, &standing)?;
             let greeted = Greeted { link, address, standing, told: None, turned_away: 0 };
             let (split, is_outranked) = (self.split_from(io, &greeted)?, self.is_outranked(&greeted));
             let peer = self.peers.get_mut(&link.peer).expect("a peer");
@@ -449,12 +428,6 @@ impl Peer {
     }
 }
 
-/// An address and, unless its sender runs a build before format 7, a standing.
-fn decode_hello(frame: &[u8]) -> Result<(Address, Option<Standing>), Fatal> {
-    let (address, rest) = postcard::take_from_bytes(frame).map_err(Fatal::malformed::<Address>)?;
-    Ok((address, (!rest.is_empty()).then(|| cutwater_runtime::decode(rest)).transpose()?))
-}
-
 fn decode_envelopes(mut frame: &[u8]) -> Result<Vec<Envelope>, Fatal> {
     let mut envelopes = Vec::new();
     while !frame.is_empty() {
@@ -474,7 +447,7 @@ mod tests {
 
     use super::*;
 
-    /// Keeps the envelopes that it receives. It never dials, so that the test can, with the hello of a build before format 7.
+    /// Keeps the envelopes that it receives. It never dials, so that the test can.
     struct Server(Peers, Vec<Envelope>);
 
     impl Role for Server {
@@ -484,7 +457,7 @@ mod tests {
             {
                 for envelope in envelopes {
                     match envelope {
-                        Envelope::Moved(moved) => self.0.on_moved(io, link.peer, moved)?,
+                        Envelope::Moved(moved) => self.0.on_moved(io, &moved)?,
                         other => self.1.push(other),
                     }
                 }
@@ -509,7 +482,7 @@ mod tests {
             };
             let layout = Layout { nodes: Layout::number(vec![node; 3]), ..Layout::default() };
             world.add("log", move |io| {
-                let folder = Folder { identity: Identity::recover(io)?, has_entries: false, is_trusted: false };
+                let folder = Folder { identity: Identity::recover(io)?, has_entries: true, is_trusted: false };
                 Ok(Server(Peers::new(io, &layout, NodeId(me), folder)?, Vec::new()))
             })
         })
@@ -522,7 +495,11 @@ mod tests {
 
     fn greet(world: &mut World, dialer: NodeId, listener: NodeId, hello: &Address) -> Link {
         let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));
-        send(world, dialer, link, hello);
+        let standing = world.with(dialer, |server: &mut Server, io| {
+            server.0.tenure = server.0.tenure.or_else(|| Tenure::after(io, None));
+            server.0.standing()
+        });
+        send(world, dialer, link, &(hello, standing));
         link
     }
 
@@ -533,7 +510,8 @@ mod tests {
     #[test]
     fn nothing_is_received_on_an_earlier_link_once_a_later_one_has_said_hello() {
         let world = &mut World::new(1);
-        let [dialer, _, listener] = three_servers(world);
+        let [dialer, third, listener] = three_servers(world);
+        greet(world, third, listener, &Address::default());
         let [earlier, later] = [(); 2].map(|()| greet(world, dialer, listener, &Address::default()));
         send(world, dialer, earlier, &Envelope::Log(Publisher::Cuts, PeerMessage::RecoveryRequest));
         send(world, dialer, later, &Envelope::Log(Publisher::Registry, PeerMessage::RecoveryRequest));
@@ -541,7 +519,7 @@ mod tests {
     }
 
     #[test]
-    fn a_server_without_a_tenure_is_shut_out_once_a_peer_tells_of_its_move() {
+    fn a_server_is_shut_out_once_a_peer_tells_of_its_move() {
         let world = &mut World::new(1);
         let [old, teller, listener] = three_servers(world);
         let [from_old, from_teller] = [old, teller].map(|dialer| greet(world, dialer, listener, &Address::default()));
@@ -549,18 +527,5 @@ mod tests {
         send(world, teller, from_teller, &Envelope::Moved(AddressBook::from_iter([(old, after_a_move())])));
         send(world, old, from_old, &Envelope::Pong);
         assert!(matches!(world.role::<Server>(listener).1[..], [Envelope::Ping]));
-    }
-
-    #[test]
-    fn a_newcomer_is_witnessed_only_once_the_third_replica_has_told_of_its_move() {
-        let world = &mut World::new(1);
-        let [newcomer, third, listener] = three_servers(world);
-        let is_witnessed = |world: &World| world.role::<Server>(listener).0.is_witnessed(newcomer, third);
-        greet(world, newcomer, listener, &after_a_move());
-        let link = greet(world, third, listener, &Address::default());
-        send(world, third, link, &Envelope::Moved(AddressBook::default()));
-        assert!(!is_witnessed(world));
-        send(world, third, link, &Envelope::Moved(AddressBook::from_iter([(newcomer, after_a_move())])));
-        assert!(is_witnessed(world));
     }
 }

@@ -95,12 +95,8 @@ impl Recovery {
         Recovery { answers, latest, needed: 2, trusting: trusted.then_some(TRUSTING_TICKS) }
     }
 
-    /// Takes a peer's answer, and returns whether it is that peer's first that counts. With a trusted disk there may be no
-    /// third replica to [witness](super::fence) it.
-    pub(super) fn on_answer(&mut self, peer: u64, end: EntryId, is_witnessed: bool) -> bool {
-        if !is_witnessed && self.trusting.is_none() && self.needed > 1 {
-            return false;
-        }
+    /// Takes a peer's answer, and returns whether it is that peer's first.
+    pub(super) fn on_answer(&mut self, peer: u64, end: EntryId) -> bool {
         // Any answer since this start will do. The least does not keep moving under load, nor name entries that the
         // peer has since lost before their fsync.
         let first = !self.answers.contains_key(&peer);
@@ -171,12 +167,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_target_is_known_only_while_both_others_have_given_an_answer_that_is_witnessed() {
+    fn the_target_is_known_only_while_both_others_have_given_an_answer() {
         let (mut recovery, [near, far]) = (Recovery::new(false), [1, 2].map(|index| EntryId { term: 1, index }));
-        recovery.on_answer(1, near, true);
-        recovery.on_answer(2, far, false);
+        recovery.on_answer(1, near);
         assert_eq!(recovery.target(), None);
-        recovery.on_answer(2, far, true);
+        recovery.on_answer(2, far);
         assert_eq!(recovery.target(), Some(far));
         recovery.forget_answer(1);
         assert_eq!(recovery.target(), None);

@@ -10,8 +10,7 @@
 //! 3. A recovering replica forgets the answer of a process whose tenure is over.
 //!
 //! These are the crash vectors of Michael et al. ("Recovering Shared Objects Without Stable Storage", 2017). A server can forget a
-//! tenure only by restarting, and so by taking a new one itself. Its earlier answer is then void, so the [fence](super::fence)'s
-//! witness is not needed here.
+//! tenure only by restarting, and so by taking a new one itself. Its earlier answer is then void.
 //!
 //! So a process that has recovered is known to both its mates' disks, unless one has stalled. That one acknowledges nothing, so all
 //! that is committed meanwhile is on the other two disks. For a predecessor to count again, the third server must lose its disk too.

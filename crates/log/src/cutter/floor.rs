@@ -153,7 +153,7 @@ impl Floor {
         let cut = self.candidate;
         if cut > current.max(self.settled) && !self.asking {
             self.asking = true;
-            client.submit(io, (epoch, cut), Request::Change(Command::Seal { epoch, cut }), SEAL_TIMEOUT);
+            client.submit(io, (epoch, cut), Request::Change(Command::SealAndExpire { epoch, cut }), SEAL_TIMEOUT);
         }
     }
 }

@@ -24,7 +24,7 @@ use cutwater_protocol::{
     report::{FAILURE_IS_FINAL, Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
-use cutwater_topology::{Catalog, FORMAT_8, Layout, NodeKind, ProgramId, Publisher};
+use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
 
 use super::{
     health::{FRESH, Health},
@@ -109,10 +109,6 @@ impl GapKeeper {
         health: &Health,
     ) -> Option<Verdict> {
         let failure = failure_of_all(now, program, &catalog.layout, health)?;
-        // Copies of an earlier build have no final failures, and know no fences.
-        if catalog.format < FORMAT_8 {
-            return Some(Verdict::Failed(failure));
-        }
         // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
         let is_superseded = catalog.is_superseded(program);
         let is_starved = !is_superseded && self.ulimits.is_starved(now, (program, &failure), catalog, health)?;

@@ -21,9 +21,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
-use cutwater_topology::{
-    Balancer, Catalog, FORMAT_7, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard,
-};
+use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
 
 use super::hosts::{FRESH, Hosts, LogDisk};
 
@@ -232,8 +230,7 @@ impl<'a> Plan<'a> {
     fn leaves_unasked(&self, id: NodeId) -> bool {
         let node @ Node { kind, host, .. } = self.layout.node(id);
         match kind {
-            // Until format 7 is in force, a replica may run a build that takes nothing over.
-            NodeKind::Log { .. } => self.catalog.format >= FORMAT_7 && self.hosts.is_dead(self.now, id, node),
+            NodeKind::Log { .. } => self.hosts.is_dead(self.now, id, node),
             _ => kind.moves_by_itself() && self.hosts.is_avoided(self.now, host),
         }
     }

@@ -111,9 +111,14 @@ pub(super) fn next_step<'a>(
 #[cfg(test)]
 mod tests {
     use cutwater_protocol::{Cut, Epoch, report::Progress};
-    use cutwater_topology::{Definition, HostChange, Layout, Network, Placement, this_build};
+    use cutwater_topology::{Definition, HostChange, Layout, Network, Placement};
 
     use super::*;
+
+    /// This version, if it also spoke the format before its own.
+    fn held_to(max: u32) -> Build {
+        Build { version: VERSION.to_owned(), formats: Formats { min: FORMAT - 1, max } }
+    }
 
     fn up_on(max: u32) -> Report {
         let progress = Some(Progress { epoch: Epoch { began: 1, nonce: 1 }, cut: Cut(1), needs: Cut(1) });
@@ -152,15 +157,16 @@ mod tests {
         }
 
         /// The format to which a leader comes that has just started, and hears this of the spare host.
-        fn settle(&mut self, spare: Option<Option<Build>>, ends_holds: bool) -> u32 {
-            let (mut builds, now, build) = (Builds::default(), Instant::START, this_build(FORMAT));
+        fn settle(&mut self, spare: Option<Build>, ends_holds: bool) -> u32 {
+            let (mut builds, now, build) = (Builds::default(), Instant::START, held_to(FORMAT));
             let report = Report { build: build.clone(), ..up_on(FORMAT) };
             builds.on_supervisor(now, &self.0.layout.hosts[0].host.name, Some(&host_report(build, ends_holds)));
             if let Some(build) = spare {
-                builds.on_supervisor(now, "spare", build.map(|build| host_report(build, false)).as_ref());
+                builds.on_supervisor(now, "spare", Some(&host_report(build, false)));
             }
             while let Some(next) = next_step(now, &self.0, &builds, |_| Some(&report)) {
                 self.0 = Catalog::decode(&next.encode(), None).unwrap();
+                self.0.format = next.format;
             }
             self.0.format
         }
@@ -173,18 +179,18 @@ mod tests {
     #[test]
     fn a_host_without_nodes_keeps_the_format_while_it_is_silent_old_or_held() {
         let mut upgrade = Upgrade::new();
-        for spare in [None, Some(None), Some(Some(this_build(FORMAT - 1))), None] {
+        for spare in [None, Some(held_to(FORMAT - 1)), None] {
             assert_eq!(upgrade.settle(spare, false), FORMAT - 1);
         }
-        assert_eq!(upgrade.settle(Some(Some(this_build(FORMAT))), false), FORMAT);
+        assert_eq!(upgrade.settle(Some(held_to(FORMAT)), false), FORMAT);
         assert!(upgrade.0.builds.is_empty());
     }
 
     #[test]
     fn a_hold_outlasts_its_drained_host_until_it_is_ended() {
-        for (spare, ends_holds) in [(Some(Some(this_build(FORMAT))), false), (None, true)] {
+        for (spare, ends_holds) in [(Some(held_to(FORMAT)), false), (None, true)] {
             let mut upgrade = Upgrade::new();
-            upgrade.settle(Some(Some(this_build(FORMAT - 1))), false);
+            upgrade.settle(Some(held_to(FORMAT - 1)), false);
             assert_eq!(upgrade.settle(None, true), FORMAT - 1);
             upgrade.drain_spare();
             assert_eq!(upgrade.settle(None, false), FORMAT - 1);
@@ -195,7 +201,7 @@ mod tests {
     #[test]
     fn a_host_that_is_drained_and_gone_is_not_waited_for_just_because_it_was_old() {
         let mut upgrade = Upgrade::new();
-        upgrade.settle(Some(None), false);
+        upgrade.settle(Some(up_on(FORMAT - 1).build), false);
         upgrade.drain_spare();
         assert_eq!(upgrade.settle(None, false), FORMAT);
     }

@@ -23,7 +23,7 @@ use cutwater_protocol::{
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
 use cutwater_topology::{
-    FORMAT, FORMAT_7, FORMAT_8, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
+    FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
 };
 use serde::de::DeserializeOwned;
 
@@ -78,10 +78,10 @@ fn batches(format: u32) -> Vec<Batch> {
     };
     let mut batches =
         vec![Transaction::default().into(), several.finish(header), keyed_part(1, true), keyed_part(2, false)];
-    if format >= FORMAT_7 {
+    if format >= 7 {
         batches.extend(format7::batches());
     }
-    if format >= FORMAT_8 {
+    if format >= 8 {
         batches.extend(format8::batches());
     }
     batches
@@ -153,10 +153,10 @@ fn commands(format: u32) -> Vec<Command> {
             spares_queries_of: Some(vec![ViewId(0), ViewId(200), ViewId(201)]),
         }),
     ]);
-    if format >= FORMAT_7 {
+    if format >= 7 {
         commands.extend(format7::commands());
     }
-    if format >= FORMAT_8 {
+    if format >= 8 {
         commands.extend(format8::commands());
     }
     commands
@@ -173,10 +173,10 @@ fn cuts(format: u32) -> Vec<CutEntry> {
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
         CutEntry { begins: Begins::Recovery(ProgramId(300)), ..CutEntry::default() },
     ];
-    if format >= FORMAT_7 {
+    if format >= 7 {
         cuts.extend(format7::cuts());
     }
-    if format >= FORMAT_8 {
+    if format >= 8 {
         cuts.extend(format8::cuts());
     }
     cuts

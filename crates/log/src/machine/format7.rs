@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_topology::FORMAT_7;
 use serde::{Deserialize, Serialize};
 
 use super::{State, StateMachine, versions::Versions};
@@ -40,21 +39,8 @@ impl Additions {
     }
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-enum Stored<'a> {
-    Earlier(&'a State),
-    Format7(&'a State, Additions),
-}
-
-/// A replica may apply an entry of format 7 before it hears that this is in force. The entry proves that it is, so a state
-/// with additions is always stored with them.
-pub(super) fn stored(state: &State, in_force: u32) -> (u32, impl Serialize) {
-    let additions = Additions::of(state);
-    if in_force < FORMAT_7 && additions == Additions::default() {
-        return (in_force, Stored::Earlier(state));
-    }
-    (in_force.max(FORMAT_7), Stored::Format7(state, additions))
+pub(super) fn stored(state: &State) -> impl Serialize {
+    (state, Additions::of(state))
 }
 
 pub(super) fn decode(bytes: &[u8]) -> postcard::Result<(State, &[u8])> {

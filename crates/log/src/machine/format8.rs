@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 
 use cutwater_protocol::QueryId;
-use cutwater_topology::{FORMAT_7, FORMAT_8};
 use serde::{Deserialize, Serialize};
 
 use super::{State, StateMachine, format7, registry::LastingCursors};
@@ -35,21 +34,8 @@ impl Additions {
     }
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-enum Stored<Earlier> {
-    Earlier(Earlier),
-    Format8(Earlier, Additions),
-}
-
-/// As in format 7, a state with additions is always stored with them.
-pub(super) fn stored(state: &State, in_force: u32) -> (u32, impl Serialize) {
-    let additions = Additions::of(state);
-    if in_force < FORMAT_8 && additions == Additions::default() {
-        let (format, earlier) = format7::stored(state, in_force);
-        return (format, Stored::Earlier(earlier));
-    }
-    (in_force.max(FORMAT_8), Stored::Format8(format7::stored(state, FORMAT_7).1, additions))
+pub(super) fn stored(state: &State) -> impl Serialize {
+    (format7::stored(state), Additions::of(state))
 }
 
 pub(super) fn decode(bytes: &[u8]) -> postcard::Result<(State, &[u8])> {

@@ -81,7 +81,7 @@ impl State {
 
     /// What a snapshot holds of it while a format is in force, and the format that this is in.
     pub(crate) fn stored(&self, in_force: u32) -> (u32, impl Serialize) {
-        format8::stored(self, in_force)
+        (in_force, format8::stored(self))
     }
 
     /// Applies the next entry.

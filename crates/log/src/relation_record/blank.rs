@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Catalog, FORMAT_9, KnownRelations, Publisher};
+use cutwater_topology::{Catalog, KnownRelations, Publisher};
 
 use crate::{
     consensus::{Envelope, Peers},
@@ -33,15 +33,13 @@ impl Blank {
         let mut has_heard_all = true;
         for replica in replicas.iter().filter(|replica| replica.is_in_use(catalog)) {
             let Publisher::Source(source) = replica.log else { continue };
-            if catalog.format >= FORMAT_9 {
-                let mates = replica.group.members.other_than(me);
-                mates.into_iter().for_each(|mate| peers.send(mate, &Envelope::RelationsWanted(replica.log)));
-            }
+            let mates = replica.group.members.other_than(me);
+            mates.into_iter().for_each(|mate| peers.send(mate, &Envelope::RelationsWanted(replica.log)));
             let (answers, present) = (self.0.entry(replica.log).or_default(), catalog.known_relations(source));
             let has_lost = |known: &KnownRelations| {
                 known.not_in(&present).any(|(index, _)| catalog.with_relations(source, known, &[index]).is_some())
             };
-            // A log can recover without both answers: before format 9, or if a disk is trusted.
+            // A log can recover without both answers if a disk is trusted.
             has_heard_all &= (answers.len() == 2 || !replica.group.is_recovering()) && !answers.values().any(has_lost);
         }
         has_heard_all

@@ -26,7 +26,7 @@ use cutwater_protocol::{
     log::{Command, Reply, Request},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::{Catalog, FORMAT_9, KnownRelations, Publisher, SourceRecords};
+use cutwater_topology::{Catalog, KnownRelations, Publisher, SourceRecords};
 
 use self::{blank::Blank, doubt::Doubt};
 use crate::{
@@ -177,7 +177,7 @@ impl RelationRecord {
             if state.is_some() && self.may_record() {
                 match catalog.with_relations(source, &earlier, &indexes) {
                     Some(mended) => _ = next.get_or_insert(mended),
-                    None if catalog.format < FORMAT_9 || doubt.has_asked_enough(now, &files.log) => {
+                    None if doubt.has_asked_enough(now, &files.log) => {
                         return Err(conflict(files, &names));
                     }
                     None => {

@@ -196,18 +196,18 @@ impl Replica {
         generation(self.group.term()) > generation(named.end.term).max(recorded)
     }
 
-    /// Comes to a verdict, and acts on it. If the server `can_end_epoch`, cuts that were undone call for no generation.
-    pub(crate) fn judge(&mut self, evidence: Evidence<'_>, can_end_epoch: bool) -> io::Result<Verdict> {
+    /// Comes to a verdict, and acts on it.
+    pub(crate) fn judge(&mut self, evidence: Evidence<'_>) -> io::Result<Verdict> {
         let epoch = evidence.tip.epoch;
         let verdict = self.verdict(evidence)?;
         match verdict {
             Verdict::Verified => self.continuity = Continuity::Verified,
             Verdict::Outdated { term } => self.group.enter_term(term),
-            Verdict::CutsUndone if can_end_epoch => self.continuity = Continuity::CutsUndone(epoch),
+            Verdict::CutsUndone => self.continuity = Continuity::CutsUndone(epoch),
             Verdict::Restored if self.confirmation.ticks_left > 0 && self.continuity == Continuity::LacksEntries => {
                 self.confirmation.ticks_in_doubt = 1;
             }
-            Verdict::Restored | Verdict::CutsUndone => {
+            Verdict::Restored => {
                 self.warn_of_restore();
                 self.group.begin_generation();
             }

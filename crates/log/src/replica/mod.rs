@@ -32,7 +32,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Fatal, Instant, Io, Job};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Catalog, FORMAT_7, Publisher, SourceId};
+use cutwater_topology::{Catalog, Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
 
 use self::{
@@ -233,12 +233,11 @@ impl Replica {
     }
 
     /// Proposes the requests that are ready.
-    pub(crate) fn submit(&mut self, io: &mut dyn Io, format: u32) -> io::Result<()> {
+    pub(crate) fn submit(&mut self, io: &mut dyn Io) -> io::Result<()> {
         if self.serving_term() != self.group.leads() {
             self.check_latest_cut()?;
         }
-        // Before format 7, no epoch begins for a source that is held until a write has released it.
-        let takes_writes = self.takes_writes() || format < FORMAT_7 && self.held_generation().is_some();
+        let takes_writes = self.takes_writes();
         self.requests.submit(io, &mut self.group, takes_writes);
         Ok(())
     }

@@ -5,11 +5,11 @@ use cutwater_protocol::log::{
     envelope::{Call, Notice},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
-use cutwater_topology::{FORMAT_8, NodeKind};
+use cutwater_topology::NodeKind;
 
 use super::LogServer;
 use crate::{
-    admission::{HoldPart, Room, in_format, with_quota},
+    admission::{HoldPart, Room, with_quota},
     machine::StateMachine,
     replica::ReplyTo,
 };
@@ -80,7 +80,7 @@ impl LogServer {
         if let Request::Write { batch, .. } = &request
             && !replica.holds.admit(now, batch)
         {
-            return Err(if self.catalog.format >= FORMAT_8 { Overload::Held } else { Overload::InFlight });
+            return Err(Overload::Held);
         }
         let space = &self.disk.space;
         let mut room = Room { available: space.available(), spare: space.spare() };
@@ -94,11 +94,7 @@ impl LogServer {
         match request {
             Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
             Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
-            request => {
-                let request =
-                    self.disk.admit(now, with_quota(request, self.catalog.network()), (room, hold), registry)?;
-                Ok(in_format(request, self.catalog.format))
-            }
+            request => self.disk.admit(now, with_quota(request, self.catalog.network()), (room, hold), registry),
         }
     }
 }

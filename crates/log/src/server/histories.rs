@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::Epoch;
 use cutwater_runtime::{Instant, NodeId};
-use cutwater_topology::{FORMAT_7, FORMAT_8, Publisher, SourceId};
+use cutwater_topology::{Publisher, SourceId};
 
 use super::LogServer;
 use crate::{
@@ -43,7 +43,7 @@ impl LogServer {
             if !replica.is_verified() && self.vouched.values().any(|logs| logs.contains(&replica.log)) {
                 replica.on_vouched_for();
             }
-            if let Some(generation) = replica.held_generation().filter(|_| self.catalog.format >= FORMAT_7) {
+            if let Some(generation) = replica.held_generation() {
                 let (log, head) = (replica.log, replica.last_stable);
                 self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
                 for server in self.catalog.layout.copies(Publisher::Cuts).into_iter().filter(|&it| it != self.me) {
@@ -57,9 +57,7 @@ impl LogServer {
                 self.peers.send(server, &Envelope::CutsUndone(epoch));
             }
         }
-        if self.catalog.format >= FORMAT_8 {
-            self.tell_continuity();
-        }
+        self.tell_continuity();
         if let Some(StateMachine::Cuts(cuts)) = self.replicas[0].machine().filter(|_| has_leader) {
             self.read_gate.tick(cuts);
         }
@@ -90,7 +88,7 @@ impl LogServer {
         let is_run = |slot: usize| slot == 0 || self.catalog.source_name(SourceId(slot - 1)).is_some();
         let is_open =
             || matches!(replica.machine(), Some(StateMachine::Cuts(cuts)) if self.read_gate.is_open(cuts, is_run));
-        self.catalog.format >= FORMAT_8 && replica.serving_term().is_some() && !(replica.is_established() && is_open())
+        replica.serving_term().is_some() && !(replica.is_established() && is_open())
     }
 
     /// No cut shows the generation of a source that was held as the epoch began. Its replicas are told, as they may have gone back.
@@ -118,7 +116,7 @@ impl LogServer {
 
     /// Tells a replica that is recovering that its log has not gone back, so that it can lead while the cut log is down.
     pub(super) fn vouch(&mut self, peer: NodeId, at: usize) {
-        if self.replicas[at].is_verified() && self.catalog.format >= FORMAT_7 {
+        if self.replicas[at].is_verified() {
             self.peers.send(peer, &Envelope::Verified(self.replicas[at].log));
         }
     }

@@ -3,7 +3,6 @@
 use std::io;
 
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::{FORMAT_8, FORMAT_9};
 
 use super::LogServer;
 use crate::{
@@ -107,9 +106,7 @@ impl LogServer {
             self.told_leads_cuts = None;
             self.vouched.remove(&peer);
             self.slow_peers.on_link_change(peer, true);
-            if self.catalog.format >= FORMAT_8 {
-                self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
-            }
+            self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
             // It comes ahead of the answers that the peer needs in order to lead.
             if let Some(word) = self.word_of_sources() {
                 self.peers.send(peer, &word);
@@ -122,7 +119,7 @@ impl LogServer {
     }
 
     pub(super) fn word_of_sources(&self) -> Option<Envelope> {
-        self.catalog_standing.as_ref()?.word().filter(|_| self.catalog.format >= FORMAT_9).map(Envelope::Sources)
+        self.catalog_standing.as_ref()?.word().map(Envelope::Sources)
     }
 
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
@@ -155,7 +152,7 @@ impl LogServer {
                 self.gossip.insert(peer, gossip);
             }
             Envelope::Moved(moved) => {
-                self.peers.on_moved(io, peer, moved)?;
+                self.peers.on_moved(io, &moved)?;
                 self.forget_moved_peers();
             }
             Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),

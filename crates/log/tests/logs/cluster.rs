@@ -12,7 +12,7 @@ use cutwater_runtime::{
     Io, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{Catalog, FORMAT, Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
+use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
 
 use crate::{checker::MARKS, client::TestClient};
 
@@ -104,10 +104,6 @@ impl Cluster {
         let mut cluster = Cluster { world, servers, client, network, layout, settings, marks: 0 };
         cluster.settle();
         cluster
-    }
-
-    pub fn catalog(&self) -> Arc<Catalog> {
-        Catalog::first(self.network.clone(), self.layout.clone())
     }
 
     pub fn client(&self) -> &TestClient {
@@ -203,13 +199,7 @@ impl Cluster {
 
     /// Starts a server on a second machine of the same name, which all others dial from now on. The first runs on.
     pub fn start_twin(&mut self, server: NodeId, disk: Image) -> NodeId {
-        self.start_twin_in(FORMAT, server, disk)
-    }
-
-    /// The same, with a catalog that has this format.
-    pub fn start_twin_in(&mut self, format: u32, server: NodeId, disk: Image) -> NodeId {
-        let (mut catalog, settings) = (Catalog::first(self.network.clone(), self.layout.clone()), self.settings);
-        Arc::make_mut(&mut catalog).format = format;
+        let (catalog, settings) = (Catalog::first(self.network.clone(), self.layout.clone()), self.settings);
         let boot = move |io: &mut dyn Io| LogServer::new(io, catalog.clone(), server, settings);
         let twin = self.world.add_at(World::twin(server), "twin", boot);
         self.servers[server.0] = twin;

@@ -3,7 +3,7 @@
 use cutwater_log::{LogServer, Settings, identify, refilled_at, trust_disk};
 use cutwater_protocol::Position;
 use cutwater_runtime::{Disk, NodeId, simulated::Image};
-use cutwater_topology::{FORMAT_7, SourceId};
+use cutwater_topology::SourceId;
 
 use crate::{
     cluster::{Cluster, SECOND, SOURCE, read_after, transactions},
@@ -111,22 +111,21 @@ fn folders_from_before_there_were_ids_found_their_cluster_and_keep_their_logs() 
     assert_eq!(cluster.world.fatal_errors(), []);
 }
 
-/// A host with an empty folder takes the latest format until the registry, which waits for it, gives it a catalog.
 #[test]
-fn an_empty_disk_is_refilled_during_the_upgrade_and_founds_no_cluster_by_itself() {
+fn an_empty_disk_is_refilled_beside_two_folders_that_have_no_cluster_yet() {
     for empty in (0..3).map(NodeId) {
         let mut cluster = Cluster::small();
         cluster.write(SOURCE);
         cluster.servers.iter().for_each(|&server| cluster.world.kill(server));
         let twins = [0, 1, 2].map(NodeId).map(|server| match server == empty {
-            true => cluster.start_twin_in(FORMAT_7, server, Image::new()),
-            false => cluster.start_twin_in(FORMAT_7 - 1, server, unidentified(cluster.world.disk(server).image())),
+            true => cluster.start_twin(server, Image::new()),
+            false => cluster.start_twin(server, unidentified(cluster.world.disk(server).image())),
         });
         twins.iter().for_each(|&dialer| twins.iter().for_each(|&twin| cluster.world.point(dialer, twin)));
         cluster.settle();
         assert_eq!(cluster.write(SOURCE), Position(2));
-        // An earlier build could not come back to a cluster that has an id.
-        assert_eq!(twins.map(|twin| identify(cluster.world.disk(twin)).unwrap().0), [None; 3]);
+        let clusters = twins.map(|twin| identify(cluster.world.disk(twin)).unwrap().0);
+        assert!(clusters[0].is_some() && clusters == [clusters[0]; 3]);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Some logs are put back from copies, and others are not.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_log::{LogServer, Settings, trust_disk};
 use cutwater_protocol::{
@@ -11,7 +11,7 @@ use cutwater_runtime::{
     Disk, NodeId,
     simulated::{Image, World},
 };
-use cutwater_topology::{Definition, FORMAT_8, FORMAT_9, Network, Publisher, Reconfigure, SourceId};
+use cutwater_topology::{Definition, Network, Publisher, SourceId};
 
 use crate::{
     checker::MARKS,
@@ -440,12 +440,10 @@ fn logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late() {
 }
 
 /// The cut log is put back. Only one replica of a source has known the undone cuts, and it is cut off from its mates.
-fn epochs_with_a_lone_witness(format: u32) -> usize {
+fn epochs_with_a_lone_witness() -> usize {
     // These three share no log with the cut log's servers.
     let mut cluster = Cluster::of(1, 9, 7, Settings::default());
     let [mates @ .., witness] = [6, 7, 8].map(NodeId);
-    let catalog = Arc::new(cluster.catalog().with_format(format));
-    cluster.world.with(witness, |server: &mut LogServer, io| server.reconfigure(io, &catalog)).unwrap();
     cluster.write(SOURCE);
     part(&mut cluster.world, &mates, &OF_CUTS);
     cluster.world.run_for(10 * SECOND);
@@ -462,13 +460,7 @@ fn epochs_with_a_lone_witness(format: u32) -> usize {
 
 #[test]
 fn a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_hear_of_that_late() {
-    assert_eq!(epochs_with_a_lone_witness(FORMAT_9), 1);
-}
-
-#[test]
-#[should_panic(expected = "bug 161")]
-fn known_issue_nor_does_it_before_format_9() {
-    assert_eq!(epochs_with_a_lone_witness(FORMAT_8), 1, "bug 161: its generation begins a second epoch");
+    assert_eq!(epochs_with_a_lone_witness(), 1);
 }
 
 #[test]

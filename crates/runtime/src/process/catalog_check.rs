@@ -44,7 +44,7 @@ pub struct CatalogDigests {
     pub sources: u64,
 }
 
-/// What one end says in a handshake. A supervisor says nothing, nor does a build before format 8.
+/// What one end says in a handshake. A supervisor says nothing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Claim {
     digest: Option<u64>,

@@ -31,8 +31,6 @@ pub(super) struct Connection {
     pub(super) incarnation: Incarnation,
     /// Known after the handshake, if it matters.
     pub(super) peer_speaks: Option<Formats>,
-    /// Whether the peer has ended its handshake without a [`Claim`].
-    pub(super) lacks_claim: bool,
     state: State,
     /// What has been read and not yet used: the start of a frame, or of a record that is not encrypted.
     incoming: Vec<u8>,
@@ -88,7 +86,6 @@ impl Connection {
             link,
             incarnation: Incarnation::default(),
             peer_speaks: None,
-            lacks_claim: false,
             state: State::Handshake(handshake),
             incoming: Vec::new(),
             decrypted: Vec::new(),
@@ -244,7 +241,6 @@ impl Connection {
             Some(Step::Connected(cipher, dialect, claim)) => {
                 self.check_dialect(credentials, credentials.me, dialect)?;
                 check_claim(credentials, claim)?;
-                self.lacks_claim = claim.is_none();
                 if let Shm::In(receiver) = &mut self.shm {
                     self.sent += receiver.send_handles(&self.socket, &self.outgoing[self.sent..][..1]);
                 }
@@ -256,7 +252,6 @@ impl Connection {
                 }
                 self.check_dialect(credentials, peer, dialect)?;
                 check_claim(credentials, claim)?;
-                self.lacks_claim = claim.is_none();
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {
@@ -282,7 +277,9 @@ impl Connection {
         }
         let ours = credentials.dialect;
         if !(theirs.speaks.contains(ours.sends) && ours.speaks.contains(theirs.sends)) {
-            let why = format!("a peer of another version is refused: it {theirs}, and this node {ours}");
+            let why = format!(
+                "a peer of another version is refused: it {theirs}, and this node {ours}. Stop all hosts, and then start them all on the later version"
+            );
             return Err(io::Error::new(ErrorKind::Unsupported, why));
         }
         self.peer_speaks = Some(theirs.speaks);

@@ -22,7 +22,7 @@ use super::{
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
 };
-use crate::{Address, AddressBook, Event, Formats, Link, NodeId, Service, Superseded};
+use crate::{Address, AddressBook, Event, Link, NodeId, Service, Superseded};
 
 /// Connections whose dialer has yet to authenticate. One more closes the oldest.
 const MAX_UNAUTHENTICATED: usize = 4096;
@@ -181,14 +181,6 @@ impl Links {
         if !listed && connection.can_write() {
             self.writable.push(link.serial);
         }
-    }
-
-    pub(super) fn lacks_claim(&self, link: Link) -> bool {
-        self.connections.get(&link.serial).is_some_and(|connection| connection.lacks_claim)
-    }
-
-    pub(super) fn peer_formats(&self, link: Link) -> Option<Formats> {
-        self.connections.get(&link.serial)?.peer_speaks
     }
 
     pub(super) fn unsent(&self, link: Link) -> usize {

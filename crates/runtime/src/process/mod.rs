@@ -46,7 +46,7 @@ pub use self::{
     socket_folder::SocketFolder,
 };
 use crate::{
-    Address, AddressBook, Build, Disk, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
+    Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
     Superseded,
 };
 
@@ -291,14 +291,6 @@ impl Io for Process {
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {
         self.links.send(link, message);
-    }
-
-    fn is_peer_before_format_8(&self, link: Link) -> bool {
-        self.links.lacks_claim(link)
-    }
-
-    fn peer_formats(&self, link: Link) -> Option<Formats> {
-        self.links.peer_formats(link)
     }
 
     fn unsent(&self, link: Link) -> usize {

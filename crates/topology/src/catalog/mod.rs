@@ -35,8 +35,8 @@ pub use self::lost::SourceRecords;
 pub use self::numbering::KnownRelations;
 use self::numbering::{NextIds, SourceTable};
 use crate::{
-    Cut, Definition, Epoch, FORMAT, FORMAT_9, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId,
-    QuotaTable, SourceId, packed,
+    Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, QuotaTable,
+    SourceId, packed,
 };
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
@@ -107,7 +107,7 @@ struct Past {
     /// The highest quotas of the revisions that have been replaced.
     #[serde(default)]
     quotas: Option<QuotaTable>,
-    /// Since format 9: the last revisions that have been staged again, in order, each with the id that it got.
+    /// The last revisions that have been staged again, in order, each with the id that it got.
     #[serde(default)]
     restaged: VecDeque<(RevisionId, RevisionId)>,
 }
@@ -447,9 +447,9 @@ impl Catalog {
     }
 
     /// Discards the staged revision and stages its text at a later cut, in one change. Its programs begin anew, under other ids.
-    /// `None` if it cannot be staged now, or before format 9, as an earlier build would say that it was refused.
+    /// `None` if it cannot be staged now.
     pub fn restage(&self, at: (Epoch, Cut), timeout: Duration) -> Option<Catalog> {
-        let Staged { revision, options, checked_by } = self.staged.as_ref().filter(|_| self.format >= FORMAT_9)?;
+        let Staged { revision, options, checked_by } = self.staged.as_ref()?;
         let network = Network { limits: revision.network.limits, ..Network::check(&revision.network.definition).ok()? };
         let without = Catalog { version: self.version, ..self.discard("it was staged again".to_owned()) };
         let mut next = without.stage(&network, at, StageOptions { timeout, ..*options }).ok()?;

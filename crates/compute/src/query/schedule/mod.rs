@@ -338,9 +338,9 @@ impl Tenants {
     }
 
     /// Drops some queries' diffs up to these cuts, ahead of the floor. From format 8 the registry has sealed those.
-    pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)], is_sealed: bool) {
+    pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)]) {
         if let Some(tenant) = self.tenants.get_mut(&id) {
-            cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, is_sealed, &mut self.history));
+            cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, &mut self.history));
         }
     }
 

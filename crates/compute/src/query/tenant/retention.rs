@@ -116,13 +116,11 @@ impl Tenant {
     }
 
     /// Drops a query's diffs up to a cut, except those from which a postponed answer or a gap answer is yet to be worked out.
-    pub(crate) fn trim(&mut self, id: QueryId, cut: Cut, is_sealed: bool, history: &mut History) {
+    pub(crate) fn trim(&mut self, id: QueryId, cut: Cut, history: &mut History) {
         let Some(query) = self.queries.get_mut(&id) else { return };
         let gap = self.gap_answers.due.keys().next().map(|&(cut, _)| cut);
         let through = query.savable().filter(|_| query.is_postponed).into_iter().chain(gap).fold(cut, Cut::min);
-        if is_sealed {
-            query.sealed = query.sealed.max(cut);
-        }
+        query.sealed = query.sealed.max(cut);
         if let Some(lost) = history.diffs.drop_through(id, through) {
             query.trimmed = query.trimmed.max(lost);
             query.since = query.since.max(lost);

@@ -16,7 +16,7 @@ use cutwater_protocol::{
     },
 };
 use cutwater_runtime::record;
-use cutwater_topology::{Catalog, FORMAT_9, Publisher, SourceId};
+use cutwater_topology::{Catalog, Publisher, SourceId};
 use tokio::time::{Instant, sleep};
 
 use super::agreement::{agreed_catalog, all_sets};
@@ -53,13 +53,9 @@ pub(super) async fn take_backup(
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
     let catalog = agreed_catalog(&app, all_sets).await?;
-    let (mut sources, mut unused) = (catalog.lasting_sources(), unused_logs(&app, &catalog).await?);
+    let (mut sources, unused) = (catalog.lasting_sources(), unused_logs(&app, &catalog).await?);
     while sources > 0 && unused.contains(&Publisher::Source(SourceId(sources - 1))) {
         sources -= 1;
-    }
-    // Until then a backup can only end before a log, and cannot leave one out.
-    if catalog.format < FORMAT_9 {
-        unused.clear();
     }
     let logs = Vec::from_iter(Header::logs(sources).filter(|log| !unused.contains(log)));
     let at = choose_cut(&app, &logs, catalog.format).await?;

@@ -17,7 +17,7 @@ use cutwater_protocol::{
         pages::PageToken,
     },
 };
-use cutwater_topology::{FORMAT_7, FORMAT_8, SourceId};
+use cutwater_topology::SourceId;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -126,10 +126,8 @@ async fn write(
         Err(refusal) => return Err(confirm_refusal((app, account), &seen, refusal).await),
     };
     check_producer_is_named(app, source, &batch).await?;
-    let needs_check = batch.is_consecutive() && app.catalog().format < FORMAT_7;
-    let batch = if needs_check { check_consecutive(app, source, batch).await? } else { batch };
     let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
-    let batch = if has_last_seq && seen.format >= FORMAT_8 { batch.into_release() } else { batch };
+    let batch = if has_last_seq { batch.into_release() } else { batch };
     let count = batch.count() as u64;
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
     let position = match app.role.call(Request::Write { source, batch }).await {
@@ -145,7 +143,6 @@ async fn write(
 /// Tells a producer whose write was `waiting` for what it follows if no repetition could succeed.
 async fn explain_refusal(app: &AppState, source: SourceId, waiting: Option<Header>, refusal: Refusal) -> Refusal {
     if refusal.code == ErrorCode::NotReached
-        && app.catalog().format >= FORMAT_8
         && let Some(Header { idempotency_key: Some(key), follows, .. }) = waiting
         && Box::pin(is_deadlocked(source, key.producer, follows, |request| app.role.call(request))).await
     {
@@ -166,20 +163,6 @@ async fn check_producer_is_named(app: &AppState, source: SourceId, batch: &Batch
         Reply::LatestWrite(None) => Err(Refusal::new(ErrorCode::BadBody, "a producer's name may not be empty")),
         other => Err(other.into_refusal()),
     }
-}
-
-/// Checks the precondition in the place of a log whose format cannot hold it. Another writer may come between this and the
-/// write, but can only use the `seq` up, which the log notices.
-async fn check_consecutive(app: &AppState, source: SourceId, batch: Batch) -> Result<Batch, Refusal> {
-    let key = batch.header().idempotency_key.as_ref().expect("a consecutive batch has a producer");
-    let latest = match app.role.call(Request::LatestWrite { source, producer: key.producer.clone() }).await {
-        Reply::LatestWrite(write) => write.map(|write| write.seq),
-        other => return Err(other.into_refusal()),
-    };
-    if key.skips_after(latest) {
-        return Err(Refusal::new(ErrorCode::SeqConflict, "this `consecutive` write skips a `seq` of its producer"));
-    }
-    Ok(batch.without_precondition())
 }
 
 /// Ask where a producer left off

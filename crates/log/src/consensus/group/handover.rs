@@ -14,7 +14,7 @@
 //!
 //! In an idle log none of that needs a sync, so a disk that hangs would go unnoticed. A replica therefore first *probes* its disk: it
 //! writes its vote again, and does nothing until that is durable. It also does so as a drain begins, in time to prevent the mark.
-//! Since format 9 it waits for word of the other's probe too, as heartbeats need no disk.
+//! It waits for word of the other's probe too, as heartbeats need no disk.
 //!
 //! A log that has shut one replica out has none to spare. So a leader does that only when the other has just caught up, as in the
 //! rounds by which Raft adds a server (dissertation §4.2.1), and lets the leaver in again if the last round takes too long. What has
@@ -132,10 +132,10 @@ impl Group {
         handover.has_synced |= self.probe == Probe::Done;
         let Handover { leaver, has_heard_stayer, has_synced, has_stayer_synced, has_taken_over, round, .. } = *handover;
         let stayer = Members::third(self.raft.id, leaver);
-        if has_synced && peers.has_format_9 {
+        if has_synced {
             self.send_to(peers, stayer, PeerMessage::Synced { leaver });
         }
-        let have_both_synced = has_synced && (has_stayer_synced || !peers.has_format_9);
+        let have_both_synced = has_synced && has_stayer_synced;
         if has_taken_over || !has_heard_stayer || !have_both_synced {
             return;
         }

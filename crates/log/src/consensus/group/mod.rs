@@ -309,12 +309,10 @@ impl Group {
             PeerMessage::RecoveryRequest => {
                 self.check_cold_start(from, io.wall_clock());
                 let end = self.end_to_recover(wal.is_slow(io.now()));
-                let third = self.members.node(Members::third(self.raft.id, from));
-                let is_witnessed = peers.is_witnessed(node, third);
-                self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end, is_witnessed });
+                self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end });
             }
-            PeerMessage::RecoveryState { term, end, is_witnessed } => {
-                if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end, is_witnessed))
+            PeerMessage::RecoveryState { term, end } => {
+                if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end))
                     && term >= self.raft.term
                 {
                     self.enter_term(term);

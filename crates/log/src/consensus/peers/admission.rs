@@ -4,14 +4,11 @@
 //! A hello is followed, in its frame, by its sender's [`Standing`], and that is sent again whenever it changes, ahead of all that
 //! depends on it. Until the two standings fit, the link is *pending*, and carries nothing else. A pending link does not disturb
 //! the one that is admitted. Both ends judge by the same two standings, so whatever one sends, the other reads.
-//!
-//! A build before format 7 reads no further than the hello, and sends no standing. It is admitted until the cluster is founded.
 
 use std::{io, time::Duration};
 
 use cutwater_protocol::ClusterId;
 use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::FORMAT_9;
 use serde::{Deserialize, Serialize};
 
 use super::{Envelope, Peer, Peers};
@@ -41,8 +38,6 @@ pub(crate) struct Standing {
     known: Tenures,
     /// For a server that cannot be admitted before it has found those that have moved.
     moved: AddressBook,
-    /// Whether its catalog has format 7. A host with an empty folder only supposes so.
-    has_format_7: bool,
     /// Whether it hears another process in the peer's seat.
     has_other: bool,
 }
@@ -59,8 +54,8 @@ pub(super) enum Split {
 pub(super) struct Greeted {
     pub(super) link: Link,
     pub(super) address: Address,
-    /// The peer's latest, unless it runs a build before format 7.
-    pub(super) standing: Option<Standing>,
+    /// The peer's latest.
+    pub(super) standing: Standing,
     /// The latest that the peer was sent.
     pub(super) told: Option<Standing>,
     /// How many standings in a row have said that another process has this one's seat.
@@ -70,24 +65,20 @@ pub(super) struct Greeted {
 impl Greeted {
     pub(super) fn on_standing(&mut self, standing: Standing) {
         self.turned_away = if standing.has_other { self.turned_away + 1 } else { 0 };
-        self.standing = Some(standing);
+        self.standing = standing;
     }
 
-    fn identity(&self) -> Option<&Identity> {
-        self.standing.as_ref().map(|standing| &standing.identity)
+    fn identity(&self) -> &Identity {
+        &self.standing.identity
     }
 
     /// Whether it has a cluster, and has yet to hear its mates.
     fn has_only_restarted(&self) -> bool {
-        self.standing.as_ref().is_some_and(|it| it.identity.cluster.is_some() && it.tenure.is_none())
-    }
-
-    fn has_format_7(&self) -> bool {
-        self.standing.as_ref().is_some_and(|standing| standing.has_format_7)
+        self.identity().cluster.is_some() && self.standing.tenure.is_none()
     }
 
     fn is_with(&self, own: &Identity) -> bool {
-        self.identity().map_or(own.cluster.is_none(), |theirs| own.is_with(theirs))
+        own.is_with(self.identity())
     }
 }
 
@@ -115,7 +106,7 @@ impl Peers {
 
     /// Goes on saving the tenures, and tells the mates what has been saved.
     pub(crate) fn save_tenures(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        if self.tenures_file.poll(io, &self.tenures)? && self.has_format_8 {
+        if self.tenures_file.poll(io, &self.tenures)? {
             let saved = Envelope::Saved(self.tenures_file.durable().clone());
             self.peers.values_mut().filter(|peer| peer.is_mate).for_each(|mate| mate.send(&saved));
         }
@@ -148,13 +139,13 @@ impl Peers {
             self.peers.values_mut().filter_map(|peer| peer.split.take()).for_each(warn_of_split);
         }
         let is_settled = self.peers.values().all(|peer| peer.pending.is_none());
-        if is_settled && (self.identity.cluster.is_some() || !self.has_format_7) { Ok(()) } else { self.review(io) }
+        if is_settled && self.identity.cluster.is_some() { Ok(()) } else { self.review(io) }
     }
 
     /// Why a hello is of [another history](crate::consensus::fence) than this folder, if it is, and so must not be answered.
     pub(super) fn split_from(&self, io: &mut dyn Io, hello: &Greeted) -> io::Result<Option<Split>> {
         let matters = (self.identity.is_blank || hello.is_with(&self.identity)) && self.has_several_moves(hello);
-        let Some(theirs) = hello.standing.as_ref().filter(|_| matters) else { return Ok(None) };
+        let Some(theirs) = matters.then_some(&hello.standing) else { return Ok(None) };
         let refilled_at = refilled_at(&*io.disk())?;
         let mut newcomers = self
             .fence
@@ -164,7 +155,7 @@ impl Peers {
             return Ok(Some(Split::Refilled));
         }
         let is_undone = self.peers.iter().any(|(&seat, peer)| {
-            let linked = peer.admitted.as_ref().and_then(|admitted| admitted.standing.as_ref()?.tenure);
+            let linked = peer.admitted.as_ref().and_then(|admitted| admitted.standing.tenure);
             let overheard = theirs.identity.cluster.and_then(|cluster| self.overheard.get(&(cluster, seat)).copied());
             let latest = self.tenures.of(seat).max(linked).map(Tenure::taken_at).max(overheard);
             let told = theirs.known.of(seat).map(Tenure::taken_at);
@@ -175,7 +166,7 @@ impl Peers {
 
     /// Whether a peer has news of several moves.
     fn has_several_moves(&self, greeted: &Greeted) -> bool {
-        greeted.standing.as_ref().is_some_and(|theirs| self.fence.unknown(&theirs.moved).count() > 1)
+        self.fence.unknown(&greeted.standing.moved).count() > 1
     }
 
     /// While this server is blank, notes the tenures in a peer's standing, and closes the pending links that they show to be undone.
@@ -226,9 +217,9 @@ impl Peers {
     }
 
     /// This server's, but for what it says of a peer's seat.
-    fn standing(&self) -> Standing {
+    pub(super) fn standing(&self) -> Standing {
         let (identity, known, moved) = (self.identity.clone(), self.tenures.clone(), self.fence.moved().clone());
-        Standing { identity, tenure: self.tenure, known, moved, has_format_7: self.has_format_7, has_other: false }
+        Standing { identity, tenure: self.tenure, known, moved, has_other: false }
     }
 
     /// Says hello on a link that this server has dialed. That may be read after its death, and so must claim no seat.
@@ -249,18 +240,16 @@ impl Peers {
 
     fn settle_identity(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let of = |is_wanted: fn(&Peer) -> bool| {
-            Vec::from_iter(self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted()?.identity()))
+            Vec::from_iter(
+                self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted().map(Greeted::identity)),
+            )
         };
         let (cut_servers, mates, all) = (of(|it| it.holds_cuts), of(|it| it.is_mate), of(|_| true));
         self.has_had_blank_mate |= cut_servers.len() == 2 && cut_servers.iter().flatten().any(|it| it.is_blank);
-        // An earlier build takes no tenure beside two blank mates even if it is trusted, so that doubt would never end.
-        let is_earlier = |it: &Greeted| io.peer_formats(it.link).is_some_and(|formats| formats.max < FORMAT_9);
-        let is_in_doubt =
-            |it: &Greeted| it.address.host != self.own_address.host && it.has_only_restarted() && !is_earlier(it);
+        let is_in_doubt = |it: &Greeted| it.address.host != self.own_address.host && it.has_only_restarted();
         let lone_is_in_doubt = self.cut_servers().flatten().any(is_in_doubt);
         let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate, lone_is_in_doubt };
-        let has_format_7 = |peer: &Peer| peer.greeted().is_some_and(Greeted::has_format_7);
-        if self.is_founder && self.has_format_7 && self.peers.values().all(has_format_7) {
+        if self.is_founder && self.peers.values().all(|peer| peer.greeted().is_some()) {
             self.identity.found(&*io.disk(), &heard)?;
         }
         self.identity.settle(io, &heard, self.is_trusted)?;
@@ -279,7 +268,7 @@ impl Peers {
                 if is_with {
                     addresses.learn(node, &greeted.address);
                 }
-                let Some(standing) = &greeted.standing else { continue };
+                let standing = &greeted.standing;
                 if is_with || self.identity.cluster.is_none() {
                     standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
                 }
@@ -298,7 +287,7 @@ impl Peers {
     fn settle_tenure(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let mates = || self.peers.values().filter(|peer| peer.is_mate);
         let heard = Vec::from_iter(mates().filter_map(Peer::greeted).filter(|it| it.is_with(&self.identity)));
-        let standings = || heard.iter().filter_map(|greeted| greeted.standing.as_ref());
+        let standings = || heard.iter().map(|greeted| &greeted.standing);
         let latest = standings().filter_map(|standing| standing.known.of(self.me)).max();
         if self.tenure.is_some() {
             // One that has moved is for its supervisor to stop.
@@ -309,12 +298,10 @@ impl Peers {
             return Err(retire(io));
         }
         // Its tenure tells two blank mates that they may be refilled from it.
-        let is_blank = |it: Option<&Greeted>| it.and_then(Greeted::identity).is_some_and(|it| it.is_blank);
+        let is_blank = |it: Option<&Greeted>| it.is_some_and(|it| it.identity().is_blank);
         let is_last = self.identity.cluster.is_some() && self.cut_servers().map(is_blank).eq([true; 2]);
         let needed = if self.is_trusted { usize::from(!is_last) } else { mates().count() };
-        // Logs that have begun without an id go on so, as format 7 may take their registry to come into force.
-        let is_new = |it: &&Greeted| it.has_format_7() && it.identity().is_some_and(|it| it.is_blank);
-        let awaits_founding = self.identity.is_blank && self.has_format_7 && heard.iter().all(is_new);
+        let awaits_founding = self.identity.is_blank && heard.iter().all(|it| it.identity().is_blank);
         if heard.len() >= needed && !awaits_founding && !standings().any(|standing| standing.has_other) {
             self.tenure = Tenure::after(io, latest);
             self.identity.is_blank = false;
@@ -332,13 +319,13 @@ impl Peers {
         }
         let has_seat =
             |standing: &Standing| tenure.and(standing.tenure).is_some() && standing.tenure >= tenures.of(node);
-        let is_fit = |it: &mut Greeted| it.is_with(identity) && it.standing.as_ref().is_none_or(has_seat);
+        let is_fit = |it: &mut Greeted| it.is_with(identity) && has_seat(&it.standing);
         let Some(greeted) = peer.pending.take_if(is_fit) else { return };
         peer.shut_out(io);
         (peer.admitted, peer.heard, peer.saved) = (Some(greeted), io.now(), Tenures::default());
         peer.frames.clear();
         peer.send(&Envelope::Moved(self.fence.moved().clone()));
-        if self.has_format_8 && peer.is_mate {
+        if peer.is_mate {
             peer.send(&Envelope::Saved(self.tenures_file.durable().clone()));
         }
         identity.is_blank = false;
@@ -352,7 +339,7 @@ impl Peers {
         let is_held = peer.holds_its_seat(io.now());
         for (greeted, has_other) in [(&mut peer.admitted, false), (&mut peer.pending, is_held)] {
             let standing = Standing { has_other, ..own.clone() };
-            if let Some(greeted) = greeted.as_mut().filter(|it| it.standing.is_some())
+            if let Some(greeted) = greeted
                 && greeted.told.replace(standing.clone()).as_ref() != Some(&standing)
             {
                 io.send(greeted.link, &Envelope::Standing(standing));
@@ -364,16 +351,17 @@ impl Peers {
 /// Tells the operator why a link stays pending, if that is for the operator to end.
 fn warn_of(pending: &Greeted, own: &Identity) {
     let Greeted { address: Address { host, port, .. }, turned_away, .. } = pending;
+    let theirs = pending.identity();
     if *turned_away >= TICKS_TURNED_AWAY {
         tracing::warn!(
             "another machine runs this log server under this host's name: this one waits until that is stopped"
         );
-    } else if let Some(theirs) = pending.identity().filter(|it| !(own.is_with(it) || own.is_blank || it.is_blank)) {
+    } else if !(own.is_with(theirs) || own.is_blank || theirs.is_blank) {
         tracing::warn!(
             "this log server has {own}, and that at {host}:{port} has {theirs}, so they do not work together. Start the host \
              that is wrong on its own folder or, if both other replicas of its logs are right, on an empty one"
         );
-    } else if let Some(theirs) = pending.identity().filter(|it| own.is_blank && it.cluster.is_some()) {
+    } else if own.is_blank && theirs.cluster.is_some() {
         tracing::warn!(
             "this log server's folder is empty, and that at {host}:{port} has {theirs}. It joins once the cut log's servers are \
              up and name that cluster. If that folder is left from an earlier cluster, start its host on an empty one. If it is \
