@@ -47,6 +47,7 @@ class Cluster:
         (self.folder / "secret").touch(0o600)
         (self.folder / "secret").write_bytes(self.secret)
         self.define(files)
+        self.needs_init = hosts > 1
 
     def __enter__(self) -> Self:
         try:
@@ -75,8 +76,15 @@ class Cluster:
     def log(self, host: int = 1) -> str:
         return (self.folder / f"up-{host}.log").read_text(errors="replace")
 
+    def init(self, host: int = 1) -> subprocess.CompletedProcess[str]:
+        """Runs `cutwater init`, which a restored folder refuses, and a build before 0.6.0 lacks."""
+        self.needs_init = False
+        return subprocess.run([self.binary, "init", "--data", self.data(host)], capture_output=True, text=True)
+
     def launch(self, host: int = 1, *flags: object, join: bool = False) -> None:
-        """Starts `cutwater up` for one host, and does not wait."""
+        """Starts `cutwater up` for one host, and does not wait. The first of several gets one `init`."""
+        if self.needs_init and host == 1:
+            self.init()
         address = f"127.0.0.{host}"
         what: list[object]
         if join:

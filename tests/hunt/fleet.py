@@ -71,6 +71,8 @@ class Fleet(Cluster):
         self.common = ["--secret-file", folder / "secret", "--move-after", f"{options.move_after}s"]
         self.first = [network, "--hosts", ",".join(self.hosts), "--port", str(options.port), "--retention", f"{options.retention}s",
                       "--shards", str(rng.choice([1, 2]))]
+        if not backup:
+            subprocess.run([self.binary, "init", "--data", folder / self.first_hosts[0]], check=True, capture_output=True)
         for host in self.hosts:
             if backup:
                 subprocess.run([self.binary, "restore", backup, "--data", folder / host], check=True, capture_output=True)

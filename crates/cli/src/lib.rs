@@ -9,6 +9,7 @@ mod data_dir;
 mod demo;
 mod eval;
 mod gateway;
+mod init;
 mod label;
 mod listing;
 mod logging;
@@ -40,6 +41,7 @@ pub struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Demo(demo::Demo),
+    Init(init::Init),
     Up(Box<up::Up>),
     Plan(plan::Plan),
     Check(check::Check),
@@ -99,6 +101,7 @@ impl Command {
     fn run(self) -> Result<()> {
         match self {
             Command::Demo(demo) => demo.run(),
+            Command::Init(init) => init.run(),
             Command::Up(up) => up.run(),
             Command::Plan(plan) => plan.run(),
             Command::Check(check) => check.run(),

@@ -17,7 +17,7 @@ use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind};
 
-use crate::{data_dir::DataDir, plan::PlacementFlags, remote::print_json};
+use crate::{data_dir::DataDir, init::PERMIT, plan::PlacementFlags, remote::print_json};
 
 /// Put a backup into an empty folder, from which `up` then starts a new cluster
 ///
@@ -56,6 +56,7 @@ pub fn verify(file: &File) -> Result<Summary> {
 /// A folder counts as empty with a secret in it, as a mount point, or after a `restore` that was interrupted.
 fn is_no_data(entry: fs::DirEntry) -> bool {
     ["secret", "lost+found", ".restoring.draft"].iter().any(|name| entry.file_name() == *name)
+        || entry.file_name().as_encoded_bytes().starts_with(PERMIT.as_bytes())
 }
 
 /// A backup in a data folder, of which `up` has yet to make the logs.

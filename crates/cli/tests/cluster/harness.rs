@@ -59,6 +59,11 @@ impl Cluster {
         cluster
     }
 
+    /// Lets this host found a cluster of several.
+    pub fn init(&self) {
+        printed(&mut self.command(&["init", "--data", "data"]));
+    }
+
     /// Runs `up`, until it says that the cluster is ready.
     pub fn up(&mut self, flags: &[&str]) {
         self.run(self.up_command().args(flags));

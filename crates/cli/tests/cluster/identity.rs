@@ -20,6 +20,7 @@ fn a_host_on_its_folder_of_an_earlier_cluster_stops_and_is_refilled_on_an_empty_
         host.stop(Signal::TERM);
         fs::rename(host.path("data"), host.path("earlier")).unwrap();
     }
+    hosts[0].init();
     thread::scope(|scope| {
         for (host, address) in hosts.iter_mut().zip(ADDRESSES) {
             scope.spawn(|| up(host, address, &SECRET));

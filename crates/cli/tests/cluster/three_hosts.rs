@@ -25,6 +25,7 @@ pub fn up(host: &mut Cluster, address: &str, secret_flags: &[&str]) {
 pub fn start_hosts_by(start: impl Fn(&mut Cluster, &str) + Sync) -> [Cluster; 3] {
     let mut hosts = ADDRESSES.map(|_| Cluster::prepare());
     let port = hosts[0].port;
+    hosts[0].init();
     thread::scope(|scope| {
         for (host, address) in hosts.iter_mut().zip(ADDRESSES) {
             host.port = port;
