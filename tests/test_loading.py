@@ -76,7 +76,9 @@ def test_files_are_loaded_or_replace_their_relations_as_one_change(cluster):
     (cluster.folder / "eu.tag.facts").write_text("7\n")
     assert write("-f", "placed.csv", "-f", "eu.tag.facts").startswith("eu:")
     assert next(cluster.diffs) == {("+", "a", 1), ("+", "b,c", 2), ("+", "7")}
-    assert json.loads(write("--replace", "--relation", "tag", "-f", "-", "--json", input="8\n"))["position"]
+    assert json.loads(write("--replace", "--relation", "tag", "--no-header", "-f", "-", "--json", input="8\n"))[
+        "position"
+    ]
     assert next(cluster.diffs) == {("-", "7"), ("+", "8")}
 
     ballast = "".join(f"vm-{number},0\n" for number in range(LARGE))

@@ -1,4 +1,5 @@
-//! Atoms that could mean a built-in test, or a relation of the same name.
+//! Texts that could mean two things: an atom with the name of a built-in test and of a relation, or a `//` comment that
+//! runs on over a carriage return.
 //!
 //! New rules are refused if they have one. But earlier versions took them, and what a cluster has stored must not change its
 //! answers without a diff. So they still compile: `contains` and `match` as the tests that they always were, and a program's
@@ -6,7 +7,7 @@
 //! nothing says which version it was written for.
 
 use crate::{
-    Diagnostics, File,
+    Diagnostic, Diagnostics, File,
     limits::{self, Limits},
     problem::{Problem, Report},
     syntax::{self, Name, Text},
@@ -25,9 +26,19 @@ pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
     check(files, &limits::PROGRAM, is_declared)
 }
 
-/// Refuses a query with an ambiguous atom.
+/// Refuses a query with an ambiguous atom or comment.
 pub fn check_query(text: &str, is_view: impl Fn(&str) -> bool) -> Result<(), Diagnostics> {
-    check(&[File::new("query", text)], &limits::QUERY, |text, name| is_declared(text, name) || is_view(name))
+    let file = File::new("query", text);
+    check_comments(&file)?;
+    check(&[file], &limits::QUERY, |text, name| is_declared(text, name) || is_view(name))
+}
+
+/// Refuses a file in which a comment would swallow what an editor shows as the next lines.
+pub fn check_comments(file: &File) -> Result<(), Diagnostics> {
+    let Some(at) = syntax::return_in_comment(&file.text) else { return Ok(()) };
+    let error =
+        Diagnostic::new(file, at..at, "this line ends in a carriage return alone, which does not end its comment");
+    Err(error.with_help("save the file with LF or CR LF at the ends of its lines").into())
 }
 
 /// Refuses a program that version 0.2.0 gave another meaning than this one does.

@@ -43,6 +43,7 @@ pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
 /// Compiles a program that runs alone, as under Soufflé, and says which files it reads and writes. An input that no
 /// output needs is not read.
 pub fn compile_standalone(files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
+    files.iter().try_for_each(ambiguity::check_comments)?;
     ambiguity::check_program(files)?;
     let (plan, mut transfers) = compile_as(Role::Standalone, files)?;
     let is_read = |transfer: &Transfer| plan.inputs().any(|(_, input)| input.name == transfer.relation);

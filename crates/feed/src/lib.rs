@@ -4,7 +4,6 @@
 //! which is written atomically with the rows. Each upstream system is a module that reads changes and gives them to a [`Sink`].
 
 mod changeset;
-pub mod file;
 mod hold;
 #[cfg(feature = "kafka")]
 pub mod kafka;

@@ -58,7 +58,7 @@ pub enum SinkError {
     /// The source is held with part of a transaction in a relation that the feed would not make whole.
     #[error(
         "the relation `{0}` has part of a transaction or a snapshot, which subscribers would see if the feed went on \
-         without it. Feed it too, or empty it first with `cutwater write --replace`"
+         without it. Feed it too, or empty it first with `cutwater write --replace --allow-empty`"
     )]
     Partial(String),
     /// The cluster refused a request.

@@ -95,7 +95,7 @@ impl Definition {
     }
 
     /// Refuses what only a cluster that has it already may go on with: a view or an atom that has the name of a test and
-    /// of a relation. See [`ambiguity`].
+    /// of a relation, or a comment that swallows lines. See [`ambiguity`].
     pub fn admit(&self) -> Result<(), Diagnostics> {
         let file = self.network_file();
         let mut report = Errors::new(&file);
@@ -105,6 +105,8 @@ impl Definition {
                 report.error(name.span(), message, "give the view another name");
             }
         }
+        let files = self.files.keys().filter_map(|path| self.file(path).ok());
+        files.filter_map(|file| ambiguity::check_comments(&file).err()).for_each(|it| report.add(it));
         self.rule_sets().iter().filter_map(|files| ambiguity::check_program(files).err()).for_each(|it| report.add(it));
         report.finish()
     }

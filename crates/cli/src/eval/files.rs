@@ -4,7 +4,7 @@
 
 use std::{
     fs, io,
-    io::{BufWriter, Write},
+    io::{BufWriter, Read, Write},
     path::Path,
 };
 
@@ -14,11 +14,9 @@ use cutwater_datalog::{
     plan::{Column, Relation},
     transfer::Transfer,
 };
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
+use cutwater_files::{EMPTY_ROW, Header, Remark, RowReader, Syntax, decoded};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
 
-use crate::counted;
-
-const EMPTY_ROW: &str = "()";
 /// How many bad lines of one file are shown.
 const MAX_BAD_LINES: usize = 10;
 
@@ -44,7 +42,8 @@ pub fn declaration(name: &str, columns: &[Column]) -> String {
 
 /// A file of text.
 pub fn read(path: &Path) -> Result<File> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut bytes = Vec::new();
+    decoded(open(path)?).read_to_end(&mut bytes).with_context(|| format!("cannot read {}", path.display()))?;
     let name = path.display().to_string();
     String::from_utf8(bytes).map(|text| File::new(&name, text)).map_err(|error| {
         let file = File::new(&name, String::from_utf8_lossy(error.as_bytes()));
@@ -53,68 +52,41 @@ pub fn read(path: &Path) -> Result<File> {
     })
 }
 
-pub fn parse_facts(file: &File, relation: &Relation, format: Format) -> Result<Changes, Vec<Diagnostic>> {
-    let (mut rows, mut values, mut errors) = (ChangesBuilder::default(), Vec::new(), Vec::new());
-    // A blank line is a row only where it can be one: the empty symbol.
-    let blank_is_a_row = matches!(&relation.columns[..], [only] if only.kind == Type::Symbol);
-    for line in file.text.lines().skip(format.headers.into()).filter(|line| blank_is_a_row || !line.is_empty()) {
-        match parse_line(line, relation, format.delimiter, &mut values) {
-            Ok(()) => rows.push_values(Sign::Insert, values.iter().copied()),
-            Err((part, message)) => {
-                let start = part.as_ptr().addr() - file.text.as_ptr().addr();
-                let between = if format.delimiter == "\t" { "tabs" } else { "the delimiter" };
-                let help = format!(
-                    "a line is one row of {}, with {between} between",
-                    declaration(&relation.name, &relation.columns)
-                );
-                errors.push(Diagnostic::new(file, start..start + part.len(), message).with_help(help));
+pub fn open(path: &Path) -> Result<fs::File> {
+    fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The rows of a file of facts. Its bad lines are added to `errors`.
+pub fn read_rows(
+    (name, file): (&Path, impl Read),
+    relation: &Relation,
+    format: Format,
+    errors: &mut Vec<Diagnostic>,
+) -> Result<Changes> {
+    let columns =
+        Vec::from_iter(relation.columns.iter().map(|it| cutwater_files::Column { name: &it.name, kind: it.kind }));
+    let header = if format.headers { Header::Ignored } else { Header::Unknown };
+    let mut reader = RowReader::new(file, &columns, Syntax::Facts(format.delimiter), header);
+    let (mut rows, most_errors) = (ChangesBuilder::default(), errors.len() + MAX_BAD_LINES);
+    while errors.len() < most_errors {
+        match reader.next_row() {
+            Ok(Some(values)) => rows.push_values(Sign::Insert, values.iter().copied()),
+            Ok(None) => break,
+            Err(cutwater_files::Error::Io(error)) => {
+                return Err(error).with_context(|| format!("cannot read {}", name.display()));
+            }
+            Err(cutwater_files::Error::Line(Remark { line, text, at, message })) => {
+                let help = format!("a line is one row of {}", declaration(&relation.name, &relation.columns));
+                let mut error = Diagnostic::new(&File::new(name.display().to_string(), text), at..at, message);
+                error.line = line as usize;
+                errors.push(error.with_help(help));
             }
         }
-        if errors.len() == MAX_BAD_LINES {
-            break;
-        }
     }
-    if errors.is_empty() { Ok(rows.finish()) } else { Err(errors) }
-}
-
-/// Reads the values of a line, or tells the part of it that is wrong, and why.
-fn parse_line<'a>(
-    line: &'a str,
-    relation: &Relation,
-    delimiter: &str,
-    values: &mut Vec<Value<'a>>,
-) -> Result<(), (&'a str, String)> {
-    let (wanted, mut found, mut not_a_number) = (relation.columns.len(), 0, None);
-    values.clear();
-    for cell in cells(line, delimiter) {
-        match relation.columns.get(found).map(|column| column.kind) {
-            Some(Type::Symbol) => values.push(cell.into()),
-            Some(Type::Number) => match cell.parse().or_else(|_| cell.trim().parse()) {
-                Ok(number) => values.push(Value::Number(number)),
-                Err(_) => not_a_number = not_a_number.or(Some(cell)),
-            },
-            None => {}
-        }
-        found += 1;
+    if let Some(warning) = reader.warning() {
+        eprintln!("warning: {}: {warning}", name.display());
     }
-    if found != wanted && !(wanted == 0 && line == EMPTY_ROW) {
-        return Err((line, format!("expected {}, found {found}", counted(wanted, "column"))));
-    }
-    not_a_number.map_or(Ok(()), |cell| Err((cell, "not a number of 64 bits".to_owned())))
-}
-
-/// As `line.split(delimiter)`, which takes longer to prepare its search than a line takes to read.
-fn cells<'a>(line: &'a str, delimiter: &str) -> impl Iterator<Item = &'a str> {
-    let mut rest = Some(line);
-    std::iter::from_fn(move || {
-        let text = rest?;
-        let end = match delimiter.as_bytes() {
-            &[only] => text.bytes().position(|byte| byte == only),
-            _ => text.find(delimiter),
-        };
-        rest = end.map(|end| &text[end + delimiter.len()..]);
-        Some(&text[..end.unwrap_or(text.len())])
-    })
+    Ok(rows.finish())
 }
 
 /// Sorted by value, so that two runs can be compared.

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_datalog::{
-    Diagnostics, File, Plan,
+    Diagnostics, Plan,
     plan::{Relation, RelationId},
     transfer::{Direction, Transfer},
 };
@@ -20,7 +20,7 @@ use cutwater_engine::{DeltaRules, Evaluator, Transaction};
 use cutwater_topology::Network;
 
 use self::{
-    files::{Format, parse_facts, read, write_file, write_rows},
+    files::{Format, open, read, read_rows, write_file, write_rows},
     network::Database,
 };
 
@@ -41,7 +41,9 @@ pub struct Eval {
 impl Eval {
     pub fn run(self) -> Result<()> {
         match &self.rules[..] {
-            [path] if path.extension().is_some_and(|extension| extension == "toml") => self.run_network(path),
+            [path] if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml")) => {
+                self.run_network(path)
+            }
             _ => self.run_program(),
         }
     }
@@ -88,14 +90,12 @@ impl Eval {
         let (mut facts, mut errors) = (Vec::new(), Vec::new());
         for transfer in transfers {
             let (id, input) = named(plan.inputs(), transfer);
-            let file = match &transfer.file {
-                Some(file) => read(&self.fact_dir.join(file))?,
-                None => File::new("stdin", io::read_to_string(io::stdin()).context("cannot read standard input")?),
+            let format = Format::of(transfer);
+            let rows = match transfer.file.as_ref().map(|file| self.fact_dir.join(file)) {
+                Some(path) => read_rows((&path, open(&path)?), input, format, &mut errors)?,
+                None => read_rows((Path::new("stdin"), io::stdin()), input, format, &mut errors)?,
             };
-            match parse_facts(&file, input, Format::of(transfer)) {
-                Ok(rows) => facts.push((id, rows)),
-                Err(bad) => errors.extend(bad),
-            }
+            facts.push((id, rows));
         }
         if errors.is_empty() { Ok(facts) } else { Err(Diagnostics(errors).into()) }
     }

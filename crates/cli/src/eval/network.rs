@@ -13,7 +13,7 @@ use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, View, su
 
 use super::{
     evaluate,
-    files::{Format, parse_facts, read},
+    files::{Format, open, read_rows},
 };
 
 /// The rows of every relation that a source or a program offers.
@@ -103,16 +103,16 @@ pub fn read_facts<'n>(network: &'n Network, folder: &Path) -> Result<Vec<(Source
     paths.sort();
     let (mut facts, mut errors) = (Vec::new(), Vec::new());
     for path in paths {
-        let Some(name) = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".facts")) else { continue };
-        match SourceRelation::find(network, name) {
+        if !path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("facts")) {
+            continue;
+        }
+        match SourceRelation::find(network, &path.file_stem().unwrap_or_default().to_string_lossy()) {
             Err(reason) => eprintln!("warning: {} is not read: {reason}", path.display()),
-            Ok(found) => match parse_facts(&read(&path)?, found.relation, Format::PLAIN) {
-                Ok(rows) => {
-                    found.check_key(&rows).with_context(|| path.display().to_string())?;
-                    facts.push((found, rows));
-                }
-                Err(bad) => errors.extend(bad),
-            },
+            Ok(found) => {
+                let rows = read_rows((&path, open(&path)?), found.relation, Format::PLAIN, &mut errors)?;
+                found.check_key(&rows).with_context(|| path.display().to_string())?;
+                facts.push((found, rows));
+            }
         }
     }
     if errors.is_empty() { Ok(facts) } else { Err(Diagnostics(errors).into()) }

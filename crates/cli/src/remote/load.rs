@@ -2,50 +2,63 @@
 //!
 //! Every file is copied, and the copy read through once before anything is written, so a bad line changes nothing.
 
-use std::{
-    fs::File,
-    io,
-    io::Seek,
-    path::{Path, PathBuf},
-};
+use std::{fs::File, io, io::Seek, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use cutwater_client::{Client, Row};
-use cutwater_feed::{Relation, Sink, begin_replacement, file, file::Format};
+use anyhow::{Context, Result, bail, ensure};
+use cutwater_client::Client;
+use cutwater_feed::{ColumnType, Relation, Sink, begin_replacement};
+use cutwater_files::{Column, Delimiter, Header, RowReader, Syntax};
+use cutwater_rows::Type;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::open;
+use super::{notation::json_row, row_file::Origin};
 use crate::logging::Logging;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Files of rows")]
 pub struct Load {
+    /// Load the CSV that a bash command prints, if it succeeds. A pipe cannot tell an export that has failed halfway
+    #[arg(long, value_name = "COMMAND", group = "rows", requires = "relation", conflicts_with_all = ["insert", "delete"])]
+    from: Option<String>,
     // Deletes what the file lacks, in the same change; the gain was not measured. Off, as it deletes rows, and holds
     // the source until it is done. Give it when the file is the whole relation. See
     // journal/bug-36-two-replacements-mix-their-files.md.
     /// Make each file's relation equal to it. However large the files are, subscribers see one change
-    #[arg(long, requires = "file")]
+    #[arg(long, requires = "rows")]
     replace: bool,
+    // Lets a replacement empty a relation. Off, as a failed export leaves the same file. Give it when the relation is
+    // meant to be empty. See journal/one-reader-for-files.md.
+    /// Let --replace take a file without rows
+    #[arg(long, requires = "replace")]
+    allow_empty: bool,
     /// The relation that the rows are for [default: each file's name, less its extension]
-    #[arg(long, value_name = "NAME", requires = "file")]
+    #[arg(long, value_name = "NAME", requires = "rows")]
     relation: Option<String>,
-    /// What separates the columns of CSV [default: a comma, or in a .tsv file a tab]
-    #[arg(long, value_name = "CHARACTER", requires = "file", value_parser = parse_delimiter)]
+    /// What separates the columns of CSV [default: the comma, semicolon, tab or bar that the first line shows]
+    #[arg(long, value_name = "CHARACTER", requires = "rows", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
+    /// The first line is a header. If it has other names than the relation, the columns are taken in order
+    #[arg(long, requires = "rows")]
+    header: bool,
+    /// The first line is a row, whatever it looks like
+    #[arg(long, requires = "rows", conflicts_with = "header")]
+    no_header: bool,
 }
 
 struct Input<'a> {
-    path: &'a Path,
-    file: File,
-    format: Format,
+    origin: Origin<'a>,
+    copy: File,
+    syntax: Syntax<'static>,
+    header: Header,
     relation: Relation,
 }
 
 impl Load {
-    /// Whether these files hold rows, and not transactions in JSON.
+    /// Whether the input holds rows, and not transactions in JSON.
     pub fn applies_to(&self, paths: &[PathBuf]) -> bool {
-        let has_rows = |path: &PathBuf| matches!(extension(path), "csv" | "tsv" | "facts");
-        self.replace || self.relation.is_some() || paths.iter().any(has_rows)
+        let has_rows = |path: &PathBuf| matches!(&*Origin::File(path).extension(), "csv" | "tsv" | "facts");
+        let describes_rows = self.relation.is_some() || self.delimiter.is_some() || self.header || self.no_header;
+        self.replace || describes_rows || paths.iter().any(has_rows)
     }
 
     /// Gives the position of the last transaction.
@@ -53,12 +66,15 @@ impl Load {
         // The sink waits for as long as it takes, and says for what.
         Logging::warnings().start();
         let client = connect()?;
-        // A file may be written anew while the cluster is waited for. A pipe cannot, and may take long, so it is read afterwards.
-        let copies = Vec::from_iter(paths.iter().map(|path| (!is_pipe(path)).then(|| spool(path))));
+        // A file may be written anew while the cluster is waited for. The others cannot, and may take long, so they are read afterwards.
+        let origins = paths.iter().map(|path| Origin::of(path)).chain(self.from.as_deref().map(Origin::Command));
+        let copies = Vec::from_iter(origins.map(|it| (it, matches!(it, Origin::File(_)).then(|| it.copy()))));
         let relations = Relation::list(&client, source)?;
-        let inputs = paths.iter().zip(copies).map(|(path, copy)| self.open(path, copy, &relations));
+        let inputs = copies.into_iter().map(|(origin, copy)| self.open(origin, copy, &relations));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
-        read_all(&inputs, "checking", |_, _| Ok(()))?;
+        let bar = progress(&inputs, "checking")?;
+        inputs.iter().try_for_each(|input| self.check(input, &bar).with_context(|| input.origin.to_string()))?;
+        drop(bar);
 
         let mut sink = if self.replace {
             let replaced = Vec::from_iter(inputs.iter().map(|input| &input.relation));
@@ -69,74 +85,97 @@ impl Load {
         self.write(&inputs, &mut sink).context("some of the rows may be written; it is safe to run the command again")
     }
 
-    fn write(&self, inputs: &[Input], sink: &mut Sink) -> Result<u64> {
-        read_all(inputs, "writing", |relation, row| {
-            sink.insert(relation, row)?;
-            if !self.replace && sink.is_half_full() {
-                sink.commit(None)?;
+    fn open<'a>(&self, origin: Origin<'a>, copy: Option<Result<File>>, relations: &[Relation]) -> Result<Input<'a>> {
+        let syntax = match (self.delimiter, &*origin.extension()) {
+            (_, "json" | "jsonl" | "ndjson") => {
+                bail!("{origin}: JSON holds transactions, so send it by itself, without the options for files of rows")
             }
-            Ok(())
-        })?;
+            (_, "xlsx" | "xls" | "ods") => bail!("{origin}: a workbook is not read; save its sheet as CSV"),
+            (Some(delimiter), _) => Syntax::Csv(Delimiter::Given(delimiter)),
+            (None, "facts") => Syntax::Facts("\t"),
+            (None, "tsv") => Syntax::Csv(Delimiter::Usually(b'\t')),
+            (None, _) => Syntax::Csv(Delimiter::Usually(b',')),
+        };
+        let header = match (self.header, self.no_header) {
+            (true, _) => Header::Present,
+            (_, true) => Header::Absent,
+            _ => Header::Unknown,
+        };
+        // As `eval` reads them, a network's files are named SOURCE.RELATION.facts.
+        let named = origin.path().and_then(|path| path.file_stem()?.to_str()?.rsplit('.').next());
+        let name = self.relation.as_deref().or(named).context("name the relation with --relation")?;
+        let relation = Relation::find(relations, name)?;
+        Ok(Input { origin, copy: copy.unwrap_or_else(|| origin.copy())?, syntax, header, relation })
+    }
+
+    /// Refuses an input with a bad line, or one that looks like what a failed export leaves.
+    fn check(&self, input: &Input, bar: &ProgressBar) -> Result<()> {
+        let (columns, mut has_rows) = (input.columns(), false);
+        let mut reader = input.reader(&columns, bar)?;
+        loop {
+            let Some(row) = reader.next_row()?.map(|values| json_row(&values)) else { break };
+            input.relation.check_size(&row).with_context(|| format!("line {}", reader.line()))?;
+            has_rows = true;
+        }
+        if matches!(input.origin, Origin::Pipe(_)) && reader.is_within_a_line() {
+            let advice = "End it with a line break, or run the export with --from";
+            bail!("line {} has no end, so the export may have broken off. {advice}", reader.line());
+        }
+        let may_be_empty = !self.replace || self.allow_empty || matches!(input.origin, Origin::Command(_));
+        let name = &input.relation.name;
+        ensure!(
+            has_rows || may_be_empty,
+            "it has no rows, as after a failed export. To empty `{name}`, give --allow-empty"
+        );
+        if let Some(warning) = reader.warning() {
+            bar.suspend(|| eprintln!("warning: {}: {warning}", input.origin));
+        }
+        Ok(())
+    }
+
+    fn write(&self, inputs: &[Input], sink: &mut Sink) -> Result<u64> {
+        let bar = progress(inputs, "writing")?;
+        for input in inputs {
+            let columns = input.columns();
+            let mut reader = input.reader(&columns, &bar)?;
+            while let Some(values) = reader.next_row()? {
+                sink.insert(&input.relation, json_row(&values))?;
+                if !self.replace && sink.is_half_full() {
+                    sink.commit(None)?;
+                }
+            }
+        }
         sink.commit(None)?;
         Ok(sink.flush()?)
     }
+}
 
-    fn open<'a>(&self, path: &'a Path, copy: Option<Result<File>>, relations: &[Relation]) -> Result<Input<'a>> {
-        let format = match (self.delimiter, extension(path)) {
-            (Some(delimiter), _) => Format::Csv(delimiter),
-            (None, "facts") => Format::Facts,
-            (None, "tsv") => Format::Csv(b'\t'),
-            (None, _) => Format::Csv(b','),
-        };
-        ensure!(self.relation.is_some() || path != "-", "name the relation with --relation");
-        // As `eval` reads them, a network's files are named SOURCE.RELATION.facts.
-        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-        let name = self.relation.as_deref().or(stem.rsplit('.').next()).unwrap_or_default();
-        let relation = Relation::find(relations, name)?;
-        let file = copy.unwrap_or_else(|| spool(path)).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Input { path, file, format, relation })
+impl Input<'_> {
+    fn columns(&self) -> Vec<Column<'_>> {
+        let kind = |kind| if kind == ColumnType::Number { Type::Number } else { Type::Symbol };
+        self.relation.columns.iter().map(|column| Column { name: &column.name, kind: kind(column.kind) }).collect()
+    }
+
+    fn reader<'a>(&'a self, columns: &'a [Column], bar: &ProgressBar) -> io::Result<RowReader<'a>> {
+        (&self.copy).rewind()?;
+        Ok(RowReader::new(bar.wrap_read(&self.copy), columns, self.syntax, self.header))
     }
 }
 
-/// Whether an input is anything but a file. One that is missing is not, or it could be found half written later.
-fn is_pipe(path: &Path) -> bool {
-    if path == "-" { !Path::new("/dev/stdin").is_file() } else { path.exists() && !path.is_file() }
-}
-
-/// A copy of an input that nobody else can change, so that what is written is what was checked.
-fn spool(path: &Path) -> Result<File> {
-    let mut file = open(path)?;
-    let stamp = |file: &File| file.metadata().map(|it| it.is_file().then(|| (it.len(), it.modified().ok())));
-    let before = stamp(&file)?;
-    let mut copy = tempfile::tempfile().context("there is no room for a copy; set TMPDIR")?;
-    io::copy(&mut file, &mut copy).context("cannot copy it into the temporary folder, which TMPDIR names")?;
-    ensure!(stamp(&file)? == before, "it changed while it was read; run the command again once it is whole");
-    Ok(copy)
-}
-
-/// Gives `take` every row. On a terminal it shows how far it has come.
-fn read_all(inputs: &[Input], doing: &'static str, mut take: impl FnMut(&Relation, Row) -> Result<()>) -> Result<()> {
+/// On a terminal it shows how far the reading has come.
+fn progress(inputs: &[Input], doing: &'static str) -> Result<ProgressBar> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
-    let bar = ProgressBar::new(bytes_of(inputs)?).with_style(style).with_message(doing);
-    for Input { path, file, format, relation } in inputs {
-        (&*file).rewind()?;
-        let outcome = file::read(bar.wrap_read(file), *format, relation, |row| take(relation, row));
-        outcome.with_context(|| path.display().to_string())?;
-    }
-    Ok(())
+    Ok(ProgressBar::new(bytes_of(inputs)?).with_style(style).with_message(doing))
 }
 
 fn bytes_of(inputs: &[Input]) -> io::Result<u64> {
-    inputs.iter().map(|input| Ok(input.file.metadata()?.len())).sum()
-}
-
-fn extension(path: &Path) -> &str {
-    path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
+    inputs.iter().map(|input| Ok(input.copy.metadata()?.len())).sum()
 }
 
 fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
     match text.as_bytes() {
         b"\\t" => Ok(b'\t'),
+        b"\"" | b"\r" | b"\n" => Err("a quote or a line break cannot separate columns"),
         &[byte] => Ok(byte),
         _ => Err("give one ASCII character, or \\t"),
     }

@@ -14,6 +14,7 @@ mod preview;
 mod profile;
 mod query;
 mod read;
+mod row_file;
 mod show;
 mod status;
 mod token;
@@ -28,6 +29,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use cutwater_files::decoded;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -47,13 +49,13 @@ pub use self::{
     write::WriteRows,
 };
 
-/// A file, or else what is piped in. `missing` says what to do if there is neither.
+/// The text of a file, or else what is piped in. `missing` says what to do if there is neither.
 fn input(file: Option<&Path>, missing: &'static str) -> Result<Box<dyn Read + Send>> {
     if let Some(path) = file {
-        return Ok(Box::new(open(path).with_context(|| format!("cannot read {}", path.display()))?));
+        return Ok(Box::new(decoded(open(path).with_context(|| format!("cannot read {}", path.display()))?)));
     }
     ensure!(!io::stdin().is_terminal(), missing);
-    Ok(Box::new(io::stdin()))
+    Ok(Box::new(decoded(io::stdin())))
 }
 
 /// To open standard input anew would begin at its first byte, so that is read from where its descriptor stands.

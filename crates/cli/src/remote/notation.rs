@@ -83,6 +83,15 @@ pub fn show_stamp(CutInfo { cut, time, positions, .. }: &CutInfo) -> String {
     format!("cut {cut}  {time}  {}", show_positions(positions))
 }
 
+/// A row as the HTTP interface has it.
+pub fn json_row(values: &[cutwater_rows::Value]) -> Row {
+    let json = |value: &cutwater_rows::Value| match value {
+        cutwater_rows::Value::Symbol(_) => value.to_string().into(),
+        cutwater_rows::Value::Number(number) => (*number).into(),
+    };
+    values.iter().map(json).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;

@@ -44,7 +44,7 @@ pub struct WriteRows {
     delete: Vec<(String, Row)>,
     /// Load the rows of .csv, .tsv or .facts files. Or send the JSON transactions of any other file, in order and in
     /// batches, up to the first bad one [default without rows: standard input]
-    #[arg(long, short, conflicts_with_all = ["insert", "delete"])]
+    #[arg(long, short, group = "rows", conflicts_with_all = ["insert", "delete"])]
     file: Vec<PathBuf>,
     /// Keep what is written out of every cut that lacks these positions
     #[arg(long, value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
@@ -127,6 +127,9 @@ impl WriteRows {
                 Some(Error::Unavailable { .. } | Error::InDoubt(_)) => error.context(format!(
                     "stopped at transaction {number}: it and some after it may be written, so look before you send them again"
                 )),
+                None if number == 1 && error.downcast_ref().is_some_and(serde_json::Error::is_syntax) => {
+                    error.context("the input is not JSON (for CSV, give --relation), so it stopped at transaction 1")
+                }
                 _ => error.context(format!("stopped at transaction {number}")),
             });
             self.print(position?)

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, path::Path};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_api::Changes as Transaction;
 use cutwater_datalog::{Diagnostic, Diagnostics, File, plan::Column};
-use cutwater_rows::{Row, Sign, Value};
+use cutwater_rows::{Row, Sign};
 use cutwater_topology::{Network, Output, Publisher, suggest};
 
 use super::{
@@ -18,7 +18,7 @@ use crate::{
         files::read,
         network::{Database, SourceRelation, read_facts},
     },
-    remote::notation::show_row,
+    remote::notation::{json_row, show_row},
 };
 
 /// How many missing rows are shown, and how many unexpected ones.
@@ -178,11 +178,7 @@ impl Found {
     fn show<'r>(&self, label: &str, rows: impl Iterator<Item = &'r Vec<u8>>) -> String {
         let mut rows = Vec::from_iter(rows.map(|row| Vec::from_iter(Row::from_bytes(row).values())));
         rows.sort_unstable();
-        let json = |value: &Value| match value {
-            Value::Symbol(_) => value.to_string().into(),
-            Value::Number(number) => (*number).into(),
-        };
-        let shown = rows.iter().take(MAX_SHOWN_ROWS).map(|row| show_row(&self.name, &row.iter().map(json).collect()));
+        let shown = rows.iter().take(MAX_SHOWN_ROWS).map(|row| show_row(&self.name, &json_row(row)));
         let rest = (rows.len() > MAX_SHOWN_ROWS).then(|| format!("and {} more", rows.len() - MAX_SHOWN_ROWS));
         shown.chain(rest).map(|text| format!("\n{label}  {text}")).collect()
     }

@@ -42,7 +42,7 @@ pub enum Step<'a> {
 impl<'a> Script<'a> {
     pub fn parse(file: &'a File) -> Result<Script<'a>, Vec<Diagnostic>> {
         let (mut script, mut errors, mut start) = (Script::default(), Vec::new(), 0);
-        for line in file.text.split_inclusive('\n') {
+        for line in file.text.split_inclusive(['\n', '\r']) {
             let (text, indent) = (line.trim(), line.len() - line.trim_start().len());
             let bytes = start + indent..start + indent + text.len();
             start += line.len();

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 
 use cutwater_rows::Type;
 
+pub(crate) use self::tokens::return_in_comment;
 use crate::{
     File,
     limits::Limits,

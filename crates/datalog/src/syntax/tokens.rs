@@ -6,6 +6,7 @@ use crate::problem::Span;
 
 /// Words such as `count` and `band` are names here, so that a column or a relation may be called by them.
 #[derive(Logos, Clone, Copy, Debug, PartialEq, Eq)]
+#[logos(extras = Option<usize>)]
 #[logos(skip r"[ \t\r\n\x0b\x0c\u{feff}]+")]
 pub(super) enum Kind {
     #[regex(r"[_?a-zA-Z][_?a-zA-Z0-9]*")]
@@ -75,7 +76,16 @@ fn preprocessor_line(lexer: &mut Lexer<'_, Kind>) {
 
 fn line_comment(lexer: &mut Lexer<'_, Kind>) -> logos::Skip {
     rest_of_line(lexer);
+    let lone_return = lexer.slice().trim_end().find('\r').map(|at| lexer.span().start + at);
+    lexer.extras = lexer.extras.or(lone_return);
     logos::Skip
+}
+
+/// The first carriage return after which a `//` comment goes on, though an editor shows a new line.
+pub(crate) fn return_in_comment(text: &str) -> Option<usize> {
+    let mut lexer = Kind::lexer(text);
+    while lexer.extras.is_none() && lexer.next().is_some() {}
+    lexer.extras
 }
 
 fn block_comment(lexer: &mut Lexer<'_, Kind>) -> FilterResult<(), ()> {

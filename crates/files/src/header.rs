@@ -1,0 +1,133 @@
+//! What a file's first line says of the rest: its delimiter, and which field is which column.
+
+use std::io::Read;
+
+use crate::{
+    Column, Header, Remark,
+    lines::Lines,
+    record::{Csv, Record},
+};
+
+/// What spreadsheets and exports put between fields.
+const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
+/// How files begin that hold no table, and would pass for one with a single column.
+const OTHER_FORMS: [(&str, &[&str]); 3] = [
+    ("JSON", &["{\"", "{}", "[{", "[[", "[\"", "[]"]),
+    ("HTML or XML", &["<!", "<?", "<html"]),
+    ("a block of Markdown", &["```"]),
+];
+
+/// Where each column of the relation is among a record's fields.
+pub(crate) struct Layout {
+    pub places: Vec<usize>,
+    /// How many fields a record has.
+    pub width: usize,
+}
+
+impl Layout {
+    pub fn in_order(columns: &[Column]) -> Layout {
+        Layout { places: (0..columns.len()).collect(), width: columns.len() }
+    }
+
+    /// That which a first record names, or none if it is a row.
+    pub fn of(first: &Record, columns: &[Column], header: Header) -> Result<Option<Layout>, Remark> {
+        if let Header::Absent | Header::Ignored = header {
+            return Ok((header == Header::Ignored).then(|| Layout::in_order(columns)));
+        }
+        let places = columns.iter().map(|column| place_of(column, first, columns)).collect::<Result<Vec<_>, _>>()?;
+        if places.iter().all(Option::is_none) {
+            return Ok((header == Header::Present).then(|| Layout::in_order(columns)));
+        }
+        let Some(missing) = places.iter().position(Option::is_none) else {
+            return Ok(Some(Layout { places: places.into_iter().flatten().collect(), width: first.len() }));
+        };
+        let is_in_order = places.iter().zip(0..).all(|(place, index)| place.is_none_or(|place| place == index));
+        let advice = match (header, is_in_order) {
+            (Header::Present, true) => return Ok(Some(Layout::in_order(columns))),
+            (Header::Present, false) => "",
+            (_, true) => "; or give --header to take the columns in order, or --no-header if this is a row",
+            (_, false) => "; or give --no-header if this is a row",
+        };
+        let name = columns[missing].name;
+        Err(first.remark(0, format!("this looks like a header, but has no column `{name}`. Name one so{advice}")))
+    }
+}
+
+/// The field that names a column: exactly, or else but for letter case, spaces, `-` and `_`.
+fn place_of(column: &Column, record: &Record, columns: &[Column]) -> Result<Option<usize>, Remark> {
+    let is_exact = record.fields().any(|field| field == column.name);
+    let is_only_one_so_named = || columns.iter().filter(|other| is_alike(other.name, column.name)).count() == 1;
+    let mut places = (0..record.len()).filter(|&index| match record.field(index) {
+        field if is_exact => field == column.name,
+        field => is_alike(field, column.name) && is_only_one_so_named(),
+    });
+    match (places.next(), places.next()) {
+        (_, Some(second)) => Err(record.remark(
+            second,
+            format!("two columns are named `{}`. Rename one, or give --no-header if this is a row", column.name),
+        )),
+        (first, None) => Ok(first),
+    }
+}
+
+fn is_alike(field: &str, name: &str) -> bool {
+    let letters = |text| str::chars(text).filter(|it| !" -_".contains(*it)).flat_map(char::to_lowercase);
+    letters(field).next().is_some() && letters(field).eq(letters(name))
+}
+
+fn names(record: &Record, column: &Column) -> bool {
+    record.fields().any(|field| is_alike(field, column.name))
+}
+
+pub(crate) fn names_every_column(record: &Record, columns: &[Column]) -> bool {
+    !columns.is_empty() && columns.iter().all(|column| names(record, column))
+}
+
+/// Refuses a first line that is not CSV at all.
+pub(crate) fn check_form(lines: &Lines) -> Result<(), Remark> {
+    let begins = String::from_iter(lines.text.chars().filter(|it| !it.is_whitespace()).take(5)).to_lowercase();
+    let is_opening = begins == "{" || begins == "[";
+    match OTHER_FORMS.iter().find(|(_, starts)| is_opening || starts.iter().any(|it| begins.starts_with(it))) {
+        Some((form, _)) => {
+            Err(lines.remark(0, format!("this looks like {form}, and not CSV. If it is a row, give --no-header")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// The delimiter that Excel's line `sep=;` names.
+pub(crate) fn announced_delimiter(line: &str) -> Option<u8> {
+    match line.strip_prefix("sep=")?.as_bytes() {
+        &[delimiter] => Some(delimiter),
+        _ => None,
+    }
+}
+
+/// The delimiter with which the first line names the most columns, or else has as many as the relation.
+pub(crate) fn find_delimiter(lines: &Lines, columns: &[Column], usual: u8) -> Result<u8, Remark> {
+    let reading = |delimiter| {
+        let (mut line, mut record) = (Lines::new(lines.text.as_bytes().chain(&b"\n"[..])), Record::default());
+        // A quoted value may go on in the next line, so what comes before a fault counts.
+        let _ = line.advance().and_then(|_| Csv::new(delimiter).read(&mut line, &mut record));
+        let named = columns.iter().filter(|column| names(&record, column)).count();
+        (delimiter, named, record.len())
+    };
+    let readings = DELIMITERS.map(reading);
+    let merit = |&&(delimiter, named, width): &&_| {
+        (named, width == columns.len(), delimiter == usual && width > 1, width, delimiter == usual)
+    };
+    let &(best, named, _) = readings.iter().max_by_key(merit).expect("some delimiters");
+    let fits =
+        |&&(delimiter, _, width): &&(u8, _, _)| ![best, b'|'].contains(&delimiter) && width >= columns.len().max(2);
+    match readings.iter().find(fits) {
+        Some(&(other, ..)) if named == 0 => Err(lines.remark(
+            0,
+            format!(
+                "its columns may be separated by {:?} or by {:?}; say which with --delimiter",
+                char::from(best),
+                char::from(other)
+            ),
+        )),
+        _ => Ok(best),
+    }
+}

@@ -1,0 +1,166 @@
+//! The rows of a file, one at a time.
+
+use std::io::Read;
+
+use cutwater_rows::{Type, Value};
+use smallvec::SmallVec;
+
+use crate::{
+    Column, Delimiter, EMPTY_ROW, Error, Header, Remark, Syntax,
+    header::{self, Layout},
+    lines::Lines,
+    record::{Csv, Record},
+};
+
+/// The values of a row, in the order of its relation's columns.
+pub type Values<'a> = SmallVec<[Value<'a>; 16]>;
+
+/// Reads the rows of one relation from a file.
+pub struct RowReader<'a> {
+    lines: Lines<'a>,
+    columns: &'a [Column<'a>],
+    syntax: Syntax<'a>,
+    header: Header,
+    /// Made at the first line of CSV.
+    csv: Option<Csv>,
+    record: Record,
+    /// Known from the first record on.
+    layout: Option<Layout>,
+    warning: Option<Remark>,
+}
+
+impl<'a> RowReader<'a> {
+    /// A reader at the beginning of a file.
+    pub fn new(file: impl Read + 'a, columns: &'a [Column<'a>], syntax: Syntax<'a>, header: Header) -> Self {
+        let (lines, record) = (Lines::new(file), Record::default());
+        RowReader { lines, columns, syntax, header, csv: None, record, layout: None, warning: None }
+    }
+
+    /// The next row, or none at the end of the file.
+    pub fn next_row(&mut self) -> Result<Option<Values<'_>>, Error> {
+        while self.next_record()? {
+            let is_first = self.layout.is_none();
+            if is_first && self.take_header()? {
+                continue;
+            }
+            self.check_that_it_is_a_row(is_first)?;
+            return self.values().map(Some).map_err(|mut fault| {
+                if is_first && self.header == Header::Unknown && self.csv.is_some() {
+                    fault.message += ". If this line is a title, remove it; if it is a header, give --header";
+                }
+                fault.into()
+            });
+        }
+        Ok(None)
+    }
+
+    /// The latest line that has been read.
+    pub fn line(&self) -> u64 {
+        self.lines.number
+    }
+
+    /// Whether that line has no end, as when an export breaks off.
+    pub fn is_within_a_line(&self) -> bool {
+        self.lines.end.is_empty()
+    }
+
+    /// The first line that was taken for a row, and may not be meant as one.
+    pub fn warning(&self) -> Option<&Remark> {
+        self.warning.as_ref()
+    }
+
+    /// Moves to the next record that is not blank.
+    fn next_record(&mut self) -> Result<bool, Error> {
+        while self.lines.advance()? {
+            match (self.syntax, &mut self.csv) {
+                (Syntax::Facts(delimiter), _) => self.record.split(&self.lines, delimiter),
+                (_, Some(csv)) => csv.read(&mut self.lines, &mut self.record)?,
+                _ if self.lines.text.trim().is_empty() => continue,
+                (Syntax::Csv(delimiter), None) => {
+                    let announced =
+                        header::announced_delimiter(&self.lines.text).filter(|_| self.header != Header::Absent);
+                    if self.header == Header::Unknown {
+                        header::check_form(&self.lines)?;
+                    }
+                    let csv = self.csv.insert(Csv::new(match (delimiter, announced) {
+                        (Delimiter::Given(byte), _) | (_, Some(byte)) => byte,
+                        (Delimiter::Usually(usual), None) => header::find_delimiter(&self.lines, self.columns, usual)?,
+                    }));
+                    if announced.is_some() {
+                        continue;
+                    }
+                    csv.read(&mut self.lines, &mut self.record)?;
+                }
+            }
+            if !self.record.is_blank() || self.is_row_of_empty_symbols() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Facts have no quotes, so an empty symbol can be written in no other way.
+    fn is_row_of_empty_symbols(&self) -> bool {
+        self.csv.is_none() && self.record.len() == self.columns.len() && self.has_only_symbols()
+    }
+
+    fn has_only_symbols(&self) -> bool {
+        self.columns.iter().all(|column| column.kind == Type::Symbol)
+    }
+
+    /// Settles the layout, and says whether the first record was a header.
+    fn take_header(&mut self) -> Result<bool, Remark> {
+        let header = if self.header == Header::Unknown && self.csv.is_none() { Header::Absent } else { self.header };
+        let named = Layout::of(&self.record, self.columns, header)?;
+        let is_header = named.is_some();
+        self.layout = Some(named.unwrap_or_else(|| Layout::in_order(self.columns)));
+        Ok(is_header)
+    }
+
+    /// Refuses, or warns of, a record that fits the relation and may yet be something else.
+    fn check_that_it_is_a_row(&mut self, is_first: bool) -> Result<(), Remark> {
+        let (record, is_csv) = (&self.record, self.csv.is_some());
+        let is_in_doubt = self.header == Header::Unknown;
+        let doubt = if is_in_doubt && (is_csv || is_first) && header::names_every_column(record, self.columns) {
+            if is_csv {
+                let advice = "Remove what is above it; or, if it is a row, give --header or --no-header";
+                return Err(record.remark(0, format!("this looks like a header, but is not the first line. {advice}")));
+            }
+            "this looks like a header, and is read as a row, since facts have none"
+        } else if is_in_doubt && is_csv && is_first && !self.columns.is_empty() && self.has_only_symbols() {
+            "this names no column, and is read as a row. Give --header if it is a header, or else --no-header"
+        } else if record.is_blank() {
+            "this is blank, and is read as a row of empty symbols"
+        } else {
+            return Ok(());
+        };
+        self.warning.get_or_insert_with(|| record.remark(0, doubt));
+        Ok(())
+    }
+
+    fn values(&self) -> Result<Values<'_>, Remark> {
+        let (record, Layout { places, width }) = (&self.record, self.layout.as_ref().expect("a first record"));
+        let has_its_width = record.len() >= *width && record.fields().skip(*width).all(str::is_empty);
+        let is_empty_row = *width == 0 && record.fields().eq([EMPTY_ROW]);
+        if !has_its_width && !is_empty_row {
+            let (plural, found) = (if *width == 1 { "" } else { "s" }, record.len());
+            let advice = match self.syntax {
+                Syntax::Facts("\t") if found == 1 => "; facts have tabs between their columns",
+                Syntax::Csv(_) if found > *width => "; put a value that has the delimiter in quotes",
+                _ => "",
+            };
+            return Err(record.remark(0, format!("expected {width} column{plural}, found {found}{advice}")));
+        }
+        let mut values = Values::new();
+        for (Column { name, kind }, &place) in self.columns.iter().zip(places) {
+            let text = record.field(place);
+            values.push(match kind {
+                Type::Symbol => text.into(),
+                Type::Number => Value::Number(text.parse().or_else(|_| text.trim().parse()).map_err(|_| {
+                    record.remark(place, format!("column `{name}`: {text:.60?} is not an integer of 64 bits"))
+                })?),
+            });
+        }
+        Ok(values)
+    }
+}

@@ -1,0 +1,156 @@
+use cutwater_rows::Type::{self, Number, Symbol};
+
+use crate::{Column, Delimiter, Header, RowReader, Syntax};
+
+const CSV: Syntax = Syntax::Csv(Delimiter::Usually(b','));
+const FACTS: Syntax = Syntax::Facts("\t");
+const OPEN: &[(&str, Type)] = &[("vm", Symbol), ("port", Number)];
+const OWNER: &[(&str, Type)] = &[("name", Symbol), ("team_id", Symbol)];
+const BLOCKED: &[(&str, Type)] = &[("vm", Symbol)];
+
+/// The rows, as `a|1 b|2`, and then the error or the warning.
+fn read_as(columns: &[(&str, Type)], syntax: Syntax, header: Header, file: impl AsRef<[u8]>) -> String {
+    let columns = Vec::from_iter(columns.iter().map(|&(name, kind)| Column { name, kind }));
+    let (mut reader, mut rows) = (RowReader::new(file.as_ref(), &columns, syntax, header), Vec::new());
+    loop {
+        match reader.next_row() {
+            Ok(Some(values)) => rows.push(Vec::from_iter(values.iter().map(ToString::to_string)).join("|")),
+            Ok(None) => break,
+            Err(error) => return format!("error: {error}"),
+        }
+    }
+    rows.extend(reader.warning().map(|warning| format!("warning: {warning}")));
+    rows.join(" ")
+}
+
+fn read(columns: &[(&str, Type)], syntax: Syntax, file: impl AsRef<[u8]>) -> String {
+    read_as(columns, syntax, Header::Unknown, file)
+}
+
+#[track_caller]
+fn assert_begins(said: String, expected: &str) {
+    assert!(said.starts_with(expected), "{said}");
+}
+
+fn utf_16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
+    format!("\u{feff}{text}").encode_utf16().flat_map(bytes).collect()
+}
+
+#[test]
+fn every_encoding_and_end_of_line_gives_the_same_rows() {
+    for (syntax, clean) in [(CSV, "vm,port\nwëb,443\ndb,5432\n"), (FACTS, "wëb\t443\ndb\t5432\n")] {
+        for text in ["\n", "\r\n", "\r", "\n\n", "\r\n  \r\n"].map(|end| clean.replace('\n', end)) {
+            let marked = format!("\u{feff}{text}").into_bytes();
+            for file in
+                [text.trim_end().into(), marked, utf_16(&text, u16::to_le_bytes), utf_16(&text, u16::to_be_bytes)]
+            {
+                assert_eq!(read(OPEN, syntax, &file), "wëb|443 db|5432", "{file:?}");
+            }
+        }
+    }
+    assert_begins(read(OPEN, CSV, b"a,1\nw\xebb,2\n"), "error: line 2: this is not UTF-8");
+}
+
+#[test]
+fn a_table_as_spreadsheets_save_it_gives_the_same_rows() {
+    for file in [
+        "Team ID,Name\nshop,web\n",
+        "NAME;note;team-id\nweb;a, b;shop\n",
+        "name\tteam_id\nweb\tshop\n",
+        "name|team_id\nweb|shop\n",
+        "sep=;\nname;team_id\nweb;shop\n",
+        "\n\nname , team_id \n web , shop\u{a0}\n",
+        "\"name\"; \"team_id\"\n\"web\" ; \"shop\"",
+        "name,team_id,\nweb,shop,\n,,\n , ,\n",
+        ",name,team_id\n0,web,shop\n",
+    ] {
+        assert_eq!(read(OWNER, CSV, file), "web|shop", "{file:?}");
+    }
+    assert_eq!(read(OPEN, CSV, "web;1\ndb;2;\n"), "web|1 db|2");
+    assert_eq!(read(BLOCKED, CSV, "vm;reason\ndb;old\n"), "db");
+}
+
+#[test]
+fn quotes_keep_every_character() {
+    assert_eq!(
+        read(OPEN, CSV, "\"a,\r\n\n\"\"b\",22\r\n\" \",-1\n\"\",2\n5\" disk,\"3\""),
+        "a,\r\n\n\"b|22  |-1 |2 5\" disk|3"
+    );
+    assert_eq!(read(OWNER, CSV, "name,team_id\n\"\",\"\"\n"), "|");
+    let long = "é\"".repeat(100_000);
+    assert_eq!(read(OPEN, CSV, format!("\"{}\",1\n", long.replace('"', "\"\""))), format!("{long}|1"));
+    assert_eq!(read(OPEN, FACTS, "\"a,b \t22\n\t1\n"), "\"a,b |22 |1");
+}
+
+#[test]
+fn a_stray_quote_swallows_no_lines() {
+    assert_begins(read(OPEN, CSV, "port,vm\n1,\"a\n2,b\n"), "error: line 2: a quoted value is never closed");
+    assert_begins(read(OPEN, CSV, "port,vm\n1,\"a\"\""), "error: line 2: a quoted value is never closed");
+    for bad in ["\"a\n2,\"b\"", "\"a\n\"b", "\"a\n\"b\"c\"", "\"a\n\" \""] {
+        let expected = "error: line 2: a quoted value has text after its end, on line 3";
+        assert_begins(read(OPEN, CSV, format!("port,vm\n1,{bad}\n")), expected);
+    }
+}
+
+#[test]
+fn an_error_names_the_line_that_an_editor_shows() {
+    for end in ["\n", "\r\n", "\r"] {
+        let file = "vm,port\n\"a\nb\",22\n\n\nc,ssh\n".replace('\n', end);
+        assert_eq!(read(OPEN, CSV, file), r#"error: line 6: column `port`: "ssh" is not an integer of 64 bits"#);
+    }
+    assert_begins(read(OPEN, CSV, "vm,port\na,1,000\n"), "error: line 2: expected 2 columns, found 3");
+    assert_begins(read(OPEN, FACTS, "a\t1\nb,2\n"), "error: line 2: expected 2 columns, found 1; facts have tabs");
+}
+
+#[test]
+fn a_first_line_that_may_be_a_header_or_a_row_is_never_taken_in_silence() {
+    let partial = "name,group\nweb,shop\n";
+    assert_begins(read(OWNER, CSV, partial), "error: line 1: this looks like a header, but has no column `team_id`");
+    assert_eq!(read_as(OWNER, CSV, Header::Present, partial), "web|shop");
+    assert_eq!(read_as(OWNER, CSV, Header::Absent, partial), "name|group web|shop");
+    assert_begins(read_as(OWNER, CSV, Header::Present, "group,name\n"), "error: line 1: this looks like a header");
+    assert_begins(read(OWNER, CSV, "name,team_id,name\n"), "error: line 1: two columns are named `name`");
+
+    assert_begins(read(OWNER, CSV, "host,group\n"), "host|group warning: line 1: this names no column");
+    assert!(read(OPEN, CSV, "host,service\n").ends_with("if it is a header, give --header"));
+    assert_begins(read(OWNER, FACTS, "name\tteam_id\n"), "name|team_id warning: line 1: this looks like a header");
+    assert_eq!(read_as(OWNER, FACTS, Header::Present, "team_id\tname\nshop\tweb\n"), "web|shop");
+    assert_eq!(read_as(OWNER, FACTS, Header::Ignored, "team_id\tname\nweb\tshop\n"), "web|shop");
+}
+
+#[test]
+fn columns_whose_names_differ_only_in_case_are_told_apart() {
+    let columns = &[("a", Symbol), ("A", Symbol)];
+    assert_eq!(read(columns, CSV, "A,a\n1,2\n"), "2|1");
+    assert_begins(read(columns, CSV, "A,b\n1,2\n"), "error: line 1: this looks like a header, but has no column `a`");
+}
+
+#[test]
+fn a_title_or_a_second_header_is_refused() {
+    for file in ["Report,\n\nname,team_id\n", "name,team_id\nweb,shop\nname,team_id\n"] {
+        assert_begins(read(OWNER, CSV, file), "error: line 3: this looks like a header, but is not the first line");
+    }
+    assert!(read(OWNER, CSV, "Report\n\nname,team_id\n").contains("If this line is a title, remove it"));
+    assert_eq!(read_as(BLOCKED, CSV, Header::Present, "vm\nVM\n"), "VM");
+}
+
+#[test]
+fn a_file_of_another_form_is_refused() {
+    for file in ["[\n \"a\"\n]\n", "{ \"vm\": \"a\" }\n", "[]\n", "[[\"a\"]]"] {
+        assert_begins(read(BLOCKED, CSV, file), "error: line 1: this looks like JSON");
+    }
+    assert_begins(read(BLOCKED, CSV, "<!DOCTYPE html>\n"), "error: line 1: this looks like HTML");
+    assert_eq!(read(OPEN, CSV, "[::1],22\n"), "[::1]|22");
+    for (columns, file) in [(BLOCKED, "db;old\n"), (BLOCKED, "db\told\n"), (OWNER, "a;1,5\n")] {
+        assert!(read(columns, CSV, file).ends_with("say which with --delimiter"), "{file}");
+    }
+    assert_eq!(read_as(BLOCKED, Syntax::Csv(Delimiter::Given(b',')), Header::Absent, "db;old\n"), "db;old");
+}
+
+#[test]
+fn a_blank_line_of_facts_is_a_row_only_where_it_can_be_one() {
+    assert_begins(read(BLOCKED, FACTS, "a\n\n"), "a  warning: line 2: this is blank");
+    assert_eq!(read(OWNER, FACTS, "a\tb\n\n"), "a|b");
+    assert_eq!(read(OPEN, FACTS, "a\t1\n\t\n"), "a|1");
+    assert_eq!(read(&[], FACTS, "()\n\n()\n"), " ");
+}
