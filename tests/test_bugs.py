@@ -4,7 +4,7 @@ Each is a script that exits with 0 if its promise holds: see bugs/kit.py. It get
 all ports and leaves no process or mount behind. That takes root.
 
 With BUGS=kafka it runs those of bugs/kafka instead, which need a binary with that feature: see scripts/test-kafka.
-Those of bugs/by-hand are slow or must win a race, and those of bugs/earlier need a release: neither are run here.
+Those of bugs/by-hand are slow or must win a race, and are not run here.
 """
 
 import os

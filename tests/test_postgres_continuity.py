@@ -92,7 +92,6 @@ def test_a_feed_is_not_misled_by_another_that_has_come_to_the_same_seq_after_a_r
         assert feed.process.poll() == 1 or wait_for(lambda: rows(cluster, "route")) == {("2", "A"), ("3", "C")}
 
 
-@pytest.mark.parametrize("cluster", [[], ["--max-format", "6"]], ids=["latest", "format_6"], indirect=True)
 def test_a_replacement_fails_if_a_restore_undoes_its_first_parts(cluster):
     (cluster.folder / "note.csv").write_text("".join(f"{id},{'x' * 1000}\n" for id in range(60_000)))
     backup, source = back_up(cluster), cluster.token("source:db")

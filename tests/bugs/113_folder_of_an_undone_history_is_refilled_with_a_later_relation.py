@@ -6,7 +6,6 @@ NETWORK = '[sources.s]\nschema = "s-{0}.dl"\n[views.v]\nfrom = ["s.item"]\npubli
 FILES = {f"{name}.toml": NETWORK.format(name) for name in ("network", "undone", "present")} | {"s-network.dl": ".decl item(n: number)\n"}
 FILES |= {f"s-{name}.dl": f".decl item(n: number)\n.decl only_{name}(n: number)\n" for name in ("undone", "present")}
 PUT_BACK = (1, 2, 3, 4, 5)
-HOLD = ["--max-format", os.environ["MAX_FORMAT"]] if "MAX_FORMAT" in os.environ else []
 
 
 def writes(relation):
@@ -21,7 +20,7 @@ def has_stopped(host):
     return "has rows of" in c.log(host)
 
 
-with Cluster(FILES, *HOLD, "--move-after", "5m", "--retention", "1s", "--log-servers", 6, "--gateways", 1, "--shards", 1, hosts=6) as c:
+with Cluster(FILES, "--move-after", "5m", "--retention", "1s", "--log-servers", 6, "--gateways", 1, "--shards", 1, hosts=6) as c:
     {node["host"][-1] for node in c.nodes("log") if node["sources"]} == {*"456"} or unclear("another layout")
     c.write("s", insert={"item": [[0]]})
     c.stop(*PUT_BACK)

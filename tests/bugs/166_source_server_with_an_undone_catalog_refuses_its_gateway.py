@@ -7,7 +7,6 @@ NETWORK = '[sources.s]\nschema = "s-{0}.dl"\n[views.v]\nfrom = ["s.item"]\npubli
 FILES = {f"{name}.toml": NETWORK.format(name) for name in ("network", "undone", "present")} | {"s-network.dl": ".decl item(n: number)\n"}
 FILES |= {f"s-{name}.dl": f".decl item(n: number)\n.decl only_{name}(n: number)\n" for name in ("undone", "present")}
 CUT_HOSTS, STALE, OTHER = (1, 2, 3), 4, 5
-HOLD = ["--max-format", os.environ["MAX_FORMAT"]] if "MAX_FORMAT" in os.environ else []
 url = lambda host: f"http://127.0.0.{host}:{PORT}"
 
 
@@ -25,7 +24,7 @@ def elections():
 
 
 for how in sys.argv[3:] or ["paused", "returned"]:
-    with Cluster(FILES, "--move-after", "5m", "--log-servers", 6, "--gateways", 6, "--shards", 1, *HOLD, hosts=6) as c:
+    with Cluster(FILES, "--move-after", "5m", "--log-servers", 6, "--gateways", 6, "--shards", 1, hosts=6) as c:
         {node["host"][-1] for node in c.nodes("log") if node["sources"]} == {*"456"} or unclear("another layout")
         c.urls = lambda: [url(OTHER)]
         c.write("s", insert={"item": [[0]]})

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The hunt, while an operator revises, drains, re-shards, upgrades, backs up and restores. See README.md."""
+"""The hunt, while an operator revises, drains, re-shards, backs up and restores. See README.md."""
 
 import faulthandler
 import json
@@ -31,7 +31,6 @@ def arguments():
     parser = common_arguments(__doc__)
     parser.add_argument("--restores", type=int, default=1, help="each is on other hosts, and is followed by as many seconds again")
     parser.add_argument("--move-after", type=int, default=5, help="in seconds")
-    parser.add_argument("--old-format", type=int, default=5, help="the one before the latest, in which the first cluster begins")
     parser.add_argument("--sabotage", choices=["revision", "why", "preview", "backup"], help="falsify the record")
     parser.add_argument("--bulk", type=int, default=0, help="with 500, cuts have 10,000s of rows")
     parser.set_defaults(aim=1, gap=0.6, overlap=2)
@@ -78,7 +77,6 @@ class Era(Hunt):
         self.nemesis.victim = self.rng.choice(self.nemesis.named("log")) if hosts != "drain the dead" else None
         self.nemesis.spares_logs = hosts == "drain the dead"
         operator.deadline = time.time() + seconds + 30 + self.options.patience
-        operator.counts[f"spells in format {operator.ask('/v1/status')['format']}"] += 1
         print(f"{time.time():.3f} for {seconds:.0f} s: {hosts}", flush=True)
         acts = [(1.5, operator.revise), (3, lambda _: operator.back_up(self.latest)), (4, self.toggle_cycle),
                 (10, lambda rng: operator.insist("reshard", rng.randint(1, 4))), (0.3, lambda _: operator.present()),

@@ -59,7 +59,6 @@ def signal_all(pids, number):
 
 class Fleet(Cluster):
     def __init__(self, options, network, folder, secret, rng, backup):
-        """Without a backup, the hosts begin in the format before the latest, and each lets go of that when it restarts."""
         self.folder, self.secret, self.binary, self.ups, self.nodes, self.urls = folder, secret, options.binary, {}, {}, Urls()
         (folder / "old").mkdir(parents=True)
         (folder / "secret").write_bytes(secret)
@@ -67,7 +66,6 @@ class Fleet(Cluster):
         self.spare = rng.sample(list(make_hosts(ADDRESSES).items()), ADDRESSES)
         self.hosts, self.exits, self.is_stopped = dict(self.spare.pop() for _ in range(rng.choice([3, 3, 4]))), [], False
         self.host_locks, self.first_hosts = defaultdict(threading.RLock), list(self.hosts)
-        self.held, self.is_hold_left = set(), False
         self.common = ["--secret-file", folder / "secret", "--move-after", f"{options.move_after}s"]
         self.first = [network, "--hosts", ",".join(self.hosts), "--port", str(options.port), "--retention", f"{options.retention}s",
                       "--shards", str(rng.choice([1, 2]))]
@@ -76,7 +74,7 @@ class Fleet(Cluster):
         for host in self.hosts:
             if backup:
                 subprocess.run([self.binary, "restore", backup, "--data", folder / host], check=True, capture_output=True)
-            self.start(host, [] if backup else ["--max-format", str(options.old_format)])
+            self.start(host)
         self.supervisor = threading.Thread(target=self.supervise, daemon=True)
         self.supervisor.start()
         while {node["host"] for node in self.nodes.values()} != set(self.hosts):
@@ -85,12 +83,9 @@ class Fleet(Cluster):
                 raise SystemExit(f"FAILED: the cluster did not start; see {folder}")
             time.sleep(0.05)
 
-    def start(self, host, flags=()):
-        """A host that was drained and is gone may have left its hold on the format. That is ended once no other host has one."""
-        self.held.add(host) if flags else self.held.discard(host)
-        flags = flags or ["--max-format", "1000"] * (self.is_hold_left and not self.held)
+    def start(self, host):
         placing = self.first if host in self.first_hosts else ["--join", str(self.urls)]
-        command = [self.binary, "up", *placing, *self.common, *flags, "--host", host, "--data", self.folder / host]
+        command = [self.binary, "up", *placing, *self.common, "--host", host, "--data", self.folder / host]
         with open(self.folder / f"up-{host}.log", "a") as log:
             self.ups[host] = subprocess.Popen(within(self.hosts[host], *command), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                               env=os.environ | {"NO_COLOR": "1"})
@@ -129,8 +124,6 @@ class Fleet(Cluster):
             self.hosts = {name: namespace for name, namespace in self.hosts.items() if name != host}
             self.ups[host].kill()
             self.ups[host].wait()
-            self.is_hold_left |= host in self.held
-            self.held.discard(host)
 
     @contextlib.contextmanager
     def absent(self, host, is_frozen):

@@ -80,28 +80,6 @@ pub struct Host {
     pub build: Option<Build>,
 }
 
-impl Host {
-    /// Whether it alone of the `hosts` holds the cluster to the `format` in force, while another runs a version before 0.4.0. Those
-    /// do not keep the hold of a host that is drained.
-    pub fn has_last_hold(&self, hosts: &[Host], format: u32) -> bool {
-        let builds =
-            || hosts.iter().filter(|host| !host.draining).filter_map(|host| Some((host, host.build.as_ref()?)));
-        let is_earlier =
-            |build: &Build| ["0.0.", "0.1.", "0.2.", "0.3."].iter().any(|it| build.version.starts_with(it));
-        let holders = builds().filter(|(_, build)| build.max_format <= format && !is_earlier(build));
-        holders.map(|(host, _)| &host.name).eq([&self.name]) && builds().any(|(_, build)| is_earlier(build))
-    }
-
-    /// Why such a host is not drained while it lives.
-    pub fn explain_last_hold(&self, format: u32) -> String {
-        format!(
-            "{} alone holds the cluster to format {format}, and an earlier version would forget that. First upgrade another \
-             host with --max-format {format}, or restart this one without it",
-            self.name
-        )
-    }
-}
-
 /// A version of Cutwater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Build {

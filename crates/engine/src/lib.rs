@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     budget::{Budget, OverBudget, Usage},
-    dataflow::{CircuitVersion, Dataflow, Time, Worker},
+    dataflow::{Dataflow, Time, Worker},
     parallel::{Parallelism, parallel_map},
     planner::explain,
     program::{DeltaRules, ranked::evaluate_ranked},

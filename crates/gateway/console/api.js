@@ -52,12 +52,9 @@ export const read = async (path, options) => (await request("GET", path, options
 /** Registers or deletes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
 export async function changeQuery(method, name, body) {
   const path = `queries/${encodeURIComponent(name)}`;
-  const known = await read(`${path}/version`).catch((error) => {
-    // A cluster has no versions before format 7.
-    if (error.code !== "unknown_path") throw error;
-  });
+  const known = await read(`${path}/version`);
   try {
-    await request(method, known ? `${path}?version=${known.version}` : path, { body });
+    await request(method, `${path}?version=${known.version}`, { body });
   } catch (error) {
     if (error instanceof Refusal) throw error;
     throw new Error(`It may or may not have taken effect, and is safe to do again: ${error.message}`);

@@ -68,6 +68,7 @@ impl<R: Read> Backup<R> {
         let mut catalog =
             Catalog::decode(if tag.version == 0 { &header.catalog } else { bytes }, None).map_err(invalid)?;
         catalog.version = tag.version;
+        catalog.check_meaning(format).map_err(invalid)?;
         Ok(Backup { catalog, header, registry, reader })
     }
 

@@ -33,11 +33,8 @@ pub(crate) struct Subscriber<'a> {
     cluster: &'a Cluster,
     rng: Rng,
     tenant: &'static str,
-    /// Its queries' names are made of these. The same names are in use at other tenants.
+    /// Its queries' names are made of this. The same names are in use at other tenants.
     index: usize,
-    generation: usize,
-    /// Whether a registration of these names went unanswered, and so may still come after their deletion.
-    may_reappear: bool,
     queries: Rc<[Query]>,
     pub(crate) accumulated: Option<Rc<Accumulated>>,
     acknowledged: Acknowledged,
@@ -64,18 +61,7 @@ pub(crate) struct Stream<'a> {
 impl<'a> Subscriber<'a> {
     pub(crate) fn new(cluster: &'a Cluster, rng: Rng, tenant: &'static str, index: usize) -> Self {
         let (queries, acknowledged) = (Rc::default(), Acknowledged::Nothing);
-        Subscriber {
-            cluster,
-            rng,
-            tenant,
-            index,
-            generation: 0,
-            may_reappear: false,
-            queries,
-            accumulated: None,
-            acknowledged,
-            failed: false,
-        }
+        Subscriber { cluster, rng, tenant, index, queries, accumulated: None, acknowledged, failed: false }
     }
 
     pub(crate) fn queries(&self) -> &[Query] {
@@ -128,56 +114,48 @@ impl<'a> Subscriber<'a> {
             (queries.into(), None, Acknowledged::Nothing, false);
         for (name, query) in self.names().into_iter().zip(self.queries.clone().iter()) {
             let request = Request::register(&self.cluster.network, self.tenant.into(), name.clone(), query.text());
-            let (reply, is_indeterminate, may_come_late) = self.change(name, request.expect("a sound query")).await;
+            let (reply, is_indeterminate) = self.change(name, request.expect("a sound query")).await;
             let right = matches!(reply, Reply::Registered { created } if created || is_indeterminate);
             assert!(right, "a new query is answered with {reply:?}");
-            self.may_reappear |= may_come_late;
         }
     }
 
-    /// Registers or deletes a query as the clients do, at its name's version if it has one. Gives the reply, whether an
-    /// attempt went unanswered, and whether that may yet take effect.
-    async fn change(&mut self, name: String, request: Request) -> (Reply, bool, bool) {
+    /// Registers or deletes a query as the clients do, at its name's version. Gives the reply, and whether an attempt went unanswered.
+    async fn change(&mut self, name: String, request: Request) -> (Reply, bool) {
         let mut is_indeterminate = false;
         loop {
             let asking = Request::Version { tenant: self.tenant.into(), name: name.clone() };
             let (Reply::Version(version), _) = retry(self.cluster, &mut self.rng, asking).await else {
                 panic!("no version")
             };
-            let (reply, was_unanswered) = retry(self.cluster, &mut self.rng, request.clone().at(version)).await;
+            let (reply, was_unanswered) = retry(self.cluster, &mut self.rng, request.clone().at(Some(version))).await;
             is_indeterminate |= was_unanswered;
             if code(&reply) != Some(ErrorCode::VersionConflict) {
-                return (reply, is_indeterminate, was_unanswered && version.is_none());
+                return (reply, is_indeterminate);
             }
         }
     }
 
-    /// Deletes its queries while it watches them, and makes others: under the same names, if no late registration can bring those back.
+    /// Deletes its queries while it watches them, and makes others under the same names.
     async fn replace(&mut self) {
-        let (begin, mut reusable) = (self.resume_point(), !self.may_reappear);
+        let begin = self.resume_point();
         let mut stream = self.open(begin);
         let soon = self.cluster.now() + random_duration(&mut self.rng, POLL_INTERVAL);
         let watching = self.follow(&mut stream, soon, |_| false).await;
         for name in self.names() {
             let request = Request::Delete { tenant: self.tenant.into(), name: name.clone(), version: None };
-            let (reply, is_indeterminate, may_come_late) = self.change(name, request).await;
+            let (reply, is_indeterminate) = self.change(name, request).await;
             let right = reply == Reply::Done || is_indeterminate && code(&reply) == Some(ErrorCode::UnknownQuery);
             assert!(right, "a deletion is answered with {reply:?}");
-            reusable &= !may_come_late;
         }
-        if !self.may_reappear {
-            self.expect(WatchStart::Snapshot { at_least: Vec::new() }, ErrorCode::UnknownQuery, "a deleted query")
-                .await;
-        }
-        // A watch that opens only now could find a query that has come back, and would never end.
-        if watching && !self.may_reappear {
+        self.expect(WatchStart::Snapshot { at_least: Vec::new() }, ErrorCode::UnknownQuery, "a deleted query").await;
+        if watching {
             while self.take(&mut stream, Duration::MAX, &[ErrorCode::QueryDeleted, ErrorCode::UnknownQuery]).await
                 == Some(true)
             {}
         }
         drop(stream);
         let stale = self.accumulated.take();
-        (self.generation, self.may_reappear) = (self.generation + usize::from(!reusable), false);
         self.register(true).await;
         if let Some(stale) = stale.filter(|_| self.queries.iter().all(|query| !query.runaway)) {
             self.expect(WatchStart::After(cursor(&stale)), ErrorCode::CursorGone, "a cursor older than its query")
@@ -414,7 +392,7 @@ impl<'a> Subscriber<'a> {
     }
 
     fn names(&self) -> Vec<String> {
-        (0..self.queries.len()).map(|query| format!("q{}.{}.{query}", self.index, self.generation)).collect()
+        (0..self.queries.len()).map(|query| format!("q{}.{query}", self.index)).collect()
     }
 }
 

@@ -14,7 +14,6 @@ use cutwater_api::{
     status::{Health, Host, HostHealth, Status},
 };
 use cutwater_client::Client;
-use cutwater_topology::FORMAT;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
@@ -53,7 +52,6 @@ impl Drain {
         let client = self.access.client(Subject::Operator)?;
         let name = self.host.split('@').next().unwrap_or_default();
         let before: Status = serde_json::from_value(client.status()?)?;
-        check_hold(name, &before.hosts, before.format)?;
         client.drain(name)?;
         let others = before.hosts.iter().filter(|host| !host.draining && host.name != name);
         let (silent, heard): (Vec<_>, Vec<_>) = others.partition(|host| host.health == HostHealth::Silent);
@@ -109,19 +107,6 @@ impl Reshard {
     }
 }
 
-/// A gateway of this version refuses the same, but one of an earlier version does not.
-fn check_hold(name: &str, hosts: &[Host], format: u32) -> Result<()> {
-    let last = hosts.iter().find(|host| host.name == name && format < FORMAT && host.has_last_hold(hosts, format));
-    if let Some(last) = last {
-        ensure!(last.health == HostHealth::Silent, last.explain_last_hold(format));
-        eprintln!(
-            "{name} alone holds the cluster to format {format}, and an earlier version would forget that; give --max-format \
-             {format} to the next host that you upgrade"
-        );
-    }
-    Ok(())
-}
-
 /// Reads the status until nothing is `awaited`.
 fn wait(client: &Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>) -> Result<()> {
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
@@ -134,25 +119,5 @@ fn wait(client: &Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>
         }
         spinner.set_message(format!("waiting for {}", some_of(&awaited)));
         thread::sleep(POLL_INTERVAL);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cutwater_topology::VERSION;
-
-    use super::*;
-
-    #[test]
-    fn the_last_hold_is_not_drained_away_while_a_version_runs_that_would_forget_it() {
-        let is_refused = |others: [(&str, u32); 2]| {
-            let hosts = [(VERSION, 7)].into_iter().chain(others).zip(["a", "b", "c"]).map(|((version, max_format), name)| {
-                let build = json!({"version": version, "max_format": max_format});
-                json!({"name": name, "health": "healthy", "draining": false, "avoided": false, "nodes": 1, "build": build})
-            });
-            check_hold("a", &serde_json::from_value::<Vec<Host>>(hosts.collect()).unwrap(), 7).is_err()
-        };
-        assert!(is_refused([("0.3.0", 7), (VERSION, FORMAT)]));
-        assert!(!is_refused([("0.3.0", 7), (VERSION, 7)]) && !is_refused([(VERSION, FORMAT); 2]));
     }
 }

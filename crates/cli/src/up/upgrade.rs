@@ -9,13 +9,10 @@ use anyhow::{Result, bail};
 use cutwater_log_client::PASSING_OVER;
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, FORMAT, OLDEST_FORMAT};
+use cutwater_topology::{Catalog, FORMAT};
 
 use super::following::Known;
 use crate::data_dir::{ClusterRecord, Plan};
-
-/// The format of version 0.3.0.
-const FORMAT_7: u32 = 7;
 
 /// The plan that a folder has from another build.
 pub fn inherited<'a>(record: Option<&'a ClusterRecord>, build: &Build) -> Option<&'a Plan> {
@@ -73,20 +70,9 @@ pub fn check_format(format: u32, Build { version, formats }: &Build) -> Result<(
     }
 }
 
-/// Refuses rules to which version 0.2.0 has given another meaning: in this folder, on the other hosts, or before a backup.
-/// The answers would change with no diff.
+/// Refuses a folder whose rules had another meaning in the version that last ran in it.
 pub fn check_meaning(record: Option<&ClusterRecord>, catalog: &Catalog) -> Result<()> {
-    let is_of_0_2 = record.is_some_and(|record| (OLDEST_FORMAT + 1..FORMAT_7).contains(&record.format));
-    for revision in catalog.all_revisions().filter(|_| is_of_0_2 || catalog.format < FORMAT_7) {
-        if let Err(errors) = revision.network.definition.check_as_in_0_2() {
-            bail!(
-                "version 0.2.0 runs these atoms as the test, and this one would read the relation. Start version 0.2.0 again, \
-                 or restore the backup with it, `apply` rules in which the relation has another name, wait for the retention, \
-                 and then upgrade. If the folder is of 0.1.0, leave out --max-format\n\n{errors}"
-            );
-        }
-    }
-    Ok(())
+    Ok(record.map_or(Ok(()), |record| catalog.check_meaning(record.format))?)
 }
 
 #[cfg(test)]
@@ -95,20 +81,6 @@ mod tests {
     use cutwater_topology::{Definition, Layout, Network, Placement};
 
     use super::*;
-
-    /// A host that joins has no record, nor has one that is restored.
-    #[test]
-    fn rules_that_version_0_2_reads_otherwise_are_refused_on_an_empty_folder_too() {
-        let rules =
-            ".decl cidr_contains(a: symbol, b: symbol) .decl r(a: symbol) .output r r(a) :- cidr_contains(a, a).";
-        let text = "[sources.s]\nschema = 's.dl'\n[programs.p]\nrules = 'p.dl'";
-        let network =
-            Network::check(&Definition::new(text, [("s.dl", ".decl r(x: number)"), ("p.dl", rules)])).unwrap();
-        let layout = Layout::plan(&network, &Placement::default()).unwrap();
-        let catalog = Catalog::first(network, layout);
-        assert!(check_meaning(None, &catalog.with_format(FORMAT_7 - 1)).is_err());
-        assert!(check_meaning(None, &catalog.with_format(FORMAT_7)).is_ok());
-    }
 
     #[test]
     fn another_build_takes_the_digest_and_the_format_from_the_folder() {

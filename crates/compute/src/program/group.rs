@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cutwater_engine::{CircuitVersion, Exhausted};
+use cutwater_engine::Exhausted;
 use cutwater_protocol::{Cut, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
 use cutwater_stream::{Extent, Inlet, Start};
@@ -21,8 +21,7 @@ use serde::{Deserialize, Serialize};
 /// From one worker to another, on a link of `Service::Group`. All that follows a `Start` is of its evaluation.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    /// The first, each way. The number of the sender's latest [`CircuitVersion`] follows it since release 0.5.0. The
-    /// earlier ones ignore those bytes, so they need no format.
+    /// The first, each way.
     Hello,
     /// Where the sender's inlet could start, and the last cut of its stream.
     Start(EvaluationId, Start, Option<Cut>),
@@ -36,7 +35,7 @@ enum Message {
     InputGap(Cut),
     /// Its version has been replaced, and the sender's stream has every cut that is needed of it.
     Finished,
-    /// The sender's inputs are those of its last trial. Since format 8.
+    /// The sender's inputs are those of its last trial.
     Unchanged,
 }
 
@@ -83,8 +82,6 @@ struct Peer {
 struct Session {
     link: Link,
     has_answered: bool,
-    /// The latest that both know, once it has answered.
-    circuit: CircuitVersion,
     has_finished: bool,
     /// Of the current evaluation, and of later ones if it is ahead.
     evaluations: BTreeMap<EvaluationId, Statements>,
@@ -129,9 +126,6 @@ impl Group {
         };
         match (event, peer.session.as_mut().filter(|session| session.link == link)) {
             (Event::Received(message), Some(session)) => {
-                if !session.has_answered {
-                    session.circuit = circuit_of(&message);
-                }
                 self.inbox.extend(session.receive(decode(&message)?, self.current))
             }
             (Event::Closed, Some(_)) => {
@@ -143,10 +137,9 @@ impl Group {
                 self.is_lost = true;
                 io.close(link);
             }
-            (Event::Received(hello), None) => {
+            (Event::Received(_), None) => {
                 peer.disconnect(io);
-                let circuit = circuit_of(&hello);
-                peer.session = Some(Session { has_answered: true, circuit, ..Session::open(io, link) });
+                peer.session = Some(Session { has_answered: true, ..Session::open(io, link) });
             }
             (Event::Closed, None) => {}
         }
@@ -177,11 +170,6 @@ impl Group {
 
     pub(super) fn is_lost(&self) -> bool {
         self.is_lost
-    }
-
-    /// The latest that all workers know, once the group has formed. It forms again when one is upgraded.
-    pub(super) fn circuit(&self) -> CircuitVersion {
-        self.sessions().map(|session| session.circuit).min().unwrap_or(CircuitVersion::LATEST)
     }
 
     /// Has all workers start again.
@@ -378,9 +366,8 @@ impl Peer {
 
 impl Session {
     fn open(io: &mut dyn Io, link: Link) -> Session {
-        let circuit = CircuitVersion::LATEST;
-        io.send(link, &(Message::Hello, circuit as u32));
-        Session { link, has_answered: false, circuit, has_finished: false, evaluations: BTreeMap::new() }
+        io.send(link, &Message::Hello);
+        Session { link, has_answered: false, has_finished: false, evaluations: BTreeMap::new() }
     }
 
     /// Takes note of a message, or gives it back if it is for the dataflow of the current evaluation.
@@ -399,12 +386,6 @@ impl Session {
         }
         None
     }
-}
-
-/// The releases that send no number have two circuits among them, so only the handshake tells.
-fn circuit_of(hello: &[u8]) -> CircuitVersion {
-    let unnumbered = CircuitVersion::V1;
-    decode(hello).map_or(unnumbered, |(_, number): (Message, u32)| CircuitVersion::known_up_to(number))
 }
 
 impl Statements {
@@ -456,35 +437,6 @@ mod tests {
         (0..100).for_each(|number| rows.push_values(Sign::Insert, [Value::Symbol(format!("{number:50}").as_bytes())]));
         runner.push(Arrival::Cut(Delta { cut: Cut(1), changes: vec![(program.inputs[0].0.0, rows.finish().into())] }));
         runner
-    }
-
-    #[test]
-    fn a_group_has_the_latest_circuit_that_all_its_workers_know() {
-        fn encoded(message: &impl Serialize) -> Bytes {
-            let mut bytes = Vec::new();
-            record::put_value(&mut bytes, message);
-            Bytes::from(bytes).slice(record::HEADER_BYTES..)
-        }
-        let (earlier, own) = (encoded(&Message::Hello), encoded(&(Message::Hello, CircuitVersion::LATEST as u32)));
-        assert!(matches!(decode(&own), Ok(Message::Hello)));
-        for (hellos, expected) in [
-            ([&own, &earlier], CircuitVersion::V1),
-            ([&earlier, &own], CircuitVersion::V1),
-            ([&own, &encoded(&(Message::Hello, u32::MAX))], CircuitVersion::LATEST),
-        ] {
-            let mut world = World::new(0);
-            let nodes @ [first, me, _] = ["first", "second", "third"].map(|name| world.add(name, |_| Ok(Idle)));
-            world.with(me, |_: &mut Idle, io| {
-                let mut group = Group::new(&nodes, me);
-                group.form(io);
-                let links = [io.connect(first, Service::Group), group.sessions().next().unwrap().link];
-                for (link, hello) in links.into_iter().zip(hellos) {
-                    group.handle(io, link, Event::Received(hello.clone())).unwrap();
-                }
-                group.form(io);
-                assert_eq!((group.is_formed(), group.circuit()), (true, expected));
-            });
-        }
     }
 
     #[test]

@@ -17,7 +17,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
-use cutwater_engine::{CircuitVersion, Exhausted, Part, Patience, Time, WorkLimit, Worker};
+use cutwater_engine::{Exhausted, Part, Patience, Time, WorkLimit, Worker};
 use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, Partition};
 use cutwater_runtime::{Fatal, Instant, Io};
@@ -52,11 +52,7 @@ pub(super) struct WorkerRunner {
     loaded_bytes: u64,
     has_garbage: bool,
     steps: Steps,
-    /// It is built again before its first step if its group needs an earlier circuit.
     worker: Worker,
-    circuit: CircuitVersion,
-    unions: Vec<RelationId>,
-    partition: Partition,
     /// The first cut that has come, which is time 0, and the last.
     cuts: Option<(Cut, Cut)>,
     /// The cuts that the dataflow has yet to be given whole.
@@ -86,9 +82,6 @@ impl WorkerRunner {
             has_garbage: false,
             steps,
             worker: Worker::new(&program.plan, &program.unions(), partition),
-            circuit: CircuitVersion::LATEST,
-            unions: program.unions(),
-            partition,
             cuts: None,
             input: VecDeque::new(),
             input_bytes: 0,
@@ -248,11 +241,6 @@ impl Evaluation for WorkerRunner {
     fn run(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Instant, Fatal> {
         if self.cuts.is_none() || self.failure.is_some() || group.is_lost() {
             return Ok(Instant::NEVER);
-        }
-        if self.circuit != group.circuit() {
-            assert!(self.in_flight.is_empty() && self.upper == 0, "a group keeps its circuit until it is lost");
-            self.circuit = group.circuit();
-            self.worker = Worker::with_circuit(self.circuit, &self.plan, &self.unions, self.partition);
         }
         if self.has_output() {
             return Ok(Instant::START);

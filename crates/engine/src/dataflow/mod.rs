@@ -63,7 +63,7 @@ use self::{
     transport::Transport,
     tuple::{Half, Narrow, Wide},
 };
-pub use self::{local_group::Dataflow, tuple::Time, wiring::CircuitVersion};
+pub use self::{local_group::Dataflow, tuple::Time};
 use crate::{Exhausted, Transaction, WorkLimit};
 
 /// One of the workers that evaluate a program together.
@@ -85,32 +85,12 @@ pub struct Worker {
 impl Worker {
     /// A worker whose inputs are empty, at time 0. Only those that are `overlapping` may count a row more than once.
     pub fn new(plan: &Plan, overlapping: &[RelationId], partition: Partition) -> Worker {
-        Worker::with_circuit(CircuitVersion::LATEST, plan, overlapping, partition)
-    }
-
-    /// The same, for a group that has agreed on this version.
-    pub fn with_circuit(
-        version: CircuitVersion,
-        plan: &Plan,
-        overlapping: &[RelationId],
-        partition: Partition,
-    ) -> Worker {
-        Worker::wired(version, rule::TURN_WORK, plan, overlapping, partition)
+        Worker::with_turns_of(rule::TURN_WORK, plan, overlapping, partition)
     }
 
     fn with_turns_of(work: u64, plan: &Plan, overlapping: &[RelationId], partition: Partition) -> Worker {
-        Worker::wired(CircuitVersion::LATEST, work, plan, overlapping, partition)
-    }
-
-    fn wired(
-        version: CircuitVersion,
-        work: u64,
-        plan: &Plan,
-        overlapping: &[RelationId],
-        partition: Partition,
-    ) -> Worker {
         let context = Rc::new(RefCell::new(Context::new(work)));
-        let circuit = wiring::wire(plan, overlapping, partition.of, version, &mut context.borrow_mut().dictionary);
+        let circuit = wiring::wire(plan, overlapping, partition.of, &mut context.borrow_mut().dictionary);
         let (transport, allocator) = Transport::new(partition);
         // The timer only stamps the log, and nothing but the profile depends on it.
         let mut timely = timely::worker::Worker::new(WorkerConfig::default(), allocator, Some(Instant::now()));

@@ -1,7 +1,7 @@
-//! Pins the graph of each [`CircuitVersion`], as workers of two releases understand one another only if theirs are the same.
+//! Pins the graphs of circuits. Timely's messages name operators by number, so workers understand one another only if theirs are the same.
 //!
-//! A digest covers timely's numbers of operators and channels, and the layout and route of what is exchanged. That of a version
-//! which has been released must not change: add a version instead.
+//! A digest covers timely's numbers of operators and channels, and the layout and route of what is exchanged. Those of a format
+//! which has been released must not change.
 
 use std::{cell::RefCell, fmt::Write, rc::Rc, time::Instant};
 
@@ -12,7 +12,7 @@ use timely::{
     logging::{TimelyEvent, TimelyEventBuilder},
 };
 
-use super::{CircuitVersion, build, circuit::Node, logic::Context, transport::Transport, tuple::Narrow, wiring};
+use super::{build, circuit::Node, logic::Context, transport::Transport, tuple::Narrow, wiring};
 
 const DECLARATIONS: &str = ".decl a, b, kept, out(x: number, y: number) .input a, b .output out";
 /// The input `b` is taken to overlap.
@@ -32,12 +32,12 @@ const PROGRAMS: [&str; 13] = [
     "kept(x, y) :- a(x, y), !b(x, y). out(x, y) :- kept(x, y). out(x, z) :- kept(x, y), x < y, z = range(x, y).",
 ];
 
-fn describe(rules: &str, version: CircuitVersion) -> String {
+fn describe(rules: &str) -> String {
     let plan = compile(&[File::new("rules.dl", format!("{DECLARATIONS} {rules}"))]);
     let plan = plan.unwrap_or_else(|errors| panic!("{errors}"));
     let overlapping = Vec::from_iter(plan.inputs().filter(|(_, input)| input.name == "b").map(|(id, _)| id));
     let (context, text) = (Rc::new(RefCell::new(Context::new(1))), Rc::new(RefCell::new(String::new())));
-    let circuit = wiring::wire(&plan, &overlapping, 2, version, &mut context.borrow_mut().dictionary);
+    let circuit = wiring::wire(&plan, &overlapping, 2, &mut context.borrow_mut().dictionary);
     for placed in &circuit.nodes {
         if let Node::Exchange(_, route) = placed.node {
             writeln!(text.borrow_mut(), "{route:?} {} {:?}", placed.layout.columns, placed.layout.key).unwrap();
@@ -62,17 +62,13 @@ fn describe(rules: &str, version: CircuitVersion) -> String {
 }
 
 /// FNV-1a, for each program.
-fn digests(version: CircuitVersion) -> String {
+fn digests() -> String {
     let step = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
-    PROGRAMS.map(|rules| format!("{:08x}", describe(rules, version).bytes().fold(0x811c_9dc5, step))).join(" ")
+    PROGRAMS.map(|rules| format!("{:08x}", describe(rules).bytes().fold(0x811c_9dc5, step))).join(" ")
 }
 
 #[test]
-fn each_version_of_the_circuit_keeps_its_graph() {
-    let pinned = [
-        "8f2fe3e2 28d32cb5 796f167e 19472063 c7b28f80 caa6b9fd fe3f9bb4 3738918e 0f4facb0 dacdc474 ad6883d4 36d125b8 ad6883d4",
-        "8f2fe3e2 28d32cb5 796f167e 19472063 c7b28f80 caa6b9fd fe3f9bb4 3738918e 0f4facb0 dacdc474 6c1fcd3c ab9534ae ad6883d4",
-        "8f2fe3e2 28d32cb5 4569e901 19472063 c7b28f80 2cd6f28e fe3f9bb4 a6743132 0f4facb0 dacdc474 6c1fcd3c ab9534ae d592308d",
-    ];
-    assert_eq!([CircuitVersion::V0, CircuitVersion::V1, CircuitVersion::LATEST].map(digests), pinned);
+fn the_circuits_keep_their_graphs() {
+    let pinned = "8f2fe3e2 28d32cb5 4569e901 19472063 c7b28f80 2cd6f28e fe3f9bb4 a6743132 0f4facb0 dacdc474 6c1fcd3c ab9534ae d592308d";
+    assert_eq!(digests(), pinned);
 }

@@ -56,7 +56,7 @@ impl Program {
 
     /// How many nodes are indexed.
     fn indexes(&self) -> usize {
-        let circuit = wiring::wire(&self.plan, &[], WORKERS, CircuitVersion::LATEST, &mut Dictionary::default());
+        let circuit = wiring::wire(&self.plan, &[], WORKERS, &mut Dictionary::default());
         let sides = circuit.nodes.iter().filter_map(|placed| match placed.node {
             Node::Join(left, right, _) => Some([left, right]),
             _ => None,

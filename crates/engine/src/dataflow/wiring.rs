@@ -25,38 +25,10 @@ use super::{
     tuple::Layout,
 };
 
-/// A way to wire plans. Timely's messages name operators by number, so all workers of a group must use the same. A release
-/// that adds, removes or reorders a node of any plan needs a new one, and a test pins the graph of each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CircuitVersion {
-    /// That of releases 0.2.0 and 0.3.0, which add up no rows before a range.
-    V0 = 0,
-    /// That of release 0.4.0, for a group that is being upgraded. Its counts can wrap.
-    V1 = 1,
-    /// Each side of a join is a set, and rules share the rows that wait for a range after a filter.
-    V2 = 2,
-}
-
-impl CircuitVersion {
-    /// What a group uses unless one of its workers does not know it.
-    pub const LATEST: CircuitVersion = CircuitVersion::V2;
-
-    /// The latest of those that a worker knows, given the number of its own latest.
-    pub fn known_up_to(number: u32) -> CircuitVersion {
-        if number < CircuitVersion::V2 as u32 { CircuitVersion::V1 } else { CircuitVersion::V2 }
-    }
-}
-
 /// The circuit with which each of so many workers evaluates a plan. Its constants are entered in the dictionary.
-pub fn wire(
-    plan: &Plan,
-    overlapping: &[RelationId],
-    workers: u32,
-    version: CircuitVersion,
-    dictionary: &mut Dictionary,
-) -> Circuit {
+pub fn wire(plan: &Plan, overlapping: &[RelationId], workers: u32, dictionary: &mut Dictionary) -> Circuit {
     let (circuit, relations) = (Circuit::new(workers), vec![None; plan.relations.len()]);
-    let mut wiring = Wiring { plan, overlapping, version, dictionary, circuit, relations, uses: Vec::new() };
+    let mut wiring = Wiring { plan, overlapping, dictionary, circuit, relations, uses: Vec::new() };
     plan.strata.iter().for_each(|stratum| wiring.stratum(stratum));
     for (output, _) in plan.outputs() {
         let (rows, _) = wiring.relation(output);
@@ -69,7 +41,6 @@ pub fn wire(
 struct Wiring<'a> {
     plan: &'a Plan,
     overlapping: &'a [RelationId],
-    version: CircuitVersion,
     dictionary: &'a mut Dictionary,
     circuit: Circuit,
     /// The derived relations so far.
@@ -236,7 +207,7 @@ impl Wiring<'_> {
                 rows.bind(*variable, register, true);
             }
             Literal::Range(range) => {
-                if rows.find(range.variable).is_none() && self.version > CircuitVersion::V0 {
+                if rows.find(range.variable).is_none() {
                     self.make_final(&mut rows);
                 }
                 apply_range(&mut rows, range);
@@ -252,7 +223,6 @@ impl Wiring<'_> {
     fn make_final(&mut self, rows: &mut Operand) {
         let may_drop = !rows.steps.iter().all(|step| matches!(step, Step::Load(..)));
         if let Source::Rows(node) = &mut rows.source
-            && !(may_drop && self.version == CircuitVersion::V1)
             && !self.circuit[*node].is_final
             && !self.circuit[*node].looped
         {
@@ -304,10 +274,8 @@ impl Wiring<'_> {
 
     /// One side of a join, which is made a set again if it has lost columns.
     fn side(&mut self, rows: Operand, key: &[Variable]) -> Keyed {
-        let unjoined = matches!(rows.source, Source::Rows(node) if !self.circuit[node].looped);
         let keyed = self.keyed(rows, Some(key));
-        let may_stay_bag = self.version < CircuitVersion::V2 && !unjoined;
-        if keyed.counts == Counts::Bag && !may_stay_bag { self.distinct(keyed) } else { keyed }
+        if keyed.counts == Counts::Bag { self.distinct(keyed) } else { keyed }
     }
 
     fn join(&mut self, left: Operand, right: Operand) -> Operand {

@@ -51,7 +51,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::LatestWrite(write) => Reply::LatestWrite(write),
         log::Reply::Hold(hold) => Reply::Hold(hold),
         log::Reply::Page(page) => Reply::Page(page),
-        log::Reply::Version(version) => Reply::Version(Some(version)),
+        log::Reply::Version(version) => Reply::Version(version),
         log::Reply::Created(_) => Reply::Registered { created: true },
         log::Reply::Same(_) => Reply::Registered { created: false },
         log::Reply::Listed { queries, more } => Reply::Listed { queries, more },

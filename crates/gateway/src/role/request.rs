@@ -38,7 +38,7 @@ pub enum Request {
         /// Its rows must fit the source's schema.
         batch: Batch,
     },
-    /// From format 8: asks what the producers that hold a source wait for: [`Reply::Hold`].
+    /// Asks what the producers that hold a source wait for: [`Reply::Hold`].
     Hold(SourceId),
     /// Asks where a producer left off: [`Reply::LatestWrite`].
     LatestWrite {
@@ -188,8 +188,8 @@ pub enum Reply {
     Hold(Hold),
     /// Some of a source's log.
     Page(Page),
-    /// The version of a query's name. There is none before format 7.
-    Version(Option<QueryVersion>),
+    /// The version of a query's name.
+    Version(QueryVersion),
     /// The query exists, with this text.
     Registered {
         /// Whether it is new.

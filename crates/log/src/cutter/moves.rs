@@ -273,7 +273,7 @@ impl<'a> Plan<'a> {
     fn bytes_needed_by(&self, server: NodeId) -> u64 {
         let NodeKind::Log { logs } = &self.layout.node(server).kind else { return 0 };
         let others = logs.first().into_iter().flat_map(|&log| self.layout.copies(log)).filter(|&other| other != server);
-        // A replica of an earlier version reports no need.
+        // A replica that has yet to report has no need.
         others.map(|other| self.disk_of(other).needed).filter(|&needed| needed > 0).min().unwrap_or(0)
     }
 

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Catalog, RevisionId, numbering::Ids};
 use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT};
 
+const FORMATS_OF_0_2: std::ops::RangeInclusive<u32> = 4..=6;
+
 #[derive(Serialize, Deserialize)]
 struct StoredNetwork {
     definition: Arc<Definition>,
@@ -97,6 +99,18 @@ impl Catalog {
         })
     }
 
+    /// Refuses rules to which the version that stored them, in this format, gave another meaning. Answers would change with no diff.
+    pub fn check_meaning(&self, format: u32) -> Result<(), Fatal> {
+        let mut revisions = self.all_revisions().filter(|_| FORMATS_OF_0_2.contains(&format));
+        revisions.try_for_each(|revision| revision.network.definition.check_as_in_0_2()).map_err(|errors| {
+            Fatal::config(format!(
+                "version 0.2.0 runs these atoms as the test, and this one would read the relation. Start version 0.2.0 again, \
+                 or restore the backup with it, `apply` rules in which the relation has another name, wait for the retention, \
+                 and then upgrade\n\n{errors}"
+            ))
+        })
+    }
+
     fn compile(mut stored: Catalog<StoredNetwork>, known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         // All hosts have then changed their build together, as this one talks to none that sends an earlier format.
         stored.format = stored.format.max(OLDEST_SPOKEN_FORMAT);
@@ -115,5 +129,23 @@ impl Catalog {
             let limits = known.map(|known| known.network().limits).unwrap_or_default();
             Ok(Arc::new(Network { limits, ..ids.restore(&checked, &stored.past.sources) }))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Layout, Placement};
+
+    #[test]
+    fn rules_that_version_0_2_reads_otherwise_are_refused_if_that_has_stored_them() {
+        let rules =
+            ".decl cidr_contains(a: symbol, b: symbol) .decl r(a: symbol) .output r r(a) :- cidr_contains(a, a).";
+        let text = "[sources.s]\nschema = 's.dl'\n[programs.p]\nrules = 'p.dl'";
+        let network =
+            Network::check(&Definition::new(text, [("s.dl", ".decl r(x: number)"), ("p.dl", rules)])).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let catalog = Catalog::first(network, layout);
+        assert_eq!([3, 4, 6, 7].map(|format| catalog.check_meaning(format).is_ok()), [true, false, false, true]);
     }
 }

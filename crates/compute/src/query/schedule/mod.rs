@@ -337,7 +337,7 @@ impl Tenants {
         self.history.review_reserve(|| self.backlog.slowest().0);
     }
 
-    /// Drops some queries' diffs up to these cuts, ahead of the floor. From format 8 the registry has sealed those.
+    /// Drops some queries' diffs up to these cuts, ahead of the floor. The registry has sealed those.
     pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)]) {
         if let Some(tenant) = self.tenants.get_mut(&id) {
             cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, &mut self.history));

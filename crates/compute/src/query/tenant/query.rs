@@ -66,7 +66,7 @@ impl Query {
         self.unsaved().filter(|&acked| acked >= self.since)
     }
 
-    /// The same, if the diffs that lead back to that answer were dropped without a seal, as before format 8.
+    /// The same, if the diffs that lead back to that answer are lacking without a seal, as in an evaluator that has missed a gap.
     pub(crate) fn unsavable(&self) -> Option<Cut> {
         self.unsaved().filter(|acked| (self.sealed..self.trimmed).contains(acked))
     }

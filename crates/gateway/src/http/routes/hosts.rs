@@ -10,7 +10,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::{ErrorCode, Join, Membership, Shards, status};
 use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
 use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, FORMAT, Host, HostChange, HostError, Layout, Member};
+use cutwater_topology::{Catalog, Host, HostChange, HostError, Layout, Member};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -93,14 +93,6 @@ pub(super) async fn drain(
     PathParameter(name): PathParameter<String>,
     QueryString(condition): QueryString<Condition>,
 ) -> Result<StatusCode, HttpError> {
-    let catalog = app.catalog();
-    if catalog.format < FORMAT {
-        let hosts = describe_hosts(&catalog, &super::status::fetch(&app).await?);
-        let live = hosts.iter().find(|host| host.name == name && host.health != status::HostHealth::Silent);
-        if let Some(last) = live.filter(|host| host.has_last_hold(&hosts, catalog.format)) {
-            return Err(Refusal::new(ErrorCode::HostConflict, last.explain_last_hold(catalog.format)).into());
-        }
-    }
     change(&app, &operator, condition, |_| HostChange::Drain(name.clone())).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -31,8 +31,6 @@ use crate::{
 
 /// A query's text is written in parts of this size.
 const TEXT_BYTES: usize = 1 << 10;
-/// It sorts after any name that a query may have.
-const AFTER_EVERY_NAME: &str = "~";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -66,13 +64,11 @@ pub(super) async fn read_version(
     Owner { tenant, .. }: Owner,
     PathParameter(name): PathParameter,
 ) -> Result<Json<NameVersion>, HttpError> {
-    // Clients cannot tell this from a gateway of an earlier build, and need not.
-    let none = || Refusal::new(ErrorCode::UnknownPath, "names have versions once format 7 is in force");
-    let QueryVersion { requests, query } = version(&app, &tenant, &query_name(&name)?).await?.ok_or_else(none)?;
+    let QueryVersion { requests, query } = version(&app, &tenant, &query_name(&name)?).await?;
     Ok(Json(NameVersion { version: format!("{requests}.{}", query.map_or(0, |id| id.0)), exists: query.is_some() }))
 }
 
-async fn version(app: &AppState, tenant: &str, name: &str) -> Result<Option<QueryVersion>, Refusal> {
+async fn version(app: &AppState, tenant: &str, name: &str) -> Result<QueryVersion, Refusal> {
     match app.role.call(Request::Version { tenant: tenant.into(), name: name.into() }).await {
         Reply::Version(version) => Ok(version),
         other => Err(other.into_refusal()),
@@ -94,14 +90,7 @@ async fn change(
         return Ok(app.role.call(request.at(Some(given))).await);
     }
     let present = version(app, tenant, name).await?;
-    if present.is_none() {
-        // Before format 7 there is no version to read. Another read finds a stall that has begun, if not one that is to come.
-        let nothing = Request::List { tenant: tenant.into(), after: Some(AFTER_EVERY_NAME.into()), bytes: 0 };
-        if let Reply::Refused(refusal) = app.role.call(nothing).await {
-            return Err(refusal);
-        }
-    }
-    match app.role.call(request.at(present)).await {
+    match app.role.call(request.at(Some(present))).await {
         // Only the client can tell whether it still means it.
         Reply::Refused(refusal) if refusal.code == ErrorCode::VersionConflict => {
             Err(Refusal::new(ErrorCode::Unavailable, "another request for this name came between; send this one again"))
