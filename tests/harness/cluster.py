@@ -108,6 +108,9 @@ class Cluster:
         """Starts the hosts, and waits until a gateway is ready."""
         for host in range(1, self.hosts + 1):
             self.launch(host)
+        self.wait_until_ready()
+
+    def wait_until_ready(self) -> None:
         if not wait_for(lambda: self.urls() and self.once(None, "GET", "/readyz")[0] == 200, 120):
             raise HarnessError("the cluster did not start: " + self.log()[-1000:])
 
