@@ -18,7 +18,7 @@ class Operator:
 
     def __init__(self, workload, options):
         self.workload, self.names, self.patience = workload, options.revisions, options.patience
-        for before, name in zip([FIRST_NETWORK, *self.names], self.names):
+        for before, name in zip([FIRST_NETWORK, *self.names], self.names, strict=False):
             if name == before:
                 raise AuditError(f"applying {name} when it is in force would make no revision")
             workload.revision(name)
@@ -36,14 +36,24 @@ class Operator:
             yield (applied := self.apply(cluster, name))
             if "cut" not in applied:
                 return
-            say(f"revision {applied['revision']} ({name}): cut {applied['cut']}, {applied['end'] - applied['start']:.1f} s")
+            say(
+                f"revision {applied['revision']} ({name}): cut {applied['cut']}, "
+                f"{applied['end'] - applied['start']:.1f} s"
+            )
 
     def apply(self, cluster, name):
         """Runs the command again until it succeeds, as an operator would whom a fault has cut off."""
         start, errors = time.time(), []
         while (left := start + self.patience - time.time()) > 0:
-            command = [cluster.binary, "apply", self.workload.revision(name).path,
-                       "--url", ",".join(cluster.urls()), "--secret-file", cluster.data / "secret"]
+            command = [
+                cluster.binary,
+                "apply",
+                self.workload.revision(name).path,
+                "--url",
+                ",".join(cluster.urls()),
+                "--secret-file",
+                cluster.data / "secret",
+            ]
             try:
                 done = subprocess.run(command, capture_output=True, text=True, timeout=left)
             except subprocess.TimeoutExpired:
