@@ -6,6 +6,9 @@ With `cutwater demo` running, and the client installed:
 
 Kill it whenever you like. An event's actions and its cursor are stored in one transaction, so it starts again after the
 last event that took effect. The table `actions` is an outbox, from which firewalls would be changed in order.
+
+Several may run on one database, as in a rolling deployment. That transaction takes effect only if the stored cursor is
+still the one that the event follows, so one agent acts on each event, and the others go on from where it has come.
 """
 
 import argparse
@@ -19,27 +22,33 @@ from cutwater import Client, Error, Event, Refused, Unavailable
 QUERY = "alarms"
 TIMEOUT = 5.0
 """After so many seconds without the cluster, the agent says so, and goes on trying."""
+LOCK_TIMEOUT = 60.0
+"""For so many seconds it waits for the transaction of another agent."""
 PASSING_QUOTAS = ("too_many_connections", "too_many_requests", "too_many_streams")
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS quarantined (vm TEXT, port INTEGER, PRIMARY KEY (vm, port));
 CREATE TABLE IF NOT EXISTS actions (id INTEGER PRIMARY KEY, cut INTEGER, action TEXT, vm TEXT, port INTEGER);
 CREATE TABLE IF NOT EXISTS applied (id INTEGER PRIMARY KEY CHECK (id = 1), cursor TEXT);
+INSERT OR IGNORE INTO applied VALUES (1, NULL);
 """
 
 
-def apply(db: sqlite3.Connection, event: Event) -> None:
+def apply(db: sqlite3.Connection, stored: str | None, event: Event) -> bool:
+    """Acts on an event, unless another agent has moved the cursor on from `stored`."""
     begun, ended = event.changes[QUERY].insert, event.changes[QUERY].delete
-    if event.kind == "snapshot":
-        held = frozenset(db.execute("SELECT vm, port FROM quarantined"))
-        begun, ended = begun - held, held - begun
-    actions = [("release", *row) for row in sorted(ended)] + [("quarantine", *row) for row in sorted(begun)]
     with db:
+        if not db.execute("UPDATE applied SET cursor = ? WHERE cursor IS ?", (event.cursor, stored)).rowcount:
+            return False
+        if event.kind == "snapshot":
+            held = frozenset(db.execute("SELECT vm, port FROM quarantined"))
+            begun, ended = begun - held, held - begun
+        actions = [("release", *row) for row in sorted(ended)] + [("quarantine", *row) for row in sorted(begun)]
         db.executemany("DELETE FROM quarantined WHERE vm = ? AND port = ?", ended)
         db.executemany("INSERT INTO quarantined VALUES (?, ?)", begun)
         db.executemany("INSERT INTO actions VALUES (NULL, ?, ?, ?, ?)", [(event.cut, *action) for action in actions])
-        db.execute("REPLACE INTO applied (id, cursor) VALUES (1, ?)", (event.cursor,))
     for action in actions:
         print(f"cut {event.cut}:", *action, flush=True)
+    return True
 
 
 def acknowledge(client: Client, cursor: str) -> bool:
@@ -54,30 +63,33 @@ def acknowledge(client: Client, cursor: str) -> bool:
 
 
 def stored_cursor(db: sqlite3.Connection) -> str | None:
-    cursor: str | None = (db.execute("SELECT cursor FROM applied").fetchone() or (None,))[0]
+    cursor: str | None = db.execute("SELECT cursor FROM applied").fetchone()[0]
     return cursor
 
 
-def follow(client: Client, db: sqlite3.Connection) -> None:
-    cursor = stored_cursor(db)
+def follow(client: Client, db: sqlite3.Connection, gone: str | None) -> None:
+    """Goes on from the stored cursor, or from a snapshot if that is `gone`, until another agent overtakes it."""
+    stored = stored_cursor(db)
+    after = None if stored == gone else stored
     # It may have been killed between storing this and saying so.
-    is_acknowledged = not cursor or acknowledge(client, cursor)
-    for event in client.watch(QUERY, after=cursor):
-        if event.kind != "progress":
-            apply(db, event)
-            # Now the cursor stays good however long the agent is away.
-            is_acknowledged = acknowledge(client, event.cursor)
-        elif not is_acknowledged and (is_acknowledged := acknowledge(client, event.cursor)):
-            # The stored cursor has expired, and the next alarm may be days away.
-            apply(db, event)
+    is_acknowledged = not after or acknowledge(client, after)
+    for event in client.watch(QUERY, after=after):
+        # Progress is stored only if the stored cursor has expired, as the next alarm may be days away.
+        if event.kind == "progress" and (is_acknowledged or not acknowledge(client, event.cursor)):
+            continue
+        if not apply(db, stored, event):
+            return
+        stored = event.cursor
+        # Now the cursor stays good however long the agent is away.
+        is_acknowledged = event.kind == "progress" or acknowledge(client, stored)
 
 
 def run(client: Client, db: sqlite3.Connection) -> None:
     db.executescript(SCHEMA)
-    doubted = None
+    doubted = gone = None
     while True:
         try:
-            follow(client, db)
+            follow(client, db, gone)
         except Unavailable as error:
             print(f"still trying: {error}", file=sys.stderr)
         except Refused as refusal:
@@ -90,8 +102,7 @@ def run(client: Client, db: sqlite3.Connection) -> None:
             elif refusal.code == "cursor_gone":
                 # What happened since is lost, but a snapshot of the present says what is left to do.
                 print(f"alarms may have been missed: {refusal}", file=sys.stderr)
-                with db:
-                    db.execute("UPDATE applied SET cursor = NULL")
+                gone = doubted
             else:
                 raise
 
@@ -104,7 +115,7 @@ def main() -> None:
     token = os.environ.get("CUTWATER_TOKEN") or parser.error("set CUTWATER_TOKEN to what `cutwater token` prints")
     try:
         with Client(arguments.url, token, timeout=TIMEOUT) as client:
-            run(client, sqlite3.connect(arguments.database))
+            run(client, sqlite3.connect(arguments.database, timeout=LOCK_TIMEOUT))
     except (Error, ValueError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:
