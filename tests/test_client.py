@@ -62,12 +62,11 @@ def test_a_write_whose_answer_is_lost_is_applied_once(demo):
     assert producer.write(insert=ROUTE) == 3
 
 
-def test_a_write_that_was_given_up_can_be_repeated(demo):
+def test_a_write_that_was_given_up_can_be_repeated_under_its_name_and_seq(demo):
     with relay(demo.gateways[0], until=b"HTTP/1.1 200") as lossy:
-        impatient = Client(lossy, demo.token("source:infra"), timeout=0).producer("infra", "ingest")
-        for _ in range(2):
-            with pytest.raises(Unavailable, match="is the cluster up"):
-                impatient.write(insert=ROUTE)
+        impatient = Client(lossy, demo.token("source:infra"), timeout=0).producer("infra", "ingest", seq=0)
+        with pytest.raises(Unavailable, match="is the cluster up"):
+            impatient.write(insert=ROUTE)
     assert impatient.seq == 1
     assert demo.client("source:infra").producer("infra", "ingest", seq=0).write(insert=ROUTE) == 2
 
@@ -101,7 +100,7 @@ def test_a_client_that_was_told_of_one_gateway_learns_of_the_other(demo):
     with pytest.raises(Unavailable) as left:
         producer.write(delete=ROUTE)
     assert not isinstance(left.value.__cause__, httpx.TimeoutException)
-    assert producer.write(delete=ROUTE) == producer.seq + 1
+    assert left.value.receipt.result() == producer.seq + 1
 
 
 def test_a_watch_leaves_a_gateway_that_is_slow_but_never_silent(demo):

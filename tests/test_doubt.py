@@ -104,60 +104,6 @@ def proxy(demo):
         yield proxy
 
 
-def test_an_equal_write_is_a_retry_only_while_the_first_stands(demo, proxy):
-    producer = proxy.client("source:infra", timeout=0).producer("infra")
-
-    def give_up(*numbers):
-        proxy.otherwise = drop
-        for number in numbers:
-            with pytest.raises(Unavailable) as outage:
-                producer.write(insert=row(number))
-        proxy.otherwise = forward
-        return outage.value
-
-    give_up(2, 3)
-    assert [producer.write(insert=row(number)) for number in (2, 3)] == [2, 3]
-
-    give_up(4)
-    assert (producer.send(delete=row(4)).result(), producer.write(insert=row(4))) == (5, 6)
-
-    receipt = give_up(7).receipt
-    producer.flush()
-    demo.infra().write(delete=row(7))
-    with pytest.raises(cutwater.Ambiguous):
-        producer.write(insert=row(7))
-    assert (receipt.result(), producer.write(insert=row(7))) == (7, 9)
-
-
-@pytest.mark.parametrize("asks_receipt", [True, False])
-def test_an_equal_write_within_an_outage_is_not_confirmed_if_the_first_was_undone_before_it(proxy, asks_receipt):
-    producer = proxy.client("source:infra", timeout=0).producer("infra")
-
-    def give_up(*writes):
-        proxy.otherwise = drop
-        receipts = [pytest.raises(Unavailable, producer.write, **write).value.receipt for write in writes]
-        proxy.otherwise = forward
-        return receipts
-
-    retried = give_up({"insert": row(2)}, {"insert": row(3)}, {"insert": row(2)}, {"delete": row(2)})
-    assert [receipt.result() for receipt in retried] == [2, 3, 2, 4]
-
-    *_, last = give_up({"insert": row(5)}, {"delete": row(5)}, {"insert": row(5)})
-    with pytest.raises(cutwater.Ambiguous) as ambiguous:
-        last.result() if asks_receipt else producer.flush()
-    assert (ambiguous.value.receipt.result(), producer.write(insert=row(5))) == (5, 7)
-    producer.flush()
-
-
-def test_a_producer_writes_through_a_gateway_that_does_not_know_consecutive(proxy):
-    def old_gateway(_):
-        problem = {"status": 400, "code": "bad_body", "detail": "unknown field `consecutive`, expected one of"}
-        return httpx.Response(400, json=problem, headers={"content-type": "application/problem+json"})
-
-    producer, proxy.faults = proxy.client("source:infra").producer("infra"), [forward, mute, old_gateway]
-    assert [producer.write(insert=row(number)) for number in (2, 3, 4)] == [2, 3, 4]
-
-
 def test_a_row_that_is_no_sequence_of_values_is_not_written_as_one(proxy):
     producer = proxy.client("source:infra").producer("infra")
     for mistake in ({"tenant": "acme", "vm": "a", "port": 1}, {"acme", "a", 1}, b"abc"):

@@ -83,10 +83,11 @@ def test_a_batch_that_was_given_up_is_sent_again_unchanged_though_more_has_come_
     tokens = iter([good, demo.token("source:infra", "0s")])
     with relay(demo.gateways[0], until=b"HTTP/1.1 200") as lossy:
         producer = Client([lossy, demo.gateways[1]], token).producer("infra")
+        first = producer.send(**numbered(2))
         with pytest.raises(Unavailable, match="expired"):
-            producer.write(**numbered(2))
+            first.result()
     receipt = producer.send(**numbered(3))
-    assert (producer.write(**numbered(2)), receipt.result()) == (2, 3)
+    assert (first.result(), receipt.result()) == (2, 3)
     assert logged(demo)[0] == [2, 3]
 
 

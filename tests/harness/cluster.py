@@ -131,6 +131,14 @@ class Cluster:
                     os.kill(pid, signal.SIGKILL)
             up.wait()
 
+    def restore(self, backup: Path) -> None:
+        """Stops all hosts, and starts them again from a backup."""
+        self.stop()
+        for host in range(1, self.hosts + 1):
+            shutil.rmtree(self.data(host))
+            subprocess.run([self.binary, "restore", backup, "--data", self.data(host)], check=True, capture_output=True)
+        self.start()
+
     def nodes(self, role: str | None = None, host: int | None = None) -> list[Node]:
         """The entries of nodes.json, on one host or on all that run."""
         listings = [self.data(n) / "nodes.json" for n in ([host] if host else self.ups)]

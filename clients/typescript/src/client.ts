@@ -1,6 +1,6 @@
 /** Writing, querying and watching. */
 
-import { guardingRows, latestWrite, noteFailure } from "./delivery.js";
+import { latestWrite } from "./delivery.js";
 import {
   type Answer,
   type Explanation,
@@ -91,13 +91,16 @@ export class Client {
 
   /** A writer to a source. */
   producer(source: string, options: ProducerOptions = {}): Producer {
-    const written = Math.min(options.seq ?? 0, this.#latestSeqs.get(JSON.stringify([source, options.name])) ?? 0);
+    const written = Math.min(
+      options.seq ?? Infinity,
+      this.#latestSeqs.get(JSON.stringify([source, options.name])) ?? 0,
+    );
     return new Producer(this.#gateways, this.#unfinished, source, options, written);
   }
 
   /** Where the producer of this name left off, if it has written. */
   async latestWrite(source: string, producer: string, { signal }: CallOptions = {}): Promise<LatestWrite | undefined> {
-    const latest = await guardingRows(() => latestWrite(this.#gateways, source, producer, { signal }));
+    const latest = await latestWrite(this.#gateways, source, producer, { signal });
     this.#latestSeqs.set(JSON.stringify([source, producer]), latest?.seq ?? 0);
     return latest;
   }
@@ -105,25 +108,25 @@ export class Client {
   /** Registers a query. It is no error if the same one exists. */
   async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<void> {
     const body = { type: "text/plain", text: rules };
-    await guardingRows(() => this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal }));
+    await this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
   }
 
   /** The rules of each query, by its name. */
   async queries({ signal }: CallOptions = {}): Promise<Map<string, string>> {
-    const listed = await guardingRows(() => this.#gateways.send({ method: "GET", path: "queries", signal }));
+    const listed = await this.#gateways.send({ method: "GET", path: "queries", signal });
     return new Map((JSON.parse(listed) as { name: string; text: string }[]).map(({ name, text }) => [name, text]));
   }
 
   /** Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it. */
   async removeQuery(name: string, { signal }: CallOptions = {}): Promise<void> {
     const path = `queries/${segment(name)}`;
-    await guardingRows(() => this.#changeQuery({ method: "DELETE", path, signal }).catch(ignore("unknown_query")));
+    await this.#changeQuery({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
   }
 
   /** A query's answer. It is no older than any that was served before. */
   async answer(name: string, options: SnapshotOptions = {}): Promise<Answer> {
     const path = `queries/${segment(name)}/answer?${new URLSearchParams(snapshotParameters(options))}`;
-    return readAtCut(await guardingRows(() => this.#gateways.send({ method: "GET", path, signal: options.signal })));
+    return readAtCut(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
   }
 
   /** Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources. */
@@ -131,7 +134,7 @@ export class Client {
     const text = JSON.stringify({ row: [], ...options }).replace("[]", () => `[${row.map(stringifyValue).join()}]`);
     const body = { type: "application/json", text };
     const path = `queries/${segment(name)}/why`;
-    return readAtCut(await guardingRows(() => this.#gateways.send({ method: "POST", path, body, signal })));
+    return readAtCut(await this.#gateways.send({ method: "POST", path, body, signal }));
   }
 
   /**
@@ -147,18 +150,6 @@ export class Client {
     if (names.some((name) => name.includes(","))) {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
-    try {
-      return yield* this.#watch(names, options);
-    } catch (error) {
-      if (!options.signal?.aborted) noteFailure();
-      throw error;
-    }
-  }
-
-  async *#watch<Query extends string>(
-    names: readonly Query[],
-    options: WatchOptions,
-  ): AsyncGenerator<WatchEvent<Query>, never> {
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
     const place = new Place(options.after);
     for (let resumes = false; ; resumes = true) {
@@ -188,17 +179,15 @@ export class Client {
     const body = { type: "application/json", text: JSON.stringify({ queries: [queries].flat(), cursor }) };
     // A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
     const verdicts = [queries].flat().length > 1 ? [] : undefined;
-    await guardingRows(() => this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts));
+    await this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts);
     for (const name of [queries].flat()) this.#acknowledged.set(name, cursor);
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
   async #changeQuery(call: Call): Promise<void> {
     for (;;) {
-      const asking = this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
-      // A cluster has no versions before format 7.
-      const known = await asking.catch(ignore("unknown_path"));
-      const path = known ? `${call.path}?version=${(JSON.parse(known) as { version: string }).version}` : call.path;
+      const known = await this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
+      const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}`;
       if (await this.#gateways.change({ ...call, path }).then(() => true, ignore("version_conflict"))) return;
     }
   }

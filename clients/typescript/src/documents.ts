@@ -65,6 +65,8 @@ export interface LatestWrite {
   readonly seq: number;
   readonly position: number;
   readonly checkpoint: string | null;
+  /** Whether the producer has yet to end a transaction that it sends in parts. */
+  readonly continued?: true;
 }
 
 type AsSent<Document> = Omit<Document, "time"> & { time: string };

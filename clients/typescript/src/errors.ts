@@ -69,15 +69,15 @@ export class InDoubt extends CutwaterError {
   override name = "InDoubt";
 }
 
-/** A `write` equals one that was `Unavailable`, and it matters whether it is a retry. The call wrote nothing. */
-export class Ambiguous extends CutwaterError {
-  override name = "Ambiguous";
+/** An earlier `write` has ended without its outcome, and nobody has asked for that since. Nothing was queued. */
+export class Unresolved extends CutwaterError {
+  override name = "Unresolved";
 
   /** The receipt is that of the earlier write. */
   constructor(readonly receipt: Receipt) {
     super(
-      "an equal write was Unavailable and was written, and may have been undone since; " +
-        "if this is its retry, call `receipt.position()`, and if not, call that and then write again",
+      "an earlier write has ended without its outcome, and is still tried, so do not write it again; " +
+        "first wait for it, by `receipt.position()` or `flush()`",
     );
   }
 }

@@ -22,6 +22,14 @@ export const MAX_PAUSE_MS = 250;
 /** The refusals that the registry itself gives, knowing of all attempts that have taken effect. */
 const VERDICTS = ["cursor_gone", "query_conflict", "too_many_queries", "unknown_query"];
 
+const TARGET_BYTES = 64 << 10;
+/** As a gateway refuses it. That closes the connection, so its answer may never be read. */
+const TOO_LONG = {
+  code: "bad_request",
+  status: 414,
+  detail: "a request's target may be 64 KiB; divide a watch of so many names among several",
+};
+
 export type Token = string | (() => string | Promise<string>);
 
 export interface Call {
@@ -132,6 +140,7 @@ export class Gateways {
 
   /** Makes at least as many attempts as it knows gateways. `accept` takes over the attempt that succeeds. */
   async #retry<T>(call: Call, accept: (response: Response, attempt: Attempt, by: Gateway) => Promise<T>): Promise<T> {
+    if (call.path.length > TARGET_BYTES) throw new Refused(TOO_LONG);
     const began = performance.now();
     let location = "";
     for (let attempts = 1; ; attempts++) {
@@ -204,13 +213,14 @@ function pause(): Promise<void> {
 
 /** `Refused` if the response is final, and another error if the request is to be sent again. */
 async function failure(response: Response, attempt: Attempt): Promise<Error> {
-  const { status, url } = response;
+  const { status, statusText, url } = response;
   const text = await attempt.text(response);
   if (status === 307 || response.type === "opaqueredirect") return new Redirected("it is slow, or far from here");
+  const detail = `${url.split("?")[0]} answers ${status} ${statusText}, as no gateway would, but a proxy may`;
   const problem: Problem =
     response.headers.get("content-type") === "application/problem+json"
       ? (JSON.parse(text) as Problem)
-      : { code: "not_a_gateway", detail: `${url} answers ${status}, as no gateway would`, status };
+      : { code: "not_a_gateway", detail, status };
   return status >= 500 || status === 408 ? new Error(problem.detail) : new Refused(problem);
 }
 

@@ -15,7 +15,7 @@ export type {
   Value,
   WatchEvent,
 } from "./documents.js";
-export { Aborted, Ambiguous, CutwaterError, InDoubt, Refused, Unavailable } from "./errors.js";
+export { Aborted, CutwaterError, InDoubt, Refused, Unavailable, Unresolved } from "./errors.js";
 export type { RuleError } from "./errors.js";
-export type { Rows, Transaction } from "./delivery.js";
+export type { Collection, Rows, Transaction } from "./transaction.js";
 export type { Producer, ProducerOptions, Receipt } from "./producer.js";

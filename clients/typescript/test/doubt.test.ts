@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Ambiguous, Client, InDoubt, Refused, type Transaction, Unavailable } from "cutwater";
+import { Client, InDoubt, Refused, type Transaction, Unavailable, Unresolved } from "cutwater";
 import { Cluster, item, ITEMS, waitFor } from "./cluster.js";
 
 type Send = () => Promise<Response>;
@@ -40,51 +40,41 @@ const failure = (call: Promise<unknown>) =>
     (error: Unavailable) => error,
   );
 
-test("an equal write is a retry while the first stands, new if its producer has undone that, and else ambiguous", async (t) => {
-  const [cluster, network] = [await Cluster.start(t), faulty()];
-  const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
-  const giveUp = async (n: number) => {
-    network.otherwise = drop;
-    const { receipt } = await failure(producer.write({ insert: item(n) }));
-    network.otherwise = pass;
-    return receipt;
-  };
-  await giveUp(1);
-  assert.equal(await producer.write({ insert: item(2) }), 2);
-  assert.equal(await producer.write({ insert: item(1) }), 1);
+for (const [outage, fault] of Object.entries({ "is not written": drop, "is written": mute })) {
+  for (const by of ["receipt", "flush"]) {
+    test(`after a write that ${outage} in an outage, nothing is queued until its ${by} has told`, async (t) => {
+      const [cluster, network] = [await Cluster.start(t), faulty()];
+      const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
+      const first = { insert: item(1), checkpoint: "a" };
+      const isRefused = async () => {
+        for (const transaction of [first, { insert: item(9) }]) {
+          await assert.rejects(producer.write(transaction), Unresolved);
+          await assert.rejects(producer.send(transaction), Unresolved);
+        }
+      };
+      network.otherwise = fault;
+      const { receipt } = await failure(producer.write(first));
+      const resolve = () => (by === "flush" ? producer.flush() : receipt!.position());
+      await assert.rejects(resolve(), Unavailable);
+      await isRefused();
+      network.otherwise = pass;
+      await waitFor(async () => (await cluster.log()).length > 0);
+      await isRefused();
+      await resolve();
+      assert.deepEqual([await receipt!.position(), await producer.write(first)], [1, 2]);
+      assert.deepEqual(await cluster.log(), [1, 1]);
+    });
+  }
+}
 
-  await giveUp(3);
-  const writes = [{ delete: item(3) }, { insert: item(3) }, { delete: item(3) }].map((it) => producer.write(it));
-  assert.deepEqual(await Promise.all(writes), [4, 5, 6]);
-
-  const receipt = await giveUp(7);
-  await producer.flush();
-  await cluster
-    .client("source:shop")
-    .producer("shop")
-    .write({ clear: ["item"] });
-  await assert.rejects(producer.write({ insert: item(7) }), Ambiguous);
-  assert.equal(await receipt?.position(), 7);
-  assert.equal(await producer.write({ insert: item(7) }), 9);
-});
-
-test("an equal write within an outage is not confirmed, if the first was undone before it", async (t) => {
-  const [cluster, network] = [await Cluster.start(t), faulty()];
-  const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
-  const giveUp = async (...transactions: Transaction[]) => {
-    const receipts = [];
-    network.otherwise = drop;
-    for (const transaction of transactions) receipts.push((await failure(producer.write(transaction))).receipt);
-    network.otherwise = pass;
-    return receipts;
-  };
-  const retried = await giveUp({ insert: item(1) }, { insert: item(2) }, { insert: item(1) }, { delete: item(1) });
-  assert.deepEqual(await Promise.all(retried.map((receipt) => receipt?.position())), [1, 2, 1, 3]);
-
-  const [, , last] = await giveUp({ insert: item(4) }, { delete: item(4) }, { insert: item(4) });
-  await assert.rejects(async () => last?.position(), Ambiguous);
-  await giveUp({ insert: item(6) }, { delete: item(6) }, { insert: item(6) });
-  await assert.rejects(producer.flush(), Ambiguous);
+test("a name without a seq continues after its latest write", async (t) => {
+  const cluster = await Cluster.start(t);
+  const job = () => cluster.client("source:shop").producer("shop", { name: "job" });
+  assert.deepEqual([await job().write({ insert: item(1) }), await job().write({ insert: item(1) })], [1, 2]);
+  const producer = job();
+  await Promise.all([2, 3].map((n) => producer.write({ insert: item(n) })));
+  assert.deepEqual([producer.seq, await cluster.log()], [4, [1, 1, 2, 3]]);
+  await assert.rejects(cluster.client("source:other").producer("shop", { name: "job" }).write({}), { status: 403 });
 });
 
 test("a producer writes nothing on a log that has lost its earlier writes", async (t) => {
@@ -121,15 +111,10 @@ test("a mistaken transaction is not written as something else", async (t) => {
   ]) {
     await assert.rejects(producer.write(mistake as Transaction), TypeError);
   }
-  const once = new (class implements Transaction {
-    insert = {
-      item: Object.values(item(1))
-        .flatMap((some) => [...some])
-        .values(),
-    };
+  const fields = new (class implements Transaction {
+    insert = item(1);
   })();
-  assert.equal(await producer.write(once), 1);
-  await assert.rejects(producer.write(once), TypeError);
+  assert.equal(await producer.write(fields), 1);
 });
 
 test("the refusal of a retry is not the outcome, until the first attempt is fenced", async (t) => {
@@ -173,7 +158,6 @@ test("the refusal of a write that was given up is not passed over", async (t) =>
     network.otherwise = drop;
     await assert.rejects(producer.write({ insert: { item: [["too few columns"]] } }), Unavailable);
     network.otherwise = pass;
-    await producer.write({ insert: item(1) });
     await assert.rejects(by === "flush" ? producer.flush() : client.close(), Refused);
     await client.close();
   }
@@ -213,59 +197,28 @@ test("an idle client learns where the gateways have moved", async () => {
   await client.close();
 });
 
-test("a retry with rows that are used up is refused, though they are no iterator", async (t) => {
-  const [cluster, network] = [await Cluster.start(t), faulty()];
-  const producer = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 }).producer("shop");
-  const unread = item(1).item;
-  const transaction = { clear: ["item"], insert: { item: { [Symbol.iterator]: () => unread.splice(0).values() } } };
-  network.otherwise = drop;
-  await assert.rejects(producer.write(transaction), Unavailable);
-  network.otherwise = pass;
-  await assert.rejects(producer.write(transaction), TypeError);
-  await producer.flush();
-});
-
-test("nor does a new wrapper around them empty a relation, whichever call has failed", async (t) => {
-  const client = (await Cluster.start(t)).client("source:shop");
-  const [producer, unread] = [client.producer("shop"), item(1).item];
-  function* wrapper() {
-    yield* unread.splice(0);
-  }
-  const replace = () => producer.write({ clear: ["item"], insert: { item: wrapper() } });
-  // While nothing has failed, no rows are taken at their word.
-  assert.deepEqual([await replace(), await replace()], [1, 2]);
-  unread.push(...item(2).item);
-  await replace();
-  await assert.rejects(client.answer("unknown"), Refused);
-  await assert.rejects(replace(), TypeError);
-  await assert.rejects(replace(), TypeError);
-  assert.equal(await producer.write({ insert: { item: wrapper() } }), 4);
-  assert.equal(await producer.write({ clear: ["item"], insert: { item: [] } }), 5);
-  // An array has replaced the rows that were at stake.
-  assert.equal(await replace(), 6);
-});
-
-test("an equal write is not confirmed once its checkpoint has been replaced", async (t) => {
-  const [cluster, network] = [await Cluster.start(t), faulty()];
-  const client = cluster.client("source:shop", { fetch: network.fetch, timeoutMs: 0 });
-  const producer = client.producer("shop");
-  const giveUp = async (...checkpoints: string[]) => {
-    network.otherwise = drop;
-    for (const checkpoint of checkpoints) await assert.rejects(producer.write({ checkpoint }), Unavailable);
-    network.otherwise = pass;
+test("rows that can be read only once are refused at the first call, and any collection is written", async (t) => {
+  const cluster = await Cluster.start(t);
+  const producer = cluster.client("source:shop").producer("shop");
+  const draining = (unread = item(1).item) => ({ [Symbol.iterator]: () => unread.splice(0).values(), unread });
+  const queue = () =>
+    Object.defineProperty(draining(), "length", {
+      get() {
+        return this.unread.length;
+      },
+    });
+  const generator = function* () {
+    yield* item(1).item;
   };
-  await giveUp("a");
-  assert.equal(await producer.write({ checkpoint: "b" }), 2);
-  assert.equal(await producer.write({ checkpoint: "a" }), 3);
-
-  await giveUp("c", "d");
-  await producer.flush();
-  const ambiguous = await failure(producer.write({ checkpoint: "c" }));
-  assert.ok(ambiguous instanceof Ambiguous);
-  assert.equal(await ambiguous.receipt.position(), 4);
-  assert.equal(await producer.write({ checkpoint: "c" }), 6);
-  assert.equal((await client.latestWrite("shop", producer.name))?.checkpoint, "c");
-
-  await giveUp("e", "f", "e");
-  await assert.rejects(producer.flush(), Ambiguous);
+  const spent = { length: 1, [Symbol.iterator]: () => [].values() };
+  for (const call of ["write", "send"] as const) {
+    for (const rows of [item(1).item.values(), [].values(), generator(), draining(), queue(), spent, "", null]) {
+      await assert.rejects(producer[call]({ clear: ["item"], insert: { item: rows as never } }), TypeError);
+    }
+  }
+  const map = new Map([["item", 3]]);
+  for (const rows of [item(1).item, new Set(item(2).item), map]) await producer.write({ insert: { item: rows } });
+  assert.deepEqual(await cluster.log(), [1, 2, 3]);
+  map.clear();
+  assert.equal(await producer.write({ clear: ["item"], insert: { item: map } }), 4);
 });

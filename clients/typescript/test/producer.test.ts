@@ -31,17 +31,21 @@ test("a write whose answer is lost is applied once", async (t) => {
   assert.equal(faults.cuts, 1);
 });
 
-test("what was given up is sent again unchanged, though more has come up, and a write may be repeated", async (t) => {
+test("what was given up is sent again unchanged, though more has come up", async (t) => {
   const cluster = await Cluster.start(t);
   const faults: Faults = { cutAt: "HTTP/1.1 200" };
   const gateways = [await relay(t, cluster.gateways[0], faults)];
   const producer = cluster.client("source:shop", { gateways, timeoutMs: 0 }).producer("shop");
   const [first] = await Promise.all([1, 2].map((n) => producer.send({ insert: item(n) })));
   await assert.rejects(producer.flush(), Unavailable);
-  await assert.rejects(producer.write({ insert: item(3) }), Unavailable);
   await assert.rejects(producer.write({ insert: item(3) }), /is the cluster up/);
   faults.cutAt = undefined;
-  assert.equal(await waitFor(() => producer.write({ insert: item(3) }).catch(() => 0)), 3);
+  await waitFor(() =>
+    producer.flush().then(
+      () => true,
+      () => false,
+    ),
+  );
   assert.equal(await first?.position(), 1);
   assert.deepEqual(await cluster.log(), [1, 2, 3]);
 });

@@ -21,4 +21,4 @@ pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, Na
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};
 pub use sources::{Batch, BatchWritten, Changes, Logged, ProducerState, Transaction, WriteHeader, Written};
-pub use token::{Grant, Subject, TokenError, Verifier, mint};
+pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint};

@@ -25,9 +25,8 @@ pub struct Networks {
     pub present: NetworkText,
     /// That of the revision before, unless this is the first.
     pub previous: Option<NetworkText>,
-    /// The catalog's version, which rises with every change of the network or the hosts. Gateways before 0.4.0 give none.
-    #[serde(default)]
-    pub version: Option<u64>,
+    /// The catalog's version, which rises with every change of the network or the hosts.
+    pub version: u64,
 }
 
 /// A network to apply.

@@ -21,6 +21,9 @@ const CACHED_TOKENS: usize = 1 << 14;
 /// A token that claims to last longer lasts this long, which every clock can count to.
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
+/// A request with this header is refused unless its token stands for that subject. See [`Subject::to_header`].
+pub const EXPECTED_SUBJECT: &str = "cutwater-subject";
+
 /// Whom a token stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Subject {
@@ -32,6 +35,13 @@ pub enum Subject {
     Operator,
     /// `monitor`: reads status and metrics, and so no rows.
     Monitor,
+}
+
+impl Subject {
+    /// As the value of [`EXPECTED_SUBJECT`]: form-encoded, since a name may have any characters.
+    pub fn to_header(&self) -> String {
+        form_urlencoded::byte_serialize(self.to_string().as_bytes()).collect()
+    }
 }
 
 impl FromStr for Subject {

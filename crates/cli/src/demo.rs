@@ -111,7 +111,7 @@ impl Demo {
         loop {
             thread::sleep(MOVE_INTERVAL);
             // The user is invited to break the cluster, and the traffic outlasts that.
-            infra.write("infra", random_move()).ok();
+            infra.flush("infra").and_then(|_| infra.write("infra", random_move())).ok();
         }
     }
 }

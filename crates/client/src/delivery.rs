@@ -58,6 +58,16 @@ impl Encoded {
         (&self.header.follows, self.header.continued, self.header.consecutive)
     }
 
+    /// The `producer` and `seq` that its caller has given it, so that the caller can send it again.
+    pub(crate) fn given_key(&self) -> Option<(&String, u64)> {
+        self.header.producer.as_ref().zip(self.header.seq)
+    }
+
+    /// Whether it is `continued`.
+    pub(crate) fn is_part(&self) -> bool {
+        self.header.continued
+    }
+
     fn has_own_idempotency_key(&self) -> bool {
         self.header.producer.is_some() || self.header.seq.is_some()
     }
@@ -76,12 +86,17 @@ pub(crate) type Acknowledged = (String, u64);
 pub(crate) struct Delivery<'a> {
     client: &'a Client,
     source: &'a str,
-    /// That of the first transaction that is not known to be written. `None` if that has its own.
+    pub(crate) progress: Progress,
+}
+
+/// How far a [`Delivery`] has come. Another can go on from it.
+pub(crate) struct Progress {
+    /// That of the first transaction that is not known to be written. `None` if that has its own `producer` or `seq`.
     seq: Option<u64>,
+    /// For a transaction with a `producer` and no `seq`: the one after that producer's latest, once that has been read.
+    next_of_name: Option<u64>,
     /// The latest write that the log must have, if any. It moves on with each delivery.
     pub(crate) after: Option<Acknowledged>,
-    /// Whether a gateway of version 0.2.0 has refused `consecutive`.
-    has_old_gateway: bool,
     /// How many transactions an attempt may have, while the cause of a refusal is sought.
     most: usize,
     /// The attempts with that `seq`.
@@ -90,37 +105,38 @@ pub(crate) struct Delivery<'a> {
     fence: Option<(Encoded, Box<Problem>)>,
 }
 
-impl<'a> Delivery<'a> {
-    pub(crate) fn new(
-        client: &'a Client,
-        source: &'a str,
-        batch: &[&Encoded],
-        after: Option<Acknowledged>,
-    ) -> Delivery<'a> {
+impl Progress {
+    /// That of a batch which has not been attempted.
+    pub(crate) fn new(client: &Client, batch: &[&Encoded], after: Option<Acknowledged>) -> Progress {
         let seq = (!batch[0].has_own_idempotency_key()).then(|| client.reserve_seqs(batch.len()));
-        let (most, trail) = (batch.len(), Trail::default());
-        Delivery { client, source, seq, after, has_old_gateway: false, most, trail, fence: None }
+        Progress { seq, next_of_name: None, after, most: batch.len(), trail: Trail::default(), fence: None }
+    }
+}
+
+impl<'a> Delivery<'a> {
+    pub(crate) fn new(client: &'a Client, source: &'a str, progress: Progress) -> Delivery<'a> {
+        Delivery { client, source, progress }
     }
 
     /// Writes all that is left of the batch, or some from its front. [`Error::Refused`] means that none of it ever will be.
     /// After [`Error::Unavailable`], call it again with the same.
     pub(crate) fn attempt(&mut self, rest: &[&Encoded]) -> Result<Delivered, Error> {
         loop {
-            let outcome = match self.fence.take() {
+            let outcome = match self.progress.fence.take() {
                 Some((fence, refusal)) => self.fence_off(fence, refusal).map(Some),
-                None => self.attempt_front(&rest[..self.most.min(rest.len())]),
+                None => self.attempt_front(&rest[..self.progress.most.min(rest.len())]),
             };
             let outcome = outcome.map_err(|error| match error {
-                Error::Unavailable { gateway, reason } if self.trail.in_doubt > 0 => {
+                Error::Unavailable { gateway, reason } if self.progress.trail.in_doubt > 0 => {
                     Error::Unavailable { gateway, reason: format!("{reason}; {}", self.how_to_find_out(rest[0])) }
                 }
                 other => other,
             });
             if let Some(delivered) = outcome? {
                 let last = self.key(rest[0]).map(|(producer, seq)| (producer, seq + (delivered.count as u64 - 1)));
-                self.after = last.or(self.after.take());
-                self.seq = self.seq.map(|seq| seq + delivered.count as u64);
-                self.trail = Trail::default();
+                self.progress.after = last.or(self.progress.after.take());
+                self.progress.seq = self.progress.seq.map(|seq| seq + delivered.count as u64);
+                self.progress.trail = Trail::default();
                 return Ok(delivered);
             }
         }
@@ -130,7 +146,7 @@ impl<'a> Delivery<'a> {
     pub(crate) fn give_up(&self, first: &Encoded, error: Error) -> Error {
         match error {
             Error::InDoubt(_) => error,
-            _ if self.trail.in_doubt == 0 => Error::Unusable(format!("it is not written: {error}")),
+            _ if self.progress.trail.in_doubt == 0 => Error::Unusable(format!("it is not written: {error}")),
             Error::Unavailable { .. } => Error::InDoubt(format!("it may have been written: {error}")),
             _ => Error::InDoubt(format!("it may have been written ({error}); {}", self.how_to_find_out(first))),
         }
@@ -147,8 +163,9 @@ impl<'a> Delivery<'a> {
 
     /// `None` if something else is to be tried next.
     fn attempt_front(&mut self, front: &[&Encoded]) -> Result<Option<Delivered>, Error> {
+        self.continue_after_latest(front[0])?;
         if !self.is_consecutive(front[0]) {
-            if let Some((producer, _)) = self.after.as_ref().filter(|(producer, _)| has_no_path(producer)) {
+            if let Some((producer, _)) = self.progress.after.as_ref().filter(|(producer, _)| has_no_path(producer)) {
                 let why = format!(
                     "no restore could be noticed after the producer `{producer}`; give it another name, or `seq`s that rise by 1 from 1"
                 );
@@ -160,17 +177,13 @@ impl<'a> Delivery<'a> {
             Err(Error::Refused(refusal)) => refusal,
             outcome => return outcome.map(|last| Some(Delivered { count: front.len(), last })),
         };
-        if self.is_consecutive(front[0]) && refusal.detail.contains("unknown field `consecutive`") {
-            self.has_old_gateway = true;
-            return Ok(None);
-        }
         if refusal.code == ErrorCode::SeqConflict {
             self.check_not_rewound()?;
         }
         let mut latest = None;
-        if self.trail.in_doubt > 0 {
+        if self.progress.trail.in_doubt > 0 {
             // A producer that its caller names may have other writers, so its `seq` proves nothing.
-            if self.seq.is_none() || is_passing(&refusal) {
+            if self.progress.seq.is_none() || is_passing(&refusal) {
                 return Err(self.in_doubt(front[0], &refusal));
             }
             match self.latest(front[0])? {
@@ -180,34 +193,55 @@ impl<'a> Delivery<'a> {
         }
         if front.len() > 1 && matches!(refusal.code, ErrorCode::BadBody | ErrorCode::BodyTooLarge) {
             // Ever smaller attempts write all that precedes the bad transaction, and single it out.
-            self.most = front.len() / 2;
+            self.progress.most = front.len() / 2;
             return Ok(None);
         }
         let Some(ProducerState { checkpoint, continued, .. }) = latest else { return Err(Error::Refused(refusal)) };
-        self.fence = Some((Transaction { checkpoint, continued, ..Transaction::default() }.into(), refusal));
+        self.progress.fence = Some((Transaction { checkpoint, continued, ..Transaction::default() }.into(), refusal));
         Ok(None)
+    }
+
+    /// Numbers a transaction that has a `producer` and no `seq` after that producer's latest write.
+    fn continue_after_latest(&mut self, first: &Encoded) -> Result<(), Error> {
+        let (Some(producer), None) = (&first.header.producer, first.header.seq.or(self.progress.next_of_name)) else {
+            return Ok(());
+        };
+        if has_no_path(producer) {
+            return Err(Error::Unusable(format!("give the producer `{producer}` a `seq`, or another name")));
+        }
+        let latest = self.client.producer_state(self.source, producer)?.unwrap_or_default();
+        let is_own_part = self.progress.after == Some((producer.clone(), latest.seq));
+        if latest.continued && !first.header.continued && !is_own_part {
+            return Err(conflict(format!(
+                "`{producer}` has left a transaction in parts unfinished, and this write would publish half of it; \
+                 to end it, give a `seq` above {}",
+                latest.seq
+            )));
+        }
+        self.progress.next_of_name = Some(latest.seq.saturating_add(1));
+        Ok(())
     }
 
     /// The `producer` and `seq` with which the first transaction goes.
     fn key(&self, first: &Encoded) -> Option<(String, u64)> {
-        let given = || first.header.producer.clone().zip(first.header.seq);
-        self.seq.map(|seq| (self.client.producer.clone(), seq)).or_else(given)
+        let given = || first.header.producer.clone().zip(first.header.seq.or(self.progress.next_of_name));
+        self.progress.seq.map(|seq| (self.client.producer.clone(), seq)).or_else(given)
     }
 
     fn is_consecutive(&self, first: &Encoded) -> bool {
         // A log takes `seq` 1 also from a producer that has never written, so that does not show that it has `seq` 0.
         let previous = self.key(first).filter(|&(_, seq)| seq > 1).map(|(producer, seq)| (producer, seq - 1));
-        self.after.is_some() && previous == self.after && !self.has_old_gateway
+        self.progress.after.is_some() && previous == self.progress.after
     }
 
     /// Refuses the batch if the log has lost the write that it depends on.
     fn check_not_rewound(&self) -> Result<(), Error> {
-        let (source, Some((producer, after))) = (self.source, &self.after) else { return Ok(()) };
+        let (source, Some((producer, after))) = (self.source, &self.progress.after) else { return Ok(()) };
         if has_no_path(producer) {
             return Ok(());
         }
         let latest = match self.client.producer_state(source, producer) {
-            Err(Error::Refused(why)) if self.trail.in_doubt > 0 => {
+            Err(Error::Refused(why)) if self.progress.trail.in_doubt > 0 => {
                 return if is_passing(&why) { Err(self.client.unsettled(&why)) } else { Ok(()) };
             }
             state => state?.map(|state| state.seq),
@@ -215,12 +249,10 @@ impl<'a> Delivery<'a> {
         if latest >= Some(*after) {
             return Ok(());
         }
-        let why = format!(
+        Err(conflict(format!(
             "`{source}` has been put back to before `seq` {after} of the producer `{producer}`; \
              see what its log has, and go on from there with a new producer"
-        );
-        let problem = StreamError { code: ErrorCode::SeqConflict, detail: why, limit: None }.into();
-        Err(Error::Refused(Box::new(Problem { title: "Conflict".into(), status: 409, ..problem })))
+        )))
     }
 
     /// Gives the refusal, unless an attempt that was in doubt has come first.
@@ -233,7 +265,7 @@ impl<'a> Delivery<'a> {
             Err(Error::Refused(why)) => Err(self.in_doubt(&fence, &why)),
             Err(error) => Err(error),
         };
-        outcome.inspect_err(|_| self.fence = Some((fence, refusal)))
+        outcome.inspect_err(|_| self.progress.fence = Some((fence, refusal)))
     }
 
     /// Where the producer stands, and what of the batch that includes. The client's own producer has no other writer.
@@ -242,7 +274,7 @@ impl<'a> Delivery<'a> {
             Err(Error::Refused(why)) => return Err(self.in_doubt(first, &why)),
             state => state?.unwrap_or_default(),
         };
-        let beyond = self.seq.and_then(|seq| state.seq.checked_sub(seq));
+        let beyond = self.progress.seq.and_then(|seq| state.seq.checked_sub(seq));
         let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last: state.position });
         Ok((state, delivered))
     }
@@ -260,9 +292,9 @@ impl<'a> Delivery<'a> {
         let mut header = batch[0].header.clone();
         header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
         header.consecutive |= self.is_consecutive(batch[0]);
-        match self.seq {
+        match self.progress.seq {
             Some(seq) => Header { producer: Some(self.client.producer.clone()), seq: Some(seq), ..header },
-            None => header,
+            None => Header { seq: header.seq.or(self.progress.next_of_name), ..header },
         }
     }
 
@@ -274,11 +306,17 @@ impl<'a> Delivery<'a> {
         let header = to_json(&self.header(batch));
         let body = Bytes::from([&header[..header.len() - 1], open.as_bytes(), &changes, close.as_bytes()].concat());
         let path = ["sources", self.source, endpoint];
-        let answer = self.client.call_within(RESPONSE_TIMEOUT, Method::POST, &path, &mut self.trail, |request| {
-            request.header(CONTENT_TYPE, "application/json").body(body.clone())
-        });
+        let answer =
+            self.client.call_within(RESPONSE_TIMEOUT, Method::POST, &path, &mut self.progress.trail, |request| {
+                request.header(CONTENT_TYPE, "application/json").body(body.clone())
+            });
         Ok(parse::<Written>(answer?)?.position)
     }
+}
+
+fn conflict(detail: String) -> Error {
+    let problem = StreamError { code: ErrorCode::SeqConflict, detail, limit: None }.into();
+    Error::Refused(Box::new(Problem { title: "Conflict".into(), status: 409, ..problem }))
 }
 
 /// Whether no request can ask where a producer stands.

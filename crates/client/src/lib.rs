@@ -10,6 +10,7 @@ mod producer;
 mod queries;
 mod revisions;
 mod watch;
+mod writes;
 
 use std::{
     cell::{Cell, RefCell},
@@ -22,7 +23,8 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::{
-    Acknowledgement, Join, Membership, ProducerState, Shards, mint, programs::Profile, status::Relation,
+    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Shards, mint, programs::Profile,
+    status::Relation,
 };
 pub use cutwater_api::{
     Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
@@ -33,8 +35,8 @@ use serde::de::DeserializeOwned;
 use tokio::{runtime, runtime::Runtime, time::timeout};
 
 use self::{
-    delivery::{Delivery, Encoded},
     gateways::{Attempt, Gateways, below},
+    writes::Writes,
 };
 pub use self::{
     producer::{Producer, Receipt},
@@ -52,6 +54,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(35);
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A backup carries nothing while the state of a log is being made.
 const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// No longer address can be sent, and no gateway would take it.
+const TARGET_BYTES: usize = (64 << 10) - 2;
 /// How long a token lasts that the client signs for one request.
 const TOKEN_TTL: Duration = Duration::from_secs(3600);
 /// The same for a backup, which ends with its token and cannot be resumed.
@@ -92,6 +96,9 @@ pub enum Error {
     /// The transaction was not sent, as its [`Producer`] has stopped at an earlier one.
     #[error("an earlier transaction of this producer has failed")]
     Aborted,
+    /// The transaction was not sent, as an earlier [`Client::write`] to its source has ended without its outcome.
+    #[error("an earlier write may have been made, so do not write it again; `flush` gives its outcome")]
+    Unresolved,
 }
 
 impl From<serde_json::Error> for Error {
@@ -130,15 +137,15 @@ pub struct Client {
     credential: Credential,
     timeout: Duration,
     stale_ok: bool,
+    /// The only subject whose token the gateways are to take, as its header has it.
+    expected_subject: Option<String>,
     http: reqwest::Client,
     /// Its one thread drives the connections and the health checks.
     runtime: Runtime,
     producer: String,
     seq: Cell<u64>,
-    /// By source and producer, the greatest `seq` that a caller chose and whose write has ended in doubt.
-    doubted: RefCell<BTreeMap<(String, String), u64>>,
-    /// By source, the `seq` of its own latest write if that was `continued`. The rest must not be written without it.
-    parts: RefCell<BTreeMap<String, u64>>,
+    /// By source.
+    writes: RefCell<BTreeMap<String, Writes>>,
     /// By query, the cursor that it has last acknowledged.
     acknowledged: RefCell<BTreeMap<String, String>>,
 }
@@ -170,10 +177,10 @@ impl Client {
             credential,
             timeout: TIMEOUT,
             stale_ok: false,
+            expected_subject: None,
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
-            doubted: RefCell::default(),
-            parts: RefCell::default(),
+            writes: RefCell::default(),
             acknowledged: RefCell::default(),
         })
     }
@@ -188,49 +195,9 @@ impl Client {
         Client { stale_ok, ..self }
     }
 
-    /// Appends a transaction to a source, once however often it has to be sent, and gives its position.
-    ///
-    /// Each call is a new transaction, and one that ends in [`Error::Unavailable`] may be written all the same. To be able
-    /// to try again, [`number`](Client::number) it first, or use a [`Producer`].
-    pub fn write(&self, source: &str, transaction: Transaction) -> Result<u64, Error> {
-        let key = transaction.producer.clone().map(|producer| (source.to_owned(), producer)).zip(transaction.seq);
-        let (is_own, is_part) = (transaction.producer.is_none() && transaction.seq.is_none(), transaction.continued);
-        let (batch, mut parts) = ([&Encoded::from(transaction)], self.parts.borrow_mut());
-        let after = parts.get(source).filter(|_| is_own).map(|&seq| (self.producer.clone(), seq));
-        let mut delivery = Delivery::new(self, source, &batch, after);
-        let mut doubted = self.doubted.borrow_mut();
-        delivery.trail.in_doubt += usize::from(key.as_ref().is_some_and(|(key, seq)| doubted.get(key) >= Some(seq)));
-        let outcome = delivery.attempt(&batch);
-        if let Some((key, seq)) = key.filter(|_| delivery.trail.in_doubt > 0) {
-            doubted.entry(key).and_modify(|greatest| *greatest = seq.max(*greatest)).or_insert(seq);
-        }
-        let position = outcome?.last;
-        if is_own {
-            parts.remove(source);
-            parts.extend(delivery.after.filter(|_| is_part).map(|(_, seq)| (source.to_owned(), seq)));
-        }
-        Ok(position)
-    }
-
-    /// Gives a transaction this client's `producer` and next `seq`, unless it has its own. Until the client writes another,
-    /// it is then applied once however often it is written.
-    pub fn number(&self, mut transaction: Transaction) -> Transaction {
-        if transaction.producer.is_none() && transaction.seq.is_none() {
-            (transaction.producer, transaction.seq) = (Some(self.producer.clone()), Some(self.reserve_seqs(1)));
-        }
-        transaction
-    }
-
-    /// Writes a transaction that has its own `producer` and `seq`, so that the caller can send it again.
-    /// One without them is [written](Client::write) as usual, or the client's own retries would each be applied.
-    /// A refusal says nothing of an earlier call, of which only `write` keeps track.
-    pub fn write_as_is(&self, source: &str, transaction: &Transaction) -> Result<u64, Error> {
-        if transaction.producer.is_none() && transaction.seq.is_none() {
-            return self.write(source, transaction.clone());
-        }
-        let path = ["sources", source, "transactions"];
-        let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(transaction))?;
-        Ok(parse::<cutwater_api::Written>(written)?.position)
+    /// Has the gateways refuse its token, unless that stands for this subject.
+    pub fn acting_only_as(self, subject: &Subject) -> Client {
+        Client { expected_subject: Some(subject.to_header()), ..self }
     }
 
     /// Where a producer left off, if it has written.
@@ -463,8 +430,14 @@ impl Client {
     async fn send(&self, attempt: &Attempt, request: RequestBuilder, trail: &mut Trail) -> Result<Response, Error> {
         let token = self.credential.token(trail.token_ttl.unwrap_or(TOKEN_TTL))?;
         let failed = |error| explain(attempt, &error);
+        let request = self.expected_subject.iter().fold(request, |request, it| request.header(EXPECTED_SUBJECT, it));
+        let request = request.bearer_auth(token).build().map_err(failed)?;
+        if request.url().as_str().len() > TARGET_BYTES {
+            let why = "a request's target may be 64 KiB; divide a watch of so many names among several";
+            return Err(Error::Unusable(why.to_owned()));
+        }
         trail.in_doubt += 1;
-        let response = request.bearer_auth(token).send().await;
+        let response = self.http.execute(request).await;
         let response =
             response.inspect_err(|error| trail.in_doubt -= usize::from(error.is_connect())).map_err(failed)?;
         let status = response.status();
@@ -483,7 +456,8 @@ impl Client {
             return Err(attempt.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
         }
         trail.in_doubt -= 1;
-        Err(Error::Refused(Box::new(problem?)))
+        let foreign = |_| Error::Malformed(format!("{} answers {status}, as a proxy may", attempt.url));
+        Err(Error::Refused(Box::new(problem.map_err(foreign)?)))
     }
 }
 

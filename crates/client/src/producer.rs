@@ -16,7 +16,7 @@ use std::{
 
 use crate::{
     Client, Credential, Error, ErrorCode, RETRY_INTERVAL, Transaction,
-    delivery::{Acknowledged, Delivered, Delivery, Encoded},
+    delivery::{Acknowledged, Delivered, Delivery, Encoded, Progress},
 };
 
 /// A batch is no larger, unless it is one transaction.
@@ -87,6 +87,7 @@ impl Producer {
     /// Once a [`Credential::Token`] has expired there will never be room, and what is sent is [`Error::Aborted`].
     ///
     /// One that has its own `producer` and `seq` is sent by itself, so that its caller can send the same request again.
+    /// So is one with a `producer` alone, which continues after that producer's latest write.
     pub fn send(&self, transaction: Transaction) -> Receipt {
         let receipt = Receipt { outcome: Arc::default(), news: self.shared.news.clone() };
         let pending = Pending { transaction: transaction.into(), receipt: receipt.clone() };
@@ -226,7 +227,8 @@ impl Sender {
     /// Writes a batch, or as much of it as precedes a bad transaction, after an earlier write. Gives the latest.
     fn write(&self, batch: &[Pending], after: Option<Acknowledged>) -> Result<Option<Acknowledged>, Error> {
         let transactions = Vec::from_iter(batch.iter().map(|pending| &pending.transaction));
-        let (mut delivery, mut done) = (Delivery::new(&self.client, &self.source, &transactions, after), 0);
+        let progress = Progress::new(&self.client, &transactions, after);
+        let (mut delivery, mut done) = (Delivery::new(&self.client, &self.source, progress), 0);
         while let rest @ [first, ..] = &batch[done..] {
             let is_last_try = self.shared.lock().is_closed;
             match delivery.attempt(&transactions[done..]).map_err(|error| self.outage_if_passing(error)) {
@@ -251,6 +253,6 @@ impl Sender {
                 }
             }
         }
-        Ok(delivery.after)
+        Ok(delivery.progress.after)
     }
 }

@@ -32,24 +32,13 @@ impl Client {
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<(), Error> {
         loop {
-            let (known, mut trail) = (self.version(name)?, Trail::default());
-            let version = [("version", known.as_ref().map(|known| &known.version))];
-            let outcome =
-                self.change(method.clone(), &["queries", name], &mut trail, |it| complete(it.query(&version)));
-            let may_have_existed = known.map_or(trail.in_doubt > 0, |known| known.exists);
-            match outcome {
+            let known: NameVersion = parse(self.call(Method::GET, &["queries", name, "version"], |request| request)?)?;
+            let at_version = |request: RequestBuilder| complete(request.query(&[("version", &known.version)]));
+            match self.change(method.clone(), &["queries", name], &mut Trail::default(), at_version) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {}
-                Err(Error::Refused(why)) if why.code == ErrorCode::UnknownQuery && may_have_existed => return Ok(()),
+                Err(Error::Refused(why)) if why.code == ErrorCode::UnknownQuery && known.exists => return Ok(()),
                 outcome => return outcome.map(drop),
             }
-        }
-    }
-
-    /// A cluster has none before format 7.
-    fn version(&self, name: &str) -> Result<Option<NameVersion>, Error> {
-        match self.call(Method::GET, &["queries", name, "version"], |request| request) {
-            Err(Error::Refused(why)) if why.code == ErrorCode::UnknownPath => Ok(None),
-            answer => parse(answer?),
         }
     }
 }

@@ -37,7 +37,7 @@ impl Client {
                     outcome => return parse(outcome?),
                 };
             // An attempt whose answer was lost may have been staged, as the next version, and been rolled back since.
-            if let Some(version) = version.filter(|_| trail.in_doubt > 0) {
+            if trail.in_doubt > 0 {
                 match self.rollout(version + 1) {
                     Err(Error::Refused(why)) if why.code == ErrorCode::UnknownRevision => {}
                     _ => return Err(self.unsettled(&conflict)),
@@ -73,13 +73,13 @@ impl Client {
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
         let is_join = matches!(path, ["hosts", _]);
-        let mut version = if is_join { Some(0) } else { self.networks()?.version };
+        let mut version = if is_join { 0 } else { self.networks()?.version };
         for _ in 0..VERSION_ATTEMPTS {
             let mut trail = Trail::default();
             match self.change_at(version, (method.clone(), path), &mut trail, &complete) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {
                     // An attempt whose answer was lost may have been made, and have been undone since.
-                    if trail.in_doubt > 0 && !(is_join && version == Some(0)) {
+                    if trail.in_doubt > 0 && !(is_join && version == 0) {
                         return Err(self.unsettled(&why));
                     }
                     version = self.networks()?.version;
@@ -94,7 +94,7 @@ impl Client {
     /// While such an attempt is in doubt, a refusal is the outcome only if it holds for as long as that version does.
     fn change_at(
         &self,
-        version: Option<u64>,
+        version: u64,
         (method, path): (Method, &[&str]),
         trail: &mut Trail,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,

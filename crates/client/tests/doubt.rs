@@ -56,6 +56,18 @@ fn what_is_queued_is_tried_through_an_outage_and_closing_says_what_it_gives_up()
 }
 
 #[test]
+fn after_a_write_without_an_outcome_none_is_sent_until_flush_has_given_that() {
+    let (client, response) = connect(UNAVAILABLE);
+    let write = |source| client.write(source, Transaction::default());
+    assert!(matches!(write("cloud"), Err(Error::Unavailable { .. })));
+    assert!(matches!(client.flush("cloud"), Err(Error::Unavailable { .. })));
+    *response.lock().unwrap() = WRITTEN;
+    assert!(matches!(write("cloud"), Err(Error::Unresolved)) && write("other").is_ok());
+    assert_eq!([(); 2].map(|()| client.flush("cloud").unwrap()), [Some(1), None]);
+    assert!(write("cloud").is_ok());
+}
+
+#[test]
 fn a_full_buffer_does_not_block_once_the_only_token_has_expired() {
     let producer = connect(EXPIRED).0.into_producer("cloud").with_buffer(0);
     let [first, second] = [(); 2].map(|()| producer.send(Transaction::default()));

@@ -42,7 +42,10 @@ export async function request(method, path, { body, signal = AbortSignal.timeout
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
   const response = await fetch(`../v1/${path}`, { method, headers, body, signal });
   if (response.ok) return response;
-  const problem = await response.json();
+  const { status, statusText } = response;
+  const isProblem = response.headers.get("content-type") === "application/problem+json";
+  const other = { code: "not_a_gateway", detail: `something before the gateway answers ${status} ${statusText}`, status };
+  const problem = isProblem ? await response.json() : other;
   if (response.status === 401) signOut(problem.detail);
   throw response.status >= 500 ? new Error(problem.detail) : new Refusal(problem);
 }
@@ -52,9 +55,9 @@ export const read = async (path, options) => (await request("GET", path, options
 /** Registers or deletes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
 export async function changeQuery(method, name, body) {
   const path = `queries/${encodeURIComponent(name)}`;
-  const known = await read(`${path}/version`);
+  const { version } = await read(`${path}/version`);
   try {
-    await request(method, `${path}?version=${known.version}`, { body });
+    await request(method, `${path}?version=${version}`, { body });
   } catch (error) {
     if (error instanceof Refusal) throw error;
     throw new Error(`It may or may not have taken effect, and is safe to do again: ${error.message}`);

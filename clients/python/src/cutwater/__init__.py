@@ -2,13 +2,12 @@
 
 from .client import ACKED, Client
 from .documents import Answer, Change, Event, Explanation, LatestWrite, Positions, Row, Step
-from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
+from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .producer import Producer, Receipt
 
 __all__ = [
     "ACKED",
     "Aborted",
-    "Ambiguous",
     "Answer",
     "Change",
     "Client",
@@ -24,4 +23,5 @@ __all__ = [
     "Row",
     "Step",
     "Unavailable",
+    "Unresolved",
 ]

@@ -8,12 +8,11 @@ from typing import Any, Final
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
-from .delivery import latest_write
+from .delivery import Origin, latest_write
 from .documents import Answer, Event, Explanation, LatestWrite, Positions, read_answer, read_event, read_explanation
 from .errors import Error, Refused
 from .gateways import VERDICTS, Gateways, segment
 from .producer import BUFFER_BYTES, Producer
-from .spent import noting_failure
 
 ACKED: Final = "acked"
 """As `after`: the cursor that was last acknowledged for the queries."""
@@ -58,7 +57,6 @@ class Client:
             if failure is None:
                 raise
 
-    @noting_failure()
     def close(self) -> None:
         """Waits until all that its producers were given is written, and closes its connections.
 
@@ -71,34 +69,31 @@ class Client:
             raise errors[0]
 
     def producer(
-        self, source: str, name: str | None = None, *, seq: int = 0, buffer_bytes: int = BUFFER_BYTES
+        self, source: str, name: str | None = None, *, seq: int | None = None, buffer_bytes: int = BUFFER_BYTES
     ) -> Producer:
         """A writer to a source, whose callers block while `buffer_bytes` are unacknowledged.
 
-        To be exact across its own crashes, a program gives a `name` that lasts, and the `seq` of its `latest_write`.
+        With a `name`, it continues after that name's `latest_write`, or after `seq` if that is given. To be exact
+        across its own crashes, a program reads `latest_write`, goes on from its `checkpoint`, and gives its `seq`.
         """
-        producer = Producer(self._gateways, source, name, seq, buffer_bytes, self._unfinished)
-        producer._follow(min(seq, self._latest_seqs.get((source, name), 0)))
-        return producer
+        written = self._latest_seqs.get((source, name), 0)
+        origin = Origin(source, name, seq, written if seq is None else min(seq, written))
+        return Producer(self._gateways, origin, buffer_bytes, self._unfinished)
 
-    @noting_failure()
     def latest_write(self, source: str, producer: str) -> LatestWrite | None:
         """Where the producer of this name left off, if it has written."""
         latest = latest_write(self._gateways, source, producer)
         self._latest_seqs[source, producer] = latest.seq if latest else 0
         return latest
 
-    @noting_failure()
     def add_query(self, name: str, rules: str) -> None:
         """Registers a query. It is no error if the same one exists."""
         self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})
 
-    @noting_failure()
     def queries(self) -> dict[str, str]:
         """The rules of each query, by its name."""
         return {query["name"]: query["text"] for query in self._gateways.send("GET", "queries").json()}
 
-    @noting_failure()
     def remove_query(self, name: str) -> None:
         """Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it."""
         try:
@@ -107,7 +102,6 @@ class Client:
             if refusal.code != "unknown_query":
                 raise
 
-    @noting_failure()
     def answer(self, name: str, *, at_least: Positions | None = None, stale: bool = False) -> Answer:
         """A query's answer, at some cut that includes the positions `at_least`.
 
@@ -116,7 +110,6 @@ class Client:
         parameters = _snapshot(at_least, stale)
         return read_answer(self._gateways.send("GET", f"{_query(name)}/answer", params=parameters).json())
 
-    @noting_failure()
     def why(
         self,
         name: str,
@@ -160,7 +153,7 @@ class Client:
                 "watch", params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
             )
             try:
-                with noting_failure(), opening as stream:
+                with opening as stream:
                     resumes = True
                     for sent in _whole_events(stream):
                         event = read_event(sent.event, sent.id, sent.json(), queries)
@@ -171,7 +164,6 @@ class Client:
             except Refused as refusal:
                 place.fall_back(refusal)
 
-    @noting_failure()
     def acknowledge(self, *queries: str, cursor: str) -> None:
         """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
         # A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
@@ -182,20 +174,12 @@ class Client:
     def _change_query(self, method: str, name: str, **parts: Any) -> None:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
         while True:
+            version = self._gateways.send("GET", f"{_query(name)}/version").json()["version"]
             try:
-                return self._gateways.change(method, _query(name), params=self._version(name), **parts)
+                return self._gateways.change(method, _query(name), params={"version": version}, **parts)
             except Refused as refusal:
                 if refusal.code != "version_conflict":
                     raise
-
-    def _version(self, name: str) -> dict[str, str]:
-        """As a parameter. A cluster has none before format 7."""
-        try:
-            return {"version": self._gateways.send("GET", f"{_query(name)}/version").json()["version"]}
-        except Refused as refusal:
-            if refusal.code != "unknown_path":
-                raise
-            return {}
 
 
 class _Place:

@@ -10,8 +10,8 @@ Nothing is written on a log that has lost what was acknowledged, as by a restore
 
 import json
 import uuid
-from collections.abc import Iterable, Mapping, Sequence, Set
-from dataclasses import dataclass, field
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set, Sized
+from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
@@ -19,23 +19,34 @@ from .documents import LatestWrite, Positions
 from .errors import Error, InDoubt, Refused, Unavailable
 from .gateways import Doubt, Gateways, segment
 
-Rows = Mapping[str, Iterable[Sequence[str | int]]]
+Rows = Mapping[str, Collection[Sequence[str | int]]]
 """Rows by the name of their relation."""
 
 
-@dataclass(slots=True)
-class Transaction:
-    """Two are equal if they say the same."""
+@dataclass(frozen=True)
+class Origin:
+    """Where a producer writes, and where it begins."""
 
+    source: str
+    name: str | None = None
+    seq: int | None = None
+    """The one before its first. Without it, a name continues after its latest write."""
+    written: int = 0
+    """A `seq` of that name which the log is known to have had."""
+
+
+@dataclass(slots=True, eq=False)
+class Transaction:
     changes: bytes
     """The members `clear`, `delete` and `insert`, as JSON."""
     follows: Positions
     checkpoint: str | None
     continued: bool
-    stops_producer: bool = field(default=False, compare=False)
+    stops_producer: bool = False
     """Whether its caller may have sent more before it hears of a refusal."""
-    seq: int = field(default=0, compare=False)
-    outcome: int | Error | None = field(default=None, compare=False)
+    number: int = 0
+    """Its place among those of its producer, from 1, once it is queued."""
+    outcome: int | Error | None = None
 
     def __post_init__(self) -> None:
         """What is no JSON raises here, and not in the sender, which would take it for an outage."""
@@ -45,21 +56,21 @@ class Transaction:
 class Delivery:
     """Takes one producer's batches to its source, one at a time. Each request goes once to each gateway at most."""
 
-    def __init__(self, gateways: Gateways, source: str, name: str | None) -> None:
-        self.name = name or f"python-{uuid.uuid4().hex}"
-        self._is_only_writer = not name
+    def __init__(self, gateways: Gateways, origin: Origin) -> None:
+        self.name = origin.name or f"python-{uuid.uuid4().hex}"
+        self._is_only_writer = not origin.name
         """A name that its caller chose may have other writers, so its `seq` does not prove what was written."""
-        self._gateways, self._source = gateways, source
+        self._gateways, self._source = gateways, origin.source
+        self.offset = origin.seq if origin.name else origin.seq or 0
+        """A transaction's `seq` less its number. `None` until the name's latest write has been read."""
         self._batch: list[Transaction] = []
         """What the next attempt has, while the one before has left no outcome."""
         self._doubt, self._doubted = Doubt(), 0
         """The attempts that begin with its first `seq`, and how many transactions the largest in doubt has."""
         self._fence: tuple[Transaction, Refused] | None = None
         """One that has been sent, and the refusal that it will make final."""
-        self.written = 0
+        self._written = origin.written
         """The latest `seq` that it has seen written."""
-        self._has_old_gateway = False
-        """Whether one of version 0.2.0 has refused `consecutive`."""
 
     def attempt(self, front: list[Transaction]) -> Sequence[int | Error]:
         """The outcomes of some transactions from the front of the queue. If it raises, call it again."""
@@ -73,62 +84,79 @@ class Delivery:
         self._batch, self._doubt, self._doubted, self._fence = [], Doubt(), 0, None
         return outcomes
 
-    def is_in_doubt(self) -> bool:
-        """Whether some transaction without an outcome may be in the log by now."""
-        return bool(self._doubt.attempts or self._doubted or not self._batch)
+    @property
+    def _seq(self) -> int:
+        """That of the batch's first transaction."""
+        return (self.offset or 0) + self._batch[0].number
 
     def _give_up(self, why: str) -> list[InDoubt]:
         """The outcomes of the transactions that may have been written."""
         advice = f"by `latest_write` or in the log of `{self._source}`, look for the producer `{self.name}`"
-        seqs = range(self._batch[0].seq, self._batch[0].seq + self._doubted)
+        seqs = range(self._seq, self._seq + self._doubted)
         return [InDoubt(f"it may have been written, and {why}; {advice} with `seq` {seq}") for seq in seqs]
 
     def _attempt_batch(self) -> Sequence[int | Error]:
         """Nothing, if something else is to be tried next."""
         batch = self._batch
-        if not self._is_consecutive(batch) and (rewound := self._rewound()):
+        if self.offset is None and (refused := self._continue_after_latest()):
+            return [refused] * len(batch)
+        if not self._is_consecutive() and (rewound := self._rewound()):
             return [rewound] * len(batch)
         try:
             return _positions(len(batch), self._post(batch))
         except Refused as error:
             refusal = error
-        if self._is_consecutive(batch) and "unknown field `consecutive`" in str(refusal):
-            self._has_old_gateway = True
-            return []
         if refusal.code == "seq_conflict" and (rewound := self._rewound()):
             return [rewound] * len(batch)
-        if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
+        if _is_passing(refusal):
             raise refusal
         latest = self._latest() if self._doubted else None
-        if latest and latest.seq >= batch[0].seq:
+        if latest and latest.seq >= self._seq:
             return self._written_up_to(latest, refusal)
         if len(batch) > 1 and refusal.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE):
             # Ever smaller batches write all that precedes the bad one, and single it out.
             self._batch = batch[: len(batch) // 2]
         elif latest:
-            empty = Transaction(encode(None, None, ()), {}, latest.checkpoint, latest.continued, seq=batch[0].seq)
+            empty = Transaction(encode(None, None, ()), {}, latest.checkpoint, latest.continued)
             self._fence = empty, refusal
         else:
             return [refusal] * len(batch)
         return []
 
-    def _is_consecutive(self, batch: list[Transaction]) -> bool:
-        return 0 < self.written == batch[0].seq - 1 and not self._has_old_gateway
+    def _continue_after_latest(self) -> Refused | None:
+        """Numbers the batch after its name's latest write, or gives its refusal."""
+        try:
+            latest = self._latest()
+        except Refused as refusal:
+            if _is_passing(refusal):
+                raise
+            return refusal
+        if latest.seq < self._written and (rewound := self._rewound()):
+            return rewound
+        if latest.continued and not self._batch[0].continued:
+            return _conflict(
+                f"`{self.name}` has left a transaction in parts unfinished, and this write would publish half of it; "
+                "to end it, give the `seq` of `latest_write`"
+            )
+        self.offset, self._written = latest.seq + 1 - self._batch[0].number, latest.seq
+        return None
+
+    def _is_consecutive(self) -> bool:
+        return 0 < self._written == self._seq - 1
 
     def _rewound(self) -> Refused | None:
         """The refusal of all further writes, if the log has lost some that were acknowledged."""
         try:
-            if not self.written or self._latest().seq >= self.written:
+            if not self._written or self._latest().seq >= self._written:
                 return None
         except Refused as refusal:
-            if refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS:
+            if _is_passing(refusal):
                 raise
             return refusal if not self._doubted else None
-        detail = (
-            f"`{self._source}` has been put back to before `seq` {self.written} of the producer `{self.name}`; "
+        return _conflict(
+            f"`{self._source}` has been put back to before `seq` {self._written} of the producer `{self.name}`; "
             "make a new producer, and go on from what `latest_write` gives"
         )
-        return Refused({"code": "seq_conflict", "status": HTTPStatus.CONFLICT.value, "detail": detail})
 
     def _fence_off(self, fence: Transaction, refusal: Refused) -> Sequence[int | Error]:
         """The refusal, unless an attempt that was in doubt has come first."""
@@ -141,9 +169,9 @@ class Delivery:
         return [refusal]
 
     def _written_up_to(self, latest: LatestWrite, refusal: Refused) -> Sequence[int | Error]:
-        count = latest.seq + 1 - self._batch[0].seq
+        count = latest.seq + 1 - self._seq
         if self._is_only_writer and 0 < count <= self._doubted:
-            self.written = latest.seq
+            self._written = latest.seq
             return _positions(count, latest.position)
         return self._give_up(f"its retry was refused: {refusal}")
 
@@ -158,10 +186,10 @@ class Delivery:
 
     def _post(self, batch: list[Transaction]) -> int:
         first, last = batch[0], batch[-1]
-        header = {"producer": self.name, "seq": first.seq, "follows": first.follows, "checkpoint": last.checkpoint}
+        header = {"producer": self.name, "seq": self._seq, "follows": first.follows, "checkpoint": last.checkpoint}
         if last.continued:
             header["continued"] = True
-        if self._is_consecutive(batch):
+        if self._is_consecutive():
             header["consecutive"] = True
         if first is last:
             endpoint, changes = "transactions", first.changes
@@ -174,7 +202,7 @@ class Delivery:
         finally:
             if self._doubt.attempts:
                 self._doubted = max(self._doubted, len(batch))
-        position, self.written = int(written.json()["position"]), last.seq
+        position, self._written = int(written.json()["position"]), self._seq + len(batch) - 1
         return position
 
 
@@ -190,14 +218,32 @@ def latest_write(gateways: Gateways, source: str, producer: str, **options: Any)
 
 def encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
     def values(row: Sequence[str | int]) -> list[str | int]:
-        if isinstance(row, str | bytes | Mapping | Set):
+        if type(row) not in (tuple, list) and isinstance(row, str | bytes | Mapping | Set | Iterator):
             raise TypeError(f"a row is a list or a tuple of values, unlike {row!r}")
         return list(row)
 
+    def listed(relation: str, rows: Collection[Sequence[str | int]]) -> list[list[str | int]]:
+        """What can be read only once would be empty in a block that is repeated, and its `clear` would then stand."""
+        if isinstance(rows, Sized) and not isinstance(rows, Iterator):
+            count, read = len(rows), [values(row) for row in rows]
+            if count == len(read) == len(rows):
+                return read
+        kind = type(rows).__name__
+        raise TypeError(f"the rows of `{relation}` are a list or another collection, unlike this {kind}; use list(…)")
+
     def lists(rows: Rows | None) -> dict[str, list[list[str | int]]]:
-        return {relation: [values(row) for row in some] for relation, some in (rows or {}).items()}
+        return {relation: listed(relation, some) for relation, some in (rows or {}).items()}
 
     return _members(({"clear": clear} if clear else {}) | {"delete": lists(delete), "insert": lists(insert)})
+
+
+def _is_passing(refusal: Refused) -> bool:
+    """Whether it is of the token or of the moment, and says nothing of the batch."""
+    return refusal.code == "token_expired" or refusal.status == HTTPStatus.TOO_MANY_REQUESTS
+
+
+def _conflict(detail: str) -> Refused:
+    return Refused({"code": "seq_conflict", "status": HTTPStatus.CONFLICT.value, "detail": detail})
 
 
 def _positions(count: int, last: int) -> range:

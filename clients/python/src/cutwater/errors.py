@@ -44,13 +44,13 @@ class InDoubt(Error):
     """A transaction may be in the log, and its producer can no longer tell. The text says how to find out."""
 
 
-class Ambiguous(Error):
-    """A `write` equals one that raised `Unavailable`, and it matters whether it is a retry. The call wrote nothing."""
+class Unresolved(Error):
+    """An earlier `write` has ended without its outcome, and nobody has asked for that since. Nothing was queued."""
 
     def __init__(self, receipt: "Receipt") -> None:
         super().__init__(
-            "an equal write raised Unavailable and was written, and may have been undone since; "
-            "if this is its retry, call `receipt.result()`, and if not, call that and then write again"
+            "an earlier write has ended without its outcome, and is still tried, so do not write it again; "
+            "first wait for it, by `receipt.result()` or `flush()`"
         )
         self.receipt = receipt
         """That of the earlier write."""

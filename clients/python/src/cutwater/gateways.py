@@ -30,6 +30,12 @@ LONGEST_PAUSE = 0.25
 """Pauses are random, so that the clients of a gateway that has died do not all come to the next at once."""
 VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query"}
 """The refusals that the registry itself gives, knowing of all attempts that have taken effect."""
+TOO_LONG = {
+    "code": "bad_request",
+    "status": httpx.codes.REQUEST_URI_TOO_LONG.value,
+    "detail": "a request's target may be 64 KiB; divide a watch of so many names among several",
+}
+"""As a gateway refuses it. httpx does not send so much."""
 AFTER_FORK = threading.Lock()
 """Held while a forked process makes its own of what it has inherited."""
 
@@ -145,6 +151,8 @@ class Gateways:
                 self._health.release(gateway)
                 if location or isinstance(error, Refused | httpx.ConnectError | httpx.ConnectTimeout):
                     doubt.attempts -= 1
+                if isinstance(error, httpx.InvalidURL) and "too long" in str(error):
+                    raise Refused(TOO_LONG) from None
                 if not isinstance(error, httpx.TransportError | Unavailable):
                     raise
                 if "CERTIFICATE_VERIFY_FAILED" in str(error):
@@ -180,7 +188,9 @@ def _judge(response: httpx.Response, resumes: bool) -> None:
     if response.status_code == httpx.codes.TEMPORARY_REDIRECT:
         raise Unavailable("it is slow, or far from here")
     is_problem = response.headers.get("content-type") == "application/problem+json"
-    other = {"code": "not_a_gateway", "detail": f"{response.url} answers {response.status_code}, as no gateway would"}
+    status = f"{response.status_code} {httpx.codes.get_reason_phrase(response.status_code)}"
+    where = response.url.copy_with(query=None)
+    other = {"code": "not_a_gateway", "detail": f"{where} answers {status}, as no gateway would, but a proxy may"}
     problem = response.json() if is_problem else other | {"status": response.status_code}
     is_crowded = resumes and response.status_code == httpx.codes.TOO_MANY_REQUESTS
     if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT or is_crowded:

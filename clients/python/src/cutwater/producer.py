@@ -2,21 +2,22 @@
 
 A producer has one batch in flight, and the next is whatever has come up meanwhile. Its thread keeps trying through any
 outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
+
+Every call is a new transaction, and only that thread retries one. A caller who repeated a `write` would have it written
+twice, so the producer takes no more while the outcome of one is unheard.
 """
 
 import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
-from .delivery import Delivery, Rows, Transaction, encode, latest_write
+from .delivery import Delivery, Origin, Rows, Transaction, encode
 from .documents import Positions
-from .errors import Aborted, Ambiguous, Error, InDoubt, Refused, Unavailable
+from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .gateways import AFTER_FORK, Gateways, pause
-from .spent import guarding, note_failure
-from .undoing import undoers
 
 BATCH_BYTES = 4 << 20
 """A batch is no larger, unless it is one transaction."""
@@ -43,25 +44,17 @@ class _Outage:
 class Receipt:
     """What has become of a transaction that was sent."""
 
-    def __init__(self, producer: "Producer", transaction: Transaction, repeated_after: int = 0) -> None:
+    def __init__(self, producer: "Producer", transaction: Transaction) -> None:
         self._producer = producer
         self._transaction = transaction
-        self._repeated_after = repeated_after
-        """If this is for an equal `write` that has queued nothing: the producer's `seq` at that call."""
 
     def done(self) -> bool:
         """Whether `result` would answer at once."""
         return self._transaction.outcome is not None
 
     def result(self) -> int:
-        """Waits for its position. Raises `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again.
-
-        For a `write` that equalled an earlier one it raises `Ambiguous`, unless that still stood.
-        """
-        began = time.monotonic()
-        if self._repeated_after:
-            self._producer._confirm_repeat(self._transaction, self._repeated_after, began)
-        return self._producer._position(self._transaction, began)
+        """Waits for its position. Raises `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again."""
+        return self._producer._position(self._transaction, time.monotonic())
 
 
 class Producer:
@@ -74,39 +67,32 @@ class Producer:
     another name, or is stopped if its name was given or it is between parts.
     """
 
-    def __init__(
-        self, gateways: Gateways, source: str, name: str | None, seq: int, room: int, unfinished: set["Producer"]
-    ) -> None:
-        self._gateways, self._source, self._unfinished = gateways, source, unfinished
-        self._given_name, self._buffer_bytes = name, room
-        self._begin(seq, None)
+    def __init__(self, gateways: Gateways, origin: Origin, room: int, unfinished: set["Producer"]) -> None:
+        self._gateways, self._origin, self._buffer_bytes, self._unfinished = gateways, origin, room, unfinished
+        self._begin(origin, None)
 
-    def _follow(self, written: int) -> None:
-        """Has it write nothing on a log that lacks this `seq`."""
-        self._delivery.written = written
-
-    def _begin(self, seq: int, failure: Error | None) -> None:
-        self._delivery = Delivery(self._gateways, self._source, self._given_name)
+    def _begin(self, origin: Origin, failure: Error | None) -> None:
+        self._delivery = Delivery(self._gateways, origin)
         self.name = self._delivery.name
-        self.seq = seq
-        """The number of the latest transaction that it was given."""
+        self._count = 0
+        """How many transactions it has queued."""
         self._condition = threading.Condition()
         self._queue: deque[Transaction] = deque()
-        """All that have no outcome yet. Their `seq`s are consecutive."""
+        """All that have no outcome yet. Their numbers are consecutive."""
         self._room = self._buffer_bytes
-        self._unheard: dict[int, Transaction] = {}
-        """By `seq`, those whose `write` has ended without their outcome, until a caller has that."""
-        self._repeats: dict[int, tuple[Transaction, int]] = {}
-        """By `seq`, those that an equal `write` has repeated before anybody could tell whether they stand, and when."""
-        self._confirmed = 0
-        """The latest `seq` that a caller has been told is written."""
-        self._last_part = 0
-        """The `seq` of the latest that is `continued`."""
+        self._unresolved: list[Transaction] = []
+        """Those whose `write` has ended without their outcome, until a caller has that."""
+        self._is_between_parts = False
         self._is_sending = False
         self._outage: _Outage | None = None
         self._failure = failure
         """Why it has stopped for good."""
         self._process = os.getpid()
+
+    @property
+    def seq(self) -> int:
+        """That of the latest transaction that it was given. A name without a `seq` has it from its first write on."""
+        return (self._delivery.offset or 0) + self._count
 
     @property
     def _changed(self) -> threading.Condition:
@@ -116,14 +102,12 @@ class Producer:
                 if self._process != os.getpid():
                     for transaction in self._queue:
                         transaction.outcome = InDoubt("only the process that sent it learns its outcome")
-                    is_bound = self._given_name or self._is_between_parts()
+                    is_bound = self._origin.name or self._is_between_parts
                     forked = Error("it belongs to the process from which this one was forked; make another here")
                     self._unfinished.discard(self)
-                    self._begin(0, self._failure or (forked if is_bound else None))
+                    origin = Origin(self._origin.source, self._origin.name)
+                    self._begin(origin, self._failure or (forked if is_bound else None))
         return self._condition
-
-    def _is_between_parts(self) -> bool:
-        return 0 < self._last_part == self.seq
 
     def __enter__(self) -> "Producer":
         return self
@@ -131,8 +115,6 @@ class Producer:
     def __exit__(self, failure: object, *_: object) -> None:
         if failure is None:
             self.flush()
-        else:
-            note_failure()
 
     def send(
         self,
@@ -150,10 +132,9 @@ class Producer:
         that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        with guarding(self._source, insert, delete, clear, self._is_between_parts()) as (insert, delete):
-            changes = encode(insert, delete, clear)
-            transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
-            self._enqueue(transaction, time.monotonic())
+        changes = encode(insert, delete, clear)
+        transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
+        self._enqueue(transaction, time.monotonic())
         return Receipt(self, transaction)
 
     def write(
@@ -166,63 +147,38 @@ class Producer:
         checkpoint: str | None = None,
         continued: bool = False,
     ) -> int:
-        """Sends a transaction, and waits for its position. If it is refused, the producer goes on without it.
+        """Sends a new transaction, and waits for its position. If it is refused, the producer goes on without it.
 
-        After `Unavailable` it is still being tried: wait for the error's `receipt`. An equal call in its place gives
-        the first one's position, if nothing has undone that since. If this producer has, it is a new transaction, and
-        if another may have, it raises `Ambiguous`. While the outage lasts, that is left to the receipt and to `flush`.
+        After `Unavailable` it is still being tried: wait for the error's `receipt`, or `flush`. Until one of those has
+        given its outcome, `write` and `send` raise `Unresolved`.
         """
-        with guarding(self._source, insert, delete, clear, self._is_between_parts()) as (insert, delete):
-            return self._write(Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued))
-
-    def _write(self, transaction: Transaction) -> int:
+        transaction = Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued)
         began = time.monotonic()
         with self._changed:
-            earlier = next((other for other in self._unheard.values() if other == transaction), None)
-            if earlier:
-                del self._unheard[earlier.seq]
-                self._repeats.pop(earlier.seq, None)
-            seq = self.seq
-            is_yet_to_come = bool(self._queue) and self._queue[-1] is earlier and not self._delivery.is_in_doubt()
-        try:
-            if earlier and self._stands_for_its_equal(earlier, began):
-                return self._position(earlier, began)
-            earlier = None
-            self._enqueue(transaction, began)
-            return self._position(transaction, began)
-        except BaseException as error:
-            queued = earlier or transaction
-            if queued.seq and error is not queued.outcome:
-                is_undecided = earlier and not is_yet_to_come and not isinstance(error, Ambiguous)
-                with self._changed:
-                    self._unheard[queued.seq] = queued
-                    if is_undecided:
-                        self._repeats[queued.seq] = queued, seq
-                    if is_undecided or self._unheard_refusal():
-                        self._unfinished.add(self)
-                if isinstance(error, Unavailable):
-                    error.receipt = Receipt(self, queued, seq if is_undecided else 0)
-            raise
+            try:
+                self._enqueue(transaction, began)
+                return self._position(transaction, began)
+            except BaseException as error:
+                if transaction.number and error is not transaction.outcome:
+                    self._unresolved.append(transaction)
+                    self._unfinished.add(self)
+                    if isinstance(error, Unavailable):
+                        error.receipt = Receipt(self, transaction)
+                raise
 
     def flush(self) -> None:
         """Waits until all that was sent so far is written.
 
-        Raises the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome,
-        or `Ambiguous` for one that has queued nothing.
+        Raises the failure that has stopped the producer, or the refusal of a `write` that ended without its outcome.
         """
         with self._changed:
-            last = self.seq
-            self._wait_for_all(time.monotonic())
+            count, began = self._count, time.monotonic()
+            self._wait(lambda: not self._queue or self._queue[0].number > count, began)
             if self._failure:
                 self._unfinished.discard(self)
                 raise self._failure
-            if refused := self._unheard_refusal():
-                self._position(refused, time.monotonic())
-            if last not in self._unheard:
-                self._confirmed = max(self._confirmed, last)
-            repeats = list(self._repeats.values())
-        for earlier, seq in repeats:
-            self._confirm_repeat(earlier, seq, time.monotonic())
+            for transaction in [each for each in self._unresolved if each.number <= count]:
+                self._position(transaction, began)
 
     def _close(self) -> Exception | None:
         """Flushes it, or gives up what is left and says why."""
@@ -241,67 +197,19 @@ class Producer:
                 return failure
             return None
 
-    def _stands_for_its_equal(self, earlier: Transaction, began: float) -> bool:
-        """Whether an equal `write` has the outcome of this one, or is a new transaction."""
-        with self._changed:
-            if self._last_part > earlier.seq and not earlier.continued and not self._failure:
-                return False
-            self._wait_for_all(began)
-        if isinstance(earlier.outcome, Error):
-            return not isinstance(earlier.outcome, Refused)
-        is_ambiguous = False
-        for producer, seq in self._undoers(earlier):
-            if producer == self.name and seq not in self._unheard:
-                return False
-            is_ambiguous = True
-        if is_ambiguous:
-            raise Ambiguous(Receipt(self, earlier))
-        return True
-
-    def _confirm_repeat(self, earlier: Transaction, last: int, began: float) -> None:
-        """Raises `Ambiguous` if it may have been undone before an equal `write`, which came after the `seq` `last`."""
-        with self._changed:
-            self._wait(lambda: not self._queue or self._queue[0].seq > last, began)
-        others = self._undoers(earlier) if isinstance(earlier.outcome, int) else ()
-        is_undone = any(producer != self.name or (seq or 0) <= last for producer, seq in others)
-        with self._changed:
-            if self._repeats.get(earlier.seq) == (earlier, last):
-                del self._repeats[earlier.seq]
-            self._note_if_finished()
-        if is_undone:
-            note_failure()
-            raise Ambiguous(Receipt(self, earlier))
-
-    def _undoers(self, written: Transaction) -> Iterator[tuple[str | None, int | None]]:
-        """As `undoers`. A restore counts as this producer's own doing, as does a new checkpoint if the rows stand."""
-        try:
-            latest = latest_write(self._gateways, self._source, self.name)
-            if not latest or latest.seq < written.seq:
-                yield self.name, None
-                return
-            do_rows_stand = True
-            for undoer in undoers(self._gateways, self._source, written):
-                do_rows_stand = False
-                yield undoer
-            is_replaced = written.checkpoint not in (None, latest.checkpoint)
-            is_by_write = self._confirmed > written.seq or latest.seq in self._unheard
-            if do_rows_stand and is_replaced and is_by_write:
-                yield self.name, latest.seq
-        except Refused:
-            yield None, None
-
     def _enqueue(self, transaction: Transaction, began: float) -> None:
         size = TRANSACTION_BYTES + len(transaction.changes)
         with self._changed:
-            self._wait(lambda: size <= self._room or not self._queue, began)
+            self._wait(lambda: size <= self._room or not self._queue or bool(self._unresolved), began)
             if self._failure:
                 self._unfinished.discard(self)
                 raise Aborted(self._failure)
             if self._gateways.is_closed():
                 raise Error("the client is closed")
-            self.seq = transaction.seq = self.seq + 1
-            if transaction.continued:
-                self._last_part = self.seq
+            if self._unresolved:
+                raise Unresolved(Receipt(self, self._unresolved[0]))
+            self._count = transaction.number = self._count + 1
+            self._is_between_parts = transaction.continued
             self._room -= size
             self._queue.append(transaction)
             self._unfinished.add(self)
@@ -310,26 +218,21 @@ class Producer:
     def _position(self, transaction: Transaction, began: float) -> int:
         with self._changed:
             self._wait(lambda: transaction.outcome is not None, began)
-            self._unheard.pop(transaction.seq, None)
+            if transaction in self._unresolved:
+                self._unresolved.remove(transaction)
             self._note_if_finished()
             if isinstance(transaction.outcome, Error):
                 if self._failure and self._failure in (transaction.outcome, transaction.outcome.__cause__):
                     self._unfinished.discard(self)
                 raise transaction.outcome
-            self._confirmed = max(self._confirmed, transaction.seq)
         assert transaction.outcome is not None
         return transaction.outcome
 
-    def _wait_for_all(self, began: float) -> None:
-        """This and the five below need the lock."""
-        seq = self.seq
-        self._wait(lambda: not self._queue or self._queue[0].seq > seq, began)
-
     def _wait(self, is_over: Callable[[], bool], began: float) -> None:
+        """This and the three below need the lock."""
         while not is_over():
             if self._outage and self._outage.ends_wait(began, self._gateways.patience):
                 error = self._outage.error
-                note_failure()
                 # Each caller gets its own, which may be given a receipt.
                 raise Unavailable(str(error)) if isinstance(error, Unavailable) else error from error.__cause__
             self._start()
@@ -345,8 +248,6 @@ class Producer:
         for outcome in outcomes:
             transaction = self._queue.popleft()
             transaction.outcome = outcome
-            if isinstance(outcome, Error):
-                note_failure()
             self._room += TRANSACTION_BYTES + len(transaction.changes)
             if isinstance(outcome, InDoubt) or (isinstance(outcome, Refused) and transaction.stops_producer):
                 self._failure = self._failure or outcome
@@ -355,11 +256,8 @@ class Producer:
         self._note_if_finished()
         self._changed.notify_all()
 
-    def _unheard_refusal(self) -> Transaction | None:
-        return next((each for each in self._unheard.values() if isinstance(each.outcome, Refused)), None)
-
     def _note_if_finished(self) -> None:
-        if not self._queue and not self._failure and not self._repeats and not self._unheard_refusal():
+        if not self._queue and not self._failure and not self._unresolved:
             self._unfinished.discard(self)
 
     def _run(self) -> None:

@@ -9,11 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
 use reqwest::{Certificate, Url};
-use serde_json::{Map, Value};
 
 use crate::data_dir::{ClusterRecord, DataDir, read_secret};
 
@@ -48,7 +46,8 @@ pub struct Access {
 /// Whose queries a command is about.
 #[derive(clap::Args)]
 pub struct Owner {
-    /// Act as this tenant [default: as the operator, whose queries see all rows]
+    /// Act as this tenant, and refuse a token of anybody else [default: as the token's subject, or else as the
+    /// operator, whose queries see all rows]
     #[arg(long, short, value_name = "NAME", env = "CUTWATER_TENANT", global = true)]
     tenant: Option<String>,
     #[command(flatten)]
@@ -131,31 +130,10 @@ pub fn read_certificate(path: &Path) -> Result<Certificate> {
 }
 
 impl Owner {
+    /// With `--tenant`, the gateways refuse a token of anybody else. Only they know whom an identity provider's stands for.
     pub fn client(&self) -> Result<Client> {
-        let subject = self.tenant.as_ref().map_or(Ok(Subject::Operator), |name| format!("tenant:{name}").parse());
-        let subject = subject.context("--tenant names no tenant")?;
-        if let (Some(name), Some(token)) = (&self.tenant, &self.access.token)
-            && !is_of_tenant(token, name)
-        {
-            bail!(
-                "a token acts as its own subject, and this one does not name the tenant {name} alone; leave out --tenant \
-                 (CUTWATER_TENANT), or --token (CUTWATER_TOKEN) to sign with the cluster's secret"
-            );
-        }
-        self.access.client(subject)
-    }
-}
-
-/// Whether a token names this tenant and nobody else. Nothing is verified.
-///
-/// An identity provider's token may do so in any claim, and may leave the `tenant:` to the gateway.
-fn is_of_tenant(token: &str, name: &str) -> bool {
-    let payload = token.trim().split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
-    let claims: Map<String, Value> = payload.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default();
-    let texts = || claims.values().filter_map(Value::as_str);
-    let subjects: Vec<Subject> = texts().filter_map(|text| text.parse().ok()).collect();
-    match subjects.is_empty() {
-        true => texts().any(|text| text == name),
-        false => subjects.iter().all(|subject| *subject == Subject::Tenant(name.into())),
+        let Some(name) = &self.tenant else { return self.access.client(Subject::Operator) };
+        let tenant: Subject = format!("tenant:{name}").parse().context("--tenant names no tenant")?;
+        Ok(self.access.client(tenant.clone())?.acting_only_as(&tenant))
     }
 }

@@ -162,3 +162,16 @@ fn the_command_prints_each_position_as_it_comes_and_stops_at_the_first_bad_trans
     assert_eq!(printed(&mut cluster.command(&["write", "cloud", "--file", "twice.jsonl"])), "cloud:5001\n".repeat(2));
     assert_logged(&cluster, 5001);
 }
+
+#[test]
+fn a_write_that_met_an_outage_is_in_the_log_once_after_flush() {
+    let cluster = Cluster::start();
+    let client = cluster.client("source:cloud", &GATEWAYS).with_timeout(Duration::ZERO);
+    let logs = ["log-0", "log-1", "log-2"];
+    cluster.signal(&logs, Signal::STOP);
+    assert!(matches!(client.write("cloud", numbered(1)), Err(Error::Unavailable { .. })));
+    cluster.signal(&logs, Signal::CONT);
+    let client = client.with_timeout(Duration::from_secs(60));
+    assert!(matches!(client.write("cloud", numbered(1)), Err(Error::Unresolved)));
+    assert_eq!((client.flush("cloud").unwrap(), client.write("cloud", numbered(1)).unwrap()), (Some(1), 2));
+}

@@ -4,10 +4,10 @@ use std::{convert::Infallible, sync::Arc, time::SystemTime};
 
 use axum::{
     body::Bytes,
-    extract::{FromRequest, FromRequestParts, Path, Query, Request},
+    extract::{FromRequest, FromRequestParts, Path, Request},
     http::{header, request::Parts},
 };
-use cutwater_api::{ErrorCode, Subject, TokenError};
+use cutwater_api::{EXPECTED_SUBJECT, ErrorCode, Subject, TokenError};
 use cutwater_topology::Shard;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +16,7 @@ use super::{
     audit::Identity,
     heads::head_bytes,
     limits::{Account, Connection},
+    parameters,
     problem::HttpError,
 };
 use crate::Refusal;
@@ -81,12 +82,29 @@ impl Caller {
         if let Some(Identity(identity)) = parts.extensions.get() {
             identity.get_or_init(|| grant.clone());
         }
+        if parts.headers.get(EXPECTED_SUBJECT).is_some_and(|expected| *expected != grant.subject.to_header()) {
+            let why = format!("a token acts as its own subject, `{}`, and this request is for another", grant.subject);
+            return Err(Refusal::new(ErrorCode::Forbidden, why).into());
+        }
         let (subject, expiry) = (acting_as(grant.subject), Expiry(grant.expires));
         let account = connection(parts).authenticate(&subject, expiry, &app.accounts)?;
         connection(parts).count_buffer(head_bytes(&parts.uri, &parts.headers))?;
         account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len())).await?;
         expiry.check()?;
+        parameters::check(parts)?;
         Ok(Caller { subject, expiry, account })
+    }
+}
+
+/// The sender of a request that needs no token.
+pub(crate) struct Anonymous;
+
+impl<S: Send + Sync> FromRequestParts<S> for Anonymous {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        parameters::check(parts)?;
+        Ok(Anonymous)
     }
 }
 
@@ -166,14 +184,17 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for PathPar
     }
 }
 
-/// The parameters after the `?`.
+/// The parameters after the `?`. A list has commas between its items, however often it was given.
 pub(crate) struct QueryString<T>(pub(crate) T);
 
 impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryString<T> {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        Ok(QueryString(Query::try_from_uri(&parts.uri)?.0))
+        let joined = parameters::joined(&parts.uri);
+        let pairs = serde_urlencoded::Deserializer::new(form_urlencoded::parse(joined.as_bytes()));
+        let malformed = |error| Refusal::new(ErrorCode::BadRequest, format!("a parameter is wrong: {error}")).into();
+        serde_path_to_error::deserialize(pairs).map(QueryString).map_err(malformed)
     }
 }
 

@@ -41,7 +41,7 @@ pub(super) fn head_bytes(uri: &Uri, headers: &HeaderMap) -> usize {
 fn document(status: StatusCode) -> String {
     let detail = match status {
         StatusCode::BAD_REQUEST => "this is no well-formed HTTP/1.1 request",
-        StatusCode::URI_TOO_LONG => "a request's target may be 64 KiB",
+        StatusCode::URI_TOO_LONG => "a request's target may be 64 KiB; divide a watch of so many names among several",
         _ => "a request's head may be 80 KiB, with 100 fields",
     };
     let problem = Problem {

@@ -22,6 +22,7 @@ mod limits;
 mod listener;
 mod metrics;
 mod oidc;
+mod parameters;
 mod problem;
 mod redirects;
 mod role_handle;

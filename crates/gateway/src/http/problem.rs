@@ -2,7 +2,7 @@
 
 use axum::{
     Json,
-    extract::rejection::{PathRejection, QueryRejection},
+    extract::rejection::PathRejection,
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
@@ -118,12 +118,6 @@ impl From<TokenError> for Refusal {
 
 impl From<PathRejection> for HttpError {
     fn from(rejection: PathRejection) -> Self {
-        Refusal::new(ErrorCode::BadRequest, rejection.body_text()).into()
-    }
-}
-
-impl From<QueryRejection> for HttpError {
-    fn from(rejection: QueryRejection) -> Self {
         Refusal::new(ErrorCode::BadRequest, rejection.body_text()).into()
     }
 }

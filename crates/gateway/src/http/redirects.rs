@@ -26,7 +26,9 @@ use axum::{
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Layout, NodeKind, SourceId};
+use serde::Deserialize;
 use tokio::sync::watch;
+use utoipa::IntoParams;
 
 use super::{AppState, extract::connection, limits::Connection};
 use crate::RedirectPolicy;
@@ -37,6 +39,14 @@ const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(5);
 const FIRST_WRITES: u32 = 8;
 /// No more zones than this are tried.
 const MAX_ZONES: usize = u32::BITS as usize;
+
+/// What a redirect adds to the address of a write.
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Redirected {
+    /// The `Location` of a redirect has it. It says which zones the client has tried.
+    tried: Option<u32>,
+}
 
 /// What decides whether a connection is redirected. Only the connection's own task uses it.
 pub(crate) struct RedirectState {
@@ -60,7 +70,7 @@ impl RedirectState {
     fn count(&self, uri: &Uri) -> bool {
         let writes = self.writes.load(Relaxed);
         if writes == 0 {
-            let tried = uri.query().and_then(|query| query.strip_prefix("tried=")?.parse().ok());
+            let Redirected { tried } = serde_urlencoded::from_str(uri.query().unwrap_or_default()).unwrap_or_default();
             self.tried.store(tried.unwrap_or(0), Relaxed);
         }
         self.writes.store(writes + u32::from(writes < FIRST_WRITES), Relaxed);

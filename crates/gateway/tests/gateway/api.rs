@@ -210,6 +210,44 @@ fn every_bad_request_gets_its_problem() {
 }
 
 #[test]
+fn every_operation_refuses_a_parameter_that_it_does_not_have_and_a_repeated_one() {
+    for (path, item) in DOCUMENT["paths"].as_object().unwrap() {
+        let subject = if path.starts_with("/v1/sources") { "source:north" } else { "operator" };
+        let path = path.replace("{source}", "north").replace(['{', '}'], "");
+        for (method, operation) in item.as_object().unwrap() {
+            let refused_for = |parameters: &str, reason: &str| {
+                let line = format!("{} {path}?{parameters}", method.to_uppercase());
+                let (status, problem) = call(subject, &line, "{}");
+                assert!(status == 400 && problem["detail"].as_str().unwrap().contains(reason), "{line}: {problem}");
+            };
+            refused_for("dry_run=true", r#"no parameter "dry_run""#);
+            let parameters = operation["parameters"].as_array().into_iter().flatten();
+            for single in parameters.filter(|it| it["in"] == "query" && it["schema"]["type"] != "array") {
+                refused_for(&format!("{0}=1&{0}=1", single["name"].as_str().unwrap()), "more than once");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_write_with_an_unknown_parameter_writes_nothing_and_one_that_was_redirected_is_taken() {
+    let post =
+        |parameters| call("source:north", &format!("{WRITE}?{parameters}"), r#"{"producer": "dry", "seq": 1}"#).0;
+    assert_eq!(post("dry_run=true"), 400);
+    assert_eq!(refusal("source:north", "GET /v1/sources/north/producers/dry", ""), "404 unknown_producer");
+    assert_eq!(post("tried=1"), 200);
+}
+
+#[test]
+fn a_list_that_is_given_twice_has_the_items_of_both() {
+    assert_eq!(["a", "b"].map(|name| call("tenant:twice", &format!("PUT /v1/queries/{name}"), ITEMS).0), [201, 201]);
+    let position = write(json!({"insert": items("twice", 0..1)}));
+    let line = format!("GET /v1/watch?queries=a&at_least=north:{position}&queries=b&at_least=north:0");
+    let (_, snapshot) = Events::new(send("tenant:twice", &line, "")).next().unwrap();
+    assert_eq!(["a", "b"].map(|name| numbers(&snapshot["changes"][name]["insert"])), [[0], [0]]);
+}
+
+#[test]
 fn a_page_of_any_origin_may_send_a_token_and_read_a_refusal_but_not_use_cookies() {
     let send = |line| CLUSTER.request(None, line).header("Origin", "https://example.com").send().unwrap();
     let preflight = send("OPTIONS /v1/queries/q");

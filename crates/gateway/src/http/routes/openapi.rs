@@ -14,11 +14,15 @@ use utoipa::{
     },
 };
 
-use crate::http::problem;
+use crate::http::{extract::Anonymous, problem};
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Cutwater", description = "Write transactions, register Datalog queries, and watch their diffs."),
+    info(
+        title = "Cutwater",
+        description = "Write transactions, register Datalog queries, and watch their diffs. A URL parameter that is not \
+                       listed here is refused, and so is a repeated one that is no array.",
+    ),
     tags(
         (name = "sources", description = "With the token of a source"),
         (name = "queries", description = "With the token of a tenant, or of the operator"),
@@ -35,7 +39,8 @@ pub(super) fn preamble() -> openapi::OpenApi {
     let mut preamble = Preamble::openapi();
     let token = HttpBuilder::new().scheme(HttpAuthScheme::Bearer).bearer_format("JWT").description(Some(
         "HS256, by the cluster's secret. `sub` is `tenant:NAME`, `source:NAME`, `operator` or `monitor`; `exp` is required. \
-         Or a token from the identity provider that the cluster was started with.",
+         Or a token from the identity provider that the cluster was started with. With the header \
+         `Cutwater-Subject: SUBJECT`, form-encoded, the token of any other subject is refused.",
     ));
     preamble.components.get_or_insert_default().add_security_scheme("token", SecurityScheme::Http(token.build()));
     preamble
@@ -64,6 +69,6 @@ pub fn openapi() -> &'static str {
     get, path = "/openapi.json", tag = "operations", security(()),
     responses((status = OK, description = "The API, in OpenAPI 3.1", body = Object)),
 )]
-pub(super) async fn read_openapi() -> impl IntoResponse {
+pub(super) async fn read_openapi(_: Anonymous) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "application/json")], openapi())
 }

@@ -268,7 +268,7 @@ pub(super) async fn read_network(State(app): State<Arc<AppState>>, _: Operator) 
         files: definition.files().map(|(path, text)| (path.to_owned(), text.to_owned())).collect(),
     };
     let (present, previous) = (text(&catalog.network().definition), catalog.previous_definition().map(text));
-    Ok(Json(Networks { revision: catalog.present().number, present, previous, version: Some(catalog.version) }))
+    Ok(Json(Networks { revision: catalog.present().number, present, previous, version: catalog.version }))
 }
 
 /// The catalog with every change that was answered before, at any gateway.

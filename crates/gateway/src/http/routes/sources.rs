@@ -36,7 +36,7 @@ use crate::{
         extract::{Caller, Expiry, PathParameter, QueryString},
         limits::Account,
         problem::HttpError,
-        redirects::RedirectCheck,
+        redirects::{RedirectCheck, Redirected},
     },
 };
 
@@ -52,7 +52,7 @@ const DEFAULT_LIMIT: usize = 1000;
 /// same request again: with `producer` and `seq` it is applied once.
 #[utoipa::path(
     post, path = "/v1/sources/{source}/transactions", tag = "sources",
-    params(("source" = String, Path, description = "The source that the token names")),
+    params(("source" = String, Path, description = "The source that the token names"), Redirected),
     request_body = cutwater_api::Transaction,
     responses(
         (status = OK, description = "The transaction is durable", body = Written),
@@ -76,7 +76,7 @@ pub(super) async fn write_transaction(
 /// send the same request again: with `producer` and `seq` it is applied once.
 #[utoipa::path(
     post, path = "/v1/sources/{source}/batches", tag = "sources",
-    params(("source" = String, Path, description = "The source that the token names")),
+    params(("source" = String, Path, description = "The source that the token names"), Redirected),
     request_body = cutwater_api::Batch,
     responses(
         (status = OK, description = "The batch is durable", body = BatchWritten),

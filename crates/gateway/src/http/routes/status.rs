@@ -31,7 +31,7 @@ use crate::{
     Refusal, Reply, Request,
     http::{
         AppState,
-        extract::{Caller, Observer},
+        extract::{Anonymous, Caller, Observer},
         problem::HttpError,
     },
     role::format_time,
@@ -54,7 +54,7 @@ type Programs = BTreeMap<ProgramId, Program>;
     get, path = "/readyz", tag = "operations", security(()),
     responses((status = OK, description = "It can", content_type = "text/plain", body = String)),
 )]
-pub(super) async fn ready(State(app): State<Arc<AppState>>) -> Result<(Moves, &'static str), HttpError> {
+pub(super) async fn ready(State(app): State<Arc<AppState>>, _: Anonymous) -> Result<(Moves, &'static str), HttpError> {
     app.role.execute(Request::Ready).await?;
     Ok((gateway_moves(&app.layout()), "ready\n"))
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use axum::{
     body::Body,
     extract::State,
-    http::{HeaderMap, header},
+    http::{HeaderMap, HeaderName, header},
     response::{IntoResponse, Response},
 };
 use cutwater_api::ErrorCode;
@@ -28,11 +28,14 @@ use crate::{
 
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const MIN_PROGRESS_MS: u64 = 10;
+/// Without it, nginx keeps events back until some kilobytes have come.
+const UNBUFFERED: (HeaderName, &str) = (HeaderName::from_static("x-accel-buffering"), "no");
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct AnswerParameters {
     /// Positions that the answer must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
+    #[param(value_type = Option<Vec<String>>, explode = false)]
     at_least: Option<String>,
     /// With `ok`, the answer is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
     #[param(inline)]
@@ -72,10 +75,12 @@ pub(super) async fn read_answer(
 #[into_params(parameter_in = Query)]
 pub(super) struct WatchParameters {
     /// The names of the queries, with commas between them.
+    #[param(value_type = Vec<String>, explode = false)]
     queries: String,
     /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot.
     after: Option<String>,
     /// Positions that the snapshot must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
+    #[param(value_type = Option<Vec<String>>, explode = false)]
     at_least: Option<String>,
     /// With `ok`, the snapshot is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
     #[param(inline)]
@@ -128,7 +133,7 @@ pub(super) async fn watch_queries(
     let stale_ok = parameters.stale.is_some();
     let watch = Watch { tenant, queries, begin, stale_ok, progress, window: window.bytes };
     let body = EventBody::open(app, watch, window, expiry.0).await?;
-    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, Body::new(body)).into_response())
 }
 
@@ -154,7 +159,7 @@ fn at_least(network: &Network, list: Option<&str>) -> Result<Vec<(SourceId, Posi
         Refusal::new(ErrorCode::BadRequest, format!("`at_least` lists SOURCE:POSITION of known sources, not {item:?}"))
     };
     let mut highest = BTreeMap::new();
-    for item in list.unwrap_or_default().split_terminator(',') {
+    for item in list.unwrap_or_default().split(',').filter(|item| !item.is_empty()) {
         let (source, position) = parse(item).ok_or_else(|| refuse(item))?;
         let known = highest.entry(source).or_insert(position);
         *known = position.max(*known);

@@ -1,0 +1,95 @@
+/** What a caller writes, and how that is checked and encoded. */
+
+import type { Positions, Value } from "./documents.js";
+import { stringifyValue } from "./json.js";
+
+/** Such as an array or a set. An iterator or a cursor is none, as it can be read only once. */
+export type Collection<Item> = Iterable<Item> & ({ readonly length: number } | { readonly size: number });
+
+/** Rows by the name of their relation. */
+export type Rows<Column = Value> = Readonly<Record<string, Collection<readonly Column[]>>>;
+
+/** Its changes apply in this order. */
+export interface Transaction {
+  /** Relations to empty. Only the net change flows on. */
+  clear?: readonly string[];
+  /** In a relation with a key, the other columns may be null. */
+  delete?: Rows<Value | null>;
+  insert?: Rows;
+  /** No cut holds the transaction without these positions of other sources. */
+  follows?: Positions;
+  /** That of a producer's latest transaction is kept, for `Client.latestWrite`. */
+  checkpoint?: string;
+}
+
+/** Plain JavaScript has no compiler to refuse others. */
+const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
+
+/** A transaction as JSON. */
+export interface Encoded {
+  /** The members that a transaction of a batch has. */
+  readonly changes: string;
+  readonly follows: string;
+  readonly checkpoint: string;
+}
+
+export function encode(transaction: Transaction): Encoded {
+  check(transaction);
+  const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
+  return {
+    changes: `${clear}"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`,
+    follows: JSON.stringify(transaction.follows ?? {}),
+    checkpoint: JSON.stringify(transaction.checkpoint ?? null),
+  };
+}
+
+function encodeRelations(relations: Rows<Value | null> = {}): string {
+  const members = Object.entries(relations).map(([name, rows]) => `${JSON.stringify(name)}:${encodeRows(name, rows)}`);
+  return `{${members.join()}}`;
+}
+
+/** What can be read only once would be empty in a block that is repeated, and its `clear` would then stand. */
+function encodeRows(relation: string, rows: Collection<readonly (Value | null)[]>): string {
+  const size = () => ("size" in rows ? rows.size : rows.length);
+  const count = Symbol.iterator in Object(rows) && typeof rows === "object" && !("next" in rows) && size();
+  if (typeof count === "number") {
+    const encoded = Array.from(rows, (row) => `[${row.map(stringifyValue).join()}]`);
+    if (encoded.length === count && size() === count) return `[${encoded.join()}]`;
+  }
+  throw new TypeError(`the rows of ${relation} are an array or another collection, and no iterator; use Array.from`);
+}
+
+/** Whether it has members that `Object.entries` misses, such as the getters of its class. */
+function inheritsMembers(it: object): boolean {
+  const parent = Object.getPrototypeOf(it) as object | null;
+  if (parent === null) return false;
+  const isMember = ([name, { get, enumerable }]: [string, PropertyDescriptor]) =>
+    name !== "__proto__" && (get !== undefined || enumerable);
+  return Object.entries(Object.getOwnPropertyDescriptors(parent)).some(isMember) || inheritsMembers(parent);
+}
+
+/** Refuses what would be encoded as something else, such as a promise in place of rows. */
+function check(transaction: Transaction): void {
+  const expect = (holds: boolean, rule: string) => {
+    if (!holds) throw new TypeError(rule);
+  };
+  // A promise, a map and an array each have another tag.
+  const isPlain = (it: unknown) => Object.prototype.toString.call(it) === "[object Object]";
+  const isKnown = (member: string) => MEMBERS.includes(member);
+  expect(
+    isPlain(transaction) && Object.keys(transaction).every(isKnown),
+    `a transaction is a plain object, with some of ${MEMBERS.join(", ")}`,
+  );
+  expect(Array.isArray(transaction.clear ?? []), "clear is an array of names");
+  for (const relations of [transaction.delete ?? {}, transaction.insert ?? {}]) {
+    expect(
+      isPlain(relations) && !inheritsMembers(relations),
+      "delete and insert are plain objects, with an array of rows for each relation",
+    );
+  }
+  const follows = transaction.follows ?? {};
+  expect(
+    isPlain(follows) && !inheritsMembers(follows) && Object.values(follows).every(Number.isInteger),
+    "follows is a plain object, with a position for each source",
+  );
+}

@@ -1,0 +1,96 @@
+//! Writing one transaction at a time, and waiting for each.
+//!
+//! Every call is a new transaction, unless its caller has named it by a `producer` and a `seq`. So to repeat a call that has
+//! ended without its outcome would write it twice. The client keeps that transaction, and takes no other for its source
+//! until [`Client::flush`] has settled it.
+
+use std::collections::BTreeMap;
+
+use cutwater_api::Written;
+use reqwest::Method;
+
+use crate::{
+    Client, Error, Trail, Transaction,
+    delivery::{Acknowledged, Delivery, Encoded, Progress},
+    parse,
+};
+
+/// What a client knows of its writes to one source.
+#[derive(Default)]
+pub(crate) struct Writes {
+    /// By producer, the greatest `seq` that a caller chose and whose write has ended in doubt.
+    doubted: BTreeMap<String, u64>,
+    /// The latest that it numbered, if that was `continued`. The rest must not be written without it.
+    part: Option<Acknowledged>,
+    /// One that it numbered, and that has no outcome.
+    unresolved: Option<(Encoded, Progress)>,
+}
+
+impl Client {
+    /// Appends a new transaction to a source, once however often it has to be sent, and gives its position.
+    ///
+    /// After [`Error::Unavailable`] it may be written all the same. Call [`flush`](Client::flush) until that has its outcome:
+    /// meanwhile further writes to the source are [`Error::Unresolved`]. A transaction that has its own `producer` and `seq`
+    /// is written again instead. One with a `producer` alone continues after that producer's latest write.
+    pub fn write(&self, source: &str, transaction: Transaction) -> Result<u64, Error> {
+        let (transaction, mut all) = (Encoded::from(transaction), self.writes.borrow_mut());
+        let writes = all.entry(source.to_owned()).or_default();
+        if writes.unresolved.is_some() {
+            return Err(Error::Unresolved);
+        }
+        let Some((producer, seq)) = transaction.given_key() else {
+            let progress = Progress::new(self, &[&transaction], writes.part.clone());
+            return self.deliver(source, writes, (transaction, progress));
+        };
+        let mut delivery = Delivery::new(self, source, Progress::new(self, &[&transaction], None));
+        delivery.progress.trail.in_doubt += usize::from(writes.doubted.get(producer) >= Some(&seq));
+        let outcome = delivery.attempt(&[&transaction]);
+        if delivery.progress.trail.in_doubt > 0 {
+            let greatest = writes.doubted.entry(producer.clone()).or_default();
+            *greatest = seq.max(*greatest);
+        }
+        Ok(outcome?.last)
+    }
+
+    /// Goes on with the [`write`](Client::write) to a source that has ended without its outcome, if there is one, and gives
+    /// its position. After [`Error::Unavailable`], call it again.
+    pub fn flush(&self, source: &str) -> Result<Option<u64>, Error> {
+        let mut all = self.writes.borrow_mut();
+        let Some(writes) = all.get_mut(source) else { return Ok(None) };
+        writes.unresolved.take().map(|write| self.deliver(source, writes, write)).transpose()
+    }
+
+    fn deliver(&self, source: &str, writes: &mut Writes, write: (Encoded, Progress)) -> Result<u64, Error> {
+        let (transaction, progress) = write;
+        let mut delivery = Delivery::new(self, source, progress);
+        let outcome = delivery.attempt(&[&transaction]);
+        match outcome {
+            Ok(_) => writes.part = delivery.progress.after.filter(|_| transaction.is_part()),
+            Err(Error::Refused(_) | Error::InDoubt(_)) => {}
+            Err(Error::Unusable(_) | Error::Malformed(_)) if delivery.progress.trail.in_doubt == 0 => {}
+            Err(_) => writes.unresolved = Some((transaction, delivery.progress)),
+        }
+        Ok(outcome?.last)
+    }
+
+    /// Gives a transaction this client's `producer` and next `seq`, unless it has its own. Until the client writes another,
+    /// it is then applied once however often it is written.
+    pub fn number(&self, mut transaction: Transaction) -> Transaction {
+        if transaction.producer.is_none() && transaction.seq.is_none() {
+            (transaction.producer, transaction.seq) = (Some(self.producer.clone()), Some(self.reserve_seqs(1)));
+        }
+        transaction
+    }
+
+    /// Writes a transaction that has its own `producer` and `seq`, so that the caller can send it again.
+    /// Any other is [written](Client::write) as usual, or the client's own retries would each be applied.
+    /// A refusal says nothing of an earlier call, of which only `write` keeps track.
+    pub fn write_as_is(&self, source: &str, transaction: &Transaction) -> Result<u64, Error> {
+        if transaction.producer.is_none() || transaction.seq.is_none() {
+            return self.write(source, transaction.clone());
+        }
+        let path = ["sources", source, "transactions"];
+        let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(transaction))?;
+        Ok(parse::<Written>(written)?.position)
+    }
+}
