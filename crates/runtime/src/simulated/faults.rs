@@ -49,7 +49,8 @@ impl World {
     pub fn resume(&mut self, node: NodeId) {
         let Some(held) = self.nodes[node.0].machine.paused.take() else { return };
         for action in held {
-            self.scheduler.schedule_within(self.scheduler.latencies.step.clone(), action);
+            let rng = &mut self.nodes[node.0].machine.rng;
+            self.scheduler.schedule_within(rng, self.scheduler.latencies.step.clone(), action);
         }
         self.wake(node);
     }
@@ -77,8 +78,9 @@ impl World {
     /// Breaks each of a node's links with the given chance. The two ends notice apart, some only much later.
     pub fn break_links(&mut self, node: NodeId, chance: f32) {
         for end in self.links.open_at(node) {
-            if self.scheduler.rng.f32() < chance {
-                let latest = if self.scheduler.rng.bool() { self.scheduler.latencies.message.end } else { TIMEOUT.end };
+            let rng = self.links.rng(end);
+            if rng.f32() < chance {
+                let latest = if rng.bool() { self.scheduler.latencies.message.end } else { TIMEOUT.end };
                 self.links.sever(&mut self.scheduler, end, Duration::ZERO..latest);
             }
         }

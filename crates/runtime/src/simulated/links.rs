@@ -9,6 +9,8 @@ use std::{
     time::Duration,
 };
 
+use fastrand::Rng;
+
 use super::{
     machine::identity,
     scheduler::{Action, Scheduler},
@@ -28,6 +30,8 @@ pub(super) struct Links {
     /// A link is forgotten once both of its ends are closed.
     ends: BTreeMap<EndId, End>,
     next: EndId,
+    /// How many links a machine has dialed to another for a service.
+    dialed: BTreeMap<[u64; 3], u64>,
     /// The pairs of which the second does not hear the first.
     blocked: BTreeSet<(NodeId, NodeId)>,
 }
@@ -38,6 +42,8 @@ struct End {
     peer: NodeId,
     link: Link,
     state: State,
+    /// Decides what happens to the messages that this end sends, and when it notices a break.
+    rng: Rng,
     /// What is on its way to this end, and when it is due.
     in_flight: VecDeque<(Duration, Event)>,
     in_flight_bytes: usize,
@@ -58,6 +64,10 @@ impl Links {
     pub(super) fn connect(&mut self, scheduler: &mut Scheduler, from: NodeId, to: NodeId, service: Service) -> Link {
         let id = self.next;
         self.next += 2;
+        let route = [from.0 as u64, to.0 as u64, service as u64];
+        let count = self.dialed.entry(route).or_default();
+        *count += 1;
+        let mut rng = scheduler.generator(&[route[0], route[1], route[2], *count]);
         for (id, node, peer, state) in [(id, from, to, State::Open), (id + 1, to, from, State::Unseen)] {
             let link = Link { serial: id as u64, peer: identity(peer).0, service, dialed: state == State::Open };
             let in_flight = VecDeque::new();
@@ -66,6 +76,7 @@ impl Links {
                 peer,
                 link,
                 state,
+                rng: rng.fork(),
                 in_flight,
                 in_flight_bytes: 0,
                 is_arrival_scheduled: false,
@@ -74,16 +85,21 @@ impl Links {
             self.ends.insert(id, end);
         }
         // Even a link on which nothing is sent finds out whether its peer is there.
-        let due = scheduler.after(|latencies| &latencies.message);
+        let due = scheduler.after(&mut rng, |latencies| &latencies.message);
         self.schedule_arrival(scheduler, id + 1, due);
         if self.partitioned(id) {
-            scheduler.schedule_within(TIMEOUT, Action::Timeout(id));
+            scheduler.schedule_within(&mut rng, TIMEOUT, Action::Timeout(id));
         }
         self.ends[&id].link
     }
 
     pub(super) fn is_open(&self, link: Link) -> bool {
         self.ends.get(&(link.serial as EndId)).is_some_and(|end| end.state == State::Open)
+    }
+
+    /// The generator of an end whose link is not yet forgotten.
+    pub(super) fn rng(&mut self, id: EndId) -> &mut Rng {
+        &mut self.ends.get_mut(&id).expect("an end of a link").rng
     }
 
     pub(super) fn is_unseen(&self, id: EndId) -> bool {
@@ -106,10 +122,10 @@ impl Links {
     /// Closes an end. The other hears of it after what was under way, or some of that.
     pub(super) fn close(&mut self, scheduler: &mut Scheduler, id: EndId) {
         if self.ends.get(&id).is_some_and(|end| end.state != State::Closed) {
-            if scheduler.rng.bool() {
-                self.lose_suffix(scheduler, id ^ 1);
+            if self.rng(id).bool() {
+                self.lose_suffix(id ^ 1);
             }
-            let due = scheduler.after(|latencies| &latencies.message);
+            let due = scheduler.after(self.rng(id), |latencies| &latencies.message);
             self.send(scheduler, id, due, Event::Closed);
             self.abandon(id);
         }
@@ -131,9 +147,11 @@ impl Links {
     /// Breaks a link. Each end gets some of what was under way, and notices after a while of its own.
     pub(super) fn sever(&mut self, scheduler: &mut Scheduler, id: EndId, noticed: Range<Duration>) {
         for id in [id, id ^ 1] {
-            self.lose_suffix(scheduler, id);
-            self.ends.entry(id).and_modify(|end| end.severed = true);
-            scheduler.schedule_within(noticed.clone(), Action::Reset(id));
+            self.lose_suffix(id);
+            if let Some(end) = self.ends.get_mut(&id) {
+                end.severed = true;
+                scheduler.schedule_within(&mut end.rng, noticed.clone(), Action::Reset(id));
+            }
         }
     }
 
@@ -182,8 +200,8 @@ impl Links {
 
     pub(super) fn block(&mut self, scheduler: &mut Scheduler, from: NodeId, to: NodeId) {
         if from != to && self.blocked.insert((from, to)) {
-            for (&id, _) in self.ends.iter().filter(|(_, end)| (end.peer, end.node) == (from, to)) {
-                scheduler.schedule_within(TIMEOUT, Action::Timeout(id));
+            for (&id, end) in self.ends.iter_mut().filter(|(_, end)| (end.peer, end.node) == (from, to)) {
+                scheduler.schedule_within(&mut end.rng, TIMEOUT, Action::Timeout(id));
             }
         }
     }
@@ -192,7 +210,7 @@ impl Links {
         let blocked = std::mem::take(&mut self.blocked);
         for (&id, end) in self.ends.iter_mut().filter(|(_, end)| blocked.contains(&(end.peer, end.node))) {
             if !std::mem::replace(&mut end.is_arrival_scheduled, true) {
-                scheduler.schedule_within(RETRANSMISSION, Action::Arrival(id));
+                scheduler.schedule_within(&mut end.rng, RETRANSMISSION, Action::Arrival(id));
             }
         }
     }
@@ -203,9 +221,9 @@ impl Links {
         [id, id ^ 1].iter().any(|id| self.ends.get(id).is_some_and(blocked))
     }
 
-    fn lose_suffix(&mut self, scheduler: &mut Scheduler, to: EndId) {
+    fn lose_suffix(&mut self, to: EndId) {
         let Some(end) = self.ends.get_mut(&to) else { return };
-        end.in_flight.truncate(scheduler.rng.usize(..=end.in_flight.len()));
+        end.in_flight.truncate(end.rng.usize(..=end.in_flight.len()));
         end.in_flight_bytes = end.in_flight.iter().map(|(_, event)| size(event)).sum();
     }
 

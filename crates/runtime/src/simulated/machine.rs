@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use fastrand::Rng;
 
 use super::{
     disk::SimulatedDisk,
@@ -45,6 +46,10 @@ pub(super) struct Machine {
     /// The machines whose name leads this one to their twin.
     pub(super) dials_twins: BTreeSet<NodeId>,
     pub(super) disk: Arc<SimulatedDisk>,
+    /// Decides how long its steps, jobs and restarts take.
+    pub(super) rng: Rng,
+    /// What its role draws from.
+    role_rng: Rng,
     pub(super) build: Build,
     /// By how many milliseconds its wall clock is wrong.
     pub(super) clock_error: i64,
@@ -70,12 +75,14 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    pub(super) fn new(id: NodeId, disk: SimulatedDisk) -> Self {
+    pub(super) fn new(id: NodeId, mut rng: Rng) -> Self {
         Machine {
             id,
             addresses: AddressBook::default(),
             dials_twins: BTreeSet::new(),
-            disk: Arc::new(disk),
+            disk: Arc::new(SimulatedDisk::new(rng.u64(..))),
+            role_rng: rng.fork(),
+            rng,
             build: Build::default(),
             clock_error: 0,
             job_delay: Duration::ZERO,
@@ -110,7 +117,7 @@ impl Machine {
 
     /// Has the node take a step soon.
     pub(super) fn wake(&mut self, scheduler: &mut Scheduler) {
-        let time = scheduler.after(|latencies| &latencies.step);
+        let time = scheduler.after(&mut self.rng, |latencies| &latencies.step);
         if self.next_step.is_none_or(|scheduled| time < scheduled) {
             self.next_step = Some(time);
             scheduler.schedule(time, Action::Step(self.id));
@@ -142,7 +149,7 @@ impl Io for SimulatedIo<'_> {
     }
 
     fn random(&mut self) -> u64 {
-        self.scheduler.rng.u64(..)
+        self.machine.role_rng.u64(..)
     }
 
     fn cores(&self) -> usize {
@@ -191,7 +198,7 @@ impl Io for SimulatedIo<'_> {
     }
 
     fn close(&mut self, link: Link) {
-        if self.scheduler.rng.bool() {
+        if self.machine.rng.bool() {
             self.flush();
         }
         self.links.close(self.scheduler, link.serial as EndId);
@@ -203,20 +210,22 @@ impl Io for SimulatedIo<'_> {
         }
         let mut last = None;
         for (link, event) in self.machine.outbox.drain(..) {
+            if !self.links.is_open(link) {
+                continue;
+            }
+            let rng = self.links.rng(link.serial as EndId);
             let due = match last {
-                Some((before, due)) if before == link && self.scheduler.rng.u32(..STRAGGLERS) > 0 => due,
-                _ => self.scheduler.after(|latencies| &latencies.message) + self.machine.message_delay,
+                Some((before, due)) if before == link && rng.u32(..STRAGGLERS) > 0 => due,
+                _ => self.scheduler.after(rng, |latencies| &latencies.message) + self.machine.message_delay,
             };
             last = Some((link, due));
-            if self.links.is_open(link) {
-                self.links.send(self.scheduler, link.serial as EndId, due, event);
-            }
+            self.links.send(self.scheduler, link.serial as EndId, due, event);
         }
     }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
         let job = PendingJob { work, began: self.machine.disk.operations() };
-        let time = self.scheduler.after(|latencies| &latencies.job) + self.machine.job_delay;
+        let time = self.scheduler.after(&mut self.machine.rng, |latencies| &latencies.job) + self.machine.job_delay;
         self.scheduler.schedule(time, Action::Job(self.machine.id, self.machine.deaths, job));
     }
 }

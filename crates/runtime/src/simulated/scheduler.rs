@@ -1,4 +1,7 @@
-//! The discrete-event scheduler: the one clock, the one random generator, and the queue of future actions.
+//! The discrete-event scheduler: the one clock, and the queue of future actions.
+//!
+//! Each link, each machine, each role and the test draw from generators of their own. So one more message on a link changes
+//! no other link's delays, no role's timeouts, and none of the faults that the test picks.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -67,7 +70,7 @@ pub(super) struct PendingJob {
 
 pub(super) struct Scheduler {
     pub(super) now: Duration,
-    pub(super) rng: Rng,
+    seed: u64,
     pub(super) latencies: Latencies,
     /// By time, and then in the order of scheduling.
     scheduled: BTreeMap<(u64, u64), Action>,
@@ -78,11 +81,16 @@ impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
         Scheduler {
             now: Duration::ZERO,
-            rng: Rng::with_seed(seed),
+            seed,
             latencies: Latencies::CALM,
             scheduled: BTreeMap::new(),
             next_sequence: 0,
         }
+    }
+
+    /// The generator of whatever these numbers name. It depends only on them and on the world's seed.
+    pub(super) fn generator(&self, name: &[u64]) -> Rng {
+        name.iter().fold(Rng::with_seed(self.seed), |mut rng, part| Rng::with_seed(rng.u64(..) ^ part))
     }
 
     pub(super) fn schedule(&mut self, time: Duration, action: Action) {
@@ -90,9 +98,8 @@ impl Scheduler {
         self.scheduled.insert((u64::try_from(time.as_nanos()).unwrap_or(u64::MAX), self.next_sequence), action);
     }
 
-    pub(super) fn schedule_within(&mut self, range: Range<Duration>, action: Action) {
-        let time = self.now + self.pick(range);
-        self.schedule(time, action);
+    pub(super) fn schedule_within(&mut self, rng: &mut Rng, range: Range<Duration>, action: Action) {
+        self.schedule(self.now + pick(rng, range), action);
     }
 
     /// Moves the clock to the next action, or to `end` if that comes first.
@@ -106,13 +113,13 @@ impl Scheduler {
     }
 
     /// When something that begins now will end, with the current latencies.
-    pub(super) fn after(&mut self, kind: impl Fn(&Latencies) -> &Range<Duration>) -> Duration {
-        let is_spike = self.rng.f32() < self.latencies.hiccups;
-        self.now + self.pick(if is_spike { &self.latencies.hiccup } else { kind(&self.latencies) }.clone())
+    pub(super) fn after(&self, rng: &mut Rng, kind: impl Fn(&Latencies) -> &Range<Duration>) -> Duration {
+        let is_spike = rng.f32() < self.latencies.hiccups;
+        self.now + pick(rng, if is_spike { &self.latencies.hiccup } else { kind(&self.latencies) }.clone())
     }
+}
 
-    fn pick(&mut self, range: Range<Duration>) -> Duration {
-        let spread = (range.end - range.start).as_nanos() as f64;
-        range.start + Duration::from_nanos((spread * self.rng.f64() * self.rng.f64()) as u64)
-    }
+fn pick(rng: &mut Rng, range: Range<Duration>) -> Duration {
+    let spread = (range.end - range.start).as_nanos() as f64;
+    range.start + Duration::from_nanos((spread * rng.f64() * rng.f64()) as u64)
 }

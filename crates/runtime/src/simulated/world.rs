@@ -31,6 +31,7 @@ type Boot = Box<dyn FnMut(&mut dyn Io) -> Result<Box<dyn AnyRole>, Fatal>>;
 /// Some nodes, and all that surrounds them.
 pub struct World {
     seed: u64,
+    rng: Rng,
     pub(super) nodes: Nodes,
     pub(super) links: Links,
     pub(super) scheduler: Scheduler,
@@ -69,7 +70,15 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let links = Links::default();
         let scheduler = Scheduler::new(seed);
-        World { seed, nodes: Nodes::default(), links, scheduler, stops: Vec::new(), digest: 0 }
+        World {
+            seed,
+            rng: Rng::with_seed(seed),
+            nodes: Nodes::default(),
+            links,
+            scheduler,
+            stops: Vec::new(),
+            digest: 0,
+        }
     }
 
     /// Adds a node under the next id, from 0, and starts it. `boot` makes its role now and at every later start.
@@ -117,7 +126,7 @@ impl World {
         mut boot: impl FnMut(&mut dyn Io) -> Result<R, Fatal> + 'static,
     ) -> NodeId {
         assert!(!self.has(id), "{id:?} is added twice");
-        let machine = Machine::new(id, SimulatedDisk::new(self.scheduler.rng.u64(..)));
+        let machine = Machine::new(id, self.scheduler.generator(&[id.0 as u64]));
         let boot: Boot = Box::new(move |io| Ok(Box::new(boot(io)?)));
         self.nodes.0.insert(id.0, Node { name: name.to_owned(), boot, role: None, machine });
         self.start(id);
@@ -159,9 +168,9 @@ impl World {
         self.scheduler.now
     }
 
-    /// The seeded random generator, for a test to draw from too.
+    /// A seeded generator for the test. Nothing in the world draws from it.
     pub fn rng(&mut self) -> &mut Rng {
-        &mut self.scheduler.rng
+        &mut self.rng
     }
 
     /// A node's disk, to look at or to damage.
@@ -348,7 +357,8 @@ impl World {
                 self.kill(node);
             }
         }
-        self.scheduler.schedule_within(RESTART, Action::Restart(node, self.deaths(node)));
+        let machine = &mut self.nodes[node.0].machine;
+        self.scheduler.schedule_within(&mut machine.rng, RESTART, Action::Restart(node, machine.deaths));
     }
 }
 
