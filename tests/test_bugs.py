@@ -1,74 +1,62 @@
-"""Reproductions of bugs on real processes, side by side. Those of bugs/open are expected to fail.
+"""Reproductions of bugs on real processes. Each is a script that exits with 0 if its promise holds: see bugs/kit.py.
 
-Each is a script that exits with 0 if its promise holds: see bugs/kit.py. It gets namespaces of its own, so that it has
-all ports and leaves no process or mount behind. That takes root.
-
-With BUGS=kafka it runs those of bugs/kafka instead, which need a binary with that feature: see scripts/test-kafka.
 Those of bugs/by-hand are slow or must win a race, and are not run here.
 """
 
 import os
 import re
-import shutil
 import subprocess
 import sys
-import tempfile
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import BINARY, ROOT
+from harness import BINARY, PORT, ROOT
 
 FOLDER = ROOT / "tests/bugs"
-SELECTED = FOLDER / os.environ.get("BUGS", "")
-FIXED, OPEN = (sorted(folder.glob("[0-9]*.py")) for folder in (SELECTED, SELECTED / "open"))
-# A script that fails may wait for minutes. One of an open bug is not given that long.
-SECONDS = {**dict.fromkeys(FIXED, 300), **dict.fromkeys(OPEN, 120)}
-AT_ONCE = max(1, (os.cpu_count() or 1) // 3)
-NAMESPACES = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
-WITH_LOOPBACK = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-# A race need not show each time.
-KNOWN_ISSUE = pytest.mark.xfail(reason="a known issue: see the README", strict=False)
+HOLDS, BROKEN = 0, 1
+UNSTEADY = {
+    "182_an_iterator_in_a_cycle_is_kept_alive",
+    "182_retries_whose_spent_rows_are_not_seen",
+    "207_checkpoint_after_a_flush",
+    "207_checkpoint_after_two_writes_met_an_outage",
+}
+"""Scripts of open bugs that do not show them each time."""
 
 
-def reproduce(script, folder):
-    command = [*NAMESPACES, *WITH_LOOPBACK, sys.executable, script, BINARY, "21000"]
-    environment = os.environ | {"PYTHONPATH": str(FOLDER), "PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": str(folder)}
-    try:
-        ran = subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, timeout=SECONDS[script])
-        return ran.returncode, (ran.stdout + ran.stderr).decode(errors="replace")
-    except subprocess.TimeoutExpired:
-        return None, f"it gave no verdict in {SECONDS[script]} s"
-    finally:
-        shutil.rmtree(folder, ignore_errors=True)
+def scripts(folder):
+    plain, kafka = (sorted((FOLDER / parent / folder).glob("[0-9]*.py")) for parent in ("", "kafka"))
+    return [
+        pytest.param(script, id=script.stem, marks=[pytest.mark.bug(number(script)), *marks])
+        for found, marks in ((plain, []), (kafka, [pytest.mark.kafka]))
+        for script in found
+    ]
 
 
-@pytest.fixture(scope="module")
-def outcomes(request):
-    """Starts every script that has been selected."""
-    if subprocess.run([*NAMESPACES, *WITH_LOOPBACK, "true"], capture_output=True).returncode != 0:
-        pytest.skip("the reproductions of bugs need root, and `ip`")
-    selected = [item.callspec.params["script"] for item in request.session.items if "outcomes" in item.fixturenames]
-    with ThreadPoolExecutor(AT_ONCE) as pool:
-        yield {script: pool.submit(reproduce, script, open_folder()) for script in selected}
+def number(script):
+    return int(script.name.split("_")[0])
 
 
-def open_folder():
-    """A new folder that a Postgres, which does not run as root, can reach too."""
-    folder = tempfile.mkdtemp(prefix="bug-")
-    os.chmod(folder, 0o755)
-    return folder
+def reproduce(script):
+    if os.getuid() != 0:
+        pytest.skip("these scripts need root")
+    environment = os.environ | {"PYTHONPATH": str(FOLDER), "PYTHONDONTWRITEBYTECODE": "1"}
+    return subprocess.call([sys.executable, "-u", script, BINARY, str(PORT)], cwd=ROOT, env=environment)
 
 
-@pytest.mark.timeout(0)
-@pytest.mark.parametrize(
-    "script", [*FIXED, *(pytest.param(script, marks=KNOWN_ISSUE) for script in OPEN)], ids=lambda script: script.stem
-)
-def test_the_promise_holds(outcomes, script):
-    status, said = outcomes[script].result()
-    assert status == 0, said
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("script", scripts("open"))
+def test_an_open_bug_shows(script):
+    status = reproduce(script)
+    assert status == BROKEN or script.stem in UNSTEADY, "if the bug is fixed, move its test"
+    pytest.xfail("a known issue")
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("script", scripts(""))
+def test_the_promise_holds(script):
+    assert reproduce(script) == HOLDS
 
 
 def test_each_open_bug_is_among_the_known_issues():
     issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
     listed = {int(number) for number in re.findall(r"^\| (\d+) \|", issues, re.MULTILINE)}
-    assert {int(script.name.split("_")[0]) for script in OPEN} <= listed
+    assert {number(script) for script in FOLDER.glob("open/[0-9]*.py")} <= listed

@@ -24,7 +24,15 @@ PATH = f"{BINARY.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
 """The binary under test comes first, and then the Python that has the client installed."""
 PAGES = [
     str(path.relative_to(ROOT))
-    for pattern in ("*.md", "docs/*.md", "journal/README.md", "bench/**/*.md", "tests/*/*.md", "clients/*/*.md")
+    for pattern in (
+        "*.md",
+        "docs/*.md",
+        "journal/README.md",
+        "bench/**/*.md",
+        "tests/*.md",
+        "tests/*/*.md",
+        "clients/*/*.md",
+    )
     for path in sorted(ROOT.glob(pattern))
 ]
 """The entries of the journal are left out, as they may speak of files that are gone."""
@@ -55,6 +63,8 @@ class Reader:
         data = next(self.folder.glob("cutwater-demo-*/data"), "data")
         # The pages show a terminal, which gets only warnings.
         environment = {"PATH": PATH, "TMPDIR": self.folder, "CUTWATER_DATA": data, "CUTWATER_LOG": "warn"}
+        # `scripts/test install-python` has fetched what the client needs.
+        environment |= {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": BINARY.parent.parent / "wheels"}
         self.start = len(self.transcript.read_text())
         with self.transcript.open("a") as out:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}

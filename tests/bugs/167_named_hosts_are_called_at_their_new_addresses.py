@@ -7,7 +7,7 @@ FILES = {"s.dl": ".decl item(key: number)\n", "network.toml": '[sources.s]\nsche
 RULES = ".decl q(key: number)\n.output q\nq(k) :- item(k)."
 FIRST, JOINED = (1, 2, 3), (4, 5, 6)
 sh = lambda text: subprocess.run(text, shell=True, check=True)
-os.getppid() == 1 or unclear("run it in namespaces of its own")
+os.getppid() <= 2 or unclear("run it in namespaces of its own")
 
 
 class Named(Cluster):

@@ -33,9 +33,7 @@ GRACE_SECONDS = 30
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_runtest_protocol(item: pytest.Item) -> bool | None:
-    if "system" not in item.path.parts:
-        return None
+def pytest_runtest_protocol(item: pytest.Item) -> bool:
     item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
     for report in _reports(item):
         item.ihook.pytest_runtest_logreport(report=report)

@@ -3,7 +3,7 @@
 // It publishes the named keys, and signs with the first. FOLDER keeps them from one start to the next. A name begins with
 // the key's algorithm, as in RS256-old. Its access tokens are JWTs for the audience in the parameter `resource`.
 
-import { generateKeyPairSync } from "node:crypto";
+import { createPrivateKey, generateKeyPairSync } from "node:crypto";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import Provider from "oidc-provider";
 
@@ -13,11 +13,14 @@ const SUBJECTS = { ann: "tenant:acme", ingest: "source:infra" };
 const KEY_TYPES = { RS256: ["rsa", { modulusLength: 2048 }], ES256: ["ec", { namedCurve: "P-256" }], EdDSA: ["ed25519"] };
 
 function key(kid) {
-  const [alg, path] = [kid.split("-")[0], `${folder}/${kid}.json`];
+  const [alg, path] = [kid.split("-")[0], `${folder}/${kid}.pem`];
   if (!existsSync(path)) {
-    writeFileSync(path, JSON.stringify(generateKeyPairSync(...KEY_TYPES[alg]).privateKey.export({ format: "jwk" })));
+    // Node 20 can deadlock if it collects the job that generated a key while it exports that key as a JWK.
+    const [type, options] = KEY_TYPES[alg];
+    const privateKeyEncoding = { type: "pkcs8", format: "pem" };
+    writeFileSync(path, generateKeyPairSync(type, { ...options, privateKeyEncoding }).privateKey);
   }
-  return { ...JSON.parse(readFileSync(path)), kid, alg, use: "sig" };
+  return { ...createPrivateKey(readFileSync(path)).export({ format: "jwk" }), kid, alg, use: "sig" };
 }
 
 const keys = names.map(key);

@@ -1,39 +1,40 @@
-//! A share of the simulation's seeds. The `cutwater-sim` command runs any number.
+//! A share of the simulation's seeds, ten or fewer to a test. The `cutwater-sim` command runs any number.
+
+use std::ops::Range;
 
 use cutwater_sim::{
-    run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming,
-    run_with_workers,
+    Summary, run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
+    run_with_trimming, run_with_workers,
 };
+use test_case::{test_case, test_matrix};
 
-/// Each of the two tests below runs so many, so that two cores share them.
-const SEEDS: u64 = 60;
-
-#[test]
-fn even_seeds_keep_every_promise() {
-    let restores: u64 = (0..SEEDS).map(|half| run(2 * half).counts["restores of some logs"]).sum();
-    assert!(restores > 0);
+fn ten(part: u64) -> Range<u64> {
+    10 * (part - 1)..10 * part
 }
 
-#[test]
-fn odd_seeds_keep_every_promise() {
-    (0..SEEDS).for_each(|half| _ = run(2 * half + 1));
+#[test_matrix(1..=6)]
+fn even_seeds_keep_every_promise(part: u64) {
+    ten(part).for_each(|half| _ = run(2 * half));
 }
 
-#[test]
-fn seeds_with_feeds_keep_every_promise() {
-    let parts: u64 = (0..SEEDS / 2).map(|seed| run_with_feeds(seed).counts["continued writes"]).sum();
-    assert!(parts > 0);
+#[test_matrix(1..=6)]
+fn odd_seeds_keep_every_promise(part: u64) {
+    ten(part).for_each(|half| _ = run(2 * half + 1));
 }
 
-#[test]
-fn seeds_with_failing_programs_keep_every_promise() {
-    let crossed: u64 = (0..SEEDS).map(|seed| run_with_failures(seed).counts["diffs across gaps"]).sum();
-    assert!(crossed > 0);
+#[test_matrix(1..=3)]
+fn seeds_with_feeds_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_feeds(seed));
 }
 
-#[test]
-fn seeds_with_starved_copies_have_exact_answers() {
-    (0..SEEDS * 2 / 5).for_each(|seed| _ = run_starved(seed));
+#[test_matrix(1..=6)]
+fn seeds_with_failing_programs_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_failures(seed));
+}
+
+#[test_matrix(1..=4)]
+fn seeds_with_starved_copies_have_exact_answers(part: u64) {
+    (6 * (part - 1)..6 * part).for_each(|seed| _ = run_starved(seed));
 }
 
 /// Bug 244: one copy of an evaluator dropped the answers at cut 31, which was within its gap, as often as the other saved them.
@@ -48,44 +49,47 @@ fn a_copy_that_has_moved_begins_no_gap() {
     run_with_hosts(11_032_901);
 }
 
-#[test]
-fn seeds_with_workers_keep_every_promise() {
-    (0..SEEDS / 2).for_each(|seed| _ = run_with_workers(seed));
+#[test_matrix(1..=3)]
+fn seeds_with_workers_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_workers(seed));
 }
 
-#[test]
-fn seeds_with_revisions_keep_every_promise() {
-    let summaries = Vec::from_iter((0..SEEDS).map(run_with_revisions));
-    for count in ["revisions", "revisions discarded", "rollbacks"] {
-        assert!(summaries.iter().any(|summary| summary.counts[count] > 0), "no {count}");
-    }
-    assert_eq!(run_with_revisions(0), summaries[0], "a seed replays its run exactly");
+#[test_matrix(1..=6)]
+fn seeds_with_revisions_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_revisions(seed));
 }
 
-#[test]
-fn seeds_with_hosts_that_change_keep_every_promise() {
-    let summaries = Vec::from_iter((0..SEEDS / 2).map(run_with_hosts));
-    for count in ["moves of log servers", "moves of workers", "runs with other shards", "revisions"] {
-        assert!(summaries.iter().any(|summary| summary.counts[count] > 0), "no {count}");
-    }
-    assert_eq!(run_with_hosts(0), summaries[0], "a seed replays its run exactly");
+#[test_matrix(1..=3)]
+fn seeds_with_hosts_that_change_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_hosts(seed));
 }
 
-#[test]
-fn seeds_with_a_small_history_keep_every_promise() {
-    (0..SEEDS / 2).for_each(|seed| _ = run_with_trimming(seed));
+#[test_matrix(1..=3)]
+fn seeds_with_a_small_history_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_trimming(seed));
 }
 
-#[test]
-fn a_seed_with_workers_replays_its_run_exactly() {
-    for seed in 1000..1004 {
-        assert_eq!(run_with_workers(seed), run_with_workers(seed), "seed {seed}");
-    }
+/// The tests above are worth little unless these things happen in their seeds.
+#[test_case(|half| run(2 * half), 60, &["restores of some logs"]; "plain")]
+#[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
+#[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
+#[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
+#[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]
+fn the_seeds_reach_the_rarer_events(run: fn(u64) -> Summary, seeds: u64, events: &[&str]) {
+    let mut missing = events.to_vec();
+    let has_all = (0..seeds).map(run).any(|summary| {
+        missing.retain(|&event| summary.counts[event] == 0);
+        missing.is_empty()
+    });
+    assert!(has_all, "no {missing:?}");
 }
 
-#[test]
-fn a_seed_replays_its_run_exactly() {
-    for seed in 1000..1010 {
+#[test_case(run, 1000..1010; "plain")]
+#[test_case(run_with_workers, 1000..1004; "workers")]
+#[test_case(run_with_revisions, 0..1; "revisions")]
+#[test_case(run_with_hosts, 0..1; "hosts")]
+fn a_seed_replays_its_run_exactly(run: fn(u64) -> Summary, seeds: Range<u64>) {
+    for seed in seeds {
         assert_eq!(run(seed), run(seed), "seed {seed}");
     }
 }

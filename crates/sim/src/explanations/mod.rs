@@ -9,7 +9,6 @@ mod model;
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     time::Duration,
 };
 
@@ -25,6 +24,7 @@ use cutwater_runtime::{IS_CRAMPED, simulated::World};
 use cutwater_topology::{Network, Placement, Shard, SourceId};
 use fastrand::Rng;
 use serde::de::DeserializeOwned;
+use test_case::test_matrix;
 
 use self::{
     checker::{Checker, row},
@@ -43,31 +43,30 @@ const TENANT: &str = "a";
 const LONG_RETENTION: Duration = Duration::from_secs(600);
 /// How many rows of each answer are explained.
 const ROWS: usize = 12;
+/// How many seeds a test may run beyond its share, to see enough.
+const MORE_SEEDS: u64 = 32;
 
 /// How often each thing has come up.
 type Counts = BTreeMap<&'static str, usize>;
 
-#[test]
-fn every_step_holds_in_random_networks_and_none_rests_on_itself() {
-    // How many rows a seed explains is a matter of timing, so it takes this many for their sum to be steady.
-    let seeds = std::env::var("EXPLANATION_SEEDS").map_or(128, |seeds| seeds.parse().expect("a number"));
-    let mut counts = Counts::new();
-    let run = |seeds: Range<u64>, counts: &mut Counts| {
-        for seed in seeds {
-            println!("seed {seed}");
-            run_random(seed, counts);
-        }
-        println!("{counts:?}");
-    };
-    run(0..seeds, &mut counts);
-    if IS_CRAMPED {
-        // Fewer questions are answered within a run.
-        assert!(counts["rows"] >= 3700, "{counts:?}");
-        run(seeds..seeds + 16, &mut counts);
-    }
-    assert!(counts["rows"] >= 4000, "{counts:?}");
+/// How much a seed explains is a matter of timing. So each of the eight parts runs its share of the seeds, and then more until it
+/// has seen enough.
+#[test_matrix(1..=8)]
+fn every_step_holds_in_random_networks_and_none_rests_on_itself(part: u64) {
+    let usual = if IS_CRAMPED { 144 } else { 128 };
+    let share = std::env::var("EXPLANATION_SEEDS").map_or(usual, |seeds| seeds.parse().expect("a number")) / 8;
     let kinds = ["rule", "view", "fact", "absent", "aggregate", "truncated", "not there", "gone", "relations"];
-    assert!(kinds.iter().all(|kind| counts.contains_key(kind)), "{counts:?}");
+    let is_enough = |counts: &Counts| kinds.iter().all(|kind| counts.contains_key(kind)) && counts["rows"] >= 500;
+    let mut counts = Counts::new();
+    let more = (0..MORE_SEEDS).map(|index| 8 * share + MORE_SEEDS * (part - 1) + index);
+    for (index, seed) in (0..).zip(((part - 1) * share..part * share).chain(more)) {
+        if index >= share && is_enough(&counts) {
+            break;
+        }
+        println!("seed {seed}");
+        run_random(seed, &mut counts);
+    }
+    assert!(is_enough(&counts), "{counts:?}");
 }
 
 /// What the random programs seldom have: long recursions, inputs with rules or passed on, several heads, `eqrel`, and rows
