@@ -163,7 +163,7 @@ impl RunNode {
             registry: layout.copies(Publisher::Registry),
             is_log_server: labelled.is_some(),
             is_gateway: matches!(kind, NodeKind::Gateway),
-            host_digests: Box::new(move || for_digest.digests()),
+            host_digest: Box::new(move || for_digest.digest()),
         });
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {

@@ -14,14 +14,14 @@ use std::{
     time::Duration,
 };
 
-use cutwater_runtime::{process::CatalogDigests, record};
+use cutwater_runtime::record;
 use cutwater_topology::{Catalog, PackedCatalog};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 const REREAD_INTERVAL: Duration = Duration::from_millis(10);
-const DIGEST_BYTES: usize = 16;
+const DIGEST_BYTES: usize = 8;
 
-/// It has the [`CatalogDigests`], and then one record: a byte for [`Catalog::is_unsaved`], and the packed catalog.
+/// It has [`Catalog::ids_digest`], and then one record: a byte for [`Catalog::is_unsaved`], and the packed catalog.
 pub struct SharedCatalog(File);
 
 impl SharedCatalog {
@@ -40,18 +40,17 @@ impl SharedCatalog {
     }
 
     pub fn write(&self, packed: &PackedCatalog, catalog: &Catalog, is_unsaved: bool) -> io::Result<()> {
-        let mut bytes = [catalog.ids_digest(), catalog.sources_digest()].map(u64::to_le_bytes).concat();
+        let mut bytes = catalog.ids_digest().to_le_bytes().to_vec();
         record::put(&mut bytes, &[&[u8::from(is_unsaved)], &packed.0[..]].concat());
         self.0.write_all_at(&bytes, 0)?;
         self.0.set_len(bytes.len() as u64)
     }
 
-    /// Those of the latest catalog, for which nothing is unpacked. One that meets a write may be wrong, and fails a handshake.
-    pub fn digests(&self) -> Option<CatalogDigests> {
-        let mut bytes = [[0; DIGEST_BYTES / 2]; 2];
-        self.0.read_exact_at(bytes.as_flattened_mut(), 0).ok()?;
-        let [ids, sources] = bytes.map(u64::from_le_bytes);
-        Some(CatalogDigests { ids, sources })
+    /// That of the latest catalog, for which nothing is unpacked. One that meets a write may be wrong, and fails a handshake.
+    pub fn digest(&self) -> Option<u64> {
+        let mut bytes = [0; DIGEST_BYTES];
+        self.0.read_exact_at(&mut bytes, 0).ok()?;
+        Some(u64::from_le_bytes(bytes))
     }
 
     /// The latest catalog. It opens no file, so a node that is out of those gets it too.

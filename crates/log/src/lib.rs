@@ -20,7 +20,6 @@
 
 mod admission;
 mod backup;
-mod catalog_standing;
 mod consensus;
 mod cut_clock;
 mod cut_dispatcher;
@@ -31,7 +30,7 @@ mod golden;
 mod head_notifier;
 mod machine;
 mod read_gate;
-mod relation_record;
+mod recorded_relations;
 mod replica;
 mod restore_check;
 mod salvage;

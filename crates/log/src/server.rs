@@ -17,7 +17,7 @@ use std::{
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     log::envelope::Notice,
-    report::{DISK_WAIT, FLOOR_HELD_AT, Report, SOURCES_AGREED},
+    report::{DISK_WAIT, FLOOR_HELD_AT, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
@@ -25,7 +25,6 @@ use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 use crate::{
     admission::{DiskAdmission, Reserve},
-    catalog_standing::CatalogStanding,
     consensus::{
         Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
     },
@@ -38,7 +37,6 @@ use crate::{
     head_notifier::HeadNotifier,
     machine::StateMachine,
     read_gate::ReadGate,
-    relation_record::RelationRecord,
     replica::Replica,
     restore_check::RestoreCheck,
     salvage::Doubts,
@@ -96,9 +94,7 @@ pub struct LogServer {
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
     restore_check: RestoreCheck,
-    catalog_standing: Option<CatalogStanding>,
     read_gate: ReadGate,
-    relation_record: RelationRecord,
     /// The logs of which each peer that has a link has said that its replica is verified.
     vouched: BTreeMap<NodeId, BTreeSet<Publisher>>,
     /// Since when the cut log has had a leader, and no cut has come.
@@ -145,9 +141,7 @@ impl LogServer {
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             restore_check: RestoreCheck::new(io, &catalog),
-            catalog_standing: CatalogStanding::new(io, &catalog),
             read_gate: ReadGate::default(),
-            relation_record: RelationRecord::recover(io, &catalog, me)?,
             vouched: BTreeMap::new(),
             cuts_overdue_since: None,
             reporter: Reporter::new(&catalog),
@@ -219,7 +213,6 @@ impl LogServer {
             self.reporter.expedite();
         }
         self.tick_histories(io.now())?;
-        self.check_relations(io)?;
         let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
         let could_lead = server_is_caught_up && !disk_is_slow && !is_recovering;
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
@@ -239,18 +232,6 @@ impl LogServer {
         self.observe_all(io.now(), &gossip.heads);
         let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
         self.peers.gossip(gossip, is_news);
-        if let Some(word) = self.word_of_sources() {
-            self.peers.broadcast(&word, false);
-        }
-        Ok(())
-    }
-
-    fn check_relations(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let agreed = self.relation_record.agreed();
-        self.relation_record.tick(io, &self.catalog, &mut self.peers, &mut self.replicas)?;
-        if self.relation_record.agreed() != agreed {
-            self.reporter.expedite();
-        }
         Ok(())
     }
 
@@ -319,6 +300,7 @@ impl LogServer {
                     break;
                 }
             }
+            replica.check_relations(self.catalog.network())?;
             if has_new_cut {
                 self.outlet.send_now(io, replica.log)?;
             }
@@ -413,10 +395,9 @@ impl LogServer {
                 .chain(pace)
                 .chain(held)
                 .map(|(name, value)| (name.to_owned(), value as u64))
-                .chain([(SOURCES_AGREED.to_owned(), self.relation_record.agreed().unwrap_or(0))])
                 .collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
-            let is_ready = !in_use().any(is_behind) && !self.relation_record.has_lost_sources();
+            let is_ready = !in_use().any(is_behind);
             let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
             Report { progress, counters, sources, ..Report::default() }
         })
@@ -435,11 +416,10 @@ impl Reconfigure for LogServer {
             cutter.reconfigure(catalog);
         }
         self.reporter.reconfigure(catalog);
-        self.catalog_standing.iter_mut().for_each(|standing| standing.reconfigure(io, catalog));
         self.catalog = catalog.clone();
         self.name_leavers(false);
         self.probe_disk_for_drains();
-        self.check_relations(io)
+        Ok(())
     }
 }
 
@@ -450,8 +430,6 @@ impl Role for LogServer {
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
             (Service::Log, true, cutter) => {
                 cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event.clone()))?;
-                self.relation_record.handle(io, link, event.clone())?;
-                self.catalog_standing.as_mut().map_or(Ok(()), |it| it.handle(io, link, event.clone()))?;
                 self.restore_check.handle(io, link, event)?;
             }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
@@ -494,9 +472,6 @@ impl Role for LogServer {
             deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         }
         let has_new_cut = self.cut_dispatcher.progress() != known;
-        if let Some(standing) = &mut self.catalog_standing {
-            deadline = deadline.min(standing.poll(io, self.cut_dispatcher.progress().map(|known| known.epoch)));
-        }
         let (replicas, cuts) = (&mut self.replicas, &mut self.cut_dispatcher);
         deadline = deadline.min(self.restore_check.poll(io, replicas, cuts, &self.outlet, ticked)?);
         self.release_tips(io);

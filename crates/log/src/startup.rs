@@ -10,6 +10,7 @@ use cutwater_topology::{Catalog, NodeKind, Publisher};
 use crate::{
     consensus::{Group, Members},
     machine::{Effects, State, StateMachine},
+    recorded_relations::RecordedRelations,
     replica::Replica,
     storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, survey, write_source_names},
 };
@@ -58,6 +59,7 @@ pub(crate) fn recover(
     if let Some(file) = survey::survey(&*disk)?.first() {
         return Err(Fatal::BadFile(file.to_string()));
     }
+    RecordedRelations::read(&*disk)?.check(catalog)?;
     Wal::remove_repeats(&*disk)?;
     let (mut found, mut tombstoned) = (BTreeMap::new(), BTreeMap::new());
     for (log, members) in logs_of(catalog, me)? {

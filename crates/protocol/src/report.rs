@@ -18,9 +18,6 @@ pub const DISK_WAIT: &str = "log_disk_wait_microseconds";
 pub const FLOOR_HELD_AT: &str = "floor_held_cut";
 /// For how long a gateway's hold is still to last.
 pub const FLOOR_HELD_FOR: &str = "floor_held_microseconds";
-/// The counter by which a log server names the [table of sources](cutwater_topology::Catalog::source_table_digest) that it has
-/// found to lack nothing that its folder knows of, or 0. It is no metric, and version 0.4.0 does not send it.
-pub const SOURCES_AGREED: &str = "log_sources_agreed";
 
 /// A counter that a program's copy has while its failure is beyond what any evaluation may have taken for that cut.
 pub const FAILURE_IS_FINAL: &str = "program_failure_is_final";

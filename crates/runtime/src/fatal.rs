@@ -12,6 +12,11 @@ pub enum Fatal {
     /// What kept a log server from reading its files is over.
     #[error("{0}, which takes a restart")]
     Salvaged(&'static str),
+    /// A log server's folder and the catalog are of different histories.
+    #[error(
+        "{0}. Nothing has been changed. Put the right folders back, or make a backup of what is left with `cutwater recover`"
+    )]
+    NeedsRecovery(String),
     /// A message or a stored record cannot be decoded.
     #[error("a malformed {what}: {reason}")]
     Malformed {

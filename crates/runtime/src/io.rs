@@ -87,15 +87,6 @@ pub trait Role {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal>;
 }
 
-/// What a log server goes by in a handshake, in place of its host's catalog.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Superseded {
-    /// The digest of the sources in force, if it has been told of them.
-    pub sources: Option<u64>,
-    /// Whether that catalog is known to be only an earlier one of the same history. Nodes that have it are then still admitted.
-    pub is_only_behind: bool,
-}
-
 /// The world, as a role sees it.
 pub trait Io {
     /// The monotonic clock, as of the last time that the role was woken or [`Io::flush`] was called.
@@ -148,9 +139,6 @@ pub trait Io {
     /// For a replica of the registry: says by which digest a node shows that it has the registry's catalog, if that is known.
     /// See [`CatalogCheck`](crate::process::CatalogCheck).
     fn vouch_for(&mut self, _digest: Option<u64>) {}
-
-    /// For a log server: says whether its host's catalog is known not to be the registry's.
-    fn set_superseded(&mut self, _superseded: Option<Superseded>) {}
 
     /// Queues an encoded message, of at most [`MAX_BYTES`](crate::record::MAX_BYTES). On a closed link it does nothing.
     fn send_bytes(&mut self, link: Link, message: &[u8]);

@@ -26,7 +26,7 @@ pub use address::{Address, AddressBook, Incarnation};
 pub use build::{Build, Formats};
 pub use disk::{Disk, File, is_media_error};
 pub use fatal::Fatal;
-pub use io::{Event, Io, Link, NodeId, Role, Service, Superseded, decode};
+pub use io::{Event, Io, Link, NodeId, Role, Service, decode};
 pub use job::Job;
 pub use reconnect::ReconnectingLink;
 pub use secrets::Secrets;

@@ -11,7 +11,7 @@ use std::{
 
 use cutwater_runtime::{
     Address, Build, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
-    process::{CatalogCheck, CatalogDigests, Config, Process, SocketFolder},
+    process::{CatalogCheck, Config, Process, SocketFolder},
 };
 
 /// Sends back whatever it gets.
@@ -156,19 +156,18 @@ fn two_nodes_talk_only_while_each_speaks_the_format_that_the_other_sends() {
 }
 
 #[test]
-fn a_log_server_refuses_a_gateway_with_other_sources() {
+fn a_log_server_refuses_a_program_with_another_catalog() {
     let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
     let node = |me, host| {
         let mut process = Process::new(config(me, port, host, "secret")).unwrap();
-        let host_digests = Box::new(move || Some(CatalogDigests { ids: me as u64, sources: me as u64 }));
-        let (is_log_server, is_gateway) = (me == 0, me == 1);
-        process.check_catalogs(CatalogCheck { registry: Vec::new(), is_log_server, is_gateway, host_digests });
+        let (is_log_server, host_digest) = (me == 0, Box::new(move || Some(me as u64)));
+        process.check_catalogs(CatalogCheck { registry: Vec::new(), is_log_server, is_gateway: false, host_digest });
         process
     };
-    let (mut server, mut gateway) = (node(0, "127.0.0.1"), node(1, "another-host"));
+    let (mut server, mut program) = (node(0, "127.0.0.1"), node(1, "another-host"));
     thread::spawn(move || server.run(&mut Echo));
-    let link = gateway.connect(NodeId(0), Service::Log);
-    assert!(!is_echoed(&mut (gateway, link)));
+    let link = program.connect(NodeId(0), Service::Log);
+    assert!(!is_echoed(&mut (program, link)));
 }
 
 /// Sends messages of random sizes, a few at a time, and expects each back in its turn.

@@ -156,7 +156,11 @@ fn admit(network: &Network, request: Request) -> Option<Request> {
         Request::Register(query, version) => {
             Request::register(network, query.tenant, query.name, query.text).ok().map(|it| it.at(version))
         }
-        Request::Write { source, .. } | Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
+        Request::Write { source, batch } => {
+            let table = network.sources.get(source.0).filter(|source| !source.is_removed)?.table_digest;
+            Some(Request::Write { source, batch: batch.with_table(table) })
+        }
+        Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
             network.sources.get(source.0).filter(|source| !source.is_removed).map(|_| request)
         }
         request => Some(request),

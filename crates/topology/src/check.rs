@@ -59,6 +59,7 @@ impl Network {
             keys: keys.expect(sound),
             ..Source::default()
         });
+        let sources = sources.map(Source::with_table_digest);
         let programs =
             programs.iter().zip(plans.iter().cloned()).zip(wired).map(|((program, plan), Wired { inputs, .. })| {
                 let (name, workers, memory) = (program.name.to_string(), program.workers, program.memory);

@@ -21,14 +21,14 @@ mod order;
 mod packed;
 mod placement;
 mod quotas;
+mod relation_table;
 mod size;
 mod versions;
 mod wiring;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Catalog, HostChange, HostError, KnownRelations, Outcome, Reconfigure, Revision, RevisionId, SourceRecords, Span,
-    StageError, StageOptions, Staged,
+    Catalog, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Span, StageError, StageOptions, Staged,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
@@ -40,5 +40,6 @@ pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Sour
 pub use packed::PackedCatalog;
 pub use placement::{Host, Machine, Placement, PlacementError};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};
+pub use relation_table::{Declaration, RelationTable, TableDigest};
 pub use size::ByteSize;
 pub use versions::{FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, VERSION, this_build};

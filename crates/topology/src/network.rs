@@ -12,7 +12,7 @@ use cutwater_datalog::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Definition, Limits, QuotaTable};
+use crate::{Definition, Limits, QuotaTable, TableDigest};
 
 /// A source's index in [`Network::sources`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -126,6 +126,8 @@ pub struct Source {
     pub removed_relations: BTreeSet<usize>,
     /// Whether it is no longer in the network. It keeps its log, and takes no writes.
     pub is_removed: bool,
+    /// Stands for its name, relations and keys. Each write carries it to the log.
+    pub table_digest: TableDigest,
 }
 
 impl Source {

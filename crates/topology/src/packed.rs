@@ -96,7 +96,7 @@ pub(crate) fn digest(network: &Network, layout: &Layout) -> [u8; 32] {
 impl Shared {
     fn pack(&mut self, network: &Network) -> PackedNetwork {
         let Network { sources, programs, views, quotas, definition, .. } = network.clone();
-        let source = |Source { name, relations, keys, removed_relations, is_removed }| PackedSource {
+        let source = |Source { name, relations, keys, removed_relations, is_removed, table_digest: _ }| PackedSource {
             name,
             schema: index_in(&mut self.schemas, relations),
             keys,
@@ -121,13 +121,17 @@ impl Shared {
         PackedNetwork { sources, programs, views, quotas, definition }: &PackedNetwork,
     ) -> Option<Network> {
         let source = |packed: &PackedSource| {
-            Some(Source {
-                name: packed.name.clone(),
-                relations: self.schemas.get(packed.schema)?.clone(),
-                keys: packed.keys.clone(),
-                removed_relations: packed.removed_relations.clone(),
-                is_removed: packed.is_removed,
-            })
+            Some(
+                Source {
+                    name: packed.name.clone(),
+                    relations: self.schemas.get(packed.schema)?.clone(),
+                    keys: packed.keys.clone(),
+                    removed_relations: packed.removed_relations.clone(),
+                    is_removed: packed.is_removed,
+                    ..Source::default()
+                }
+                .with_table_digest(),
+            )
         };
         let program = |packed: &PackedProgram| {
             Some(Program {

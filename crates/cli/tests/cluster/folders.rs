@@ -2,17 +2,13 @@
 
 use std::{fs, path::Path};
 
-use cutwater_api::ErrorCode;
-use cutwater_client::Start;
-use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_topology::Catalog;
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::{
     harness::{Cluster, printed, refused, wait_for},
-    model::{GATEWAYS, Model, QUERIES},
-    revisions::{NOTES, append, apply, code, write},
+    model::{GATEWAYS, Model},
+    revisions::{NOTES, append, apply, write},
     three_hosts::{ADDRESSES, start_hosts},
 };
 
@@ -84,72 +80,6 @@ fn log_folders_from_before_a_source_was_added_start_again() {
     });
     model.write(&[], &[(2, 3)]);
     model.subscribe().catch_up();
-}
-
-/// Makes a `change`, puts back the folders of the cut log and the registry from before it, and waits for the epoch that follows.
-fn undo_in_the_registry(cluster: &mut Cluster, change: impl FnOnce(&Cluster)) {
-    let cursor = Model::new(cluster).subscribe().events[0].cursor.clone();
-    let folders = SERVERS.map(|server| (cluster.path(&format!("data/nodes/{server}")), cluster.path(server)));
-    cluster.stop(Signal::TERM);
-    folders.iter().for_each(|(folder, saved)| copy(folder, saved));
-    cluster.up(&[]);
-    change(cluster);
-    cluster.stop(Signal::TERM);
-    for (folder, saved) in &folders {
-        fs::remove_dir_all(folder).unwrap();
-        copy(saved, folder);
-    }
-    cluster.up(&[]);
-    for gateway in GATEWAYS {
-        let tenant = cluster.client("tenant:acme", &[gateway]);
-        let mut watch = tenant.watch(&QUERIES, Start::After(cursor.clone()));
-        let end = wait_for("the cursor to be void", || watch.next_event().err());
-        assert_eq!(code::<()>(Err(end)), ErrorCode::CursorGone);
-    }
-}
-
-fn catalog_of(cluster: &Cluster) -> Option<Catalog> {
-    let stored: StoredCatalog = postcard::from_bytes(&fs::read(cluster.path("data/catalog")).ok()?).ok()?;
-    Catalog::decode(&stored.bytes, None).ok()
-}
-
-#[test]
-fn a_relation_that_a_restored_registry_has_lost_gives_its_rows_to_no_other() {
-    let mut cluster = Cluster::prepare();
-    cluster.up(&["--log-servers", "6"]);
-    add_a_source(&cluster);
-    undo_in_the_registry(&mut cluster, |cluster| {
-        append(cluster, "board.dl", "\n.decl undone(text: symbol)");
-        apply(cluster);
-        write(&cluster.client("source:board", &GATEWAYS), "board", json!({"insert": {"undone": [["a"]]}})).unwrap();
-    });
-    wait_for("the relation to be put back", || {
-        let catalog = catalog_of(&cluster)?;
-        let board = catalog.network().source_named("board")?;
-        (catalog.present().number == 2 && catalog.relation_name(board, 1) == Some("undone")).then_some(())
-    });
-    cluster.edit("board.dl", "undone", "later");
-    apply(&cluster);
-    assert_eq!(printed(&mut cluster.command(&["show", "board.later"])), "");
-}
-
-#[test]
-fn a_source_that_a_restored_registry_has_lost_comes_back_with_its_relations_in_their_places() {
-    let mut cluster = Cluster::prepare();
-    cluster.up(&["--log-servers", "6"]);
-    undo_in_the_registry(&mut cluster, |cluster| {
-        add_a_source(cluster);
-        cluster.edit("board.dl", ".decl note", ".decl first(text: symbol)\n.decl note");
-        apply(cluster);
-        write_a_note(cluster);
-    });
-    wait_for("the relations to be put back", || {
-        catalog_of(&cluster).filter(|it| it.present().number == 1 && it.version > 0)
-    });
-    apply(&cluster);
-    assert_ne!(printed(&mut cluster.command(&["show", "board.note"])), "");
-    assert_eq!(write_a_note(&cluster), 2);
-    assert_eq!(printed(&mut cluster.command(&["show", "board.first"])), "");
 }
 
 #[test]

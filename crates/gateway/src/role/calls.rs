@@ -102,6 +102,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
                 log::Overload::Disk => "log_low_watermark",
                 log::Overload::Lag => "evaluation_lag",
                 log::Overload::Held => "held_by",
+                log::Overload::Undeclared => "declared_relations",
             };
             Refusal::at_limit(ErrorCode::Unavailable, limit, format!("{why}; send the request again later"))
         }

@@ -31,7 +31,6 @@ use super::{
 };
 use crate::{
     admission::{Neighbours, Usage},
-    catalog_standing::ConfirmedSources,
     machine::Head,
     storage::{SnapshotChunk, small_file::Writer},
 };
@@ -83,12 +82,6 @@ pub(crate) enum Envelope {
     Continuity(Vec<(Publisher, bool)>),
     /// To the cut log's servers at each tick: the sender has known cuts that this epoch no longer has.
     CutsUndone(Epoch),
-    /// On a new link and at each tick, unless every log server holds the registry.
-    Sources(ConfirmedSources),
-    /// To mates at each tick: the sender cannot tell which relation some of this source's rows are of.
-    RelationsWanted(Publisher),
-    /// The answer to that: the encoded relations that the sender has recorded, if any.
-    Relations(Publisher, Option<Vec<u8>>),
 }
 
 /// From one replica of a log to another.

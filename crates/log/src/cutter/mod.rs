@@ -14,6 +14,7 @@
 
 mod ages;
 mod contention;
+mod declarations;
 mod floor;
 mod gaps;
 mod health;
@@ -159,7 +160,7 @@ impl Cutter {
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        self.rollout.client.handle(io, link, event.clone())?;
+        self.rollout.handle(io, link, event.clone())?;
         self.client.handle(io, link, event)
     }
 

@@ -11,13 +11,14 @@ use cutwater_protocol::{
     Cut, Epoch,
     catalog::CatalogChange,
     log::{Command, Reply, Request},
-    report::{Report, SOURCES_AGREED},
+    report::Report,
 };
-use cutwater_runtime::{Instant, Io, NodeId};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId, SourceId, Staged};
 
 use super::{
     LOGS_CATCHING_UP, counter,
+    declarations::{Declarations, Verdict},
     health::{FRESH, Health, LastReport},
     upgrade::{self, Builds},
 };
@@ -31,7 +32,8 @@ const RETRY: Duration = Duration::from_secs(2);
 const CAUGHT_UP: Duration = Duration::from_millis(500);
 
 pub(super) struct Rollout {
-    pub(super) client: Client<RevisionId>,
+    client: Client<RevisionId>,
+    declarations: Declarations,
     pub(super) catalog: Arc<Catalog>,
     pub(super) builds: Builds,
     /// When this node first heard of the staged revision.
@@ -50,6 +52,7 @@ impl Rollout {
         let client = Client::new(io, catalog.layout.clone());
         Rollout {
             client,
+            declarations: Declarations::new(io, &catalog),
             ids_digest: catalog.ids_digest(),
             registry_digest: None,
             catalog,
@@ -62,7 +65,14 @@ impl Rollout {
 
     pub(super) fn reconfigure(&mut self, catalog: Arc<Catalog>) {
         self.ids_digest = catalog.ids_digest();
+        self.declarations.reconfigure(&catalog);
         (self.catalog, self.next_look) = (catalog, Instant::START);
+    }
+
+    /// Takes an event on a link of `Service::Log` that this node dialed.
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.declarations.client.handle(io, link, event.clone())?;
+        self.client.handle(io, link, event)
     }
 
     /// Takes the next step if it is due. Only the leader is given the cuts. Without a step of its own, it takes
@@ -84,8 +94,10 @@ impl Rollout {
         if staged != self.staged_since.map(|(revision, _)| revision) {
             self.staged_since = staged.map(|revision| (revision, now));
         }
+        let led = led.filter(|_| self.registry_digest == Some(self.ids_digest));
+        self.declarations.poll(io, led.is_some());
         // The server's ticks poll it often enough.
-        if let Some(led) = led.filter(|_| now >= self.next_look && self.registry_digest == Some(self.ids_digest)) {
+        if let Some(led) = led.filter(|_| now >= self.next_look) {
             self.next_look = now + INTERVAL;
             let other = || other(&self.catalog).as_ref().map(CatalogChange::to);
             if let Some(change) = self.next_step(now, health, led).or_else(other) {
@@ -93,7 +105,7 @@ impl Rollout {
                 self.client.submit(io, staged.unwrap_or_default(), Request::Change(Command::SetCatalog(change)), RETRY);
             }
         }
-        self.client.poll(io)
+        self.client.poll(io).min(self.declarations.client.poll(io))
     }
 
     fn next_step(&self, now: Instant, health: &Health, (epoch, cuts): (Epoch, &Cuts)) -> Option<CatalogChange> {
@@ -103,6 +115,11 @@ impl Rollout {
             let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
             let refused = refused.or_else(|| self.builds.refusal(now, catalog, staged));
             let refused = refused.or_else(|| reports.failure(staged)).or_else(|| reports.untried(staged));
+            let (refused, undeclared) = match self.declarations.verdict(catalog.network(), &staged.revision.network) {
+                Verdict::Declared => (refused, None),
+                Verdict::Awaited(source) => (refused, catalog.source_name(source)),
+                Verdict::Refused(why) => (Some(why), None),
+            };
             if refused.is_none()
                 && (FRESH..staged.options.timeout).contains(&(now - since))
                 && reports.loads_within_ended_gap(staged)
@@ -111,11 +128,11 @@ impl Rollout {
                 tracing::info!(revision = staged.revision.number, "a revision is staged again, after a gap");
                 return Some(CatalogChange::guarded(&next, &next));
             }
-            let reason = match (refused, reports.straggler(staged)) {
+            let straggler = reports.straggler(staged).map(|node| format!("`{}`", catalog.layout.node(node).name));
+            let reason = match (refused, straggler.or(undeclared.map(|source| format!("the log of `{source}`")))) {
                 (None, None) => return Some(CatalogChange::guarded(&catalog.commit(), catalog)),
-                (None, Some(node)) => (now - since >= staged.options.timeout).then(|| {
-                    format!("`{}` did not catch up within {:?}", catalog.layout.node(node).name, staged.options.timeout)
-                }),
+                (None, Some(late)) => (now - since >= staged.options.timeout)
+                    .then(|| format!("{late} did not catch up within {:?}", staged.options.timeout)),
                 (reason, _) => reason,
             };
             if let Some(reason) = reason {
@@ -233,26 +250,7 @@ impl Reports<'_> {
                 units.entry(unit).or_insert((node, false)).1 |= last.is_some();
             }
         }
-        units.into_values().find_map(|(node, lives)| (!lives).then_some(node)).or_else(|| self.yet_to_agree(staged))
-    }
-
-    /// A server of a source that gets new relations, unless most of them have found that the catalog has lost none. They had when the
-    /// revision was staged, but the registry may have been put back to then.
-    fn yet_to_agree(&self, staged: &Staged) -> Option<NodeId> {
-        let digests = [self.catalog.source_table_digest(), self.catalog.source_table_digest_before_staging()];
-        // Version 0.4.0 has no such counter.
-        let agrees =
-            |report: &Report| report.counters.iter().all(|(name, it)| name != SOURCES_AGREED || digests.contains(it));
-        let had = |id: usize| self.catalog.network().sources.get(id).map_or(0, |source| source.relations.len());
-        let sources = staged.revision.network.sources.iter().enumerate();
-        sources
-            .filter(|&(id, source)| !source.is_removed && source.schema().any(|(index, _)| index >= had(id)))
-            .find_map(|(id, _)| {
-                let servers = self.catalog.layout.copies(Publisher::Source(SourceId(id)));
-                let awaited =
-                    servers.iter().filter(|&&server| !self.of(server).is_some_and(|last| agrees(&last.report)));
-                awaited.copied().nth(servers.len() / 2)
-            })
+        units.into_values().find_map(|(node, lives)| (!lives).then_some(node))
     }
 
     /// One that only waits for an input that is in force is as prompt as it can be.

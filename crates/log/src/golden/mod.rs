@@ -11,6 +11,7 @@ mod format8;
 use std::{collections::BTreeMap, fmt::Debug, fs, sync::Arc};
 
 use bytes::Bytes;
+use cutwater_datalog::plan::Column;
 use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch, Position, QueryId,
     catalog::{CatalogChange, CatalogTag, StoredCatalog},
@@ -20,15 +21,16 @@ use cutwater_protocol::{
     },
     report::Failure,
 };
-use cutwater_rows::{ChangesBuilder, Sign, Value};
+use cutwater_rows::{ChangesBuilder, Sign, Type, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
 use cutwater_topology::{
-    FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RevisionId, SourceId, ViewId,
+    Declaration, FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RelationTable, RevisionId,
+    SourceId, ViewId,
 };
 use serde::de::DeserializeOwned;
 
 use crate::{
-    machine::{Begins, CutEntry, Effects, Head, State, decode_entry, encode_entry, slices},
+    machine::{Begins, CutEntry, Effects, Head, State, declaration, decode_entry, encode_entry, slices},
     storage::{Entry, EntryRange, LogFiles, LogStore, Snapshot, Vote, Wal},
 };
 
@@ -102,7 +104,18 @@ fn keyed_part(seq: u64, continued: bool) -> Batch {
 /// The transactions, each in the form of format 3, and then the batches.
 fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
     let old = |each: Transaction| encode_entry(&(each.idempotency_key, each.follows, each.deletes, each.inserts));
-    transactions().into_iter().map(old).chain(batches(format).into_iter().map(|batch| batch.into_parts().1))
+    transactions()
+        .into_iter()
+        .map(old)
+        .chain(batches(format).into_iter().map(|batch| batch.into_parts().1))
+        .chain([declaration(&table())])
+}
+
+fn table() -> RelationTable {
+    let columns =
+        vec![Column { name: "vm".into(), kind: Type::Symbol }, Column { name: "n".into(), kind: Type::Number }];
+    let keyed = Declaration { name: "keyed".into(), columns, key: Some(vec![1]) };
+    RelationTable { source: "eu1".into(), relations: vec![None, None, None, Some(keyed)] }
 }
 
 /// They leave a query with a saved answer, one with half of one, a failed one, and a dropped answer that lingers.
@@ -294,7 +307,10 @@ fn entries_of_every_format_decode_to_the_same_values() {
     for stored in golden() {
         let samples = Vec::from_iter(transactions().into_iter().map(Batch::from).chain(batches(FORMAT)));
         for (number, entry) in entries_of(&stored, "source").enumerate() {
-            assert_same(Batch::decode(entry.clone()).unwrap().transactions(), samples[number].transactions());
+            match samples.get(number) {
+                Some(batch) => assert_same(Batch::decode(entry.clone()).unwrap().transactions(), batch.transactions()),
+                None => assert_eq!(RelationTable::decode(&entry[1..]).unwrap(), table()),
+            }
         }
         check(&stored, "registry", commands(FORMAT));
         check(&stored, "cuts", cuts(FORMAT));

@@ -7,6 +7,7 @@ mod answers;
 mod catalog;
 mod cuts;
 mod effects;
+mod format10;
 mod format3;
 mod format3_limits;
 mod format4;
@@ -15,6 +16,7 @@ mod format8;
 mod gap_answers;
 mod keyed_rows;
 mod registry;
+mod relations;
 mod rows;
 pub(crate) mod slices;
 mod source;
@@ -22,9 +24,10 @@ mod versions;
 
 pub(crate) use cuts::{Begins, CutEntry, Cuts, head_of};
 use cutwater_protocol::{EntryId, Position, log::Reply};
-use cutwater_topology::Publisher;
+use cutwater_topology::{Publisher, RelationTable};
 pub(crate) use effects::Effects;
 pub(crate) use registry::Registry;
+pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
 pub(crate) use source::Holders;
 
@@ -75,13 +78,14 @@ impl State {
             4 => postcard::take_from_bytes::<format4::State>(bytes).map(|(state, rest)| (state.into(), rest)),
             5 | 6 => postcard::take_from_bytes(bytes),
             7 => format7::decode(bytes),
-            _ => format8::decode(bytes),
+            8 | 9 => format8::decode(bytes),
+            _ => format10::decode(bytes),
         }
     }
 
     /// What a snapshot holds of it while a format is in force, and the format that this is in.
     pub(crate) fn stored(&self, in_force: u32) -> (u32, impl Serialize) {
-        (in_force, format8::stored(self))
+        (in_force, format10::stored(self))
     }
 
     /// Applies the next entry.
@@ -110,6 +114,11 @@ impl State {
     /// The producers whose latest write to this source was `continued`.
     pub(crate) fn holders(&self) -> Option<&Holders> {
         if let StateMachine::Source(source) = &self.machine { Some(&source.holders) } else { None }
+    }
+
+    /// The relations that this source has declared.
+    pub(crate) fn table(&self) -> Option<&std::sync::Arc<RelationTable>> {
+        if let StateMachine::Source(source) = &self.machine { Some(&source.table) } else { None }
     }
 
     /// How many rows it has, if it is a source's.

@@ -20,12 +20,13 @@ use cutwater_protocol::{
     },
 };
 use cutwater_rows::Sign;
+use cutwater_topology::RelationTable;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use super::{Effects, keyed_rows::KeyedRows, rows::RowSet};
+use super::{Effects, keyed_rows::KeyedRows, relations, rows::RowSet};
 use crate::storage::unreadable;
 
 /// About what a producer takes of a snapshot, less its checkpoint.
@@ -41,6 +42,9 @@ pub(crate) struct Source {
     /// A snapshot is made at a cut, so it has none.
     #[serde(skip)]
     pub(super) holders: Holders,
+    /// What the indexes stand for. It is empty until the first declaration.
+    #[serde(skip)]
+    pub(super) table: Arc<RelationTable>,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -105,6 +109,10 @@ impl Checkpoints {
 
 impl Source {
     pub(super) fn apply(&mut self, entry: &[u8], position: &mut Position, effects: &mut Effects) -> Reply {
+        if let [relations::TAG, table @ ..] = entry {
+            let table = RelationTable::decode(table);
+            return self.declare(table.unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why))));
+        }
         let batch = Preamble::decode(entry).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)));
         let end = Position(position.0 + batch.count as u64);
         let is_behind = self.holders.keep_out(&batch.header);
@@ -129,6 +137,16 @@ impl Source {
         self.apply_changes(&batch, entry, effects);
         *position = end;
         Reply::Written(end)
+    }
+
+    fn declare(&mut self, table: RelationTable) -> Reply {
+        // One that was emptied before format 10 may have another key than its index is to have.
+        self.keyed_relations.retain(|_, keyed| keyed.rows() > 0);
+        match relations::extend(&self.table, &self.relations_with_rows(), table) {
+            Ok(table) => self.table = Arc::new(table),
+            Err(why) => return Reply::Contradicted(why),
+        }
+        Reply::Done
     }
 
     fn apply_changes(&mut self, batch: &Preamble, entry: &[u8], effects: &mut Effects) {
@@ -159,9 +177,10 @@ impl Source {
         Some(LatestWrite { seq, position, checkpoint: self.checkpoints.texts.get(&producer).cloned(), continued })
     }
 
-    pub(crate) fn has_rows_in(&self, relation: usize) -> bool {
-        self.relations.get(&relation).is_some_and(|set| set.rows() > 0)
-            || self.keyed_relations.get(&relation).is_some_and(|keyed| keyed.rows() > 0)
+    fn relations_with_rows(&self) -> BTreeSet<usize> {
+        let plain = self.relations.iter().map(|(&index, set)| (index, set.rows()));
+        let keyed = self.keyed_relations.iter().map(|(&index, keyed)| (index, keyed.rows()));
+        plain.chain(keyed).filter_map(|(index, rows)| (rows > 0).then_some(index)).collect()
     }
 
     pub(super) fn rows(&self) -> u64 {

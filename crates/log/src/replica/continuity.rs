@@ -80,14 +80,7 @@ impl Replica {
     }
 
     pub(super) fn takes_writes(&self) -> bool {
-        self.is_continuous() && !self.may_be_misread
-    }
-
-    /// Says whether it may have rows under an index that the catalog gives to another relation. It then neither publishes nor takes writes.
-    pub(crate) fn set_may_be_misread(&mut self, may_be_misread: bool) {
-        if std::mem::replace(&mut self.may_be_misread, may_be_misread) != may_be_misread {
-            self.idle_at = None;
-        }
+        self.is_continuous()
     }
 
     pub(crate) fn is_unverified(&self) -> bool {

@@ -14,6 +14,7 @@ mod applier;
 mod boundaries;
 mod compaction;
 mod continuity;
+mod declared;
 mod exports;
 mod holds;
 mod positions;
@@ -43,12 +44,12 @@ use self::{
     exports::Exports,
     holds::Holds,
     positions::PositionIndex,
-    requests::Requests,
+    requests::{Needs, Requests},
     reserve::Sizes,
 };
 use crate::{
     consensus::{Group, generation},
-    machine::{Head, State, StateMachine, encode_entry},
+    machine::{Head, State, StateMachine, declaration, encode_entry},
 };
 
 /// A task takes entries until they come to this size.
@@ -85,7 +86,6 @@ pub(crate) struct Replica {
     confirmation: Confirmation,
     /// The generation that it was held in as an epoch began, once the cut log's leader has told of that.
     recorded_generation: Option<(Epoch, u64)>,
-    may_be_misread: bool,
     /// Whether the cut log waits for this log to have a leader that has applied all, before it begins an epoch.
     is_awaited: bool,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
@@ -122,7 +122,6 @@ impl Replica {
             continuity: if log == Publisher::Cuts { Continuity::Verified } else { Continuity::Unverified },
             confirmation: Confirmation::default(),
             recorded_generation: None,
-            may_be_misread: false,
             is_awaited: false,
             idle_at: None,
             compaction: None,
@@ -178,7 +177,9 @@ impl Replica {
     pub(crate) fn is_in_use(&self, catalog: &Catalog) -> bool {
         // A restore of the registry leaves the writes of a source that may be staged again. A leader's first entry is no write.
         let has_writes = self.head().position.0 > 0 || self.group.store().end().index > self.head().end.index + 1;
-        has_writes || !matches!(self.log, Publisher::Source(source) if catalog.is_only_staged(source))
+        has_writes
+            || self.requests.declared.is_begun()
+            || !matches!(self.log, Publisher::Source(source) if catalog.is_only_staged(source))
     }
 
     /// Whether it is replaying on another thread.
@@ -209,25 +210,25 @@ impl Replica {
     pub(crate) fn accept(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request, latest: Option<&CutVector>) {
         match request {
             Request::Write { batch, .. } => {
+                let table = batch.table();
                 let (mut header, entry) = batch.into_parts();
                 // Any cut that has this write has all before it in its own source, so it need not wait for those.
                 header.follows.retain(|&(id, at)| self.log != Publisher::Source(id) || at > self.head().position);
                 self.holds.note_follows(&header);
                 if self.requests.admit(io, reply_to, entry.len(), self.holds.holder_of(&header).is_some()) {
-                    self.requests.write(io, reply_to, entry, header.follows, latest);
+                    self.requests.write(io, reply_to, entry, Needs { follows: header.follows, table }, latest);
                 }
             }
-            Request::Change(command) => {
-                let entry = encode_entry(&command);
-                if self.requests.admit(io, reply_to, entry.len(), false) {
-                    self.requests.write(io, reply_to, entry, Vec::new(), latest);
-                }
+            Request::Change(command) => self.requests.command(io, reply_to, encode_entry(&command)),
+            Request::Declare { table, .. } if self.requests.declared.has(table.digest()) => {
+                reply_to.reply(io, Reply::Done)
             }
+            Request::Declare { table, .. } => self.requests.command(io, reply_to, declaration(&table)),
             read => self.requests.read(io, reply_to, read),
         }
     }
 
-    /// Looks again at the writes that wait for the positions that they follow.
+    /// Looks again at the writes that wait for the positions that they follow, or for their relations.
     pub(crate) fn check_follows(&mut self, io: &mut dyn Io, latest: Option<&CutVector>) {
         self.requests.check_follows(io, latest);
     }
@@ -334,6 +335,7 @@ impl Replica {
     fn start_from(&mut self, state: State) {
         self.last_stable = state.head;
         self.holds = Holds::default();
+        state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
         self.rows = state.rows();
         (self.sizes.rows, self.sizes.effects) = (state.row_bytes(), 0);
         let applier = Box::new(Applier::new(state));
@@ -370,7 +372,6 @@ impl Replica {
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
         let sound = self.boundaries.as_ref().filter(|it| self.continuity != Continuity::CutsUndone(it.epoch));
-        let sound = sound.filter(|_| !self.may_be_misread);
         let resume_point = sound.map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
@@ -387,7 +388,7 @@ impl Replica {
         let is_new_generation = generation(self.group.term()) > generation(self.last_stable.end.term);
         // Nor does one come for the entries of a source that is held, until the entry that releases it has been applied.
         let is_held = self.holds.is_held() && self.last_stable.end.index <= resume_index;
-        let is_unlimited = is_new_generation || self.is_awaited || is_held || self.may_be_misread;
+        let is_unlimited = is_new_generation || self.is_awaited || is_held;
         let through = if is_unlimited || applier.effects.weight() < EFFECTS_BYTES {
             self.group.committed()
         } else {
@@ -422,6 +423,9 @@ impl Replica {
         if let ApplierSlot::Local(applier) = &self.applier {
             if let Some(holders) = applier.state.holders() {
                 self.holds.update(holders.clone(), outcome.last_stable.is_some());
+            }
+            if applier.state.table().is_some_and(|table| self.requests.declared.update(table)) {
+                self.requests.check_follows(io, None);
             }
             self.rows = applier.state.rows();
             (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.weight() as u64);

@@ -1,11 +1,14 @@
 //! The requests that a leader has accepted and not yet answered.
 //!
-//! A write waits for the positions that it follows, is proposed, and is answered when its entry is applied. A read is
+//! A write waits for the positions that it follows and for its relations to be declared, is proposed, and is answered when its entry is applied. A read is
 //! linearizable by ReadIndex (Ongaro's dissertation, §6.4): it waits until a majority has confirmed that this replica
 //! still leads, and all that was then committed has been applied. A request is refused with [`Notice::Deposed`] only
 //! when it is certain never to take effect.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cutwater_log_client::CutVector;
@@ -14,8 +17,9 @@ use cutwater_protocol::{
     log::{FOLLOWS_TIMEOUT, Overload, Reply, Request, envelope::Notice},
 };
 use cutwater_runtime::{Instant, Io, Link};
-use cutwater_topology::SourceId;
+use cutwater_topology::{SourceId, TableDigest};
 
+use super::declared::Declared;
 use crate::{
     consensus::{ConfirmedRead, Group},
     machine::{slices, slices::SLICE_BYTES},
@@ -25,6 +29,8 @@ use crate::{
 const IN_FLIGHT_BYTES: usize = cutwater_runtime::mib(128);
 /// What a request counts for beyond its entry.
 const REQUEST_BYTES: usize = 512;
+/// How long a write waits for its relations to be declared. That is less than its gateway waits.
+const DECLARATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// No slice is proposed while so many entries are uncommitted. That is the most that another log's entry waits behind.
 const SLICES_IN_FLIGHT: u64 = 16;
 
@@ -49,6 +55,7 @@ impl ReplyTo {
 pub(super) struct Requests {
     /// The term for which requests are taken, if any.
     pub(super) term: Option<u64>,
+    pub(super) declared: Declared,
     bytes: usize,
     waiting: Vec<WaitingWrite>,
     queued: Vec<(ReplyTo, Bytes)>,
@@ -66,8 +73,21 @@ pub(super) struct Requests {
 struct WaitingWrite {
     reply_to: ReplyTo,
     entry: Bytes,
-    follows: Vec<(SourceId, Position)>,
+    needs: Needs,
     deadline: Instant,
+}
+
+/// What must be there before a write is proposed.
+pub(super) struct Needs {
+    pub(super) follows: Vec<(SourceId, Position)>,
+    pub(super) table: TableDigest,
+}
+
+impl Needs {
+    fn are_met(&self, declared: &Declared, latest: Option<&CutVector>) -> bool {
+        declared.has(self.table)
+            && (self.follows.is_empty() || latest.is_some_and(|latest| latest.includes(&self.follows)))
+    }
 }
 
 struct Read {
@@ -81,19 +101,27 @@ impl Requests {
         self.bytes
     }
 
-    /// Takes an entry that has been [admitted](Requests::admit), to be proposed once `latest` holds what it follows.
+    /// Takes an entry that has been [admitted](Requests::admit), to be proposed once it has what it needs.
     pub(super) fn write(
         &mut self,
         io: &mut dyn Io,
         reply_to: ReplyTo,
         entry: Bytes,
-        follows: Vec<(SourceId, Position)>,
+        needs: Needs,
         latest: Option<&CutVector>,
     ) {
-        if follows.is_empty() || latest.is_some_and(|latest| latest.includes(&follows)) {
+        if needs.are_met(&self.declared, latest) {
             self.queued.push((reply_to, entry));
         } else {
-            self.waiting.push(WaitingWrite { reply_to, entry, follows, deadline: io.now() + FOLLOWS_TIMEOUT });
+            let timeout = if needs.follows.is_empty() { DECLARATION_TIMEOUT } else { FOLLOWS_TIMEOUT };
+            self.waiting.push(WaitingWrite { reply_to, entry, needs, deadline: io.now() + timeout });
+        }
+    }
+
+    /// Takes an entry that needs nothing.
+    pub(super) fn command(&mut self, io: &mut dyn Io, reply_to: ReplyTo, entry: Bytes) {
+        if self.admit(io, reply_to, entry.len(), false) {
+            self.queued.push((reply_to, entry));
         }
     }
 
@@ -103,14 +131,17 @@ impl Requests {
         }
     }
 
-    /// Queues the writes whose positions a committed cut holds, and refuses those that have waited too long.
+    /// Queues the writes that have what they need, and refuses those that have waited too long.
     pub(super) fn check_follows(&mut self, io: &mut dyn Io, latest: Option<&CutVector>) {
         for write in std::mem::take(&mut self.waiting) {
-            if latest.is_some_and(|latest| latest.includes(&write.follows)) {
+            if write.needs.are_met(&self.declared, latest) {
                 self.queued.push((write.reply_to, write.entry));
             } else if io.now() >= write.deadline {
                 self.bytes -= REQUEST_BYTES + write.entry.len();
-                write.reply_to.reply(io, Reply::TimedOut);
+                let is_declared = self.declared.has(write.needs.table);
+                write
+                    .reply_to
+                    .reply(io, if is_declared { Reply::TimedOut } else { Reply::Overloaded(Overload::Undeclared) });
             } else {
                 self.waiting.push(write);
             }

@@ -56,6 +56,11 @@ impl LogServer {
         } else if let (Request::HoldFloor, Some(cutter)) = (&request, &mut self.cutter) {
             let held = cutter.hold_floor(io.now(), &self.replicas[at]);
             reply_to.reply(io, held);
+        } else if let Request::Declare { source, table } = &request
+            && let Some(own) = self.catalog.source_name(*source).filter(|&own| own != table.source)
+        {
+            // Its files go by that name.
+            reply_to.reply(io, Reply::Contradicted(format!("it is the log of `{own}`")));
         } else if matches!(request, Request::Tip) && self.is_gateway(reply_to.link) && self.withholds_tip() {
             self.read_gate.hold(io, reply_to, term);
         } else {

@@ -107,19 +107,11 @@ impl LogServer {
             self.vouched.remove(&peer);
             self.slow_peers.on_link_change(peer, true);
             self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
-            // It comes ahead of the answers that the peer needs in order to lead.
-            if let Some(word) = self.word_of_sources() {
-                self.peers.send(peer, &word);
-            }
             for replica in &mut self.replicas {
                 replica.group.on_connect(peer, &mut self.peers)?;
             }
         }
         Ok(())
-    }
-
-    pub(super) fn word_of_sources(&self) -> Option<Envelope> {
-        self.catalog_standing.as_ref()?.word().map(Envelope::Sources)
     }
 
     fn on_envelope(&mut self, io: &mut dyn Io, peer: NodeId, envelope: Envelope) -> Result<(), Fatal> {
@@ -171,12 +163,6 @@ impl LogServer {
             Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
             Envelope::Continuity(logs) => self.on_continuity(&logs),
             Envelope::CutsUndone(epoch) => self.cutter.iter_mut().for_each(|cutter| cutter.end_epoch(epoch)),
-            Envelope::Sources(word) => self.catalog_standing.iter_mut().for_each(|it| it.on_word(io, word)),
-            Envelope::RelationsWanted(log) => {
-                let Some(replica) = self.find(log) else { return Ok(()) };
-                self.peers.send(peer, &Envelope::Relations(log, self.relation_record.of(&self.replicas[replica])));
-            }
-            Envelope::Relations(log, recorded) => self.relation_record.on_answer(peer, log, recorded),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }

@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod continued;
 mod cuts;
+mod declarations;
 mod elections;
 mod files;
 mod floor;

@@ -317,7 +317,7 @@ fn a_log_is_kept_though_its_server_stops_just_as_it_has_fetched_the_snapshot_of_
 }
 
 #[test]
-fn rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_begun_anew() {
+fn rows_whose_index_another_relation_has_taken_are_not_published() {
     let with_schema = |schema| {
         let definition = Definition::new("[sources.s0]\nschema = 's.dl'", [("s.dl", schema)]);
         let sources = Network::check(&definition).unwrap().sources;
@@ -330,18 +330,11 @@ fn rows_whose_index_another_relation_has_taken_stop_their_source_until_it_is_beg
     put_back(&mut cluster, copies);
     let sent = cluster.send_write(SOURCE, 0);
     cluster.world.run_for(5 * SECOND);
-    assert!(cluster.world.fatal_errors().iter().any(|(_, error)| error.contains("source-s0.condemned")));
+    assert!(
+        cluster.world.fatal_errors().iter().any(|(_, error)| error.contains("`earlier` where the catalog has `later`"))
+    );
     assert!(!matches!(cluster.client().replies.get(&sent), Some(Reply::Written(_))));
     assert!(cluster.client().readers.iter().all(|reader| reader.log != LOG || reader.cut <= Some(published)));
-
-    cluster.world.kill(cluster.client);
-    for server in OF_CUTS {
-        cluster.world.kill(server);
-        remove(cluster.world.disk(server), &["source-s0.", "stream-source-s0."]);
-        cluster.world.disk(server).open("source-s0.condemned").unwrap();
-    }
-    OF_CUTS.into_iter().chain([cluster.client]).for_each(|node| cluster.world.start(node));
-    assert_eq!(cluster.write(SOURCE), Position(1));
 }
 
 #[test]

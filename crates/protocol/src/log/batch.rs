@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
-use cutwater_topology::SourceId;
+use cutwater_topology::{SourceId, TableDigest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
@@ -201,12 +201,24 @@ pub struct Change<'a> {
 pub struct Batch {
     preamble: Preamble,
     entry: Bytes,
+    /// It goes to the leader, and is no part of the entry.
+    table: TableDigest,
 }
 
 impl Batch {
     /// What is said of it as a whole.
     pub fn header(&self) -> &Header {
         &self.preamble.header
+    }
+
+    /// The relations by which its rows were encoded. The leader takes it only if its log has declared those.
+    pub fn table(&self) -> TableDigest {
+        self.table
+    }
+
+    /// Names those relations.
+    pub fn with_table(self, table: TableDigest) -> Batch {
+        Batch { table, ..self }
     }
 
     /// How many transactions it has.
@@ -232,7 +244,7 @@ impl Batch {
 
     fn with_preamble(&self, preamble: Preamble) -> Batch {
         let rest = &self.entry[self.preamble.ends.start..];
-        Batch::decode([&preamble.encode(), rest].concat().into()).expect("what was just encoded")
+        Batch::decode([&preamble.encode(), rest].concat().into()).expect("what was just encoded").with_table(self.table)
     }
 
     /// The size of its entry, in bytes.
@@ -264,7 +276,7 @@ impl Batch {
 
     /// The batch that an entry holds.
     pub fn decode(entry: Bytes) -> postcard::Result<Batch> {
-        Ok(Batch { preamble: Preamble::decode(&entry)?, entry })
+        Ok(Batch { preamble: Preamble::decode(&entry)?, entry, table: TableDigest::default() })
     }
 }
 
@@ -280,13 +292,14 @@ impl From<Transaction> for Batch {
 
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.entry.serialize(serializer)
+        (self.table, &self.entry).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Batch, D::Error> {
-        Batch::decode(Bytes::deserialize(deserializer)?).map_err(D::Error::custom)
+        let (table, entry) = Deserialize::deserialize(deserializer)?;
+        Ok(Batch::decode(entry).map_err(D::Error::custom)?.with_table(table))
     }
 }
 

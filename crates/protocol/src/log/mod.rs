@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use cutwater_rows::Changes;
 use cutwater_runtime::NodeId;
-use cutwater_topology::{ProgramId, Publisher, QuotaExceeded, SourceId, ViewId};
+use cutwater_topology::{ProgramId, Publisher, QuotaExceeded, RelationTable, SourceId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -39,7 +39,7 @@ pub enum Request {
     Write {
         /// The source.
         source: SourceId,
-        /// Its rows must fit the source's schema: the log does not check them.
+        /// Its rows must fit the relations that it names: the log does not check them.
         batch: Batch,
     },
     /// Reads a source back: [`Reply::Page`] or [`Reply::Gone`].
@@ -121,6 +121,13 @@ pub enum Request {
     Hold(SourceId),
     /// From format 8: keeps the floor, for one retention, from passing the cut at which it is due now: [`Reply::FloorHeld`].
     HoldFloor,
+    /// Records a source's relations in its log: [`Reply::Done`] or [`Reply::Contradicted`].
+    Declare {
+        /// The source.
+        source: SourceId,
+        /// All that it has had, and those that are staged.
+        table: RelationTable,
+    },
 }
 
 /// A tenant, and the name of one of its queries.
@@ -133,6 +140,7 @@ impl Request {
             Request::Write { source, .. }
             | Request::Read { source, .. }
             | Request::LatestWrite { source, .. }
+            | Request::Declare { source, .. }
             | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
@@ -511,6 +519,8 @@ pub enum Reply {
         /// For how long, which is the retention.
         lasts: Duration,
     },
+    /// Nothing was declared: the log has other relations, for this reason.
+    Contradicted(String),
 }
 
 /// How far a source can be cut, and what must be in a cut before it can be cut further.
@@ -544,6 +554,8 @@ pub enum Overload {
     Lag,
     /// From format 8: a transaction that has ended waits for other producers to release the source, so no new hold may begin.
     Held,
+    /// The source's log has yet to declare the relations by which the write was encoded, or has others.
+    Undeclared,
 }
 
 impl std::fmt::Display for Overload {
@@ -553,6 +565,7 @@ impl std::fmt::Display for Overload {
             Overload::Disk => "a log server lacks disk space: it is below its low watermark",
             Overload::Lag => "writes come faster than they can be evaluated",
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
+            Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })
     }
 }

@@ -22,7 +22,7 @@ use super::{
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
 };
-use crate::{Address, AddressBook, Event, Link, NodeId, Service, Superseded};
+use crate::{Address, AddressBook, Event, Link, NodeId, Service};
 
 /// Connections whose dialer has yet to authenticate. One more closes the oldest.
 const MAX_UNAUTHENTICATED: usize = 4096;
@@ -50,7 +50,6 @@ pub(super) struct Links {
     pub(super) catalog_check: Option<CatalogCheck>,
     /// The digest of the registry's catalog, at one of its replicas.
     pub(super) vouched: Option<u64>,
-    superseded: Option<Superseded>,
     dialer: Dialer,
     notifier: Notifier,
     listener: Option<Listener>,
@@ -93,7 +92,6 @@ impl Links {
             credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint, dialect),
             catalog_check: None,
             vouched: None,
-            superseded: None,
             dialer: Dialer::new(host, local),
             notifier,
             addresses: config.addresses,
@@ -155,17 +153,6 @@ impl Links {
     pub(super) fn set_format(&mut self, format: u32) {
         self.credentials.dialect.sends = format;
         self.close_if(|connection| connection.peer_speaks.is_some_and(|formats| !formats.contains(format)));
-    }
-
-    /// The clients that an earlier claim has admitted have to dial again.
-    pub(super) fn set_superseded(&mut self, superseded: Option<Superseded>) {
-        let shuts_out = superseded.is_some_and(|superseded| !superseded.is_only_behind);
-        let is_news = std::mem::replace(&mut self.superseded, superseded) != superseded && shuts_out;
-        if is_news && self.catalog_check.as_ref().is_some_and(|check| !check.registry.contains(&self.credentials.me)) {
-            self.close_if(|connection| {
-                connection.link.is_some_and(|link| link.service == Service::Log && !link.dialed)
-            });
-        }
     }
 
     fn close_if(&mut self, is_over: impl Fn(&Connection) -> bool) {
@@ -338,7 +325,7 @@ impl Links {
             && self.connections.get(&serial).is_some_and(Connection::is_in_handshake)
         {
             let is_linked = |node| self.connections.values().any(|connection| connection.is_open_to(node));
-            self.credentials.claim = Some(check.claim(self.credentials.me, self.vouched, self.superseded, is_linked));
+            self.credentials.claim = Some(check.claim(self.credentials.me, self.vouched, is_linked));
         }
         let Some(connection) = self.connections.get_mut(&serial) else { return Ok(()) };
         let deliver = |link, message| self.events.push_back((link, Event::Received(message)));

@@ -39,16 +39,13 @@ use self::{
 };
 pub use self::{
     affinity::SmallProcesses,
-    catalog_check::{CatalogCheck, CatalogDigests},
+    catalog_check::CatalogCheck,
     datagrams::Datagrams,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
-use crate::{
-    Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
-    Superseded,
-};
+use crate::{Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service};
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
@@ -283,10 +280,6 @@ impl Io for Process {
 
     fn vouch_for(&mut self, digest: Option<u64>) {
         self.links.vouched = digest;
-    }
-
-    fn set_superseded(&mut self, superseded: Option<Superseded>) {
-        self.links.set_superseded(superseded);
     }
 
     fn send_bytes(&mut self, link: Link, message: &[u8]) {

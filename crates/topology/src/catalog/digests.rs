@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-use super::numbering::SourceTable;
 use super::{Catalog, Revision, RevisionId};
 use crate::{Definition, NodeKind, Output, ProgramId, Publisher};
 
@@ -15,36 +14,6 @@ impl Catalog {
     /// compare it in their handshake, so every build must come to the same.
     pub fn ids_digest(&self) -> u64 {
         self.ids_digest_by(|network| &network.definition)
-    }
-
-    /// Equal for two catalogs by which every write means the same. Nodes compare this too.
-    pub fn sources_digest(&self) -> u64 {
-        let mut digest = Sha256::new();
-        for source in &self.network().sources {
-            let schema = Vec::from_iter(source.schema().map(|(index, it)| (index, &it.name, &it.columns)));
-            add(&mut digest, &(&source.name, source.is_removed, schema, &source.keys));
-        }
-        finish(digest)
-    }
-
-    /// Equal for two catalogs in which the same sources and relations have the same ids, be they removed or staged. Gateways
-    /// compare it with the log servers' reports.
-    pub fn source_table_digest(&self) -> u64 {
-        self.digest_of(&self.past.sources)
-    }
-
-    /// The same, as it was before the staged revision added to the table.
-    pub fn source_table_digest_before_staging(&self) -> u64 {
-        self.digest_of(&self.past.sources.before_staging(self.network()))
-    }
-
-    fn digest_of(&self, table: &SourceTable) -> u64 {
-        let mut digest = Sha256::new();
-        for source in table.ids() {
-            let lasting = table.lasting_relations(source, self.network());
-            add(&mut digest, &(table.name(source), table.relations(source), lasting));
-        }
-        finish(digest)
     }
 
     /// A digest of all that a program's stream follows from, other than the logs. It is for one build.
@@ -129,7 +98,6 @@ mod tests {
         let [undone, present] = [1, 2].map(|number| apply(&first(), &network(number, ""), 1));
         assert_eq!(undone.layout, present.layout);
         assert_ne!(undone.ids_digest(), present.ids_digest());
-        assert!(present.is_stored_as(&present.encode()) && !undone.is_stored_as(&present.encode()));
         for &program in present.network().programs.keys() {
             assert_ne!(undone.rules_digest(program), present.rules_digest(program));
             assert_eq!(apply(&present, &network(2, "later"), 2).rules_digest(program), present.rules_digest(program));

@@ -55,19 +55,12 @@ impl Layout {
 
     /// Gives a log its replicas, unless it has them. The set with the built-in logs gets it only if there is no other.
     pub(super) fn add_log(&mut self, log: Publisher) {
-        self.add_log_at(log, None);
-    }
-
-    /// The same, but in the set of a `server` if there is one.
-    pub(super) fn add_log_at(&mut self, log: Publisher, server: Option<NodeId>) {
-        let sets = self.iter().filter_map(|(id, node)| match &node.kind {
-            NodeKind::Log { logs } => Some((id, logs)),
+        let sets = self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Log { logs } => Some(logs),
             _ => None,
         });
-        let set = sets.min_by_key(|&(id, logs)| {
-            (!logs.contains(&log), Some(id) != server, logs.contains(&Publisher::Cuts), logs.len())
-        });
-        let Some(set) = set.map(|(_, logs)| logs).filter(|logs| !logs.contains(&log)).cloned() else { return };
+        let set = sets.min_by_key(|&logs| (!logs.contains(&log), logs.contains(&Publisher::Cuts), logs.len()));
+        let Some(set) = set.filter(|logs| !logs.contains(&log)).cloned() else { return };
         for node in self.nodes.values_mut() {
             if let NodeKind::Log { logs } = &mut node.kind
                 && *logs == set

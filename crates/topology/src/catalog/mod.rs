@@ -16,7 +16,6 @@
 mod digests;
 mod extension;
 mod hosts;
-mod lost;
 mod numbering;
 mod restoring;
 mod stored;
@@ -31,12 +30,10 @@ use cutwater_runtime::{Build, Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::hosts::{HostChange, HostError};
-pub use self::lost::SourceRecords;
-pub use self::numbering::KnownRelations;
 use self::numbering::{NextIds, SourceTable};
 use crate::{
-    Cut, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId, QuotaTable,
-    SourceId, packed,
+    Cut, Declaration, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId,
+    QuotaTable, SourceId, packed,
 };
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
@@ -101,9 +98,9 @@ struct Past {
     /// For each host that is draining, the nodes that have left it since.
     #[serde(default)]
     drained: BTreeMap<String, BTreeSet<NodeId>>,
-    /// All that version 0.4.0 has noted of the sources that a restore took out of the catalog, until they are put back.
+    /// The relations of the sources that a restore of the registry took out, as version 0.4.0 noted them. Each gets them back as it is added.
     #[serde(default)]
-    lost_sources: BTreeMap<String, KnownRelations>,
+    lost_sources: BTreeMap<String, Vec<Option<Declaration>>>,
     /// The highest quotas of the revisions that have been replaced.
     #[serde(default)]
     quotas: Option<QuotaTable>,

@@ -7,11 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::plan::{Column, Relation};
+use cutwater_datalog::plan::Relation;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, StageError};
-use crate::{Layout, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
+use crate::{
+    Declaration, Layout, Network, Output, Program, ProgramId, Publisher, RelationTable, Source, SourceId, View, ViewId,
+};
 
 /// The least ids that have never been used.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,49 +37,10 @@ pub(super) struct SourceTable(Vec<KnownSource>);
 struct KnownSource {
     name: String,
     /// By index. `None` for one that was staged and discarded, and so has no rows.
-    relations: Vec<Option<KnownRelation>>,
-    /// So many of them may have rows from before a restore of the registry, whether or not a revision has had them since.
+    relations: Vec<Option<Declaration>>,
+    /// So many of them were recovered with their log, and may have rows though no revision has had them.
     #[serde(default)]
     put_back: usize,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct KnownRelation {
-    name: String,
-    columns: Vec<Column>,
-    key: Option<Vec<usize>>,
-}
-
-/// What each index of a source's rows means, by some catalog. A restore can take the catalog back, and leave the rows.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct KnownRelations(Vec<Option<KnownRelation>>);
-
-impl KnownRelations {
-    /// Its stored form: JSON, as in the catalog.
-    pub fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("any relations can be encoded")
-    }
-
-    /// Reads the stored form.
-    pub fn decode(bytes: &[u8]) -> Option<KnownRelations> {
-        serde_json::from_slice(bytes).ok()
-    }
-
-    /// Whether it has a relation at this index, and the `other` has the same there.
-    pub fn shares(&self, index: usize, other: &KnownRelations) -> bool {
-        self.0.get(index).is_some_and(|own| own.is_some() && other.0.get(index) == Some(own))
-    }
-
-    /// Whether it has a relation of this name, at any index.
-    pub fn has_name(&self, name: &str) -> bool {
-        self.0.iter().flatten().any(|own| own.name == name)
-    }
-
-    /// The index and the name of each of its relations that the `other` lacks at that index.
-    pub fn not_in<'a>(&'a self, other: &'a KnownRelations) -> impl Iterator<Item = (usize, &'a str)> {
-        let differing = self.0.iter().enumerate().filter(|&(index, own)| other.0.get(index) != Some(own));
-        differing.filter_map(|(index, own)| Some((index, &*own.as_ref()?.name)))
-    }
 }
 
 impl Catalog {
@@ -88,43 +51,30 @@ impl Catalog {
             && self.past.sources.0.get(source.0).is_none_or(|known| known.put_back == 0)
     }
 
-    /// The relations that a source has had.
-    pub fn known_relations(&self, source: SourceId) -> KnownRelations {
-        self.past.sources.relations(source)
+    /// Every source that has a log, be it removed or staged.
+    pub fn source_ids(&self) -> impl DoubleEndedIterator<Item = SourceId> + use<> {
+        self.past.sources.ids()
     }
 
-    /// The next version, in which some of a source's `earlier` relations have their indexes again, as if they had been removed.
-    /// `None` if one of those indexes or names has been given to another.
-    pub fn with_relations(&self, source: SourceId, earlier: &KnownRelations, indexes: &[usize]) -> Option<Catalog> {
-        let mut next = self.next();
-        let known = &mut next.past.sources.0[source.0];
-        indexes.iter().all(|&index| known.put_back(index, earlier)).then_some(next)
+    /// The one of those that has this name.
+    pub fn source_named(&self, name: &str) -> Option<SourceId> {
+        self.past.sources.find(name).map(SourceId)
     }
 
-    /// Whether it would give a new index to some relation of a source, which is of a network that has just been checked.
-    pub fn lacks_relation_of(&self, source: &Source) -> bool {
-        let table = &self.past.sources;
-        let known = table.find(&source.name).map_or(&[][..], |id| &table.0[id].relations);
-        source.schema().any(|(_, relation)| known.iter().flatten().all(|known| known.name != relation.name))
+    /// How many ids it takes to cover the sources that may have rows.
+    pub fn lasting_sources(&self) -> usize {
+        let last = self.source_ids().rfind(|&source| !self.is_only_staged(source));
+        self.network().sources.len().max(last.map_or(0, |SourceId(id)| id + 1))
+    }
+
+    /// The relations that a source has had, and those that are staged.
+    pub fn relation_table(&self, source: SourceId) -> RelationTable {
+        let KnownSource { name, relations, .. } = self.past.sources.0[source.0].clone();
+        RelationTable { source: name, relations }
     }
 }
 
 impl KnownSource {
-    /// Gives an `earlier` relation its index for good, unless that or its name is another's.
-    fn put_back(&mut self, index: usize, earlier: &KnownRelations) -> bool {
-        let Some(relation) = &earlier.0[index] else { return false };
-        let is_possible = match self.relations.get(index) {
-            Some(Some(known)) => known == relation,
-            _ => self.relations.iter().flatten().all(|other| other.name != relation.name),
-        };
-        if is_possible {
-            self.relations.resize(self.relations.len().max(index + 1), None);
-            self.relations[index] = Some(relation.clone());
-            self.put_back = self.put_back.max(index + 1);
-        }
-        is_possible
-    }
-
     /// How many of its relations outlast a discard, given what the present network has of it.
     fn lasting(&self, present: Option<&Source>) -> usize {
         present.map_or(0, |source| source.relations.len()).max(self.put_back)
@@ -150,11 +100,11 @@ impl SourceTable {
     pub(super) fn extend(
         &mut self,
         network: &Network,
-        lost: &mut BTreeMap<String, KnownRelations>,
+        lost: &mut BTreeMap<String, Vec<Option<Declaration>>>,
     ) -> Result<(), StageError> {
         for source in &network.sources {
             let id = self.find(&source.name).unwrap_or_else(|| {
-                let KnownRelations(relations) = lost.remove(&source.name).unwrap_or_default();
+                let relations = lost.remove(&source.name).unwrap_or_default();
                 self.0.push(KnownSource { name: source.name.clone(), relations, put_back: 0 });
                 self.0.len() - 1
             });
@@ -166,7 +116,7 @@ impl SourceTable {
                     Some(known) if known.key != key => "keys",
                     Some(_) => continue,
                     None => {
-                        known.push(Some(KnownRelation { name: name.clone(), columns: columns.clone(), key }));
+                        known.push(Some(Declaration { name: name.clone(), columns: columns.clone(), key }));
                         continue;
                     }
                 };
@@ -184,44 +134,8 @@ impl SourceTable {
         }
     }
 
-    /// Without the relations that are staged after the present network, and the sources that have no others.
-    pub(super) fn before_staging(&self, present: &Network) -> SourceTable {
-        let mut table = self.clone();
-        for (id, known) in table.0.iter_mut().enumerate() {
-            let kept = known.lasting(present.sources.get(id));
-            let discarded = known.relations[kept..].iter().take_while(|it| it.is_none()).count();
-            known.relations.truncate(kept + discarded);
-        }
-        while table.0.len() > present.sources.len() && table.0.pop_if(|known| known.relations.is_empty()).is_some() {}
-        table
-    }
-
-    pub(super) fn relations(&self, source: SourceId) -> KnownRelations {
-        KnownRelations(self.0[source.0].relations.clone())
-    }
-
     pub(super) fn ids(&self) -> impl DoubleEndedIterator<Item = SourceId> + use<> {
         (0..self.0.len()).map(SourceId)
-    }
-
-    /// A source's relations, less those that were staged after the present network.
-    pub(super) fn lasting_relations(&self, source: SourceId, present: &Network) -> KnownRelations {
-        let known = &self.0[source.0];
-        KnownRelations(known.relations[..known.lasting(present.sources.get(source.0))].to_vec())
-    }
-
-    /// Puts back those of a source's `earlier` relations that it lacks or has only staged, as far as their places are free.
-    pub(super) fn put_back_relations(&mut self, source: SourceId, earlier: &KnownRelations, present: &Network) {
-        for (index, _) in earlier.not_in(&self.lasting_relations(source, present)) {
-            self.0[source.0].put_back(index, earlier);
-        }
-    }
-
-    /// Adds a source that a restore of the registry has taken out.
-    pub(super) fn put_back(&mut self, name: &str, KnownRelations(relations): KnownRelations) -> SourceId {
-        let put_back = relations.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-        self.0.push(KnownSource { name: name.to_owned(), relations, put_back });
-        SourceId(self.0.len() - 1)
     }
 
     pub(super) fn find(&self, name: &str) -> Option<usize> {
@@ -241,7 +155,8 @@ impl SourceTable {
                 removed_relations.extend(declared.is_none().then_some(index));
                 all.push(declared.cloned().unwrap_or_else(|| Relation::internal(name, columns)));
             }
-            Source { name: name.clone(), relations: all.into(), keys, removed_relations, is_removed: checked.is_none() }
+            let (name, relations, is_removed) = (name.clone(), all.into(), checked.is_none());
+            Source { name, relations, keys, removed_relations, is_removed, ..Source::default() }.with_table_digest()
         };
         self.0.iter().zip(counts).map(source).collect()
     }

@@ -74,14 +74,6 @@ impl Catalog {
         Some(Catalog::decompress(bytes).ok()?.ids_digest_by(|network| &network.definition))
     }
 
-    /// Whether a stored form is of this version in this history, and not of one that a restore has undone or brought back.
-    /// Version 0 has no bytes. Nothing is compiled.
-    pub fn is_stored_as(&self, bytes: &[u8]) -> bool {
-        let Ok(stored) = Catalog::decompress(bytes) else { return bytes.is_empty() && self.version == 0 };
-        (stored.version, &stored.past.sources) == (self.version, &self.past.sources)
-            && stored.ids_digest_by(|network| &network.definition) == self.ids_digest()
-    }
-
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         Catalog::compile(Catalog::decompress(bytes)?, known)

@@ -58,7 +58,7 @@ pub(crate) fn parse(network: &Network, source: SourceId, body_kind: BodyKind, bo
     if body.len() > network.limits.row_bytes {
         check_row_sizes(&batch, network.limits.row_bytes)?;
     }
-    Ok(batch)
+    Ok(batch.with_table(network.sources[source.0].table_digest))
 }
 
 /// A longer row may be deleted, as an earlier build may have taken it.

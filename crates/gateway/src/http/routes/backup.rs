@@ -19,7 +19,7 @@ use cutwater_runtime::record;
 use cutwater_topology::{Catalog, Publisher, SourceId};
 use tokio::time::{Instant, sleep};
 
-use super::agreement::{agreed_catalog, all_sets};
+use super::revisions::latest_catalog;
 use crate::{
     Refusal, Reply, Request,
     http::{
@@ -52,7 +52,7 @@ pub(super) async fn take_backup(
     Operator(account): Operator,
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
-    let catalog = agreed_catalog(&app, all_sets).await?;
+    let catalog = latest_catalog(&app).await?;
     let (mut sources, unused) = (catalog.lasting_sources(), unused_logs(&app, &catalog).await?);
     while sources > 0 && unused.contains(&Publisher::Source(SourceId(sources - 1))) {
         sources -= 1;

@@ -10,7 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::status::{Health, Node, Status};
-use cutwater_protocol::{log, report::SOURCES_AGREED};
+use cutwater_protocol::log;
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Network, SourceId};
 use prometheus::{CounterVec, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
@@ -167,7 +167,7 @@ fn add_reported<'a>(
     status: &log::Status,
 ) {
     let reports = || nodes.clone().filter_map(|(&id, node)| Some((node, &status.of(id)?.report)));
-    for (name, _) in reports().flat_map(|(_, report)| &report.counters).filter(|(name, _)| name != SOURCES_AGREED) {
+    for (name, _) in reports().flat_map(|(_, report)| &report.counters) {
         debug_assert!(REPORTED.iter().any(|(known, _)| known == name), "`{name}` needs a help text");
     }
     let help = "Cores that a node has lately used or waited for. Nodes are placed by it.";

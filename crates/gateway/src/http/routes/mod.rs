@@ -1,6 +1,5 @@
 //! The routes: a module for each group of endpoints. The handlers' attributes are the source of the OpenAPI document.
 
-mod agreement;
 mod backup;
 mod console;
 mod hosts;

@@ -20,7 +20,6 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::{
-    agreement::{agreed_catalog, logs_concerned},
     hosts,
     inside::examine,
     status::{self, MAX_LAG, REPORT_TIMEOUT},
@@ -92,7 +91,7 @@ pub(super) async fn apply(
     };
     let (network, options) = account.run_blocking(parse).await?;
     for _ in 0..ATTEMPTS {
-        let catalog = agreed_catalog(&app, |catalog| logs_concerned(catalog, &network)).await?;
+        let catalog = latest_catalog(&app).await?;
         if let Some(revision) = catalog.repeated_by(&network.definition) {
             return Ok(Json(describe(&app, &catalog, revision.id).await?));
         }
@@ -222,7 +221,7 @@ pub(super) async fn preview(
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
     let parse = move || check(&serde_json::from_slice(&body).map_err(bad_body)?);
     let network = account.run_blocking(parse).await?;
-    let catalog = agreed_catalog(&app, |catalog| logs_concerned(catalog, &network)).await?;
+    let catalog = latest_catalog(&app).await?;
     let question = move || {
         catalog.successor(catalog.network(), &network).map_err(refusal)?;
         Ok::<_, HttpError>(Question::Preview(Box::new(Definition::clone(&network.definition))))
