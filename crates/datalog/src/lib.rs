@@ -22,6 +22,7 @@ pub mod provenance;
 mod query_id;
 pub mod random;
 pub mod reference;
+mod rule_error;
 mod strata;
 mod syntax;
 pub mod transfer;
@@ -33,6 +34,7 @@ pub use limits::{MAX_COLUMNS, MAX_QUERY_BYTES};
 pub use plan::Plan;
 use problem::Report;
 pub use query_id::QueryId;
+pub use rule_error::RuleError;
 use transfer::{Direction, Transfer};
 
 /// Compiles a program, whose files are read as one.
@@ -78,6 +80,6 @@ fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, Diagnostics
 fn compile_as(role: Role<'_>, files: &[File]) -> Result<(Plan, Vec<Transfer>), Diagnostics> {
     let mut program = checked(role, files)?;
     let transfers = std::mem::take(&mut program.transfers);
-    let plan = lower::lower(program, role).map_err(|report| report.diagnostics(files))?;
+    let plan = lower::lower(program, role, files).map_err(|report| report.diagnostics(files))?;
     Ok((plan, transfers))
 }

@@ -27,6 +27,9 @@ pub struct Plan {
     pub relations: Vec<Relation>,
     /// Each stratum reads only inputs, earlier strata and itself. A relation that is no input and in no stratum is empty.
     pub strata: Vec<Stratum>,
+    /// If a rule can meet an error, the relation that has a row for each that does. It is no output. While it has any row the
+    /// outputs mean nothing, and an evaluator reports the [`RuleError`](crate::RuleError) in their place.
+    pub errors: Option<RelationId>,
 }
 
 impl Plan {
@@ -242,6 +245,14 @@ impl Literal {
         }
     }
 
+    pub(crate) fn atom_mut(&mut self) -> Option<&mut Atom> {
+        match self {
+            Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
+            Literal::Aggregate(aggregate) => Some(&mut aggregate.atom),
+            Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
+        }
+    }
+
     /// The expressions that it evaluates.
     pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
         let expressions = match self {
@@ -322,6 +333,8 @@ pub enum Fold {
     Count,
     /// The exact sum of a column of numbers; 0 for none, and no value if that sum does not fit in 64 bits.
     Sum(usize),
+    /// 0 if that sum does not fit, and otherwise no value.
+    Overflow(usize),
     /// The least of a column of numbers or symbols; no value for none.
     Min(usize),
     /// The greatest of a column of numbers or symbols; no value for none.
@@ -418,6 +431,12 @@ pub enum Functor {
     CidrKeyCount(CidrSide),
     /// Of a symbol, and an index below that count: the key.
     CidrKey(CidrSide),
+    /// Of a number, `from` and `to`: 1 if the number is in `range(from, to)`, or else 0.
+    InRange,
+    /// Of a number, `from` and `step`: 1 if some number of such steps lead there, or else 0.
+    OnStep,
+    /// Of a number, `to` and `step`: 1 if it comes before `to` in the direction of the step, or else 0.
+    Before,
 }
 
 /// One of the arguments of `cidr_contains`.

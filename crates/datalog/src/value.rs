@@ -55,6 +55,15 @@ impl Functor {
             }
             (_, &[Number(a)]) => self.apply_to_numbers(a, 0).map(Number),
             (_, &[Number(a), Number(b)]) => self.apply_to_numbers(a, b).map(Number),
+            (Functor::InRange, &[Number(number), Number(from), Number(to)]) => {
+                Some(Number(Steps::new(from, to, None).contains(number).into()))
+            }
+            (Functor::OnStep, &[Number(number), Number(from), Number(step)]) => {
+                Some(Number(steps_between(from, number, step).is_some().into()))
+            }
+            (Functor::Before, &[Number(number), Number(to), Number(step)]) => {
+                Some(Number((number != to && (step == 0 || (step > 0) == (number < to))).into()))
+            }
             (Functor::Min, &[a, b]) => Some(a.min(b)),
             (Functor::Max, &[a, b]) => Some(a.max(b)),
             (Functor::Cat, &[Symbol(a), Symbol(b)]) => (a.len() + b.len() <= MAX_CAT_BYTES).then(|| {
@@ -76,7 +85,7 @@ impl Functor {
         }
     }
 
-    /// [`Functor::apply`] where the arguments and the result are all numbers. A unary functor ignores `b`.
+    /// [`Functor::apply`] where the one or two arguments and the result are all numbers. A unary functor ignores `b`.
     ///
     /// Shifts work on bits, so they never overflow, and they take the distance modulo 64.
     #[inline]
@@ -109,7 +118,10 @@ impl Functor {
             | Functor::ToNumber
             | Functor::ToString
             | Functor::CidrKeyCount(_)
-            | Functor::CidrKey(_) => {
+            | Functor::CidrKey(_)
+            | Functor::InRange
+            | Functor::OnStep
+            | Functor::Before => {
                 unreachable!("{self:?} is not arithmetic")
             }
         }
@@ -303,11 +315,15 @@ impl Steps {
 
     /// Whether the number is among those still to come. It takes constant time.
     pub fn contains(&self, number: i64) -> bool {
-        let distance = i128::from(number) - i128::from(self.next);
-        let step = i128::from(self.step);
-        let index = distance.checked_div(step).unwrap_or(0);
-        index * step == distance && (0..self.remaining.into()).contains(&index)
+        steps_between(self.next, number, self.step).is_some_and(|steps| steps < self.remaining)
     }
+}
+
+/// How many steps lead from one number to the other, if any do.
+fn steps_between(from: i64, to: i64, step: i64) -> Option<u64> {
+    let (distance, step) = (i128::from(to) - i128::from(from), i128::from(step));
+    let steps = distance.checked_div(step).unwrap_or(0);
+    steps.try_into().ok().filter(|_| steps * step == distance)
 }
 
 impl Iterator for Steps {

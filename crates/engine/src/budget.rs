@@ -9,7 +9,7 @@
 
 use std::ops::{Add, Sub};
 
-use cutwater_datalog::value::MAX_CAT_BYTES;
+use cutwater_datalog::{RuleError, value::MAX_CAT_BYTES};
 
 use crate::{Patience, WorkLimit, tenant::views::MAX_INDEXES};
 
@@ -50,13 +50,14 @@ impl Default for Budget {
 
 impl Budget {
     /// The higher of each limit.
-    pub(crate) fn max(self, other: Budget) -> Budget {
+    pub fn max(self, other: Budget) -> Budget {
         Budget { rows: self.rows.max(other.rows), bytes: self.bytes.max(other.bytes), work: self.work.max(other.work) }
     }
 
     /// Says which of its limits was met.
     pub(crate) fn exceeded(self, limit: Limit) -> OverBudget {
         match limit {
+            Limit::Error => unreachable!("only the rules that met an error can name it"),
             Limit::Work => OverBudget::Work(self.work),
             Limit::Rows => OverBudget::Rows(self.rows),
             Limit::Bytes => OverBudget::Bytes(self.bytes),
@@ -84,8 +85,8 @@ pub struct Usage {
     pub reads: u64,
 }
 
-/// Why a query failed. Each variant holds the limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why a query failed. Each number is the limit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverBudget {
     /// See [`Budget::rows`].
     #[error("the query took its tenant beyond the budget of {0} derived rows")]
@@ -105,6 +106,9 @@ pub enum OverBudget {
     /// A row of the answer is too long to be sent.
     #[error("the query's answer has a row beyond the limit of {0} bytes")]
     Row(u64),
+    /// A rule has gone beyond the numbers.
+    #[error(transparent)]
+    Rule(RuleError),
 }
 
 /// Which limit was met. What was being done is left half done.
@@ -116,6 +120,8 @@ pub(crate) enum Limit {
     Indexes,
     Symbol,
     Row,
+    /// See [`Derived::error`](crate::eval::Derived::error).
+    Error,
 }
 
 /// The result of anything that is metered.

@@ -26,6 +26,7 @@ mod ulimit;
 mod work;
 
 use cutwater_datalog::{
+    RuleError,
     plan::{RelationId, declared_name},
     profile::Profile,
 };
@@ -61,29 +62,56 @@ pub enum Part {
     End,
 }
 
-/// What took most of the memory of an evaluator that has outgrown it, or what it was busy with when it had worked too much.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Why an evaluator has stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{cause}")]
 pub struct Exhausted {
-    /// The name of that relation.
+    /// The relation that took most of its memory, that it was busy with, or whose rule has met an error.
     pub relation: String,
-    /// What it took, with its indexes. Workers of every build exchange this type, so the greatest number stands for work.
-    pub bytes: u64,
+    /// Which of those.
+    pub cause: Cause,
+}
+
+/// What an evaluator has run into.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Cause {
+    /// The end of its memory.
+    #[error("the evaluation outgrows its memory")]
+    Memory {
+        /// What the relation took, with its indexes.
+        bytes: u64,
+    },
+    /// Its [`WorkLimit`].
+    #[error("the evaluation takes too much work")]
+    Work,
+    /// A [`RuleError`].
+    #[error("{message}")]
+    Error {
+        /// What is wrong, and in which rule.
+        message: String,
+    },
+}
+
+impl From<RuleError> for Exhausted {
+    fn from(RuleError { relation, message }: RuleError) -> Exhausted {
+        Exhausted { relation, cause: Cause::Error { message } }
+    }
 }
 
 impl Exhausted {
-    /// Whether it has met its [`WorkLimit`], and not the end of its memory.
+    /// Whether it has met its [`WorkLimit`].
     pub fn is_of_work(&self) -> bool {
-        self.bytes == u64::MAX
+        self.cause == Cause::Work
     }
 
     fn of_work(relation: &str) -> Exhausted {
-        Exhausted { relation: declared_name(relation).to_owned(), bytes: u64::MAX }
+        Exhausted { relation: declared_name(relation).to_owned(), cause: Cause::Work }
     }
 
     /// A relation that planning has added goes by the name of the one that it serves.
     fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
         let (name, bytes) = relations.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
-        Exhausted { relation: declared_name(name).to_owned(), bytes: bytes as u64 }
+        Exhausted { relation: declared_name(name).to_owned(), cause: Cause::Memory { bytes: bytes as u64 } }
     }
 }
 
@@ -105,7 +133,7 @@ pub trait Evaluator {
     /// it is exhausted.
     fn pull(&mut self) -> Option<Part>;
 
-    /// Set once it has outgrown its memory, or its limit of work. The result that was being pulled then never ends.
+    /// Set once it has outgrown its memory or its limit of work, or a rule has met an error. The result that was being pulled then never ends.
     fn exhausted(&self) -> Option<Exhausted> {
         None
     }

@@ -1,7 +1,8 @@
 //! The evaluators against the reference evaluator, on random programs under random batches of changes.
 //!
 //! After every batch, the changes reported so far must add up to the reference's rows, and none may insert a present row
-//! or delete an absent one. `CUTWATER_SEEDS=5000..25000` checks other programs than the usual ones.
+//! or delete an absent one. Where the reference meets an error, an evaluator must report that one, and another takes its place.
+//! `CUTWATER_SEEDS=5000..25000` checks other programs than the usual ones.
 
 use std::{
     collections::BTreeMap,
@@ -11,12 +12,14 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Plan, QueryId, compile, compile_query,
+    Plan, QueryId, RuleError, compile, compile_query,
     plan::Constant,
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
 };
-use cutwater_engine::{Budget, Dataflow, DeltaRules, Evaluator, Outcome, Parallelism, Part, Tenant, Transaction};
+use cutwater_engine::{
+    Budget, Dataflow, DeltaRules, Evaluator, Outcome, OverBudget, Parallelism, Part, Tenant, Transaction,
+};
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use fastrand::Rng;
 
@@ -44,7 +47,7 @@ fn a_tenants_queries_agree_with_the_reference() {
         let view = |name: &str| views.iter().position(|view| view.name == name);
         let (mut tenant, mut answers) =
             (Tenant::with_parallelism(Budget::default(), parallelism(rng)), BTreeMap::<u64, Rows>::new());
-        for (batch, expected) in &story.batches {
+        for Batch { changes: batch, rows: expected, .. } in &story.batches {
             for (name, changes) in encode(batch) {
                 tenant.change(view(name).unwrap(), &changes);
             }
@@ -65,12 +68,18 @@ fn a_tenants_queries_agree_with_the_reference() {
             }
             let fuel = if rng.usize(..4) == 0 { rng.u64(..400) } else { u64::MAX };
             for (QueryId(query), outcome) in tenant.commit(fuel).or_else(|| tenant.commit(u64::MAX)).unwrap() {
-                let Outcome::Changed(lists) = outcome else { panic!("{outcome:?}") };
+                let Outcome::Changed(lists) = outcome else {
+                    let error = story.reference.error(expected, Some(&derived[query as usize].name));
+                    assert_eq!(Some(outcome), error.map(OverBudget::Rule).map(Outcome::Failed));
+                    answers.remove(&query).expect("a registered query");
+                    continue;
+                };
                 let changes = lists.iter().flat_map(Changes::iter).collect();
                 apply(&changes, answers.get_mut(&query).expect("a registered query"));
             }
             for (&query, rows) in &answers {
                 let name = &derived[query as usize].name;
+                assert_eq!(story.reference.error(expected, Some(name)), None, "{name} goes on");
                 assert_eq!(rows, &expected[name], "the sum of the changes of {name}");
                 assert_eq!(
                     rows,
@@ -91,36 +100,62 @@ fn parallelism(rng: &mut Rng) -> Parallelism {
 fn check_programs<E: Evaluator>(start: impl Fn(&Plan, bool, &mut Rng) -> E) {
     for_each_story(|story, rng| {
         let (plan, overlap) = (compile(&[story.case.program()]).unwrap(), rng.usize(..4) == 0);
-        let mut evaluator = start(&plan, overlap, rng);
-        let mut outputs: Database = plan.outputs().map(|(_, output)| (output.name.clone(), Rows::new())).collect();
-        let (mut batches, mut doubled) = (&story.batches[..], Vec::new());
-        while let Some(step) = batches.split_off(..rng.usize(1..4).min(batches.len())).filter(|it| !it.is_empty()) {
-            let transactions = step.iter().map(|(batch, _)| {
-                let mut batch = batch.clone();
-                if overlap {
-                    double_some(&mut batch, &mut doubled, rng);
-                }
-                transaction(&plan, &batch)
-            });
-            let transactions: Vec<_> = transactions.collect();
-            let other = transaction(&plan, &story.batches[rng.usize(..BATCHES)].0);
-            let results = step_with_false_starts(&mut evaluator, transactions, &other, rng);
-            assert_eq!(results.len(), step.len());
-            for (result, (_, expected)) in results.iter().zip(step) {
-                let mut lists = BTreeMap::<_, ChangesBuilder>::new();
-                for (output, changes) in result {
-                    assert!(!changes.is_empty(), "an empty list");
-                    lists.entry(&plan.relations[output.0].name).or_default().append(changes);
-                }
-                for (name, mut list) in lists {
-                    apply(&list.finish(), outputs.get_mut(name).expect("an output"));
-                }
-                for (name, rows) in &outputs {
-                    assert_eq!(rows, &expected[name], "the sum of the changes of {name}");
-                }
-            }
+        let mut batches = &story.batches[..];
+        while !batches.is_empty() {
+            let is_first = batches.len() == BATCHES;
+            check_until_error(start(&plan, overlap, rng), (story, &plan), &mut batches, (overlap, is_first), rng);
         }
     });
+}
+
+/// Takes batches up to the first with an error. Unless it is the first evaluator, it loads all rows with its first batch.
+fn check_until_error(
+    mut evaluator: impl Evaluator,
+    (story, plan): (&Story, &Plan),
+    batches: &mut &[Batch],
+    (overlap, mut is_loaded): (bool, bool),
+    rng: &mut Rng,
+) {
+    let mut outputs: Database = plan.outputs().map(|(_, output)| (output.name.clone(), Rows::new())).collect();
+    let mut doubled = Vec::new();
+    while !batches.is_empty() {
+        let step = &batches[..rng.usize(1..4).min(batches.len())];
+        let transactions = step.iter().map(|Batch { changes, rows, .. }| {
+            let all =
+                |name: &String| Vec::from_iter(rows[name].iter().map(|row| (name.clone(), Sign::Insert, row.clone())));
+            let mut batch = match std::mem::replace(&mut is_loaded, true) {
+                true => changes.clone(),
+                false => story.case.inputs.iter().flat_map(|input| all(&input.name)).collect(),
+            };
+            if overlap {
+                double_some(&mut batch, &mut doubled, rng);
+            }
+            transaction(plan, &batch)
+        });
+        let transactions: Vec<_> = transactions.collect();
+        let other = transaction(plan, &story.batches[rng.usize(..BATCHES)].changes);
+        let results = step_with_false_starts(&mut evaluator, transactions, &other, rng);
+        assert_eq!(results.len(), step.iter().take_while(|batch| batch.error.is_none()).count());
+        for (result, Batch { rows: expected, .. }) in results.iter().zip(step) {
+            let mut lists = BTreeMap::<_, ChangesBuilder>::new();
+            for (output, changes) in result {
+                assert!(!changes.is_empty(), "an empty list");
+                lists.entry(&plan.relations[output.0].name).or_default().append(changes);
+            }
+            for (name, mut list) in lists {
+                apply(&list.finish(), outputs.get_mut(name).expect("an output"));
+            }
+            for (name, rows) in &outputs {
+                assert_eq!(rows, &expected[name], "the sum of the changes of {name}");
+            }
+        }
+        let error = step.get(results.len()).and_then(|batch| batch.error.clone());
+        assert_eq!(evaluator.exhausted(), error.clone().map(Into::into));
+        *batches = &batches[results.len() + usize::from(error.is_some())..];
+        if error.is_some() {
+            return;
+        }
+    }
 }
 
 /// Pushes and pulls in any order. Before some transactions, the rows of another are pushed and withdrawn.
@@ -153,11 +188,19 @@ fn double_some(batch: &mut Vec<Change>, doubled: &mut Vec<Change>, rng: &mut Rng
     batch.extend(doubled.iter().cloned());
 }
 
-/// A program, and batches of changes, each with the outputs after it.
+/// A program, and batches of changes.
 struct Story {
     case: Case,
-    batches: Vec<(Vec<Change>, Database)>,
+    reference: Reference,
+    batches: Vec<Batch>,
     seed: u64,
+}
+
+struct Batch {
+    changes: Vec<Change>,
+    /// Of all relations after it.
+    rows: Database,
+    error: Option<RuleError>,
 }
 
 /// The reference is the slowest of the evaluators, so the tests share its work.
@@ -169,8 +212,12 @@ static STORIES: LazyLock<Vec<Story>> = LazyLock::new(|| {
     let story = |seed| {
         let mut case = Case::new(seed);
         let reference = Reference::new(&[case.program()]).unwrap();
-        let batches = (0..BATCHES).map(|_| (case.batch(), reference.evaluate(&case.rows))).collect();
-        Story { case, batches, seed }
+        let batch = |_| {
+            let (changes, rows) = (case.batch(), reference.evaluate_all(&case.rows));
+            Batch { changes, error: reference.error(&rows, None), rows }
+        };
+        let batches = (0..BATCHES).map(batch).collect();
+        Story { case, reference, batches, seed }
     };
     seeds.map(story).collect()
 });

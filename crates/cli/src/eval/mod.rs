@@ -52,7 +52,7 @@ impl Eval {
         let network = Network::load_new(path)?;
         let facts = network::read_facts(&network, &self.fact_dir)?;
         self.make_output_dir()?;
-        let database = Database::derive(&network, facts.into_iter().map(|(relation, rows)| (relation.output, rows)));
+        let database = Database::derive(&network, facts.into_iter().map(|(relation, rows)| (relation.output, rows)))?;
         network.views.values().try_for_each(|view| {
             let path = self.output_dir.join(format!("{}.csv", view.name));
             write_file(&path, database.view(view, None), &view.columns, Format::PLAIN)
@@ -66,7 +66,7 @@ impl Eval {
         let facts = self.read_inputs(&plan, &inputs)?;
         self.make_output_dir()?;
 
-        let derived = evaluate(&plan, facts);
+        let derived = evaluate(&plan, facts)?;
         for transfer in outputs {
             let ((id, output), format) = (named(plan.outputs(), transfer), Format::of(transfer));
             let rows = derived.iter().filter(|(relation, _)| *relation == id).flat_map(|(_, rows)| rows.iter());
@@ -102,8 +102,10 @@ impl Eval {
 }
 
 /// A plan's outputs over these inputs, in which a row may be repeated.
-pub fn evaluate(plan: &Plan, inputs: Transaction) -> Transaction {
-    DeltaRules::new(plan).step(vec![inputs]).concat()
+pub fn evaluate(plan: &Plan, inputs: Transaction) -> Result<Transaction> {
+    let mut evaluator = DeltaRules::new(plan);
+    let outputs = evaluator.step(vec![inputs]).concat();
+    evaluator.exhausted().map_or(Ok(outputs), |failure| Err(failure.into()))
 }
 
 fn named<'p>(

@@ -21,17 +21,18 @@ pub struct Database(BTreeMap<Output, Vec<Changes>>);
 
 impl Database {
     /// Evaluates every program, given the rows of the sources.
-    pub fn derive(network: &Network, facts: impl IntoIterator<Item = (Output, Changes)>) -> Database {
+    pub fn derive(network: &Network, facts: impl IntoIterator<Item = (Output, Changes)>) -> Result<Database> {
         let mut database = Database(facts.into_iter().map(|(output, rows)| (output, vec![rows])).collect());
         for (&id, program) in &network.programs {
             let inputs = program.inputs.iter();
             let inputs = inputs.flat_map(|(input, from)| database.lists(from).map(|rows| (*input, rows.clone())));
-            for (relation, rows) in evaluate(&program.plan, inputs.collect()) {
+            let outputs = evaluate(&program.plan, inputs.collect());
+            for (relation, rows) in outputs.with_context(|| format!("the program `{}` fails", program.name))? {
                 let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
                 database.0.entry(output).or_default().push(rows);
             }
         }
-        database
+        Ok(database)
     }
 
     /// The set union of some relations.

@@ -57,7 +57,9 @@ impl<'a> Runner<'a> {
                 Step::Change { sign, relation, row } => SourceRelation::find(self.network, relation)
                     .and_then(|relation| self.sources.change(&relation, *sign, row)),
                 Step::Expect { what, tenant, rows } => {
-                    let database = derived.get_or_insert_with(|| Database::derive(self.network, self.sources.facts()));
+                    let database =
+                        derived.take().map_or_else(|| Database::derive(self.network, self.sources.facts()), Ok);
+                    let database = derived.insert(database.map_err(|error| self.failure(bytes, error))?);
                     let found = self.find(database, what, *tenant).map_err(|error| self.failure(bytes, error))?;
                     self.compare(bytes, &found, rows)?;
                     continue;
@@ -128,7 +130,7 @@ impl<'a> Runner<'a> {
             let rows = database.view(&self.network.views[&view], tenant);
             (input, rows.into_iter().map(|row| (Sign::Insert, row)).collect())
         });
-        let derived = evaluate(&plan, inputs.collect());
+        let derived = evaluate(&plan, inputs.collect())?;
         let (_, output) = plan.outputs().next().expect("a query has an output");
         Ok(Found::new(&output.name, &output.columns, derived.iter().flat_map(|(_, it)| it.iter()).map(|(_, row)| row)))
     }

@@ -1,4 +1,4 @@
-//! What a program's copy does when it has outgrown its memory or its limit of work, or one of its inputs has.
+//! What a program's copy does when it has outgrown its memory or its limit of work or has met an error, or one of its inputs has.
 //!
 //! ```text
 //!   Evaluating ──▶ Failed ──▶ InGap ──▶ Evaluating, from scratch at the gap's end
@@ -21,7 +21,7 @@
 
 use std::time::Duration;
 
-use cutwater_engine::{Exhausted, Patience};
+use cutwater_engine::{Cause, Exhausted, Patience};
 use cutwater_protocol::{Cut, Epoch, GapNotice, Gaps, report::Failure};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_stream::{Inlet, Stream};
@@ -174,11 +174,11 @@ impl ProgramNode {
     pub(super) fn fail(&mut self, io: &mut dyn Io, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
         let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
-        let (is_of_work, Exhausted { relation, bytes }) = (exhausted.is_of_work(), exhausted);
-        if is_of_work {
-            tracing::warn!(%cut, relation, "takes too much work");
-        } else {
-            tracing::warn!(%cut, relation, bytes, "outgrows its memory");
+        let (is_of_work, Exhausted { relation, cause }) = (exhausted.is_of_work(), exhausted);
+        match &cause {
+            Cause::Work => tracing::warn!(%cut, relation, "takes too much work"),
+            Cause::Memory { bytes } => tracing::warn!(%cut, relation, bytes, "outgrows its memory"),
+            Cause::Error { message } => tracing::warn!(%cut, relation, error = message, "meets an error"),
         }
         let is_final = self.standing() != Standing::New;
         // A step also holds what the cut has deleted.
@@ -192,7 +192,12 @@ impl ProgramNode {
         if is_finished {
             self.cut = Some(cut);
         }
-        let (memory, bytes) = (self.setup.program.memory, if is_of_work { Failure::WORK } else { bytes });
+        let memory = self.setup.program.memory;
+        let bytes = match cause {
+            Cause::Memory { bytes } => bytes,
+            Cause::Work => Failure::WORK,
+            Cause::Error { .. } => 0,
+        };
         let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes, memory };
         self.runner = self.setup.runner();
         self.state = State::Failed { after_gap, failure, tried: cut, is_sure, is_final };
@@ -361,7 +366,7 @@ impl Trials {
         match trial.poll(io, group)? {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
-            Outcome::OutOfMemory => self.is_sure = true,
+            Outcome::Failed => self.is_sure = true,
             Outcome::OutOfWork if trial.runner.patience().times() == 0 => {}
             Outcome::OutOfWork => {
                 self.is_sure = false;
@@ -379,7 +384,8 @@ impl Trials {
 enum Outcome {
     Pending(Instant),
     Evaluated(Cut),
-    OutOfMemory,
+    /// For its memory or an error, as the same inputs would again.
+    Failed,
     OutOfWork,
     /// Its snapshot came from a copy that is still in an earlier epoch, or lay within an input's gap.
     Inconclusive,
@@ -415,7 +421,7 @@ impl Trial {
         }
         Ok(match self.runner.exhausted() {
             Some((_, exhausted)) if exhausted.is_of_work() => Outcome::OutOfWork,
-            Some(_) => Outcome::OutOfMemory,
+            Some(_) => Outcome::Failed,
             None => Outcome::Pending(deadline),
         })
     }

@@ -8,7 +8,7 @@
 //! Timely's channels have no limit. So a worker takes no step while one of its links is full, and is given only a few cuts
 //! beyond the last that is complete. A worker that is slow or paused thus holds back all, and their inputs wait on disk.
 //!
-//! When one outgrows its memory or its work, all halt. Some may know of more complete cuts than others, and have published those. The
+//! When one outgrows its memory or its work, or a rule meets an error, all halt. Some may know of more complete cuts than others, and have published those. The
 //! others have then been sent all that it takes to know the same, so they catch up, and all fail at one cut.
 //!
 //! A worker's count includes the garbage of its indexes, which it cannot collect at will, and the rows of all the cuts that are under way.
@@ -260,8 +260,12 @@ impl Evaluation for WorkerRunner {
             self.in_flight.count_step();
             let allowance = self.worker.allowance(self.limits.memory).min(self.limits.ceiling);
             exhausted = self.worker.outgrows(&self.plan, allowance);
-            if let Some(Exhausted { relation, bytes }) = exhausted.as_ref().filter(|_| self.may_fit_afresh()) {
-                tracing::warn!(relation, bytes, "has filled its memory, perhaps with garbage, so its copy loads again");
+            if let Some(Exhausted { relation, cause }) = exhausted.as_ref().filter(|_| self.may_fit_afresh()) {
+                tracing::warn!(
+                    relation,
+                    ?cause,
+                    "has filled its memory, perhaps with garbage, so its copy loads again"
+                );
                 group.give_up();
                 return Ok(Instant::START);
             }
@@ -274,7 +278,7 @@ impl Evaluation for WorkerRunner {
         self.worker.keep_within(self.limits.memory);
         self.collect(group, Time::MAX)?;
         let work = WorkLimit { base: self.limits.work, patience: self.patience.clone() };
-        if let Some(exhausted) = self.worker.overruns(&self.plan, &work) {
+        if let Some(exhausted) = self.worker.error().or_else(|| self.worker.overruns(&self.plan, &work)) {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
         if self.is_behind() {

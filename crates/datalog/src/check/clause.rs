@@ -104,6 +104,65 @@ impl Literal {
             Literal::Aggregate(aggregate) => visit(aggregate.result),
         }
     }
+
+    /// The same, with an aggregate's group and witnesses.
+    pub fn visit_shared_variables(&self, visit: &mut impl FnMut(Variable)) {
+        match self {
+            Literal::Aggregate(aggregate) => aggregate.group.iter().copied().chain(aggregate.results()).for_each(visit),
+            _ => self.visit_variables(visit),
+        }
+    }
+
+    /// If it can be run once these variables are grounded, adds those that it grounds, and returns true.
+    pub fn ground(&self, grounded: &mut BTreeSet<Variable>) -> bool {
+        let known = |expression: &Expression| expression.all_variables(|variable| grounded.contains(&variable));
+        let can_run = match self {
+            Literal::Present(atom) => {
+                grounded.extend(atom.arguments.iter().flatten().filter_map(Expression::variable));
+                return true;
+            }
+            Literal::Absent(atom) => atom.arguments.iter().flatten().all(known),
+            Literal::Test(Test::Equal, sides) => {
+                sides.iter().any(known) && sides.iter().all(|side| known(side) || side.variable().is_some())
+            }
+            Literal::Test(_, sides) => sides.iter().all(known),
+            Literal::Range(_, bounds) => bounds.iter().all(known),
+            Literal::Aggregate(aggregate) => aggregate.group.is_subset(grounded),
+        };
+        if can_run {
+            self.visit_shared_variables(&mut |variable| _ = grounded.insert(variable));
+        }
+        can_run
+    }
+}
+
+impl Aggregate {
+    /// The variables outside it to which it gives values: its result and its witnesses.
+    pub fn results(&self) -> impl Iterator<Item = Variable> {
+        self.witnesses.iter().map(|&(_, outer)| outer).chain([self.result])
+    }
+}
+
+/// The results of some aggregates of a body, and every variable that the body computes from those.
+pub(crate) fn dependents<'a>(body: &[Literal], of: impl Iterator<Item = &'a Aggregate>) -> BTreeSet<Variable> {
+    let mut dependents = BTreeSet::from_iter(of.flat_map(Aggregate::results));
+    loop {
+        let before = dependents.len();
+        for literal in body {
+            let depends = |expression: &Expression| !expression.all_variables(|it| !dependents.contains(&it));
+            match literal {
+                Literal::Test(Test::Equal, sides) if sides.iter().any(depends) => {
+                    dependents.extend(sides.iter().filter_map(Expression::variable))
+                }
+                Literal::Range(number, bounds) if bounds.iter().any(depends) => _ = dependents.insert(*number),
+                Literal::Aggregate(it) if !it.group.is_disjoint(&dependents) => dependents.extend(it.results()),
+                _ => {}
+            }
+        }
+        if dependents.len() == before {
+            return dependents;
+        }
+    }
 }
 
 impl Atom {

@@ -13,7 +13,9 @@ mod subsumption;
 mod termination;
 mod types;
 
-pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal};
+use std::collections::BTreeSet;
+
+pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal, dependents};
 use declarations::Declarations;
 pub(crate) use subsumption::Subsumptions;
 pub(crate) use termination::warnings;
@@ -57,6 +59,32 @@ pub(crate) struct Program {
     pub subsumptions: Subsumptions,
     pub strata: Strata,
     pub transfers: Vec<Transfer>,
+}
+
+impl Program {
+    /// Some relations, and all that they read.
+    pub fn dependencies(&self, of: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
+        let mut reads = vec![Vec::new(); self.relations.len()];
+        for clause in &self.clauses {
+            clause.visit_reads(&mut |atom, _| reads[clause.head.relation.0].push(atom.relation));
+        }
+        let (mut needed, mut unvisited) = (BTreeSet::new(), Vec::from_iter(of));
+        while let Some(relation) = unvisited.pop() {
+            if needed.insert(relation) {
+                unvisited.append(&mut reads[relation.0]);
+            }
+        }
+        needed
+    }
+
+    /// The clauses that some output needs, in the order of their strata.
+    pub fn needed_clauses(&self) -> Vec<&Clause> {
+        let needed =
+            self.dependencies((0..self.relations.len()).filter(|&id| self.relations[id].output).map(RelationId));
+        let mut clauses = Vec::from_iter(self.clauses.iter().filter(|clause| needed.contains(&clause.head.relation)));
+        clauses.sort_by_key(|clause| self.strata.of(clause.head.relation));
+        clauses
+    }
 }
 
 /// The program is of use only if the report stays empty.

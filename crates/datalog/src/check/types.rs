@@ -241,6 +241,7 @@ impl Typer<'_, '_> {
                 Functor::Cat | Functor::Strlen | Functor::Substr | Functor::ToNumber => {
                     (Some(Type::Symbol), "this functor takes symbols")
                 }
+                Functor::InRange | Functor::OnStep | Functor::Before => (Some(Type::Number), "a `range` has numbers"),
                 _ => (Some(Type::Number), "this operation takes numbers"),
             };
             let found = self.check(argument, wanted, || reason.to_owned());

@@ -10,6 +10,7 @@ use crate::{
 pub(super) fn assemble(
     mut relations: Vec<Relation>,
     mut rules: Vec<Rule>,
+    errors: Option<RelationId>,
     subsumptions: &Subsumptions,
     role: Role<'_>,
 ) -> Plan {
@@ -17,7 +18,8 @@ pub(super) fn assemble(
     subsumption::separate_candidates(&mut relations, &mut rules, subsumptions);
     // In a network, a program's inputs are wired by name, so they stay even if they are not read.
     let keeps_inputs = matches!(role, Role::Program);
-    drop_unneeded(&mut relations, &mut rules, |relation| relation.output || relation.input && keeps_inputs);
+    let is_wanted = |id, it: &Relation| it.output || it.input && keeps_inputs || Some(id) == errors;
+    let ids = drop_unneeded(&mut relations, &mut rules, is_wanted);
 
     let order = Strata::new(relations.len(), &reads(&rules));
     let empty = |members: &Vec<_>| Stratum { relations: members.clone(), rules: Vec::new(), recursive: false };
@@ -34,7 +36,7 @@ pub(super) fn assemble(
     }
     strata.shrink_to_fit();
     relations.shrink_to_fit();
-    Plan { relations, strata }
+    Plan { relations, strata, errors: errors.map(|errors| ids[errors.0]) }
 }
 
 /// Pairs of a head and a relation in its body, sorted.
@@ -67,10 +69,14 @@ fn separate_inputs(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, subsump
     }
 }
 
-/// Keeps the wanted relations and all that they read, in their order.
-fn drop_unneeded(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, wanted: impl Fn(&Relation) -> bool) {
+/// Keeps the wanted relations and all that they read, in their order. Returns the new id of each.
+fn drop_unneeded(
+    relations: &mut Vec<Relation>,
+    rules: &mut Vec<Rule>,
+    wanted: impl Fn(RelationId, &Relation) -> bool,
+) -> Vec<RelationId> {
     let reads = reads(rules);
-    let mut needed: Vec<_> = relations.iter().map(wanted).collect();
+    let mut needed: Vec<_> = (0..).zip(&*relations).map(|(id, it)| wanted(RelationId(id), it)).collect();
     let mut unvisited: Vec<_> = (0..relations.len()).filter(|&index| needed[index]).collect();
     while let Some(index) = unvisited.pop() {
         let first = reads.partition_point(|(head, _)| head.0 < index);
@@ -91,13 +97,9 @@ fn drop_unneeded(relations: &mut Vec<Relation>, rules: &mut Vec<Rule>, wanted: i
     });
     rules.retain(|rule| needed[rule.head.relation.0]);
     for rule in rules {
-        let atoms = rule.body.iter_mut().filter_map(|literal| match literal {
-            Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
-            Literal::Aggregate(aggregate) => Some(&mut aggregate.atom),
-            Literal::Test(..) | Literal::Let(..) | Literal::Range(_) => None,
-        });
-        for atom in atoms.chain([&mut rule.head]) {
+        for atom in rule.body.iter_mut().filter_map(Literal::atom_mut).chain([&mut rule.head]) {
             atom.relation = ids[atom.relation.0];
         }
     }
+    ids
 }

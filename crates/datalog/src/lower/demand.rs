@@ -42,6 +42,6 @@ impl Lowering<'_> {
 
     /// Whether the literal reads the stratum of the clause at hand.
     pub(super) fn is_recursive(&self, literal: &Literal) -> bool {
-        literal.atom().is_some_and(|atom| self.strata.together(self.head, atom.relation))
+        self.recursion.zip(literal.atom()).is_some_and(|(head, atom)| self.strata.together(head, atom.relation))
     }
 }

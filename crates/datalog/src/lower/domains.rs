@@ -19,7 +19,7 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(super) struct Domain {
     of: (RelationId, usize),
-    relation: RelationId,
+    pub relation: RelationId,
     /// The aggregate that first needed it.
     needed_by: Span,
 }

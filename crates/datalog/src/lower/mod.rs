@@ -1,14 +1,15 @@
 //! Lowers checked clauses to a plan.
 //!
 //! Each clause is flattened: an expression in an atom becomes a variable and an equation, and an aggregate comes to
-//! read one relation, which is added if need be. Each flat rule is then simplified and ordered. Last, what no output
-//! needs is dropped, and the rest is put in strata.
+//! read one relation, which is added if need be. Each flat rule is then simplified and ordered. A rule with a sum gets
+//! others that derive its errors (`overflow`). Last, what no output needs is dropped, and the rest is put in strata.
 
 mod aggregates;
 mod assembly;
 mod demand;
 mod domains;
 mod order;
+mod overflow;
 mod prefixes;
 mod products;
 mod simplify;
@@ -21,7 +22,7 @@ use cutwater_rows::{Type, Value};
 
 pub(crate) use self::subsumption::candidates_of;
 use crate::{
-    check,
+    File, check,
     check::{Clause, Program, Role},
     limits::{Budget, Limits},
     origin::{Origin, origins},
@@ -32,25 +33,28 @@ use crate::{
     strata::Strata,
 };
 
-pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
+pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<Plan, Report> {
     let origins = if role.is_query() { BTreeMap::new() } else { origins(&program) };
-    let Program { relations, clauses, subsumptions, strata, .. } = program;
+    let Program { relations, clauses, subsumptions, strata, .. } = &program;
     let mut lowering = Lowering {
         is_query: role.is_query(),
         limits: role.limits(),
         budget: Budget::new(role.limits()),
-        strata: &strata,
+        most_rules: role.limits().rules,
+        strata,
         origins,
-        relations,
+        declared: relations.len(),
+        relations: relations.clone(),
         rules: Vec::with_capacity(clauses.len()),
         domains: Vec::new(),
         prefixed: BTreeSet::new(),
         head: RelationId(0),
+        recursion: None,
         span: Span::default(),
         types: Vec::new(),
     };
     let mut report = Report::default();
-    for clause in &clauses {
+    for clause in clauses {
         if let Err(problem) = lowering.clause(clause) {
             report.add(problem);
             if lowering.budget.is_spent() || lowering.rules.len() >= lowering.limits.rules {
@@ -58,11 +62,14 @@ pub(crate) fn lower(program: Program, role: Role<'_>) -> Result<Plan, Report> {
             }
         }
     }
-    if let Err(problem) = lowering.derive_domains(&clauses) {
+    let mut errors = None;
+    if let Err(problem) = lowering.derive_domains(clauses) {
         report.add(problem);
+    } else if report.is_empty() {
+        errors = lowering.derive_errors(&program.needed_clauses(), files).map_err(|it| report.add(it)).ok().flatten();
     }
     if report.is_empty() {
-        Ok(assembly::assemble(lowering.relations, lowering.rules, &subsumptions, role))
+        Ok(assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role))
     } else {
         Err(report)
     }
@@ -72,8 +79,11 @@ struct Lowering<'p> {
     is_query: bool,
     limits: &'static Limits,
     budget: Budget,
+    most_rules: usize,
     strata: &'p Strata,
     origins: BTreeMap<Span, Origin>,
+    /// So many of the relations are the text's.
+    declared: usize,
     relations: Vec<Relation>,
     rules: Vec<Rule>,
     domains: Vec<domains::Domain>,
@@ -81,6 +91,8 @@ struct Lowering<'p> {
     prefixed: BTreeSet<RelationId>,
     /// The head of the clause at hand.
     head: RelationId,
+    /// The same, unless the rules at hand come after all strata.
+    recursion: Option<RelationId>,
     /// Where that head is written.
     span: Span,
     /// Of its variables, and of those added to it. All the rules that come from one clause draw on these.
@@ -90,6 +102,7 @@ struct Lowering<'p> {
 impl Lowering<'_> {
     fn enter(&mut self, clause: &Clause) {
         self.head = clause.head.relation;
+        self.recursion = Some(self.head);
         self.span = clause.head.span;
         self.types.clone_from(&clause.variables);
     }
@@ -180,7 +193,7 @@ impl Lowering<'_> {
 
     /// Adds a rule whose body is grounded, after any that it needs.
     fn emit(&mut self, mut head: Atom, mut body: Vec<Literal>) -> Result<(), Problem> {
-        if self.rules.len() >= self.limits.rules {
+        if self.rules.len() >= self.most_rules {
             let message = format!("the text comes to more than {} rules and facts", self.limits.rules);
             return Err(Problem::new(self.span, message).help("put rows in a source"));
         }

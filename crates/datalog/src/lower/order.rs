@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use super::variables;
-use crate::plan::{Atom, Expression, Literal, Term, Test, Variable};
+use crate::plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable};
 
 /// What a literal would do if it came next, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +95,7 @@ impl State {
         let mut ready = true;
         literal.visit_operands(&mut |variable| ready &= self.bound[variable.0]);
         ready.then(|| match (literal, literal.result().filter(|result| !self.bound[result.0])) {
+            (Literal::Aggregate(Aggregate { fold: Fold::Overflow(_), .. }), _) => Rank::Lookup,
             (Literal::Aggregate(_), Some(result)) => awaited(result, Rank::Summarise),
             (Literal::Aggregate(_) | Literal::Absent(_), None) => Rank::Lookup,
             (Literal::Range(_), Some(_)) => Rank::Generate,

@@ -71,7 +71,7 @@ impl Rules {
     /// The plan that explaining rows of some relations takes. Its inputs are those that they depend on, and its outputs
     /// are all the derived relations that they depend on, themselves included.
     pub fn plan<'n>(&self, names: impl IntoIterator<Item = &'n str>) -> Result<Plan, Diagnostics> {
-        let needed = self.dependencies(names.into_iter().filter_map(|name| self.find(name)));
+        let needed = self.program.dependencies(names.into_iter().filter_map(|name| self.find(name)));
         let mut program = self.program.clone();
         program.clauses.retain(|clause| needed.contains(&clause.head.relation));
         let heads = program.clauses.iter().map(|clause| &clause.head.relation);
@@ -80,7 +80,7 @@ impl Rules {
             relation.output = needed.contains(&id) && (derived.contains(&id) || !relation.input);
         }
         let role = if self.is_query { Role::Query(&|_| None) } else { Role::Standalone };
-        let mut plan = lower(program, role).map_err(|report| report.diagnostics(&self.files))?;
+        let mut plan = lower(program, role, &self.files).map_err(|report| report.diagnostics(&self.files))?;
         // Lowering drops an input that nothing reads, even if it is the one that is asked about.
         let inputs = needed.iter().map(|id| &self.program.relations[id.0]).filter(|relation| relation.input);
         let unread = Vec::from_iter(inputs.filter(|input| plan.inputs().all(|(_, kept)| kept.name != input.name)));
@@ -90,19 +90,5 @@ impl Rules {
 
     fn find(&self, name: &str) -> Option<RelationId> {
         self.program.relations.iter().position(|relation| relation.name == name).map(RelationId)
-    }
-
-    fn dependencies(&self, of: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
-        let mut reads = vec![Vec::new(); self.program.relations.len()];
-        for clause in &self.program.clauses {
-            clause.visit_reads(&mut |atom, _| reads[clause.head.relation.0].push(atom.relation));
-        }
-        let (mut needed, mut unvisited) = (BTreeSet::new(), Vec::from_iter(of));
-        while let Some(relation) = unvisited.pop() {
-            if needed.insert(relation) {
-                unvisited.append(&mut reads[relation.0]);
-            }
-        }
-        needed
     }
 }

@@ -41,7 +41,7 @@ impl Rules {
     /// Those under which some rows, each with the name of its relation, hold for the same reasons as without.
     pub fn restrictions<'a>(&'a self, goals: &[(&str, &'a [Constant])]) -> Vec<Restriction<'a>> {
         let goals = Vec::from_iter(goals.iter().filter_map(|&(name, row)| Some((self.find(name)?, row))));
-        let (program, needed) = (&self.program, self.dependencies(goals.iter().map(|(relation, _)| *relation)));
+        let (program, needed) = (&self.program, self.program.dependencies(goals.iter().map(|(relation, _)| *relation)));
         let clauses = Vec::from_iter(program.clauses.iter().filter(|clause| needed.contains(&clause.head.relation)));
         let columns = |&id: &RelationId| (0..program.relations[id.0].columns.len()).map(move |column| (id, column));
         let mut restrictions = Vec::new();

@@ -3,7 +3,7 @@
 use cutwater_rows::Type;
 use fastrand::Rng;
 
-use super::{Vocabulary, pick, subsumption};
+use super::{Sums, Vocabulary, pick, subsumption};
 use crate::plan::{Extreme, Relation, Subsumption};
 
 const MAX_AGGREGATE_DEPTH: usize = 2;
@@ -11,7 +11,7 @@ const MAX_AGGREGATE_DEPTH: usize = 2;
 /// Rules for the relations from `lower` on, which may use all those before.
 pub(super) fn stratum(
     rng: &mut Rng,
-    vocabulary: &Vocabulary,
+    (vocabulary, sums): (&Vocabulary, Sums),
     relations: &[Relation],
     lower: usize,
     recursive: bool,
@@ -24,6 +24,7 @@ pub(super) fn stratum(
             let writer = &mut Writer {
                 rng,
                 vocabulary,
+                sums,
                 lower,
                 own,
                 grounded: Vec::new(),
@@ -40,6 +41,7 @@ pub(super) fn stratum(
 pub(super) struct Writer<'a> {
     pub rng: &'a mut Rng,
     vocabulary: &'a Vocabulary,
+    sums: Sums,
     lower: &'a [Relation],
     /// The relations that the rule recurses through, if it does.
     own: &'a [Relation],
@@ -235,6 +237,7 @@ impl Writer<'_> {
             Some(own) if self.chance(75) => own,
             _ => self.expression(kind, 1),
         };
+        let target = if summary == "sum" && self.sums == Sums::Small { format!("{target} % 1000") } else { target };
         let own = self.grounded.split_off(outside);
         let mut text = format!("{} = {summary} {target} : {{ {body} }}", self.result(kind));
         for (witness, kind) in own {

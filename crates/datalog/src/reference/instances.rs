@@ -31,8 +31,7 @@ pub enum GroundLiteral {
 impl Reference {
     /// The instances that derive a row from a state of all the relations.
     pub fn instances(&self, state: &Database, relation: &str, row: &[Constant]) -> Vec<Instance> {
-        let rows = self.0.relations.iter().map(|relation| state[&relation.name].clone());
-        let (world, mut instances) = (World { rows: rows.collect() }, Vec::new());
+        let (world, mut instances) = (self.world(state), Vec::new());
         for clause in self.0.clauses.iter().filter(|clause| self.name(&clause.head) == relation) {
             for bindings in world.solve(&clause.body, &vec![None; clause.variables.len()]) {
                 if values(clause.head.arguments.iter().flatten(), &bindings).is_some_and(|head| head == row) {

@@ -5,6 +5,7 @@
 //! tested against it.
 
 mod instances;
+mod overflow;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,10 +13,10 @@ use cutwater_rows::Value;
 
 pub use self::instances::{GroundLiteral, Instance};
 use crate::{
-    Diagnostics, File,
-    check::{Aggregate, Atom, Expression, Form, Literal, Program, Role},
+    Diagnostics, File, RuleError,
+    check::{Aggregate, Atom, Clause, Expression, Form, Literal, Program, Role},
     plan::{Constant, Extreme, Subsumption, Test, Variable},
-    syntax::Summary,
+    syntax::{self, Summary},
     value::{Patterns, Steps},
 };
 
@@ -29,15 +30,15 @@ type Bindings = Vec<Option<Constant>>;
 
 /// A checked program.
 #[derive(Debug)]
-pub struct Reference(Program);
+pub struct Reference(Program, Vec<File>);
 
 impl Reference {
     /// Checks a program, whose files are read as one.
     pub fn new(files: &[File]) -> Result<Reference, Diagnostics> {
-        crate::checked(Role::Program, files).map(Reference)
+        crate::checked(Role::Program, files).map(|program| Reference(program, files.to_vec()))
     }
 
-    /// Every output, from scratch. An input that is not given is empty.
+    /// Every output, from scratch. An input that is not given is empty. They mean nothing if there is an [error](Reference::error).
     pub fn evaluate(&self, inputs: &Database) -> Database {
         let mut all = self.evaluate_all(inputs);
         self.0.relations.iter().filter(|it| it.output).filter_map(|output| all.remove_entry(&output.name)).collect()
@@ -66,6 +67,20 @@ impl Reference {
             }
         }
         relations.iter().map(|relation| relation.name.clone()).zip(world.rows).collect()
+    }
+
+    /// The first error on the way to one relation, or else to the outputs, given what [`Reference::evaluate_all`] has made of the inputs.
+    pub fn error(&self, state: &Database, only: Option<&str>) -> Option<RuleError> {
+        let (mut program, world) = (self.0.clone(), self.world(state));
+        program.relations.iter_mut().for_each(|it| it.output = only.map_or(it.output, |only| only == it.name));
+        let overflows = |clause: &&Clause| world.overflows(&clause.body, &vec![None; clause.variables.len()]);
+        let Clause { head, rule, .. } = program.needed_clauses().into_iter().find(overflows)?;
+        let text = syntax::on_one_line(&self.1[rule.file as usize].text[rule.bytes()]);
+        Some(RuleError::overflowing_sum(&program.relations[head.relation.0].name, &text))
+    }
+
+    fn world(&self, state: &Database) -> World {
+        World { rows: self.0.relations.iter().map(|relation| state[&relation.name].clone()).collect() }
     }
 }
 
@@ -178,9 +193,7 @@ impl World {
         let ways: Vec<_> = ways.iter().filter_map(|way| Some((value(&aggregate.target, way)?, way))).collect();
         let targets = ways.iter().map(|(target, _)| target);
         let result = match aggregate.summary {
-            Summary::Count | Summary::Sum => {
-                targets.map(|target| i128::from(number(target))).sum::<i128>().try_into().ok().map(Constant::Number)
-            }
+            Summary::Count | Summary::Sum => sum(targets),
             Summary::Min => targets.min().cloned(),
             Summary::Max => targets.max().cloned(),
         };
@@ -232,6 +245,11 @@ fn value(expression: &Expression, bindings: &Bindings) -> Option<Constant> {
 
 fn values<'c>(expressions: impl IntoIterator<Item = &'c Expression>, bindings: &Bindings) -> Option<Vec<Constant>> {
     expressions.into_iter().map(|expression| value(expression, bindings)).collect()
+}
+
+/// None if it does not fit.
+fn sum<'c>(numbers: impl IntoIterator<Item = &'c Constant>) -> Option<Constant> {
+    numbers.into_iter().map(|it| i128::from(number(it))).sum::<i128>().try_into().ok().map(Constant::Number)
 }
 
 fn number(constant: &Constant) -> i64 {

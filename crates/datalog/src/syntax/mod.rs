@@ -38,6 +38,17 @@ pub(crate) fn parse<'t>(files: &'t [File], limits: &'static Limits, report: &mut
     text
 }
 
+/// A part of a text without its comments and line breaks.
+pub(crate) fn on_one_line(text: &str) -> String {
+    let (mut line, mut end) = (String::new(), 0);
+    for token in tokens::tokens(0, text) {
+        line.extend((token.span.start > end).then_some(' '));
+        line += token.text;
+        end = token.span.end;
+    }
+    line
+}
+
 /// The statements of all the files, by kind.
 #[derive(Debug, Default)]
 pub(crate) struct Text<'t> {

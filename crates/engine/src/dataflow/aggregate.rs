@@ -28,6 +28,8 @@ pub enum Summary {
     Count,
     /// The sum of its values if that fits a number, less the 0 of an empty group.
     Sum,
+    /// 0, if that sum does not fit.
+    Overflow,
     /// Its least value.
     Min,
     /// Its greatest value.
@@ -43,7 +45,7 @@ pub fn summarise<'s, H: Half>(
 ) -> Rows<'s, Time, H> {
     let (metered, context) = ((gauge, context), context.clone());
     match summary {
-        Summary::Count | Summary::Sum => staged(
+        Summary::Count | Summary::Sum | Summary::Overflow => staged(
             rows,
             "Totals",
             metered,
@@ -83,7 +85,7 @@ struct Total {
 impl Total {
     fn plus<H: Half>(self, updates: &[(Tuple<H>, Diff)], summary: Summary, dictionary: &Dictionary) -> Total {
         updates.iter().fold(self, |Total { rows, sum }, ((_, value), diff)| {
-            let term = if summary == Summary::Sum { number(dictionary.value(value.words()[0])) } else { 1 };
+            let term = if summary == Summary::Count { 1 } else { number(dictionary.value(value.words()[0])) };
             Total { rows: rows + diff, sum: sum + i128::from(term) * i128::from(*diff) }
         })
     }
@@ -114,12 +116,16 @@ impl<H: Half> Stage<Time, H> for Totals<H> {
             let new = new.plus(updates, self.summary, &context.dictionary);
             for (total, diff) in [(old, -1), (new, 1)].into_iter().filter(|(total, _)| old != new && total.rows != 0) {
                 match i64::try_from(total.sum) {
+                    Ok(_) if self.summary == Summary::Overflow => {}
+                    Err(_) if self.summary == Summary::Overflow => {
+                        output.updates.push(summary_row(group, zero), now, diff)
+                    }
                     Ok(sum) => {
                         output.updates.push(summary_row(group, context.dictionary.word(sum.into(), diff)), now, diff)
                     }
                     Err(_) => context.undefined += u64::from(diff > 0),
                 }
-                if old.rows == 0 || new.rows == 0 {
+                if self.summary != Summary::Overflow && (old.rows == 0 || new.rows == 0) {
                     output.updates.push(summary_row(group, zero), now, -diff);
                 }
             }

@@ -57,7 +57,7 @@ pub enum Node {
 pub enum Route {
     /// To the worker whose partition has its first so many columns.
     Hash { columns: usize },
-    /// To every worker. Only a join may read such rows.
+    /// To every worker. Only a join or an output may read such rows.
     Broadcast,
 }
 

@@ -10,7 +10,7 @@ use cutwater_datalog::{Plan, plan::RelationId};
 use cutwater_rows::Partition;
 
 use super::{Time, Worker, rule::TURN_WORK};
-use crate::{Evaluator, Part, Transaction};
+use crate::{Evaluator, Exhausted, Part, Transaction};
 
 /// The work after which the operators of a worker yield.
 const TURNS: [u64; 3] = [TURN_WORK, 20, 1000];
@@ -53,7 +53,7 @@ impl Dataflow {
         let (lower, upper) = (self.lower, self.lower + transactions.len() as Time);
         let (mut results, mut reached) =
             (vec![Transaction::new(); transactions.len()], vec![lower; self.workers.len()]);
-        while reached.iter().any(|&time| time < upper) {
+        while reached.iter().zip(&self.workers).any(|(&time, worker)| time < upper && worker.error.is_none()) {
             let index = self.random.usize(..self.workers.len());
             let partition = Partition { index: index as u32, of: self.workers.len() as u32 };
             let worker = &mut self.workers[index];
@@ -77,6 +77,10 @@ impl Dataflow {
                 results[(time - lower) as usize].extend(result);
             }
         }
+        if self.exhausted().is_some() {
+            assert!(self.workers.iter().all(|it| it.error == self.workers[0].error), "all stop at one error");
+            results.truncate(reached[0].saturating_sub(lower) as usize);
+        }
         self.lower = upper;
         results
     }
@@ -95,12 +99,17 @@ impl Evaluator for Dataflow {
     }
 
     fn pull(&mut self) -> Option<Part> {
-        let transactions = std::mem::take(&mut self.transactions);
+        let mut transactions = std::mem::take(&mut self.transactions);
+        transactions.retain(|_| self.exhausted().is_none());
         for result in self.run(&transactions) {
             self.results.extend(result.into_iter().map(|(output, changes)| Part::Rows(output, changes)));
             self.results.push_back(Part::End);
         }
         self.results.pop_front()
+    }
+
+    fn exhausted(&self) -> Option<Exhausted> {
+        self.workers[0].error()
     }
 
     fn undefined(&self) -> u64 {

@@ -44,7 +44,7 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_datalog::{
-    Plan,
+    Plan, RuleError,
     plan::{RelationId, declared_name},
     profile::Profile,
 };
@@ -80,6 +80,9 @@ pub struct Worker {
     now: Time,
     /// Whether a step would find nothing to do.
     is_idle: bool,
+    /// The plan's relation of errors, and the first time at which that has a row.
+    errors: Option<RelationId>,
+    error: Option<(Time, RuleError)>,
 }
 
 impl Worker {
@@ -101,7 +104,7 @@ impl Worker {
             5..=8 => build::<Narrow<8>>(&mut timely, &circuit, &context),
             _ => build::<Wide>(&mut timely, &circuit, &context),
         };
-        Worker { timely, transport, ports, context, now: 0, is_idle: false }
+        Worker { timely, transport, ports, context, now: 0, is_idle: false, errors: plan.errors, error: None }
     }
 
     /// Takes changes of an input, at the time to which it has advanced. Those of time 0, the load, are insertions.
@@ -153,12 +156,22 @@ impl Worker {
 
     /// The same, as if no time from `limit` on were complete. Their results, which may be what it has no memory for, are not encoded.
     pub fn pull_before(&mut self, limit: Time) -> (BTreeMap<Time, Transaction>, Time) {
-        let upper = self.ports.upper().min(limit);
+        let mut upper = self.ports.upper().min(limit);
         let Context { dictionary, meter, .. } = &mut *self.context.borrow_mut();
+        if let (Some(errors), None) = (self.errors, &self.error) {
+            let first = self.ports.take(upper, dictionary, &|output| output == errors).pop_first();
+            self.error = first.and_then(|(time, rows)| Some((time, RuleError::first_of(rows.iter().map(|it| &it.1))?)));
+        }
+        upper = self.error.as_ref().map_or(upper, |(time, _)| upper.min(*time));
         meter.complete(upper);
-        let results = self.ports.take(upper, dictionary);
+        let results = self.ports.take(upper, dictionary, &|output| Some(output) != self.errors);
         dictionary.sweep(upper);
         (results, upper)
+    }
+
+    /// The error that the last pull has come to. Its time is never complete, at this worker or any other.
+    pub fn error(&self) -> Option<Exhausted> {
+        self.error.clone().map(|(_, error)| error.into())
     }
 
     /// Fits its steps to so many bytes of memory. Returns how many rows it should be given before each.
@@ -235,7 +248,12 @@ trait Ports {
     fn advance_to(&mut self, time: Time);
     /// Every worker has advanced to this time, and every output has all its rows before it.
     fn upper(&self) -> Time;
-    fn take(&mut self, upper: Time, dictionary: &Dictionary) -> BTreeMap<Time, Transaction>;
+    fn take(
+        &mut self,
+        upper: Time,
+        dictionary: &Dictionary,
+        is_wanted: &dyn Fn(RelationId) -> bool,
+    ) -> BTreeMap<Time, Transaction>;
 }
 
 struct TypedPorts<H: Half> {
@@ -270,9 +288,14 @@ impl<H: Half> Ports for TypedPorts<H> {
         self.outputs.iter().map(Output::upper).fold(self.clock.1.with_frontier(|frontier| frontier[0]), Time::min)
     }
 
-    fn take(&mut self, upper: Time, dictionary: &Dictionary) -> BTreeMap<Time, Transaction> {
+    fn take(
+        &mut self,
+        upper: Time,
+        dictionary: &Dictionary,
+        is_wanted: &dyn Fn(RelationId) -> bool,
+    ) -> BTreeMap<Time, Transaction> {
         let mut results = BTreeMap::<Time, Transaction>::new();
-        for output in &self.outputs {
+        for output in self.outputs.iter().filter(|output| is_wanted(output.relation)) {
             output.take(upper, dictionary, |time, rows| results.entry(time).or_default().push((output.relation, rows)));
         }
         results

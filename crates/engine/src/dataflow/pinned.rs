@@ -69,6 +69,6 @@ fn digests() -> String {
 
 #[test]
 fn the_circuits_keep_their_graphs() {
-    let pinned = "8f2fe3e2 28d32cb5 4569e901 19472063 c7b28f80 2cd6f28e fe3f9bb4 a6743132 0f4facb0 dacdc474 6c1fcd3c ab9534ae d592308d";
+    let pinned = "8f2fe3e2 28d32cb5 4569e901 19472063 c7b28f80 2cd6f28e 5a8ed643 a6743132 0f4facb0 dacdc474 6c1fcd3c ab9534ae d592308d";
     assert_eq!(digests(), pinned);
 }

@@ -155,9 +155,10 @@ fn aggregates_follow_a_group_from_empty_to_empty() {
     assert_eq!(program.step("+item(g,z,5) +item(g,a,-5)"), "+ends(g,a,5) +total(g,2,0) -total(g,0,0)");
     assert_eq!(program.step("-item(g,a,-5)"), "+ends(g,z,5) +total(g,1,5) -ends(g,a,5) -total(g,2,0)");
     let max = i64::MAX;
-    assert_eq!(program.step(&format!("+item(g,z,{max})")), format!("+ends(g,z,{max}) -ends(g,z,5) -total(g,1,5)"));
-    assert_eq!(program.dataflow.undefined(), 1);
-    assert_eq!(program.step(&format!("-item(g,z,{max}) -item(g,z,5)")), format!("+total(g,0,0) -ends(g,z,{max})"));
+    assert_eq!(program.step("-item(g,z,5)"), "+total(g,0,0) -ends(g,z,5) -total(g,1,5)");
+    let steps = [format!("+item(g,z,{max})"), "+item(g,z,5)".into(), "-item(g,z,5)".into()];
+    assert_eq!(program.steps(&steps), [format!("+ends(g,z,{max}) +total(g,1,{max}) -total(g,0,0)")]);
+    assert_eq!(program.dataflow.exhausted().map(|error| error.relation), Some("total".into()));
 }
 
 #[test]

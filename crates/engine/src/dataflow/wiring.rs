@@ -17,7 +17,7 @@ use cutwater_datalog::plan::{
 
 use super::{
     aggregate::Summary,
-    circuit::{Circuit, Node, NodeId},
+    circuit::{Circuit, Node, NodeId, Route},
     dictionary::Dictionary,
     logic::{Logic, Step},
     operand::{Binding, Counts, Operand, Source},
@@ -34,6 +34,12 @@ pub fn wire(plan: &Plan, overlapping: &[RelationId], workers: u32, dictionary: &
         let (rows, _) = wiring.relation(output);
         let rows = wiring.circuit.partitioned(rows);
         wiring.circuit.outputs.push((output, rows));
+    }
+    // Every worker has to stop at the same time, so each is told of every error.
+    if let Some(errors) = plan.errors {
+        let (rows, _) = wiring.relation(errors);
+        let rows = wiring.circuit.routed(rows, Route::Broadcast);
+        wiring.circuit.outputs.push((errors, rows));
     }
     wiring.circuit
 }
@@ -335,11 +341,12 @@ impl Wiring<'_> {
         let (summary, column) = match *fold {
             Fold::Count => (Summary::Count, None),
             Fold::Sum(column) => (Summary::Sum, Some(column)),
+            Fold::Overflow(column) => (Summary::Overflow, Some(column)),
             Fold::Min(column) => (Summary::Min, Some(column)),
             Fold::Max(column) => (Summary::Max, Some(column)),
         };
         let (mut rows, counts) = self.relation(atom.relation);
-        if counts != Counts::Set && matches!(summary, Summary::Count | Summary::Sum) {
+        if counts != Counts::Set && !matches!(summary, Summary::Min | Summary::Max) {
             rows = self.circuit.distinct(rows);
         }
         let members = self.select(rows, counts, atom);

@@ -24,24 +24,47 @@ const OLD_VALUE: usize = 0;
 const NEW_VALUE: usize = 3;
 const STATE: usize = 6;
 
-/// The value of a group, as a number or a symbol's word, at the time [`OLD`] or [`NEW`].
-#[inline]
-pub(crate) fn value(groups: &Table, group: Option<RowId>, time: u32, zero_over_nothing: bool) -> Option<i64> {
-    let Some(id) = group.filter(|&id| groups.flags(id) & time != 0) else { return zero_over_nothing.then_some(0) };
-    let payload = &groups.payload(id)[if time == OLD && groups.is_touched(id) { OLD_VALUE } else { NEW_VALUE }..];
-    (payload[2] != 0).then(|| join_words(payload))
+/// How a rule reads an aggregate's table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reading {
+    /// An empty group has no value.
+    Extreme,
+    /// An empty group has the value 0, and a sum that does not fit has none.
+    Total,
+    /// Only a sum that does not fit has a value, which is 0.
+    Overflow,
 }
 
-/// Whether the value of an empty group is 0. If not, it has none.
-pub(crate) fn zero_over_nothing(fold: Fold) -> bool {
-    matches!(fold, Fold::Count | Fold::Sum(_))
+impl Reading {
+    pub fn of(fold: Fold) -> Reading {
+        match fold {
+            Fold::Count | Fold::Sum(_) => Reading::Total,
+            Fold::Min(_) | Fold::Max(_) => Reading::Extreme,
+            Fold::Overflow(_) => Reading::Overflow,
+        }
+    }
+}
+
+/// The value of a group, as a number or a symbol's word, at the time [`OLD`] or [`NEW`].
+#[inline]
+pub(crate) fn value(groups: &Table, group: Option<RowId>, time: u32, reading: Reading) -> Option<i64> {
+    let Some(id) = group.filter(|&id| groups.flags(id) & time != 0) else {
+        return (reading == Reading::Total).then_some(0);
+    };
+    let payload = &groups.payload(id)[if time == OLD && groups.is_touched(id) { OLD_VALUE } else { NEW_VALUE }..];
+    ((payload[2] != 0) != (reading == Reading::Overflow)).then(|| join_words(payload))
+}
+
+/// The fold whose table this one reads.
+pub(crate) fn stored(fold: Fold) -> Fold {
+    if let Fold::Overflow(column) = fold { Fold::Sum(column) } else { fold }
 }
 
 /// The column whose values are folded.
 pub(crate) fn column(fold: Fold) -> Option<usize> {
     match fold {
         Fold::Count => None,
-        Fold::Sum(column) | Fold::Min(column) | Fold::Max(column) => Some(column),
+        Fold::Sum(column) | Fold::Overflow(column) | Fold::Min(column) | Fold::Max(column) => Some(column),
     }
 }
 
@@ -57,7 +80,7 @@ impl Accumulator {
     pub fn new(fold: Fold, kind: Type) -> Accumulator {
         match fold {
             Fold::Count => Accumulator::Count,
-            Fold::Sum(_) => Accumulator::Sum,
+            Fold::Sum(_) | Fold::Overflow(_) => Accumulator::Sum,
             Fold::Min(_) => Accumulator::Extreme(Heaps::new(Extreme::Least, kind)),
             Fold::Max(_) => Accumulator::Extreme(Heaps::new(Extreme::Greatest, kind)),
         }

@@ -12,7 +12,7 @@ use cutwater_datalog::{
 use cutwater_rows::Type;
 
 use crate::{
-    eval::{pruning::Pruning, store::TableId},
+    eval::{aggregate::Reading, pruning::Pruning, store::TableId},
     table::IndexId,
     tenant::views::PathId,
 };
@@ -113,14 +113,14 @@ pub(crate) enum Op {
     /// Holds if the key is no row.
     Absent(Search),
     /// Loads the value of the group that has the key.
-    Fold { search: Search, zero_over_nothing: bool, result: Register },
+    Fold { search: Search, reading: Reading, result: Register },
     /// Adds a key of a view to the query's read set, with the trigger to run when a row with that key changes.
     Read { path: PathId, key: Span, trigger: u32 },
     /// Holds if the two values are equal or, if not `equal`, differ.
     Compare { a: Operand, b: Register, equal: bool },
     /// Any other test.
     Test { test: Test, a: Operand, b: Register },
-    /// A functor of numbers alone.
+    /// A functor of one or two numbers.
     Arithmetic { functor: Functor, a: Register, b: Register, result: Register },
     /// Any other functor.
     Apply { functor: Functor, arguments: [Option<Operand>; 3], result: Register },
@@ -161,7 +161,7 @@ pub(crate) enum Seed {
     /// Each row that is present gains derivations, as in a run from scratch.
     All,
     /// A group whose value changes loses the derivations with the old value, and gains those with the new.
-    Fold { zero_over_nothing: bool, result: Register },
+    Fold { reading: Reading, result: Register },
 }
 
 /// What one rule does when one of its atoms changes.
@@ -220,6 +220,8 @@ pub(crate) struct Code {
     pub registers: Vec<u32>,
     /// The symbols among the constants.
     pub symbols: Vec<u32>,
+    /// The table of the plan's errors, if it has one.
+    pub errors: Option<TableId>,
 }
 
 impl Code {
@@ -235,7 +237,7 @@ impl Code {
     }
 
     pub fn bytes(&self) -> usize {
-        let Code { strata, rules, triggers, ops, numbers, registers, symbols, origins: _ } = self;
+        let Code { strata, rules, triggers, ops, numbers, registers, symbols, origins: _, errors: _ } = self;
         let words = numbers.len() + registers.len() + symbols.len();
         size_of_val(&**strata) + size_of_val(&**rules) + size_of_val(&**triggers) + size_of_val(&**ops) + 4 * words
     }

@@ -21,6 +21,9 @@ pub(crate) mod pruning;
 pub(crate) mod stopwatch;
 pub(crate) mod store;
 
+use cutwater_datalog::RuleError;
+use cutwater_rows::ChangesBuilder;
+
 use self::{
     code::{Code, Maintenance, Rule, Source, Span, Stratum, Trigger},
     join::{
@@ -32,9 +35,10 @@ use self::{
     store::{Store, TableId, Uncounted, size_of_table},
 };
 use crate::{
-    budget::{Meter, Metered},
+    budget::{Limit, Meter, Metered},
     parallel::Partitions,
-    table::{self, NEW, hash::RowId},
+    symbols::Symbols,
+    table::{self, NEW, Table, codec, hash::RowId},
     tenant::routing::{Hits, Reader},
 };
 
@@ -92,7 +96,21 @@ impl Derived {
                 Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings), collect_at: 0, collected: 0 }
                     .run(uncounted)
             })
-        })
+        })?;
+        if self.errors().is_some_and(|errors| errors.present() > 0) { Err(Limit::Error) } else { Ok(()) }
+    }
+
+    /// The error with which its last run has ended.
+    pub fn error(&self, symbols: &Symbols) -> Option<RuleError> {
+        let (table, mut rows) = (self.errors()?, ChangesBuilder::default());
+        for row in table.ids().filter(|&row| table.flags(row) & NEW != 0) {
+            codec::encode(&mut rows, 1, table.kinds(), table.words(row), symbols);
+        }
+        RuleError::first_of([&rows.finish()])
+    }
+
+    fn errors(&self) -> Option<&Table> {
+        self.code.errors.map(|errors| &self.store.tables[errors as usize])
     }
 
     /// Runs the next morsel of a deferred join. Returns the output that it derives.

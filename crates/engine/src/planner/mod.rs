@@ -29,7 +29,7 @@ use self::{
 use crate::{
     budget::{Meter, Metered, Size},
     eval::{
-        Derived,
+        Derived, aggregate,
         code::{Code, Maintenance, Register, Rule, Source, Span, Stratum},
         dred,
         pruning::Pruning,
@@ -55,6 +55,7 @@ pub(crate) fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter:
     for stratum in &plan.strata {
         planner.stratum(stratum)?;
     }
+    planner.code.errors = plan.errors.map(|errors| errors.0 as TableId);
     planner.code.shrink_to_fit();
     planner.store.tables.shrink_to_fit();
     Ok(Derived::new(planner.code, planner.store))
@@ -78,6 +79,7 @@ fn uses(plan: &Plan) -> Vec<Use> {
             uses[atom.relation.0] = needed.max(uses[atom.relation.0]);
         }
     }
+    plan.errors.into_iter().for_each(|errors| uses[errors.0] = Use::Whole);
     uses
 }
 
@@ -94,7 +96,7 @@ fn copied_columns(rule: &plan::Rule) -> Option<(RelationId, Box<[usize]>)> {
 /// In `a(x, _), n = count : { a(x, _) }`, the aggregate's table has a row for each group, so it serves as the projection too.
 fn fold_over_same_groups(rule: &plan::Rule, atom: &Atom) -> Option<Fold> {
     rule.body.iter().find_map(|literal| match literal {
-        Literal::Aggregate(aggregate) if aggregate.atom == *atom => Some(aggregate.fold),
+        Literal::Aggregate(aggregate) if aggregate.atom == *atom => Some(aggregate::stored(aggregate.fold)),
         _ => None,
     })
 }
@@ -290,7 +292,7 @@ impl<'a, 'i> Planner<'a, 'i> {
         let all: Box<[usize]> = (0..atom.terms.len()).collect();
         let named: Box<[usize]> = all.iter().copied().filter(|&column| atom.terms[column] != Term::Any).collect();
         let (columns, fold) = match literal {
-            Literal::Aggregate(aggregate) => (named, Some(aggregate.fold)),
+            Literal::Aggregate(aggregate) => (named, Some(aggregate::stored(aggregate.fold))),
             Literal::Present(_) if recursive || !self.projects(rule, atom) => (all.clone(), None),
             _ if named == all => (named, None),
             _ => (named, fold_over_same_groups(rule, atom)),

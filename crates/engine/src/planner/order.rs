@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Expression, Literal, Rule, Term, Test, Variable};
+use cutwater_datalog::plan::{Atom, Expression, Fold, Literal, Rule, Term, Test, Variable};
 
 use crate::{
     budget::{Meter, Metered},
@@ -213,6 +213,7 @@ impl Bindings {
                 Some(Priority::Disconnected { neighbours: info.neighbours[at], origin: origin?, constants })
             }
             Literal::Absent(_) => None,
+            Literal::Aggregate(it) if matches!(it.fold, Fold::Overflow(_)) => (unknown == 0).then_some(Priority::Test),
             Literal::Aggregate(_) => (unknown == 0).then_some(Priority::Aggregate),
             Literal::Let(variable, value) => self.equation(&Expression::Variable(*variable), value, work),
             Literal::Test(Test::Equal, a, b) => self.equation(a, b, work),

@@ -12,7 +12,7 @@ use super::{AtomSource, Body, Inputs, Planner};
 use crate::{
     budget::Metered,
     eval::{
-        aggregate,
+        aggregate::Reading,
         code::{AtomRole, Bounds, ChoosePlan, Op, Operand, Pattern, Register, Search, Seed, Source, Span, Trigger},
     },
     planner::interval::{Endpoint, Interval},
@@ -105,7 +105,7 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
                 self.bind(aggregate.result, result);
-                Seed::Fold { zero_over_nothing: aggregate::zero_over_nothing(aggregate.fold), result }
+                Seed::Fold { reading: Reading::of(aggregate.fold), result }
             }
             Literal::Absent(_) => Seed::Absent,
             _ => Seed::Present,
@@ -133,7 +133,7 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         match &self.body.info.rule.body[at] {
             Literal::Aggregate(aggregate) => {
                 let result = self.temporary();
-                self.push(Op::Fold { search, zero_over_nothing: aggregate::zero_over_nothing(aggregate.fold), result });
+                self.push(Op::Fold { search, reading: Reading::of(aggregate.fold), result });
                 self.bind(aggregate.result, result);
             }
             Literal::Absent(_) => self.push(Op::Absent(search)),
@@ -246,7 +246,7 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         };
         let operands: Vec<_> = arguments.iter().map(|argument| self.compute(argument)).collect();
         let (result, kind) = (self.temporary(), functor.result(operands[0].kind));
-        self.push(if kind == Type::Number && operands[0].kind == Type::Number {
+        self.push(if kind == Type::Number && operands[0].kind == Type::Number && operands.len() <= 2 {
             Op::Arithmetic { functor, a: operands[0].register, b: operands[operands.len() - 1].register, result }
         } else {
             Op::Apply { functor, arguments: std::array::from_fn(|at| operands.get(at).copied()), result }

@@ -326,6 +326,9 @@ impl Evaluator for DeltaRules {
         if limit == Limit::Work {
             return Some(Exhausted::of_work(self.latest_relation()));
         }
+        if limit == Limit::Error {
+            return self.derived.error(&self.context.symbols).map(Exhausted::from);
+        }
         let tables = &self.derived.store.tables;
         // Symbols are shared among the tables, and finding whose they are takes a pass over every row.
         let symbols = &self.context.symbols;

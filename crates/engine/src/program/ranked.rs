@@ -9,7 +9,7 @@
 //!   derives only the rows that were chosen the first time.
 
 use cutwater_datalog::{
-    Plan,
+    Plan, RuleError,
     plan::{Atom, Literal, Relation, RelationId, declared_name},
     provenance::{RankedRows, Tables},
 };
@@ -17,7 +17,7 @@ use cutwater_rows::{Changes, ChangesBuilder};
 
 use crate::{
     Budget, OverBudget, Parallelism, Patience, WorkLimit,
-    budget::{BYTES_PER_WORK, Meter, Metered, Size, Watchdog},
+    budget::{BYTES_PER_WORK, Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Run,
         code::Maintenance,
@@ -48,7 +48,10 @@ pub fn evaluate_ranked(
     let (work, memory) = (amount(budget.work), amount(budget.bytes));
     let watchdog = || Watchdog { limit: WorkLimit::until(patience.clone()), is_load: true, work, memory };
     let meter = || Meter::new(work, Size { rows: amount(budget.rows), bytes: memory }).watched_by(watchdog());
-    let evaluate = |run, inputs| evaluate(plan, run, inputs, &mut meter()).map_err(|limit| budget.exceeded(limit));
+    let evaluate = |run, inputs| {
+        let evaluated = evaluate(plan, run, inputs, &mut meter()).map_err(|limit| budget.exceeded(limit))?;
+        evaluated.map_err(OverBudget::Rule)
+    };
     let tables = evaluate(plan, inputs)?;
     if plan.relations.iter().all(|relation| relation.pruning.is_none()) {
         return Ok(tables);
@@ -74,7 +77,12 @@ fn confine(plan: &mut Plan, relation: RelationId) -> RelationId {
 }
 
 /// The rows of `plan`, by way of `run`, which has the same relations and perhaps more.
-fn evaluate(plan: &Plan, run: &Plan, inputs: &[(RelationId, Changes)], meter: &mut Meter) -> Metered<Tables> {
+fn evaluate(
+    plan: &Plan,
+    run: &Plan,
+    inputs: &[(RelationId, Changes)],
+    meter: &mut Meter,
+) -> Metered<Result<Tables, RuleError>> {
     let rewritten = rewrite_within(run, None, meter)?;
     let is_written = |relation: &Relation| relation.pruning.is_some() || declared_name(&relation.name) == relation.name;
     let eager = (0..rewritten.relations.len()).filter(|&id| !plan.relations.get(id).is_some_and(is_written)).collect();
@@ -104,8 +112,11 @@ fn evaluate(plan: &Plan, run: &Plan, inputs: &[(RelationId, Changes)], meter: &m
             meter.grow(Size::of_bytes(derived.store.tables[table].bytes().saturating_sub(before)))?;
         }
     }
-    derived
-        .run(Uncounted::All, Run { context: &mut context, scratch: &mut scratch, meter, reader: None, shared: None })?;
+    let run = Run { context: &mut context, scratch: &mut scratch, meter, reader: None, shared: None };
+    match derived.run(Uncounted::All, run) {
+        Err(Limit::Error) => return Ok(Err(derived.error(&context.symbols).expect("the run has met one"))),
+        ran => ran?,
+    }
 
     let mut tables = Tables::new();
     for stratum in &plan.strata {
@@ -126,5 +137,5 @@ fn evaluate(plan: &Plan, run: &Plan, inputs: &[(RelationId, Changes)], meter: &m
             tables.insert(relation, RankedRows { rows: rows.finish(), ranks });
         }
     }
-    Ok(tables)
+    Ok(Ok(tables))
 }

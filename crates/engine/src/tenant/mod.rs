@@ -342,7 +342,8 @@ impl Tenant {
     /// The failures of a commit that is being staged or is unfinished, which are then left out of its outcomes.
     pub fn take_failures(&mut self) -> Vec<(QueryId, OverBudget)> {
         let outcomes = self.unfinished.iter_mut().map(|commit| &mut commit.outcomes).chain([&mut self.failed]);
-        let failure = |outcome: &Outcome| if let Outcome::Failed(reason) = outcome { Some(*reason) } else { None };
+        let failure =
+            |outcome: &Outcome| if let Outcome::Failed(reason) = outcome { Some(reason.clone()) } else { None };
         let failed = outcomes.flat_map(|outcomes| outcomes.extract_if(.., |(_, outcome)| failure(outcome).is_some()));
         failed.filter_map(|(query, outcome)| Some((query, failure(&outcome)?))).collect()
     }
@@ -539,13 +540,16 @@ impl Tenant {
             if ran.is_err() {
                 self.restart(&mut query, slot);
             }
+            let error = matches!(ran, Ok(Err(Limit::Error))).then(|| query.derived.error(&self.context.symbols));
             self.queries_size = self.queries_size + query.measure();
             self.slots[slot as usize] = Some(query);
             // What it has fetched is the growth of all who read that.
             let symbols = self.made_symbol_bytes() - symbols;
             let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64 - symbols);
             commit.growths.push(Growth { query: id, need: self.need() - before - shared, symbols });
-            if self.or_fail(commit, id, ran?).is_none() {
+            if let Err(limit) = ran? {
+                let reason = error.flatten().map_or_else(|| self.budget.exceeded(limit), OverBudget::Rule);
+                commit.outcomes.push((id, Outcome::Failed(reason)));
                 self.remove_query(slot);
                 self.sweep();
                 self.abandoned_bytes += self.fetched_bytes().saturating_sub(fetched);

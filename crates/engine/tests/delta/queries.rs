@@ -66,11 +66,14 @@ fn a_computed_key_is_still_watched_after_its_symbol_is_freed() {
 }
 
 #[test]
-fn a_sum_that_overflows_has_no_value_until_it_fits_again() {
+fn a_sum_that_overflows_ends_its_query_and_no_other() {
     let mut tenant = tenant_with(Budget::default(), "n: number", "answer(n) :- n = sum x : { score(_, x) }.");
-    assert_eq!(write(&mut tenant, SCORE, [format!("+a,{}", i64::MAX), "+b,1".into()]), ["0: -0"]);
-    assert_eq!(tenant.usage().undefined, 1);
-    assert_eq!(write(&mut tenant, SCORE, ["+c,-2"]), [format!("0: +{}", i64::MAX - 1)]);
+    add(&mut tenant, 1, "n: number", r#"answer(n) :- n = sum x : { score(a, x), a != "a" }."#);
+    commit(&mut tenant);
+    let outcomes = write(&mut tenant, SCORE, [format!("+a,{}", i64::MAX), "+b,1".into()]);
+    assert!(outcomes[0].starts_with("0: Rule(") && outcomes[0].contains("`answer(n) :- n = sum x : { score(_, x) }.`"));
+    assert_eq!(outcomes[1..], ["1: +1 -0"]);
+    assert_eq!(write(&mut tenant, SCORE, ["+c,-2"]), ["1: +-1 -1"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit, Worker};
+use cutwater_engine::{Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit, Worker};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Changes, Partition};
 use cutwater_topology::{ByteSize, Network, Outage, Output, Program, ProgramId, Publisher};
@@ -79,12 +79,13 @@ fn run(id: ProgramId, program: &Program, work: WorkLimit, relations: &mut Relati
         Err(exhausted) => exhausted,
     };
     let (name, memory, relation) = (&program.name, ByteSize(memory), &exhausted.relation);
-    if exhausted.is_of_work() {
-        return Err(Failure::TooLarge(format!("the program `{name}` would take too much work, in `{relation}`")));
-    }
-    Err(Failure::TooLarge(format!(
-        "the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`"
-    )))
+    Err(Failure::TooLarge(match &exhausted.cause {
+        Cause::Work => format!("the program `{name}` would take too much work, in `{relation}`"),
+        Cause::Memory { .. } => {
+            format!("the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`")
+        }
+        Cause::Error { message } => format!("the program `{name}` would fail: {message}"),
+    }))
 }
 
 fn load_by_delta_rules(
@@ -126,6 +127,9 @@ fn load_on_a_worker(
         }
         if let (mut results, 1) = worker.pull() {
             return Ok(results.remove(&0).unwrap_or_default());
+        }
+        if let Some(error) = worker.error() {
+            return Err(error);
         }
     }
 }

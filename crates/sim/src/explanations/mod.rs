@@ -103,7 +103,7 @@ fn deep_recursions_and_the_rarer_forms_are_explained_too() {
 
 fn run_random(seed: u64, counts: &mut Counts) {
     let mut rng = Rng::with_seed(seed);
-    let mut cases = Vec::from_iter((0..rng.usize(1..=4)).map(|_| Case::new(rng.u64(..))));
+    let mut cases = Vec::from_iter((0..rng.usize(1..=4)).map(|_| Case::without_errors(rng.u64(..))));
     let model = Model::random(&mut rng, &cases);
     let edit = |rng: &mut Rng| {
         let source = rng.usize(..cases.len());

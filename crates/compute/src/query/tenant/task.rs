@@ -527,7 +527,9 @@ impl From<OverBudget> for Failure {
             OverBudget::Rows(_) => Failure::Quota(Quota::Rows),
             OverBudget::Bytes(_) => Failure::Quota(Quota::Memory),
             OverBudget::Work(_) => Failure::Quota(Quota::Work),
-            OverBudget::Indexes(_) | OverBudget::Symbol(_) | OverBudget::Row(_) => Failure::Other(over.to_string()),
+            OverBudget::Indexes(_) | OverBudget::Symbol(_) | OverBudget::Row(_) | OverBudget::Rule(_) => {
+                Failure::Other(over.to_string())
+            }
         }
     }
 }

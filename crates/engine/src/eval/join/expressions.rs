@@ -15,7 +15,7 @@ use crate::{
     budget::{Limit, Metered, Size},
     cost,
     eval::{
-        aggregate,
+        aggregate::{self, Reading},
         code::{Bounds, Operand, Register, Search, Span},
     },
     table::{
@@ -37,15 +37,15 @@ impl Join<'_, '_> {
     }
 
     #[inline(never)]
-    pub(super) fn fold(&mut self, search: Search, zero_over_nothing: bool, result: Register) -> bool {
+    pub(super) fn fold(&mut self, search: Search, reading: Reading, result: Register) -> bool {
         let (groups, key) = self.key(search);
         let group = groups.find(&self.scratch.registers, key);
-        let value = |time| aggregate::value(groups, group, time, zero_over_nothing);
+        let value = |time| aggregate::value(groups, group, time, reading);
         match self.pass.visibility(search) {
             BOTH if value(OLD) != value(NEW) => false,
             time => {
                 let value = value(if time == OLD { OLD } else { NEW });
-                (zero_over_nothing || value.is_some()) && self.assign(result, value)
+                (reading == Reading::Total || value.is_some()) && self.assign(result, value)
             }
         }
     }

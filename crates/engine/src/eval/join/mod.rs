@@ -27,7 +27,7 @@ use self::{
 use crate::{
     budget::{COUNT_WORK, Meter, Metered, SEEK_WORK},
     eval::{
-        aggregate,
+        aggregate::{self, Reading},
         code::{AtomRole, Code, Maintenance, Op, Pattern, Register, Search, Seed, Source, Span, Trigger},
         dred,
         stopwatch::Stopwatch,
@@ -229,10 +229,10 @@ impl Join<'_, '_> {
             Seed::Present => trigger.recursive || table.change(id) == self.pass.change,
             Seed::All => table.flags(id) & self.pass.time(trigger.source) != 0,
             Seed::Absent => table.change(id) == -self.pass.change,
-            Seed::Fold { zero_over_nothing, result } => {
-                let [old, new] = [OLD, NEW].map(|time| aggregate::value(table, Some(id), time, zero_over_nothing));
+            Seed::Fold { reading, result } => {
+                let [old, new] = [OLD, NEW].map(|time| aggregate::value(table, Some(id), time, reading));
                 let value = if self.pass.change > 0 { new } else { old };
-                self.context.undefined += u64::from(zero_over_nothing && self.pass.change > 0 && new.is_none());
+                self.context.undefined += u64::from(reading == Reading::Total && self.pass.change > 0 && new.is_none());
                 value.map(|value| store(&mut self.scratch.registers, result, value)).is_some() && old != new
             }
         };
@@ -299,7 +299,7 @@ impl Join<'_, '_> {
                     .find(&self.scratch.registers, key)
                     .is_none_or(|id| table.flags(id) & self.pass.visibility(search) == 0)
             }
-            Op::Fold { search, zero_over_nothing, result } => self.fold(search, zero_over_nothing, result),
+            Op::Fold { search, reading, result } => self.fold(search, reading, result),
             Op::Read { path, key, trigger } => self.read(path, key, trigger)?,
             Op::Compare { a, b, equal } => {
                 let word = |register: Register, word: usize| self.scratch.registers[register as usize + word];

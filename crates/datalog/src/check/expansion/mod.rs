@@ -1,5 +1,7 @@
 //! Expands a rule to disjunctive normal form, a draft clause for each alternative, and resolves its names.
 
+mod negated_range;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Aggregate, Atom, Expression, Form, Literal, declarations::Declarations};
@@ -88,6 +90,7 @@ pub(super) fn draft<'t>(
         variables: BTreeMap::new(),
         names: Vec::new(),
         body: Vec::with_capacity(conditions.len()),
+        outside_negation: None,
         literals: 0,
         terms: 0,
         failed: false,
@@ -110,6 +113,8 @@ struct Expander<'a, 't, 'v> {
     names: Vec<Name<'t>>,
     /// Of the innermost aggregate, or else of the clause.
     body: Vec<Literal>,
+    /// While `body` is that of a negated range, the one around it.
+    outside_negation: Option<Vec<Literal>>,
     literals: usize,
     terms: usize,
     failed: bool,
@@ -142,27 +147,35 @@ impl<'t> Expander<'_, 't, '_> {
 
     fn conjunction(&mut self, conditions: &Conjunction<'_, 't>) -> Result<(), Problem> {
         for &(condition, negated) in conditions {
-            let literal = match condition {
-                Condition::Atom(atom) if let Some(test) = self.test_of(atom)? => {
-                    let sides = atom.arguments[..].try_into();
-                    let sides = sides.map_err(|_| syntax::wrong_arguments(atom.relation, atom.span))?;
-                    self.test(test, sides, negated)?
-                }
-                Condition::Atom(atom) => {
-                    let relation = self.declarations.relation(atom.relation, self.report);
-                    let atom = self.atom(atom, relation, negated)?;
-                    if negated { Literal::Absent(atom) } else { Literal::Present(atom) }
-                }
-                Condition::Test(test, sides) => self.test(*test, sides, negated)?,
-                Condition::Truth(truth, _) if *truth != negated => continue,
-                Condition::Truth(_, span) => {
-                    let zero = || Expression::new(Form::Constant(Constant::Number(0)), *span);
-                    Literal::Test(Test::NotEqual, [zero(), zero()])
-                }
+            let literal = match self.negated_range(condition, negated)? {
+                Some(literal) => Some(literal),
+                None => self.condition(condition, negated)?,
             };
-            self.push(literal);
+            literal.into_iter().for_each(|literal| self.push(literal));
         }
         Ok(())
+    }
+
+    /// None if it always holds.
+    fn condition(&mut self, condition: &Condition<'t>, negated: bool) -> Result<Option<Literal>, Problem> {
+        Ok(Some(match condition {
+            Condition::Atom(atom) if let Some(test) = self.test_of(atom)? => {
+                let sides = atom.arguments[..].try_into();
+                let sides = sides.map_err(|_| syntax::wrong_arguments(atom.relation, atom.span))?;
+                self.test(test, sides, negated)?
+            }
+            Condition::Atom(atom) => {
+                let relation = self.declarations.relation(atom.relation, self.report);
+                let atom = self.atom(atom, relation, negated)?;
+                if negated { Literal::Absent(atom) } else { Literal::Present(atom) }
+            }
+            Condition::Test(test, sides) => self.test(*test, sides, negated)?,
+            Condition::Truth(truth, _) if *truth != negated => return Ok(None),
+            Condition::Truth(_, span) => {
+                let zero = || Expression::new(Form::Constant(Constant::Number(0)), *span);
+                Literal::Test(Test::NotEqual, [zero(), zero()])
+            }
+        }))
     }
 
     fn atom(&mut self, atom: &syntax::Atom<'t>, relation: Option<RelationId>, negated: bool) -> Result<Atom, Problem> {
@@ -182,8 +195,13 @@ impl<'t> Expander<'_, 't, '_> {
         self.terms += atom.arguments.len();
         let mut arguments = Vec::with_capacity(atom.arguments.len());
         for argument in &atom.arguments {
-            let is_any = negated && matches!(argument.form, syntax::Form::Wildcard);
-            arguments.push(if is_any { None } else { Some(self.expression(argument)?) });
+            arguments.push(match argument.form {
+                syntax::Form::Wildcard if negated => None,
+                syntax::Form::Wildcard => {
+                    Some(Expression::new(Form::Variable(self.fresh("_", argument.span)), argument.span))
+                }
+                _ => Some(self.expression(argument)?),
+            });
         }
         Ok(Atom { relation: relation.unwrap_or(RelationId(0)), arguments, span: atom.span })
     }
@@ -199,6 +217,9 @@ impl<'t> Expander<'_, 't, '_> {
     }
 
     fn expression(&mut self, written: &syntax::Expression<'t>) -> Result<Expression, Problem> {
+        if let Some(name) = self.hoisted(written)? {
+            return Ok(name);
+        }
         let span = written.span;
         let form = match &written.form {
             syntax::Form::Variable(name) => {
