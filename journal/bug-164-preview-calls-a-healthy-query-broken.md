@@ -42,8 +42,20 @@ and holds their views once more. A runaway that was registered before a gap cost
 
 **The test.** `tests/bugs/164_*.py`. The scripts that the tester wrote against 940e86f hold too.
 
-**Still open.** At the end of a gap an evaluator allows any query up to 1,036 quotas for its joins. A preview must either do the same, and wait that long for each runaway, or allow less, and list a query that would pass.
-Nothing that is recorded tells the two apart, so each is left in one case, with a script in `tests/bugs/open/164_*.py`:
+**What that left.** At the end of a gap an evaluator allows any query up to 1,036 quotas for its joins. A preview must either do the same, and wait that long for each runaway, or allow less, and list a query that would pass.
+Nothing that is recorded tells the two apart, so each is left in one case:
 
 - It allows less to a query that had an answer before the gap, unless work has been recorded. So a query that was cheap before the failure and has gained over 12 quotas since is listed wrongly.
 - It allows as much to a query that was registered during the gap. So such a runaway delays the preview for as long as it will delay its own tenant after the mend, or until it is deleted.
+
+**The last fix: say so.** Both cases came from giving one of two answers where neither was known. A preview now has a third, `undecided`.
+
+| option | why not, or why |
+|---|---|
+| allow every waiting query what its evaluator will | A runaway holds the preview for 1,036 quotas: at the default, 500,000 million units. |
+| 12 quotas for each, and `undecided` beyond | A tenant may have 10,000 runaways. And with a small quota, a query that needs a tenth of a second is undecided, which `164_preview_of_a_mend_misjudges_queries_that_came_late.py` rightly refuses. |
+| **12 quotas for a tenant's waiting queries together, and 2^28 units at least** | Chosen. One limit bounds the time, whatever the tenant has registered. |
+
+The waiting queries are rebuilt in the order of their ids, as by an evaluator. Those after an undecided one are undecided too. Their counts would be right if they went on, but whether they do depends on the rows and
+memory that it takes. A waiting query is never listed as broken for `work`, as its evaluator may know of steps that earn it more than the registry has recorded.
+The trial step across the gap, whose only use was to find runaways, is gone. The tests are `tests/system/preview/test_undecided.py`.

@@ -91,11 +91,14 @@ pub struct Preview {
     pub rebuilt: Vec<String>,
     /// The queries that would end.
     pub broken: Vec<BrokenQuery>,
+    /// The queries that wait for a failed program, and of which a preview has too little work to tell whether they would go on.
+    #[serde(default)]
+    pub undecided: Vec<BrokenQuery>,
     /// Each other answer that would change, by tenant and then by name.
     pub queries: Vec<AnswerPreview>,
 }
 
-/// A query that a network would end.
+/// A query that a network would end, or might.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BrokenQuery {
     /// Whose it is; `null` for the operator's own.
@@ -103,7 +106,7 @@ pub struct BrokenQuery {
     pub tenant: Option<String>,
     /// Its name.
     pub query: String,
-    /// The view that it would lack, or the quota that it would exceed.
+    /// The view that it would lack, the quota that it would exceed, the error that it would meet, or why that is not known.
     pub reason: String,
 }
 

@@ -13,44 +13,50 @@ use super::{
 };
 use crate::counted;
 
-/// How many answers, and how many broken queries, a person is shown.
+/// How many answers, and how many broken or undecided queries, a person is shown.
 const SHOWN: usize = 10;
 
-pub(super) fn print(Preview { cut, revision, rebuilt, broken, queries }: &Preview) -> Result<()> {
+pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries }: &Preview) -> Result<()> {
     eprintln!("compared with revision {revision} at cut {cut}; nothing has changed");
     match &rebuilt[..] {
         [] => eprintln!("it would rebuild no program"),
         _ => eprintln!("it would build {}: {}", counted(rebuilt.len(), "program"), some_of(rebuilt)),
     }
-    describe_broken(broken);
-    describe_answers(queries);
+    let other = if undecided.is_empty() { "" } else { "other " };
+    describe_queries("it cannot tell what would become of", undecided);
+    describe_queries("it would break", broken);
+    if broken.is_empty() {
+        eprintln!("it would break no {other}query");
+    }
+    match queries.is_empty() {
+        true => eprintln!("it would change no {other}answer"),
+        false => describe_answers(queries),
+    }
     let counts = |it: &AnswerPreview| {
         let AnswerPreview { tenant, query, inserts, deletes, .. } = it;
         json!({"tenant": tenant, "query": query, "inserts": inserts, "deletes": deletes})
     };
     let mut document = json!({"cut": cut, "queries": Vec::from_iter(queries.iter().map(counts))});
-    if !broken.is_empty() {
-        document["broken"] = json!(broken);
+    for (name, list) in [("broken", broken), ("undecided", undecided)].into_iter().filter(|(_, list)| !list.is_empty())
+    {
+        document[name] = json!(list);
     }
     print_json(&document)
 }
 
-fn describe_broken(broken: &[BrokenQuery]) {
-    if broken.is_empty() {
-        return eprintln!("it would break no query");
+fn describe_queries(heading: &str, queries: &[BrokenQuery]) {
+    if queries.is_empty() {
+        return;
     }
-    eprintln!("it would break {} of the queries:", broken.len());
-    for BrokenQuery { tenant, query, reason } in broken.iter().take(SHOWN) {
+    eprintln!("{heading} {} of the queries:", queries.len());
+    for BrokenQuery { tenant, query, reason } in queries.iter().take(SHOWN) {
         eprintln!("  `{query}` of {}: {reason}", owner(tenant));
     }
-    describe_rest(broken.len());
+    describe_rest(queries.len());
 }
 
 /// The largest changes first.
 fn describe_answers(answers: &[AnswerPreview]) {
-    if answers.is_empty() {
-        return eprintln!("it would change no answer");
-    }
     let tenants = counted(BTreeSet::from_iter(answers.iter().map(|answer| &answer.tenant)).len(), "tenant");
     let (inserts, deletes) = answers.iter().fold((0, 0), |sums, it| (sums.0 + it.inserts, sums.1 + it.deletes));
     eprintln!("it would change {} of {tenants}, by +{inserts} -{deletes} rows:", counted(answers.len(), "answer"));

@@ -97,30 +97,26 @@ pub(super) async fn compare(
     Ok(())
 }
 
-/// Finds the last answers of queries that wait for a failed program, given the rows that their views then had. Adds the runaways.
-pub(super) async fn recall(
+/// Finds the last answers of queries that wait for a failed program, given the rows that their views then had.
+pub(super) fn recall(
     (cluster, catalog): (&Cluster, &Catalog),
     next: &Network,
-    (mut earlier, relations): (BTreeMap<ViewId, Vec<Changes>>, &mut Relations),
+    mut earlier: BTreeMap<ViewId, Vec<Changes>>,
     queries: &[RegisteredQuery],
     (waiting, findings): (&mut Waiting, &mut Findings),
-) -> Result<(), Failure> {
+) {
     let mut views = Views::default();
     for id in views_of(queries) {
-        let (view, before, mut tally) = (&next.views[&id], earlier.remove(&id).unwrap_or_default(), Tally::default());
-        relations.load(cluster, &view.from).await?;
-        relations.rows(&view.from).for_each(|rows| tally.add_all(rows));
-        before.iter().for_each(|rows| tally.subtract_all(rows));
-        views.differences.insert(id, Shares::new(view, vec![tally.to_changes()]));
-        views.add_rows((id, view), before);
+        let view = &next.views[&id];
+        views.differences.insert(id, Shares::new(view, Vec::new()));
+        views.add_rows((id, view), earlier.remove(&id).unwrap_or_default());
     }
     for own in by_tenant(&Vec::from_iter(queries)) {
-        TenantPreview::new((cluster, catalog), next, &views, own).recall(waiting, findings).await;
+        TenantPreview::new((cluster, catalog), next, &views, own).recall(waiting, findings);
         if cluster.patience.times() == 0 {
             break;
         }
     }
-    Ok(())
 }
 
 /// Adds the outcomes of the queries that wait. `queries` are all of their tenants' that would be answered, by tenant.

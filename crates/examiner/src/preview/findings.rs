@@ -21,6 +21,8 @@ pub(super) struct Findings {
     ended: BTreeMap<QueryId, BrokenQuery>,
     /// Those that would get its diff, but are beyond a quota. They take room until they are ended.
     at_risk: BTreeMap<QueryId, BrokenQuery>,
+    /// Those that wait, and that the preview has not evaluated to the end.
+    undecided: BTreeMap<QueryId, BrokenQuery>,
 }
 
 impl Findings {
@@ -40,21 +42,32 @@ impl Findings {
         }
     }
 
+    pub fn add_undecided(&mut self, query: &RegisteredQuery, reason: String) {
+        self.undecided.entry(query.known.id).or_insert_with(|| broken(query, reason));
+    }
+
+    pub fn is_undecided(&self, query: QueryId) -> bool {
+        self.undecided.contains_key(&query)
+    }
+
     pub fn is_ended(&self, query: QueryId) -> bool {
         self.ended.contains_key(&query)
     }
 
-    pub fn is_broken(&self, query: QueryId) -> bool {
-        self.is_ended(query) || self.at_risk.contains_key(&query)
+    /// Whether it is listed as broken or as undecided.
+    pub fn is_listed(&self, query: QueryId) -> bool {
+        self.is_ended(query) || self.is_undecided(query) || self.at_risk.contains_key(&query)
     }
 
     /// Its lists are by tenant, and then by name.
     pub fn into_preview(self) -> Preview {
         let mut broken = Vec::from_iter(self.ended.into_values().chain(self.at_risk.into_values()));
-        let mut queries = self.changed;
-        broken.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
+        let (mut queries, mut undecided) = (self.changed, Vec::from_iter(self.undecided.into_values()));
+        for list in [&mut broken, &mut undecided] {
+            list.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
+        }
         queries.sort_by(|a, b| (&a.tenant, &a.query).cmp(&(&b.tenant, &b.query)));
-        Preview { queries, broken, ..Preview::default() }
+        Preview { queries, broken, undecided, ..Preview::default() }
     }
 }
 

@@ -51,13 +51,13 @@ pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definit
     }
     // A program may turn out to fail at the cut only while its rows are waited for.
     let mut failed = Failed::fetch(cluster).await;
-    let Preview { queries, broken, .. } = loop {
+    let Preview { queries, broken, undecided, .. } = loop {
         match compare((cluster, catalog), &next, &failed, kept.clone()).await {
             Err(Failure::InGap) if std::mem::replace(&mut failed, Failed::fetch(cluster).await) != failed => {}
             outcome => break outcome?,
         }
     };
-    preview.queries = queries;
+    (preview.queries, preview.undecided) = (queries, undecided);
     preview.broken.extend(broken);
     Ok(serde_json::to_vec(&preview).expect("every document can be encoded"))
 }
@@ -85,7 +85,7 @@ async fn compare(
         match gaps::rows_at((cluster, catalog), &answers::views_of(&group), last).await? {
             Some(rows) => {
                 let known = (&mut waiting, &mut findings);
-                answers::recall((cluster, catalog), next, (rows, &mut relations), &group, known).await?;
+                answers::recall((cluster, catalog), next, rows, &group, known);
             }
             None => {
                 let mut saved = gaps::answers_at(cluster, &group, last).await;

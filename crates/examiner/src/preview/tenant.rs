@@ -5,7 +5,8 @@
 //! without the queries that have ended.
 //!
 //! Queries that wait for a failed program come back as they do in an evaluator: by a rebuild, one by one, into the room that the
-//! others leave them.
+//! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild may take a thousand quotas of
+//! work. A preview spends far less. The query with which that runs out is *undecided*, and so are those that come back after it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,11 @@ use crate::{
 const MIN_FUEL: u64 = 1 << 24;
 /// The query that was interrupted starts again, so each further stretch is this many times as long.
 const FUEL_GROWTH: u64 = 4;
+/// A tenant's waiting queries together get so many quotas of work, or a few seconds' worth if that is more.
+const WAITING_QUOTAS: u64 = 12;
+const MIN_WAITING_WORK: u64 = 1 << 28;
+/// They also get this many times the work that is recorded of them, since a rebuild makes several attempts.
+const RECORDED_FACTOR: u64 = 4;
 
 /// What is known of the queries that a revision would let go on after a gap, or put into one.
 #[derive(Default)]
@@ -109,25 +115,49 @@ impl<'a> TenantPreview<'a> {
         (outcomes, tenant.usage())
     }
 
-    /// Finds the last answers of queries that wait, from the rows before their gap. Adds instead those that seem to be runaways.
-    ///
-    /// A rebuild may take a thousand quotas, and nobody has run these over the rows that have come since. So unless work has been
-    /// recorded of one, it first has to cross its gap in one step, within the quotas of a replay.
-    pub async fn recall(mut self, waiting: &mut Waiting, findings: &mut Findings) {
+    /// Finds the last answers of queries that wait, from the rows before their gap.
+    pub fn recall(self, waiting: &mut Waiting, findings: &mut Findings) {
         let mut tenant = self.engine(self.highest);
-        self.queries.keys().for_each(|&id| self.restore(&mut tenant, id, Basis::Merged, waiting.credit(id)));
         self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
-        let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
-        outcomes.retain(has_failed);
-        waiting.answers.extend(self.queries.keys().map(|&id| (id, tenant.answer(id))));
-        self.queries.keys().filter(|&&id| waiting.credit(id) > 0).for_each(|&id| tenant.remove(id));
-        tenant.set_budget(budget(self.next, self.name));
-        tenant.set_replaying(true);
-        self.stage(&mut tenant, AFTER, &[&self.views.differences]);
-        outcomes.extend(self.commit(&mut tenant, self.first_fuel()).await);
-        outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Failed(OverBudget::Work(_))));
-        outcomes.iter().for_each(|(id, _)| _ = waiting.answers.remove(id));
-        self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
+        let all = Vec::from_iter(self.queries.keys().copied());
+        self.rebuild_waiting(&mut tenant, &all, waiting, findings);
+        waiting.answers.extend(all.into_iter().map(|id| (id, tenant.answer(id))));
+    }
+
+    /// Rebuilds queries that wait, in turn, until one is undecided. Returns the failures.
+    fn rebuild_waiting(
+        &self,
+        tenant: &mut Tenant,
+        queries: &[QueryId],
+        waiting: &Waiting,
+        findings: &mut Findings,
+    ) -> Vec<(QueryId, Outcome)> {
+        let recorded = queries.iter().map(|&id| waiting.credit(id).saturating_mul(RECORDED_FACTOR));
+        let quotas = self.highest.max(budget(self.next, self.name)).work.saturating_mul(WAITING_QUOTAS);
+        let work = recorded.fold(quotas.max(MIN_WAITING_WORK), u64::saturating_add);
+        let (end, mut failures) = (tenant.usage().work.saturating_add(work), Vec::new());
+        for (place, &id) in queries.iter().enumerate() {
+            let mut outcomes = None;
+            if !findings.is_undecided(id) {
+                self.restore(tenant, id, Basis::Merged, waiting.credit(id));
+                while let (None, fuel @ 1..) = (&outcomes, end.saturating_sub(tenant.usage().work)) {
+                    outcomes = tenant.commit_in_turns(fuel, u64::MAX);
+                }
+            }
+            // Its evaluator may know of work with which it has grown, and then allows it more.
+            let lacks_work = |(_, outcome): &(_, _)| matches!(outcome, Outcome::Failed(OverBudget::Work(_)));
+            let Some(outcomes) = outcomes.filter(|outcomes| !outcomes.iter().any(lacks_work)) else {
+                let query = self.queries[&id];
+                findings.add_undecided(query, "it needs more work than a preview spends on it".to_owned());
+                for later in &queries[place + 1..] {
+                    let reason = format!("it would share its quotas with `{}`, which is undecided", query.name);
+                    findings.add_undecided(self.queries[later], reason);
+                }
+                break;
+            };
+            failures.extend(outcomes.into_iter().filter(has_failed));
+        }
+        failures
     }
 
     /// Adds the outcomes of those that wait, beside those that do not. The views have no differences.
@@ -138,13 +168,10 @@ impl<'a> TenantPreview<'a> {
         self.stage(&mut tenant, AFTER, &[&self.views.rows]);
         self.commit(&mut tenant, self.first_fuel()).await;
         tenant.set_budget(budget(self.next, self.name));
-        for &id in self.queries.keys().filter(waits) {
-            self.restore(&mut tenant, id, Basis::Merged, waiting.credit(id));
-        }
-        let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
-        outcomes.retain(has_failed);
+        let resuming = Vec::from_iter(self.queries.keys().filter(waits).copied());
+        let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, waiting, findings);
         let failed = failed_in(&outcomes);
-        for &id in self.queries.keys().filter(|id| waits(id) && !failed.contains(id)) {
+        for id in resuming.into_iter().filter(|&id| !failed.contains(&id) && !findings.is_undecided(id)) {
             let mut net = Tally::default();
             net.add_all(&tenant.answer(id));
             net.subtract_all(&waiting.answers[&id]);
@@ -174,7 +201,7 @@ impl<'a> TenantPreview<'a> {
             work: if after.work < before.work { after.work } else { u64::MAX },
         };
         let mut tenant = self.engine(only_lowered);
-        for (&id, query) in self.queries.iter().filter(|&(&id, _)| !findings.is_broken(id)) {
+        for (&id, query) in self.queries.iter().filter(|&(&id, _)| !findings.is_listed(id)) {
             // That quota is for one cut, and each row may have had its own. A rebuild has twice its credit.
             let cuts = self.rows_read_by(query).min(view_rows);
             self.restore(&mut tenant, id, Basis::Merged, only_lowered.work.saturating_mul(cuts) / 2);
