@@ -57,6 +57,6 @@ def test_the_promise_holds(script):
 
 
 def test_each_open_bug_is_among_the_known_issues():
-    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
+    issues = (ROOT / "docs/known-issues.md").read_text()
     listed = {int(number) for number in re.findall(r"^\| (\d+) \|", issues, re.MULTILINE)}
     assert {number(script) for script in FOLDER.glob("open/[0-9]*.py")} <= listed
