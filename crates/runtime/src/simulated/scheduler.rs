@@ -2,8 +2,10 @@
 //!
 //! Each link, each machine, each role and the test draw from generators of their own. So one more message on a link changes
 //! no other link's delays, no role's timeouts, and none of the faults that the test picks.
+//!
+//! `CUTWATER_SCHEDULE=N` gives every world other delays and timeouts, as a change to a protocol would. Each test must still pass.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, env, ops::Range, time::Duration};
 
 use fastrand::Rng;
 
@@ -79,9 +81,10 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
+        let schedule = env::var("CUTWATER_SCHEDULE").map_or(0, |number| number.parse::<u64>().expect("a number"));
         Scheduler {
             now: Duration::ZERO,
-            seed,
+            seed: seed ^ schedule << 32,
             latencies: Latencies::CALM,
             scheduled: BTreeMap::new(),
             next_sequence: 0,
