@@ -32,7 +32,11 @@ class Clock:
         folder.mkdir()
         self.offset, self.environment = folder / "offset", {"LD_PRELOAD": str(folder / "shim.so")}
         self.offset.write_bytes(struct.pack("q", 0))
-        subprocess.run(["cc", "-shared", "-fPIC", f'-DOFFSET="{self.offset}"', "-o", folder / "shim.so", "-xc", "-"], input=SHIM.encode(), check=True)
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", f'-DOFFSET="{self.offset}"', "-o", folder / "shim.so", "-xc", "-"],
+            input=SHIM.encode(),
+            check=True,
+        )
 
     def set(self, seconds_ahead):
         with open(self.offset, "r+b") as file:

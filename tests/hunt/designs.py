@@ -1,7 +1,8 @@
 """The revisions that the operator chooses among, and the model of each.
 
-A design is the network of `model.py` with some choices made, and two additions. The program `depth` runs away while the source
-`ladder` has a cycle, unless its rules are capped, and `relay` passes its rows on. The view `board` has every tenant's seeds, and changes its audience.
+A design is the network of `model.py` with some choices made, and two additions. The program `depth` runs away while the
+source `ladder` has a cycle, unless its rules are capped, and `relay` passes its rows on. The view `board` has every
+tenant's seeds, and changes its audience.
 """
 
 import json
@@ -10,9 +11,17 @@ from collections import defaultdict, namedtuple
 
 import model
 
-Design = namedtuple("Design", "has_west blocks bans is_capped audience workers", defaults=(True, True, True, False, "public", ""))
-CHOICES = Design([True, False], [True, False], [True, False], [True, False], ["public", "tenant", "operator"],
-                 ["", "closure", "depth", "relay", "depth relay", "parity stats", "sift verdict"])
+Design = namedtuple(
+    "Design", "has_west blocks bans is_capped audience workers", defaults=(True, True, True, False, "public", "")
+)
+CHOICES = Design(
+    [True, False],
+    [True, False],
+    [True, False],
+    [True, False],
+    ["public", "tenant", "operator"],
+    ["", "closure", "depth", "relay", "depth relay", "parity stats", "sift verdict"],
+)
 AUDIENCES = {"public": "public = true", "tenant": 'tenant_column = "t"', "operator": ""}
 RUNGS, CAP = 6, 16
 CYCLE = [model.TENANTS[0], 0, 0]
@@ -23,16 +32,29 @@ model.COLUMNS |= {"rung": model.COLUMNS["link"], "walk": model.COLUMNS["fan"], "
 def vary(design, rng):
     """Another design. As a rule one choice differs."""
     fields = rng.sample(Design._fields, rng.choice([1, 1, 1, 2, 4]))
-    return design._replace(**{f: rng.choice([c for c in getattr(CHOICES, f) if c != getattr(design, f)]) for f in fields})
+    return design._replace(
+        **{f: rng.choice([c for c in getattr(CHOICES, f) if c != getattr(design, f)]) for f in fields}
+    )
 
 
 def programs(design):
     cap = f", n < {CAP}" if design.is_capped else ""
-    found = model.PROGRAMS | {"depth": ({"rung": ["ladder.rung"]}, ["walk"], f"""
+    found = model.PROGRAMS | {
+        "depth": (
+            {"rung": ["ladder.rung"]},
+            ["walk"],
+            f"""
         walk(t, 0, 1) :- rung(t, 0, _).
         walk(t, b, 2 * n) :- walk(t, a, n), rung(t, a, b){cap}.
-        walk(t, b, 2 * n + 1) :- walk(t, a, n), rung(t, a, b){cap}."""), "relay": ({"walk": ["depth.walk"]}, ["trail"], """
-        trail(t, a, n) :- walk(t, a, n).""")}
+        walk(t, b, 2 * n + 1) :- walk(t, a, n), rung(t, a, b){cap}.""",
+        ),
+        "relay": (
+            {"walk": ["depth.walk"]},
+            ["trail"],
+            """
+        trail(t, a, n) :- walk(t, a, n).""",
+        ),
+    }
     dropped = [", !block(t, b)"] * (not design.blocks) + [", !ban(t, x)"] * (not design.bans)
     for name, (inputs, outputs, rules) in found.items():
         for literal in dropped:
@@ -42,7 +64,9 @@ def programs(design):
 
 
 def origins(design, unions):
-    return {name: [origin for origin in union if design.has_west or origin != "west.link"] for name, union in unions.items()}
+    return {
+        name: [origin for origin in union if design.has_west or origin != "west.link"] for name, union in unions.items()
+    }
 
 
 def views(design):
@@ -54,7 +78,9 @@ def write_network(folder, design):
     folder = folder / "networks" / "-".join(map(str, design)).replace(" ", "+")
     if not (folder / "network.toml").exists():
         folder.mkdir(parents=True)
-        sources = {name: it for name, it in model.SOURCES.items() if design.has_west or name != "west"} | {"ladder": ["rung"]}
+        sources = {name: it for name, it in model.SOURCES.items() if design.has_west or name != "west"} | {
+            "ladder": ["rung"]
+        }
         settings = [("depth", 'memory = "16MiB"'), *((program, "workers = 2") for program in design.workers.split())]
         with open(model.write_network(folder, sources, programs(design), views(design), settings), "a") as file:
             file.write(f'[views.board]\nfrom = ["east.seed"]\n{AUDIENCES[design.audience]}\n# {json.dumps(design)}\n')
@@ -89,7 +115,11 @@ class World(model.World):
 
     def adopt(self, design):
         if design != self.design:
-            read = {("west", "link"): design.has_west, ("policy", "block"): design.blocks, ("switch", "ban"): design.bans}
+            read = {
+                ("west", "link"): design.has_west,
+                ("policy", "block"): design.blocks,
+                ("switch", "ban"): design.bans,
+            }
             self.design, self.memory, self.rows.unread = design, {}, [key for key in read if not read[key]]
 
     def needs(self, query):
@@ -102,9 +132,14 @@ class World(model.World):
         if self.has_failed():
             return NO_ANSWER
         rungs = self.rows["ladder", "rung", t]
-        goes_on = lambda n: n < CAP or not self.design.is_capped
-        return model.closure({(0, 1) for a, _ in rungs if a == 0},
-                             lambda at: [(b, 2 * at[1] + bit) for a, b in rungs if a == at[0] and goes_on(at[1]) for bit in (0, 1)])
+
+        def goes_on(n):
+            return n < CAP or not self.design.is_capped
+
+        return model.closure(
+            {(0, 1) for a, _ in rungs if a == 0},
+            lambda at: [(b, 2 * at[1] + bit) for a, b in rungs if a == at[0] and goes_on(at[1]) for bit in (0, 1)],
+        )
 
     def board(self, t):
         owners = {"public": model.TENANTS, "tenant": [t], "operator": None}[self.design.audience]
@@ -112,7 +147,9 @@ class World(model.World):
 
     def parity(self, t):
         links = self.links(t)
-        return model.closure({(a, 0) for a in self.seeds(t)}, lambda at: [(b, 1 - at[1]) for a, b in links if a == at[0]])
+        return model.closure(
+            {(a, 0) for a in self.seeds(t)}, lambda at: [(b, 1 - at[1]) for a, b in links if a == at[0]]
+        )
 
 
 def board_digest(world, tenant):

@@ -1,7 +1,9 @@
-"""A host's disk that can fail: ext4 on a loop device, over a thin volume in memory. It needs root, mkfs.ext4, fstrim, fsfreeze and cc.
+"""A host's disk that can fail: ext4 on a loop device, over a thin volume in memory. It needs root, mkfs.ext4, fstrim,
+fsfreeze and cc.
 
-The file system is real, and so is what the kernel does with the pages that it could not write. It is mounted so that a loss of power keeps
-little that was not synced. But any sync commits ext4's whole journal, so a folder that is never synced goes unnoticed.
+The file system is real, and so is what the kernel does with the pages that it could not write. It is mounted so that a
+loss of power keeps little that was not synced. But any sync commits ext4's whole journal, so a folder that is never
+synced goes unnoticed.
 """
 
 import contextlib
@@ -33,15 +35,44 @@ def run(*words, **how):
 
 class Disk:
     def __init__(self, path):
-        self.path, self.pool, self.marks = path, path.with_name(f"pool-{path.name}"), path.with_name(f"marks-{path.name}")
+        self.path, self.pool, self.marks = (
+            path,
+            path.with_name(f"pool-{path.name}"),
+            path.with_name(f"marks-{path.name}"),
+        )
         self.pool.mkdir(), self.marks.mkdir()
         self.volume, self.environment = self.pool / "volume", {"LD_PRELOAD": str(self.marks / "shim.so")}
-        run("cc", "-shared", "-fPIC", f'-DMARKS="{self.marks}"', "-o", self.marks / "shim.so", "-xc", "-", input=SHIM.encode())
+        run(
+            "cc",
+            "-shared",
+            "-fPIC",
+            f'-DMARKS="{self.marks}"',
+            "-o",
+            self.marks / "shim.so",
+            "-xc",
+            "-",
+            input=SHIM.encode(),
+        )
         run("mount", "-t", "tmpfs", "-o", "size=5g", "none", self.pool)
         run("truncate", "-s", "4G", self.volume)
-        run("mkfs.ext4", "-q", "-m", 0, "-N", 32768, "-J", "size=16", "-O", "^resize_inode",
-            "-E", "packed_meta_blocks=1,nodiscard,lazy_itable_init=0,lazy_journal_init=0", self.volume)
-        run("fallocate", "-l", "40m", self.volume)  # The file system's own blocks can be written even when the pool is full.
+        run(
+            "mkfs.ext4",
+            "-q",
+            "-m",
+            0,
+            "-N",
+            32768,
+            "-J",
+            "size=16",
+            "-O",
+            "^resize_inode",
+            "-E",
+            "packed_meta_blocks=1,nodiscard,lazy_itable_init=0,lazy_journal_init=0",
+            self.volume,
+        )
+        run(
+            "fallocate", "-l", "40m", self.volume
+        )  # The file system's own blocks can be written even when the pool is full.
         self.mount()
 
     def mount(self):
@@ -86,7 +117,9 @@ class Disk:
     def refusing(self):
         """The volume refuses new blocks, so writeback fails after `write` has succeeded."""
         run("fstrim", self.path)
-        while subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(self.pool).used + 65536}", self.pool], capture_output=True).returncode:
+        while subprocess.run(
+            ["mount", "-o", f"remount,size={shutil.disk_usage(self.pool).used + 65536}", self.pool], capture_output=True
+        ).returncode:
             pass
         try:
             yield

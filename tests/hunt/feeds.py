@@ -1,23 +1,47 @@
 #!/usr/bin/env python3
-"""feeds.py BINARY PORT SEED SECONDS: a Postgres feed and a Kafka feed under load, while they, their origins and the cluster's nodes fail.
+"""feeds.py BINARY PORT SEED SECONDS: a Postgres feed and a Kafka feed under load, while they, their origins and the
+cluster's nodes fail.
 
-Each event must equal the origin at the checkpoint of its position. What the origin was there is read afterwards: from a slot of
-`test_decoding`, and by a consumer. It needs `psycopg`, `confluent_kafka`, nft, and a broker in `TANSU`. With `SABOTAGE=1` it must fail.
+Each event must equal the origin at the checkpoint of its position. What the origin was there is read afterwards: from a
+slot of `test_decoding`, and by a consumer. It needs `psycopg`, `confluent_kafka`, nft, and a broker in `TANSU`. With
+`SABOTAGE=1` it must fail.
 """
+
+import json
+import os
 import re
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager, suppress
 
 import confluent_kafka
 import psycopg
-from rig import *
+from harness import Postgres, wait_for
+from rig import SABOTAGE, SEED, Hosts, Loops, Subscriber, counts, expect, filtered, paused, verdict
+from script import BINARY, PORT, unclear
 
 SECONDS, BROKER, TOPICS, PARTITIONS = float(sys.argv[4]), f"127.0.0.1:{PORT + 91}", ["vm", "port"], 3
 FILES = {
     "db.dl": ".decl account, mirror(id: number, n: number, pad: symbol) .decl lsn(lsn: symbol)",
     "kf.dl": ".decl vm, port(id: number, n: number, pad: symbol)",
-    "cut.dl": ".decl r(id: number, n: number, pad: symbol) .input r .decl out(id: number, n: number, size: number) .output out out(i, n, strlen(p)) :- r(i, n, p).",
-    "network.toml": '[sources.db]\nschema = "db.dl"\nkeys.account = ["id"]\nkeys.mirror = ["id"]\n[sources.kf]\nschema = "kf.dl"\nkeys.vm = ["id"]\nkeys.port = ["id"]\n'
+    "cut.dl": (
+        ".decl r(id: number, n: number, pad: symbol) .input r .decl out(id: number, n: number, size: "
+        "number) .output out out(i, n, strlen(p)) :- r(i, n, p)."
+    ),
+    "network.toml": (
+        '[sources.db]\nschema = "db.dl"\nkeys.account = ["id"]\nkeys.mirror = ["id"]\n[sources.kf]\nschema = "kf.dl"\n'
+        'keys.vm = ["id"]\nkeys.port = ["id"]\n'
+    )
     + '[views.lsn]\nfrom = "db.lsn"\n'
-    + "".join(f'[programs.{r}]\nrules = "cut.dl"\ninputs.r = "{s}.{r}"\n[views.{r}]\nfrom = "{r}.out"\n' for s, r in [("db", "account"), ("db", "mirror"), ("kf", "vm"), ("kf", "port")]),
+    + "".join(
+        f'[programs.{r}]\nrules = "cut.dl"\ninputs.r = "{s}.{r}"\n[views.{r}]\nfrom = "{r}.out"\n'
+        for s, r in [("db", "account"), ("db", "mirror"), ("kf", "vm"), ("kf", "port")]
+    ),
 }
 stamps = iter(range(1, 1 << 60))
 # Until when each origin has last been away.
@@ -31,11 +55,13 @@ def lsn(text):
 
 
 class Running:
-    """A feed, which is started again whenever it has ended. It may end only for another feed's write, or if it starts while its origin is away."""
+    """A feed, which is started again whenever it has ended. It may end only for another feed's write, or if it starts
+    while its origin is away.
+    """
 
     def __init__(self, *command):
         self.command, self.process, self.lock = command, None, threading.Lock()
-        self.errors = open(cluster.folder / f"feed-{next(stamps)}.log", "a+")
+        self.errors = (cluster.folder / f"feed-{next(stamps)}.log").open("a+")
         self.tend()
 
     def tend(self, *flags):
@@ -47,10 +73,20 @@ class Running:
                 said, _, reason = ("\n" + self.errors.read()).rpartition("\nerror:")
                 counts["stops of a feed"] += 1
                 is_starting = time.time() - self.began < 30 and not re.search(HAS_CONNECTED, said)
-                is_excused = is_starting and self.began < away_until[self.command[0]] and re.search("cannot (connect|reach|look up)", reason)
-                expect("F1", "another process is writing" in reason or is_excused, (self.command[0], self.process.returncode, reason[-600:]))
+                is_excused = (
+                    is_starting
+                    and self.began < away_until[self.command[0]]
+                    and re.search("cannot (connect|reach|look up)", reason)
+                )
+                expect(
+                    "F1",
+                    "another process is writing" in reason or is_excused,
+                    (self.command[0], self.process.returncode, reason[-600:]),
+                )
             self.start, self.began = self.errors.seek(0, 2), time.time()
-            self.process = subprocess.Popen([BINARY, "feed", *self.command, *flags, "--log", "info"], env=access(cluster), stderr=self.errors)
+            self.process = subprocess.Popen(
+                [BINARY, "feed", *self.command, *flags, "--log", "info"], env=cluster.access(), stderr=self.errors
+            )
 
     def kill(self):
         self.process.kill(), self.process.wait()
@@ -58,19 +94,37 @@ class Running:
 
 def transact(dice):
     """Transactions that overlap, and commit in another order than they began in."""
-    with suppress(psycopg.OperationalError, psycopg.IntegrityError, psycopg.InternalError), psycopg.connect(postgres.url, autocommit=True) as db:
+    with (
+        suppress(psycopg.OperationalError, psycopg.IntegrityError, psycopg.InternalError),
+        psycopg.connect(postgres.url, autocommit=True) as db,
+    ):
         for _ in range(20):
             db.execute("BEGIN")
             for table in ("account", "mirror"):
                 for _ in range(dice.randint(1, 3)):
                     a, b, n, luck = dice.randrange(150), dice.randrange(150), next(stamps), dice.random()
-                    put = f"INSERT INTO {table} VALUES ({a}, {n}, repeat('x', {dice.choice([0, 5, 5, 9000])})) ON CONFLICT (id) DO UPDATE SET n = {n}"
-                    db.execute(f"DELETE FROM {table} WHERE id IN ({a}, {b}); {put}" if luck < 0.2 else
-                               f"DELETE FROM {table} WHERE id = {b}; UPDATE {table} SET id = {b} WHERE id = {a}" if luck < 0.3 else
-                               f"SAVEPOINT s; {put}; ROLLBACK TO s" if luck < 0.4 else
-                               f"TRUNCATE {table}" if luck < 0.401 else
-                               f"DELETE FROM {table} WHERE id >= 1000" if luck < 0.41 else
-                               f"INSERT INTO {table} SELECT 1000 + i, {n}, repeat('y', 60000) FROM generate_series(1, 120) i ON CONFLICT DO NOTHING" if luck < 0.411 else put)
+                    put = (
+                        f"INSERT INTO {table} VALUES ({a}, {n}, repeat('x', "
+                        f"{dice.choice([0, 5, 5, 9000])})) ON CONFLICT (id) DO UPDATE SET n = {n}"
+                    )
+                    db.execute(
+                        f"DELETE FROM {table} WHERE id IN ({a}, {b}); {put}"
+                        if luck < 0.2
+                        else f"DELETE FROM {table} WHERE id = {b}; UPDATE {table} SET id = {b} WHERE id = {a}"
+                        if luck < 0.3
+                        else f"SAVEPOINT s; {put}; ROLLBACK TO s"
+                        if luck < 0.4
+                        else f"TRUNCATE {table}"
+                        if luck < 0.401
+                        else f"DELETE FROM {table} WHERE id >= 1000"
+                        if luck < 0.41
+                        else (
+                            f"INSERT INTO {table} SELECT 1000 + i, {n}, repeat('y', 60000) FROM generate_series(1, "
+                            "120) i ON CONFLICT DO NOTHING"
+                        )
+                        if luck < 0.411
+                        else put
+                    )
                 time.sleep(dice.uniform(0, 0.03))
             db.execute("ROLLBACK" if dice.random() < 0.1 else "COMMIT")
     time.sleep(0.05)
@@ -80,7 +134,12 @@ def produce(dice):
     producer = confluent_kafka.Producer({"bootstrap.servers": BROKER, "log_level": 0, "message.timeout.ms": 3000})
     for _ in range(100):
         key, value = dice.randrange(90), {"n": next(stamps), "pad": "z" * dice.choice([0, 3, 20000])}
-        producer.produce(dice.choice(TOPICS), key=str(key), value=None if dice.random() < 0.25 else json.dumps(value), partition=key % PARTITIONS)
+        producer.produce(
+            dice.choice(TOPICS),
+            key=str(key),
+            value=None if dice.random() < 0.25 else json.dumps(value),
+            partition=key % PARTITIONS,
+        )
         time.sleep(dice.uniform(0, 0.04))
     producer.flush(5)
 
@@ -88,9 +147,24 @@ def produce(dice):
 def start_broker():
     global broker
     url = f"tcp://{BROKER}"
-    broker = subprocess.Popen([os.environ["TANSU"], "broker", "--listener-url", url, "--advertised-listener-url", url, "--storage-engine", "sqlite://tansu.db"],
-                              cwd=cluster.folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    wait_for(lambda: socket.socket().connect_ex(("127.0.0.1", PORT + 91)) == 0, 30) or unclear("the broker did not start")
+    broker = subprocess.Popen(
+        [
+            os.environ["TANSU"],
+            "broker",
+            "--listener-url",
+            url,
+            "--advertised-listener-url",
+            url,
+            "--storage-engine",
+            "sqlite://tansu.db",
+        ],
+        cwd=cluster.folder,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+    )
+    wait_for(lambda: socket.socket().connect_ex(("127.0.0.1", PORT + 91)) == 0, 30) or unclear(
+        "the broker did not start"
+    )
 
 
 @contextmanager
@@ -103,7 +177,12 @@ def away(origin):
 
 def trouble(dice):
     time.sleep(dice.uniform(1, 5))
-    feed, kind = dice.choice(feeds), dice.choice(["kill", "kill", "pause", "pause", "resnapshot", "sender", "slot", "postgres", "broker", "partition"])
+    feed, kind = (
+        dice.choice(feeds),
+        dice.choice(
+            ["kill", "kill", "pause", "pause", "resnapshot", "sender", "slot", "postgres", "broker", "partition"]
+        ),
+    )
     counts["faults of feeds"] += 1
     if kind in ("kill", "resnapshot"):
         feed.kill(), feed.tend(*["--resnapshot"] * (kind == "resnapshot"))
@@ -136,18 +215,39 @@ def commits():
     """Each transaction that Postgres has committed, as the end of its commit record and its changes."""
     changes = []
     with psycopg.connect(postgres.url, autocommit=True) as db:
-        for at, line in db.cursor().stream("SELECT lsn::text, data FROM pg_logical_slot_peek_changes('truth', NULL, NULL, 'skip-empty-xacts', '1')"):
+        for at, line in db.cursor().stream(
+            "SELECT lsn::text, data FROM pg_logical_slot_peek_changes('truth', NULL, NULL, 'skip-empty-xacts', '1')"
+        ):
             if line.startswith("COMMIT"):
                 yield lsn(at), changes
                 changes = []
             elif line.startswith("table"):
                 table, verb = re.match(r"table public\.(\w+): (\w+)", line).groups()
-                rows = re.findall(r"id\[integer\]:(\d+) n\[bigint\]:(\d+) pad\[text\]:('[xy]*'|unchanged-toast-datum)", line)
-                changes.append((table, verb, [(int(key), int(n), len(pad) - 2 if pad[0] == "'" else len(rows[0][2]) - 2) for key, n, pad in rows]))
+                rows = re.findall(
+                    r"id\[integer\]:(\d+) n\[bigint\]:(\d+) pad\[text\]:('[xy]*'|unchanged-toast-datum)", line
+                )
+                changes.append(
+                    (
+                        table,
+                        verb,
+                        [
+                            (int(key), int(n), len(pad) - 2 if pad[0] == "'" else len(rows[0][2]) - 2)
+                            for key, n, pad in rows
+                        ],
+                    )
+                )
 
 
 def consumed():
-    consumer = confluent_kafka.Consumer({"bootstrap.servers": BROKER, "group.id": "truth", "enable.auto.commit": False, "enable.partition.eof": True, "log_level": 0})
+    consumer = confluent_kafka.Consumer(
+        {
+            "bootstrap.servers": BROKER,
+            "group.id": "truth",
+            "enable.auto.commit": False,
+            "enable.partition.eof": True,
+            "log_level": 0,
+        }
+    )
     found = {(topic, n): [] for topic in TOPICS for n in range(PARTITIONS)}
     consumer.assign([confluent_kafka.TopicPartition(*each, 0) for each in found])
     unread = set(found)
@@ -157,14 +257,20 @@ def consumed():
         if record.error():
             unread.discard((record.topic(), record.partition()))
         else:
-            found[record.topic(), record.partition()].append((record.offset(), int(record.key()), record.value() and json.loads(record.value())))
+            found[record.topic(), record.partition()].append(
+                (record.offset(), int(record.key()), record.value() and json.loads(record.value()))
+            )
     return found
 
 
 def checkpoints(source):
     """Each position's checkpoint, or None for a part. It is empty before the first snapshot."""
     found = [""]
-    while (page := cluster.open("operator", "GET", f"/v1/sources/{source}/transactions?after={len(found) - 1}&limit=200").read().splitlines()):
+    while (
+        page := cluster.open("operator", "GET", f"/v1/sources/{source}/transactions?after={len(found) - 1}&limit=200")
+        .read()
+        .splitlines()
+    ):
         for entry in map(json.loads, page):
             expect("W1", entry["position"] == len(found), entry["position"])
             found.append(None if entry.get("continued") else entry.get("checkpoint", ""))
@@ -179,7 +285,9 @@ def judge(subscriber, history, records, marks):
         for source, promise, names in [("db", "F5", ["account", "mirror"]), ("kf", "F8", TOPICS)]:
             position = event["positions"][source]
             mark = marks[source][position]
-            if not expect("F2" if source == "db" else "F8", mark is not None, f"a cut ends at the part {source}:{position}"):
+            if not expect(
+                "F2" if source == "db" else "F8", mark is not None, f"a cut ends at the part {source}:{position}"
+            ):
                 continue
             if mark and source == "db":
                 end = lsn(mark.split()[0])
@@ -191,31 +299,89 @@ def judge(subscriber, history, records, marks):
                         verb in ("UPDATE", "DELETE") and tables[table].pop(rows[0][0])
                         verb in ("UPDATE", "INSERT") and tables[table].update({rows[-1][0]: rows[-1]})
                     done += 1
-                expect("F5", [lsn(text) for text, in answers["lsn"]] == [end], f"at db:{position} the checkpoint is {mark}, and the relation {answers['lsn']}")
+                expect(
+                    "F5",
+                    [lsn(text) for (text,) in answers["lsn"]] == [end],
+                    f"at db:{position} the checkpoint is {mark}, and the relation {answers['lsn']}",
+                )
             elif mark:
                 for topic, place in json.JSONDecoder().raw_decode(mark)[0]["topics"].items():
                     for n, end in enumerate(place["offsets"]):
-                        for _, key, value in [each for each in records[topic, n][read[topic, n]:] if each[0] < end]:
-                            tables[topic].update({key: (key, value["n"], len(value["pad"]))}) if value else tables[topic].pop(key, None)
+                        for _, key, value in [each for each in records[topic, n][read[topic, n] :] if each[0] < end]:
+                            tables[topic].update({key: (key, value["n"], len(value["pad"]))}) if value else tables[
+                                topic
+                            ].pop(key, None)
                             read[topic, n] += 1
             for name in names:
-                expect(promise, answers[name] == set(tables[name].values()), lambda: f"{name} at {source}:{position}, {mark}: {sorted(answers[name] ^ set(tables[name].values()))[:6]}")
-    expect("F1", done == len(history) and sum(read.values()) == sum(map(len, records.values())), "the last event lacks something")
+                expect(
+                    promise,
+                    answers[name] == set(tables[name].values()),
+                    lambda: (
+                        f"{name} at {source}:{position}, {mark}: "
+                        f"{sorted(answers[name] ^ set(tables[name].values()))[:6]}"
+                    ),
+                )
+    expect(
+        "F1",
+        done == len(history) and sum(read.values()) == sum(map(len, records.values())),
+        "the last event lacks something",
+    )
 
 
-with Hosts(FILES) as cluster, Postgres("wal_sender_timeout=5s", "deadlock_timeout=50ms", "max_wal_senders=20") as postgres:
-    postgres.sql("".join(f"CREATE TABLE {table} (id int PRIMARY KEY, n bigint, pad text); ALTER TABLE {table} REPLICA IDENTITY FULL, ALTER pad SET STORAGE EXTERNAL;" for table in ("account", "mirror")))
+with (
+    Hosts(FILES) as cluster,
+    Postgres("wal_sender_timeout=5s", "deadlock_timeout=50ms", "max_wal_senders=20", port=PORT + 90) as postgres,
+):
+    postgres.sql(
+        "".join(
+            (
+                f"CREATE TABLE {table} (id int PRIMARY KEY, n bigint, pad text); "
+                f"ALTER TABLE {table} REPLICA IDENTITY FULL, ALTER pad SET STORAGE EXTERNAL;"
+            )
+            for table in ("account", "mirror")
+        )
+    )
     postgres.sql("SELECT pg_create_logical_replication_slot('truth', 'test_decoding')")
     start_broker()
     for topic in TOPICS:
-        subprocess.run([os.environ["TANSU"], "topic", "create", topic, "--broker", f"tcp://{BROKER}", "--partitions", str(PARTITIONS)], check=True, capture_output=True)
-    queries = {name: f".decl a(id: number, n: number, size: number) .output a a(i, n, s) :- {name}(i, n, s)." for name in ["account", "mirror", *TOPICS]}
+        subprocess.run(
+            [
+                os.environ["TANSU"],
+                "topic",
+                "create",
+                topic,
+                "--broker",
+                f"tcp://{BROKER}",
+                "--partitions",
+                str(PARTITIONS),
+            ],
+            check=True,
+            capture_output=True,
+        )
+    queries = {
+        name: f".decl a(id: number, n: number, size: number) .output a a(i, n, s) :- {name}(i, n, s)."
+        for name in ["account", "mirror", *TOPICS]
+    }
     for name, text in (queries := queries | {"lsn": ".decl a(lsn: symbol) .output a a(l) :- lsn(l)."}).items():
         assert cluster.call("operator", "PUT", f"/v1/queries/{name}", text)[0] in (200, 201)
     subscribers = [Subscriber(cluster, "operator", *queries) for _ in range(2)]
     with Loops(*[transact] * 4, produce, produce):
         time.sleep(2)
-        feeds = [Running("postgres", "db", "--database", postgres.url, "--table", "account", "--table", "mirror", "--lsn-relation", "lsn") for _ in range(2)]
+        feeds = [
+            Running(
+                "postgres",
+                "db",
+                "--database",
+                postgres.url,
+                "--table",
+                "account",
+                "--table",
+                "mirror",
+                "--lsn-relation",
+                "lsn",
+            )
+            for _ in range(2)
+        ]
         feeds += [Running("kafka", "kf", "--brokers", BROKER) for _ in range(1 + SEED % 2)]
         with Loops(cluster.fault, trouble, tend):
             time.sleep(SECONDS)
@@ -229,7 +395,9 @@ with Hosts(FILES) as cluster, Postgres("wal_sender_timeout=5s", "deadlock_timeou
         if not all(each.get("checkpoint") and not each.get("continued") for each in (db, kf)):
             return None
         topics = json.JSONDecoder().raw_decode(kf["checkpoint"])[0]["topics"]
-        is_whole = lsn(db["checkpoint"].split()[0]) >= history[-1][0] and all(topics[topic]["offsets"][n] > each[-1][0] for (topic, n), each in records.items())
+        is_whole = lsn(db["checkpoint"].split()[0]) >= history[-1][0] and all(
+            topics[topic]["offsets"][n] > each[-1][0] for (topic, n), each in records.items()
+        )
         return is_whole and {"db": db["position"], "kf": kf["position"]}
 
     ends = wait_for(has_caught_up, 120)
@@ -237,7 +405,11 @@ with Hosts(FILES) as cluster, Postgres("wal_sender_timeout=5s", "deadlock_timeou
         feed.kill()
     broker.kill()
     if expect("F1", ends, "the feeds have not caught up 120 s after the last fault"):
-        expect("B3", all(subscriber.reaches(*end) for subscriber in subscribers for end in ends.items()), "a subscriber has not caught up")
+        expect(
+            "B3",
+            all(subscriber.reaches(*end) for subscriber in subscribers for end in ends.items()),
+            "a subscriber has not caught up",
+        )
     if SABOTAGE:
         history = [(end + 1, changes) for end, changes in history]
         records = {key: [(offset + 1, *rest) for offset, *rest in each] for key, each in records.items()}

@@ -59,21 +59,45 @@ def signal_all(pids, number):
 
 class Fleet(Cluster):
     def __init__(self, options, network, folder, secret, rng, backup):
-        self.folder, self.secret, self.binary, self.ups, self.nodes, self.urls = folder, secret, options.binary, {}, {}, Urls()
+        self.folder, self.secret, self.binary, self.ups, self.nodes, self.urls = (
+            folder,
+            secret,
+            options.binary,
+            {},
+            {},
+            Urls(),
+        )
         (folder / "old").mkdir(parents=True)
         (folder / "secret").write_bytes(secret)
         (folder / "secret").chmod(0o600)
         self.spare = rng.sample(list(make_hosts(ADDRESSES).items()), ADDRESSES)
-        self.hosts, self.exits, self.is_stopped = dict(self.spare.pop() for _ in range(rng.choice([3, 3, 4]))), [], False
+        self.hosts, self.exits, self.is_stopped = (
+            dict(self.spare.pop() for _ in range(rng.choice([3, 3, 4]))),
+            [],
+            False,
+        )
         self.host_locks, self.first_hosts = defaultdict(threading.RLock), list(self.hosts)
         self.common = ["--secret-file", folder / "secret", "--move-after", f"{options.move_after}s"]
-        self.first = [network, "--hosts", ",".join(self.hosts), "--port", str(options.port), "--retention", f"{options.retention}s",
-                      "--shards", str(rng.choice([1, 2]))]
+        self.first = [
+            network,
+            "--hosts",
+            ",".join(self.hosts),
+            "--port",
+            str(options.port),
+            "--retention",
+            f"{options.retention}s",
+            "--shards",
+            str(rng.choice([1, 2])),
+        ]
         if not backup:
-            subprocess.run([self.binary, "init", "--data", folder / self.first_hosts[0]], check=True, capture_output=True)
+            subprocess.run(
+                [self.binary, "init", "--data", folder / self.first_hosts[0]], check=True, capture_output=True
+            )
         for host in self.hosts:
             if backup:
-                subprocess.run([self.binary, "restore", backup, "--data", folder / host], check=True, capture_output=True)
+                subprocess.run(
+                    [self.binary, "restore", backup, "--data", folder / host], check=True, capture_output=True
+                )
             self.start(host)
         self.supervisor = threading.Thread(target=self.supervise, daemon=True)
         self.supervisor.start()
@@ -87,8 +111,13 @@ class Fleet(Cluster):
         placing = self.first if host in self.first_hosts else ["--join", str(self.urls)]
         command = [self.binary, "up", *placing, *self.common, "--host", host, "--data", self.folder / host]
         with open(self.folder / f"up-{host}.log", "a") as log:
-            self.ups[host] = subprocess.Popen(within(self.hosts[host], *command), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                              env=os.environ | {"NO_COLOR": "1"})
+            self.ups[host] = subprocess.Popen(
+                within(self.hosts[host], *command),
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"NO_COLOR": "1"},
+            )
 
     def supervise(self):
         """Keeps the list of nodes current, and restarts an `up` that has ended by itself, as systemd would."""
@@ -100,7 +129,9 @@ class Fleet(Cluster):
                 if self.host_locks[host].acquire(blocking=False):
                     if host in self.hosts and self.ups[host].poll() is not None:
                         if not self.may_end(host):
-                            self.exits.append(f"`up` on {host} ended with {self.ups[host].returncode} at {time.time():.3f}")
+                            self.exits.append(
+                                f"`up` on {host} ended with {self.ups[host].returncode} at {time.time():.3f}"
+                            )
                         self.start(host)
                     self.host_locks[host].release()
             self.nodes = Nodes(present, self.nodes)
@@ -157,7 +188,9 @@ class Fleet(Cluster):
 
 
 class FleetNemesis(Nemesis):
-    """While a host is dead for good, its disk is the one that is lost, and no log server restarts, which is a known limit."""
+    """While a host is dead for good, its disk is the one that is lost, and no log server restarts, which is a known
+    limit.
+    """
 
     def __init__(self, cluster, retention):
         super().__init__(cluster, retention)

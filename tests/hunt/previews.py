@@ -3,23 +3,29 @@
 
     previews.py BINARY PORT SEED STEPS [FLAGS FOR UP]
 
-A step writes rows, registers and deletes queries, fails a program, mends one by a write, restarts the evaluators, or revises the network.
-A revision may mend programs, change quotas of `rows`, point a view elsewhere, and add one. Every answer is read after every step.
-It exits with 0 (held), 1 (broken) or 2 (could not tell). With SABOTAGE=1 a query that waits forgets its last answer, and it must fail.
+A step writes rows, registers and deletes queries, fails a program, mends one by a write, restarts the evaluators, or
+revises the network. A revision may mend programs, change quotas of `rows`, point a view elsewhere, and add one. Every
+answer is read after every step. It exits with 0 (held), 1 (broken) or 2 (could not tell). With SABOTAGE=1 a query that
+waits forgets its last answer, and it must fail.
 """
+
+import json
+import os
+import random
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "bugs"))
-from kit import *
+from harness import wait_for
+from script import Cluster, broken, holds
 
 SEED, STEPS, FLAGS = int(sys.argv[3]), int(sys.argv[4]), sys.argv[5:]
 TENANTS, QUOTAS = [f"t{n}" for n in range(32)], [40, 60, 80, 110, 150]
 OUTPUTS = {"s.f": set(), "p.o": {"p"}, "q.o": {"q"}, "d.o": {"p"}}  # Each with the programs for which it may wait.
-DECLARATIONS = ".decl e, f, g, o(t: symbol, x: number) .decl trigger(program: symbol, x: number) .decl n, tick(x: number)\n"
+DECLARATIONS = (
+    ".decl e, f, g, o(t: symbol, x: number) .decl trigger(program: symbol, x: number) .decl n, tick(x: number)\n"
+)
 dice, problems, counts = random.Random(SEED), [], Counter()
 
 
@@ -39,10 +45,20 @@ class Run:
         network = "[sources.s]\nschema = 's.dl'\n[programs.d]\nrules = ['s.dl', 'd.dl']\ninputs.e = 'p.o'\n"
         files = {"s.dl": DECLARATIONS, "d.dl": ".input e .output o o(t, x + 7) :- e(t, x)."}
         for name, relation in ("p", "e"), ("q", "g"):
-            network += f"[programs.{name}]\nrules = ['s.dl', '{name}.dl']\nmemory = '4MiB'\ninputs = {{ e = 's.{relation}', trigger = 's.trigger' }}\n"
-            files[f"{name}.dl"] = f'.input e, trigger .output o n(0) :- trigger("{name}", {self.triggers[name]}). n(x + 1) :- n(x). o(t, x) :- e(t, x), !n(-1).'
-        network += "".join(f"[views.{name}]\nfrom = '{output}'\ntenant_column = 't'\n" for name, output in self.views.items())
-        return files | {"network.toml": network + "".join(f"[quotas.{name}]\nrows = {rows}\n" for name, rows in self.quotas.items())}
+            network += (
+                f"[programs.{name}]\nrules = ['s.dl', '{name}.dl']\nmemory = '4MiB'\n"
+                f"inputs = {{ e = 's.{relation}', trigger = 's.trigger' }}\n"
+            )
+            files[f"{name}.dl"] = (
+                f'.input e, trigger .output o n(0) :- trigger("{name}", {self.triggers[name]}). n(x + 1) :- n(x). '
+                "o(t, x) :- e(t, x), !n(-1)."
+            )
+        network += "".join(
+            f"[views.{name}]\nfrom = '{output}'\ntenant_column = 't'\n" for name, output in self.views.items()
+        )
+        return files | {
+            "network.toml": network + "".join(f"[quotas.{name}]\nrows = {rows}\n" for name, rows in self.quotas.items())
+        }
 
     def waits(self, query):
         return any(OUTPUTS[self.views[view]] & self.failed for view in query.views)
@@ -50,15 +66,18 @@ class Run:
     def read(self):
         """Returns the counts of the diff of each answer that has changed, and the queries that have ended."""
         position = c.write("s", insert={"tick": [[self.step]]})
-        get = lambda key: c.call(f"tenant:{key[0]}", "GET", f"/v1/queries/{key[1]}/answer?at_least=s:{position}")
+
+        def get(key):
+            return c.call(f"tenant:{key[0]}", "GET", f"/v1/queries/{key[1]}/answer?at_least=s:{position}")
+
         keys, diffs, ended = [key for key, query in self.queries.items() if not self.waits(query)], {}, set()
-        for key, (status, body) in zip(keys, pool.map(get, keys)):
+        for key, (status, body) in zip(keys, pool.map(get, keys), strict=False):
             assert status in (200, 409), (key, status, body)
             if status == 409:
                 ended.add(key)
                 self.delete(key)
                 continue
-            rows, last = {x for x, in body["rows"]}, self.queries[key].answer
+            rows, last = {x for (x,) in body["rows"]}, self.queries[key].answer
             diffs |= {key: (len(rows - last), len(last - rows))} if rows != last else {}
             self.queries[key].answer = rows
         for query in filter(self.waits, self.queries.values() if os.environ.get("SABOTAGE") else []):
@@ -67,10 +86,16 @@ class Run:
 
     def settle(self):
         """Waits for the standby evaluator, which may end queries that the first has not. Returns those."""
-        status = lambda: c.call("operator", "GET", "/v1/status")[1]
+
+        def status():
+            return c.call("operator", "GET", "/v1/status")[1]
+
         cut = status()["cut"]
         assert wait_for(lambda: all((it["cut"] or 0) >= cut for it in status()["nodes"] if it["role"] == "query"), 60)
-        is_ended = lambda key: c.once(f"tenant:{key[0]}", "GET", f"/v1/queries/{key[1]}/answer?stale=ok")[0] == 409
+
+        def is_ended(key):
+            return c.once(f"tenant:{key[0]}", "GET", f"/v1/queries/{key[1]}/answer?stale=ok")[0] == 409
+
         ended = {key for key in self.queries if is_ended(key)}
         for key in ended:
             self.delete(key)
@@ -81,11 +106,20 @@ class Run:
         self.queries.pop(key)
 
     def await_failures(self):
-        failed = lambda: {it["name"] for it in c.call("operator", "GET", "/v1/status")[1]["programs"] if it.get("failure")}
+        def failed():
+            return {it["name"] for it in c.call("operator", "GET", "/v1/status")[1]["programs"] if it.get("failure")}
+
         assert wait_for(lambda: failed() & set(self.triggers) == self.failed, 60), (failed(), self.failed)
 
     def write(self):
-        some = lambda: {relation: [[tenant, x] for tenant in TENANTS for x in dice.sample(range(60), dice.choice([0, 0, 5, 25]))] for relation in "efg"}
+        def some():
+            return {
+                relation: [
+                    [tenant, x] for tenant in TENANTS for x in dice.sample(range(60), dice.choice([0, 0, 5, 25]))
+                ]
+                for relation in "efg"
+            }
+
         c.write("s", delete=some())
         self.read()
         c.write("s", insert=some())
@@ -96,7 +130,11 @@ class Run:
             if len(own) > 3:
                 self.delete(dice.choice(own))
             views = dice.sample(sorted(self.views), dice.choice([1, 1, 2]))
-            c.register(tenant, f"q{self.step}", ".decl a(x: number) .output a " + " ".join(f"a(x) :- {view}(_, x)." for view in views))
+            c.register(
+                tenant,
+                f"q{self.step}",
+                ".decl a(x: number) .output a " + " ".join(f"a(x) :- {view}(_, x)." for view in views),
+            )
             self.queries[tenant, f"q{self.step}"] = Query(views)
 
     def fail_or_mend(self):
@@ -129,27 +167,48 @@ class Run:
         ended |= self.settle()
         foretold = {(it["tenant"], it["query"]): (it["inserts"], it["deletes"]) for it in preview["queries"]}
         listed = {(it["tenant"], it["query"]) for it in preview.get("broken", [])}
-        counts.update(previews=1, diffs=len(diffs), ended=len(ended), resumed=sum(key in waited and not self.waits(it) for key, it in known.items()))
+        counts.update(
+            previews=1,
+            diffs=len(diffs),
+            ended=len(ended),
+            resumed=sum(key in waited and not self.waits(it) for key, it in known.items()),
+        )
         for tenant in TENANTS:
             own = {key: query for key, query in known.items() if key[0] == tenant}
-            rows = lambda without: sum(len(it.answer) for key, it in own.items() if key not in without and not self.waits(it))
-            # One that is only beyond a quota is listed too, if that is lowered or ends another, though it may live until it grows.
+
+            def rows(without):
+                return sum(len(it.answer) for key, it in own.items() if key not in without and not self.waits(it))
+
+            # One that is only beyond a quota is listed too, if that is lowered or ends another, though it may live
+            # until it grows.
             beyond, quota = {key for key in own if key in listed - ended}, self.quotas[tenant]
             is_lowered, lost = quota < before[tenant], ended & set(own)
             lists_too_many = beyond and (rows(ended) <= quota or not (is_lowered or lost))
             lists_too_few = lost - listed or is_lowered and rows(ended | beyond) > quota
             if lists_too_many or lists_too_few or any(diffs.get(key) != foretold.get(key) for key in set(own) - ended):
-                problems.append(f"step {self.step}: {tenant}, whose quota goes from {before[tenant]} to {quota}:" + "".join(
-                    f"\n  {key[1]} of {it.views}, {len(it.answer)} rows{', waited' * (key in waited)}{', waits' * self.waits(it)}: "
-                    f"foretold {foretold.get(key)}{' and listed' * (key in listed)}, {'ended' if key in ended else f'got {diffs.get(key)}'}" for key, it in own.items()))
+                problems.append(
+                    f"step {self.step}: {tenant}, whose quota goes from {before[tenant]} to {quota}:"
+                    + "".join(
+                        f"\n  {key[1]} of {it.views}, {len(it.answer)} "
+                        f"rows{', waited' * (key in waited)}{', waits' * self.waits(it)}: "
+                        f"foretold {foretold.get(key)}{' and listed' * (key in listed)}, "
+                        f"{'ended' if key in ended else f'got {diffs.get(key)}'}"
+                        for key, it in own.items()
+                    )
+                )
                 print(problems[-1])
 
 
 run = Run()
 with Cluster(run.files(), *FLAGS) as c, ThreadPoolExecutor(4) as pool:
     for run.step in range(STEPS):
-        action, = dice.choices([run.write, run.register, run.fail_or_mend, run.revise, run.restart], [6, 6, 6, 8, 0.5])
+        (action,) = dice.choices(
+            [run.write, run.register, run.fail_or_mend, run.revise, run.restart], [6, 6, 6, 8, 0.5]
+        )
         action()
         run.read()
-        print(f"step {run.step}: {action.__name__}; failed {sorted(run.failed)}; {list(run.views.items())[4:]}", flush=True)
+        print(
+            f"step {run.step}: {action.__name__}; failed {sorted(run.failed)}; {list(run.views.items())[4:]}",
+            flush=True,
+        )
 (broken if problems else holds)(f"{len(problems)} differences in {dict(counts)}")

@@ -1,34 +1,66 @@
 #!/usr/bin/env python3
-"""races.py BINARY PORT SEED SECONDS: clients that race for one name, and attempts that arrive long after they were given up.
+"""races.py BINARY PORT SEED SECONDS: clients that race for one name, and attempts that arrive long after they were
+given up.
 
-Three writers share each producer, by `consecutive`. Writes are held up half sent, and fenced by an empty one. Old attempts of `PUT`, `DELETE`
-and acknowledgements come again. Two operators apply revisions at once. Beside the faults of `rig.py`, connections are reset, nodes run out of
-files, their writes are torn by a limit on a file's size, and folders are lost. It needs nft. With `SABOTAGE=1` it must fail.
+Three writers share each producer, by `consecutive`. Writes are held up half sent, and fenced by an empty one. Old
+attempts of `PUT`, `DELETE` and acknowledgements come again. Two operators apply revisions at once. Beside the faults of
+`rig.py`, connections are reset, nodes run out of files, their writes are torn by a limit on a file's size, and folders
+are lost. It needs nft. With `SABOTAGE=1` it must fail.
 """
-import resource
-import socket
 
-from rig import *
+import http.client
+import json
+import os
+import random
+import resource
+import shutil
+import socket
+import sys
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from harness import events, wait_for
+from rig import SABOTAGE, Hosts, Loops, Subscriber, counts, expect, filtered, problems, verdict
+from script import PORT
 
 SECONDS, SHARED = float(sys.argv[4]), ["p0", "p1"]
 FILES = {"s.dl": ".decl reg(name: symbol, stamp: number, pad: symbol)"}
 WRITES = "/v1/sources/s/transactions"
 stamps = iter(range(1, 1 << 60))
-# By stamp, each write that was sent and its outcome. By position, what the log has. By producer, the highest `seq` that anyone has heard of.
+# By stamp, each write that was sent and its outcome. By position, what the log has. By producer, the highest `seq` that
+# anyone has heard of.
 sent, log, heard = {}, {}, Counter()
 producers_read, ghosts, applied, refused = [], [], {}, set()
 
 
 def network(tag):
-    rules = f'.decl reg(name: symbol, stamp: number, pad: symbol) .input reg .decl out(name: symbol, stamp: number) .output out\nout(n, s) :- reg(n, s, _). out("tag", {tag}).'
-    return {f"p{tag}.dl": rules, f"n{tag}.toml": f'[sources.s]\nschema = "s.dl"\nkeys.reg = ["name"]\n[programs.p]\nrules = "p{tag}.dl"\ninputs.reg = "s.reg"\n[views.out]\nfrom = "p.out"\npublic = true\n'}
+    rules = (
+        ".decl reg(name: symbol, stamp: number, pad: symbol) .input reg .decl out(name: symbol, stamp: "
+        f'number) .output out\nout(n, s) :- reg(n, s, _). out("tag", {tag}).'
+    )
+    return {
+        f"p{tag}.dl": rules,
+        f"n{tag}.toml": (
+            f'[sources.s]\nschema = "s.dl"\nkeys.reg = ["name"]\n[programs.p]\nrules = "p{tag}.dl"\n'
+            'inputs.reg = "s.reg"\n[views.out]\nfrom = "p.out"\npublic = true\n'
+        ),
+    }
 
 
 def transaction(producer, seq, dice):
     stamp = next(stamps)
     sent[stamp] = None
     pad = dice.randbytes(dice.choice([0, 0, 0, 100, 20000])).hex()
-    return stamp, {"producer": producer, "seq": seq, "checkpoint": str(stamp), "insert": {"reg": [[producer, stamp, pad]]}}
+    return stamp, {
+        "producer": producer,
+        "seq": seq,
+        "checkpoint": str(stamp),
+        "insert": {"reg": [[producer, stamp, pad]]},
+    }
 
 
 def race(dice):
@@ -53,7 +85,10 @@ def fence(dice):
     heard["fenced"] += 1
     stamp, body = transaction("fenced", heard["fenced"], dice)
     data, url = json.dumps(body).encode(), urlsplit(dice.choice(cluster.urls()))
-    head = f"POST {WRITES} HTTP/1.1\r\nHost: {url.netloc}\r\nOrigin: http://o\r\nAuthorization: Bearer {cluster.token('source:s')}\r\nContent-Type: application/json\r\nContent-Length: {len(data)}\r\n\r\n"
+    head = (
+        f"POST {WRITES} HTTP/1.1\r\nHost: {url.netloc}\r\nOrigin: http://o\r\nAuthorization: "
+        f"Bearer {cluster.token('source:s')}\r\nContent-Type: application/json\r\nContent-Length: {len(data)}\r\n\r\n"
+    )
 
     def stall(seconds):
         with suppress(OSError), socket.create_connection((url.hostname, url.port), timeout=5) as link:
@@ -61,7 +96,9 @@ def fence(dice):
 
     threading.Thread(target=stall, args=(dice.choice([0, 0.02, 0.02, 1]),), daemon=True).start()
     time.sleep(0.02)
-    status, answer = cluster.call("source:s", "POST", WRITES, {"producer": "fenced", "seq": body["seq"]}, patience=200, timeout=3)
+    status, answer = cluster.call(
+        "source:s", "POST", WRITES, {"producer": "fenced", "seq": body["seq"]}, patience=200, timeout=3
+    )
     expect("W3", status in (200, 409), (status, answer))
     sent[stamp] = (409, "fenced") if status == 200 else (200, None)
     counts["fenced" if status == 200 else "overtaken"] += 1
@@ -83,7 +120,10 @@ def tail(dice):
 def owner(tenant):
     """One query that is replaced again and again. What is read must be what the last answered request left."""
     who, path = f"tenant:{tenant}", "/v1/queries/q"
-    call = lambda *request: cluster.call(who, *request, patience=200, timeout=3)
+
+    def call(*request):
+        return cluster.call(who, *request, patience=200, timeout=3)
+
     old_cursors = []
 
     def change(method, text):
@@ -103,7 +143,11 @@ def owner(tenant):
         for _ in range(200):
             with suppress(OSError, http.client.HTTPException):
                 response = cluster.open(who, "GET", "/v1/watch?queries=q&after=acked&progress_ms=10", timeout=4)
-                first = next((event for _, cursor, event in events(response) if cursor), None) if response.status == 200 else None
+                first = (
+                    next((event for _, cursor, event in events(response) if cursor), None)
+                    if response.status == 200
+                    else None
+                )
                 response.close()
                 if first or response.status not in (200, 503):
                     return response.status, first and first["cut"]
@@ -130,7 +174,11 @@ def owner(tenant):
         if old_cursors:
             reply = call("POST", "/v1/acks", {"queries": ["q"], "cursor": dice.choice(old_cursors[-3:])})
             expect("Q17", reply[0] in (204, 410), reply)
-        expect("Q1", (reply := call("GET", "/v1/queries"))[0] == 200 and [query["text"] for query in reply[1]] == [text], reply)
+        expect(
+            "Q1",
+            (reply := call("GET", "/v1/queries"))[0] == 200 and [query["text"] for query in reply[1]] == [text],
+            reply,
+        )
         change("DELETE", None)
         expect("Q2", (reply := call("GET", path + "/answer"))[0] == 404, reply)
         old_cursors.extend(answer["cursor"] for answer in answers)
@@ -171,7 +219,11 @@ def limited(pids, kind, limit):
 
 def other_fault(dice):
     time.sleep(dice.uniform(0.5, 3))
-    kind, seconds, host = dice.choice(["resets", "files", "files", "torn", "torn", "folders", "stop"]), dice.uniform(0.5, 3), dice.randint(1, 3)
+    kind, seconds, host = (
+        dice.choice(["resets", "files", "files", "torn", "torn", "folders", "stop"]),
+        dice.uniform(0.5, 3),
+        dice.randint(1, 3),
+    )
     role = dice.choice(["log", "log", "log", "gateway", "program", "query"])
     pids = cluster.pids(role, dice.choice([host, None]))
     counts["faults"] += 1
@@ -184,8 +236,12 @@ def other_fault(dice):
     elif kind == "torn":
         sizes = [0]
         with suppress(OSError):
-            sizes += [file.stat().st_size for node in cluster.nodes(role, host) for file in Path(node["dir"]).rglob("*")]
-        with limited(pids, resource.RLIMIT_FSIZE, dice.choice([max(sizes), dice.choice(sizes), 0]) + dice.randrange(50000)):
+            sizes += [
+                file.stat().st_size for node in cluster.nodes(role, host) for file in Path(node["dir"]).rglob("*")
+            ]
+        with limited(
+            pids, resource.RLIMIT_FSIZE, dice.choice([max(sizes), dice.choice(sizes), 0]) + dice.randrange(50000)
+        ):
             time.sleep(seconds)
     else:
         with cluster.restarting:
@@ -222,19 +278,38 @@ for position, entry in sorted(log.items()):
     states.append(states[-1] | ({producer: stamp} if stamp else {}))
 for stamp, (status, answer) in sent.items():
     if status == 200:
-        expect("I1b", stamp in positions and answer in (None, {"position": positions[stamp]}), (stamp, answer, positions.get(stamp)))
+        expect(
+            "I1b",
+            stamp in positions and answer in (None, {"position": positions[stamp]}),
+            (stamp, answer, positions.get(stamp)),
+        )
     elif status == 409:
         expect("W3", stamp not in positions, (stamp, answer, positions.get(stamp)))
 for producer, latest in producers_read:
     entry = log[latest["position"]]
-    expect("W9", (entry["producer"], entry["seq"], str(entry["stamp"])) == (producer, latest["seq"], latest["checkpoint"]), (latest, entry))
+    expect(
+        "W9",
+        (entry["producer"], entry["seq"], str(entry["stamp"])) == (producer, latest["seq"], latest["checkpoint"]),
+        (latest, entry),
+    )
 tags = {1: 0} | {change["revision"]: tag for tag, change in applied.items()}
 expect("R1", len(tags) == len(applied) + 1, applied)
 for event, answers in subscriber.states():
     rows = dict(answers["all"])
     tag = rows.pop("tag")
-    expect("I2", len(answers["all"]) == len(rows) + 1 and rows == states[max(0, event["positions"]["s"] - bool(SABOTAGE))], (event, rows))
-    expect("I8a", tags.setdefault(event["revision"], tag) == tag and all((event["cut"] >= change["cut"]) == (event["revision"] >= change["revision"]) for change in applied.values()), event)
+    expect(
+        "I2",
+        len(answers["all"]) == len(rows) + 1 and rows == states[max(0, event["positions"]["s"] - bool(SABOTAGE))],
+        (event, rows),
+    )
+    expect(
+        "I8a",
+        tags.setdefault(event["revision"], tag) == tag
+        and all(
+            (event["cut"] >= change["cut"]) == (event["revision"] >= change["revision"]) for change in applied.values()
+        ),
+        event,
+    )
     expect("R2", tag not in refused, (tag, event))
 expect("R5", len(set(tags.values())) == len(tags), tags)
 counts.update(revisions=len(applied), refusals=len(refused))

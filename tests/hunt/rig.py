@@ -1,13 +1,20 @@
-"""What `feeds.py` and `edges.py` share: the faults of three hosts on loopback addresses, a subscriber that keeps a record, and the verdict."""
+"""What `feeds.py` and `edges.py` share: the faults of three hosts on loopback addresses, a subscriber that keeps a
+record, and the verdict.
+"""
+
+import http.client
+import os
+import random
+import signal
+import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from contextlib import contextmanager, suppress
-from pathlib import Path
 
-sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bugs"))
-from feedkit import *
+from harness import events, wait_for
+from script import Cluster
 
 SEED = int(sys.argv[3])
 SABOTAGE = os.environ.get("SABOTAGE")
@@ -19,7 +26,10 @@ def expect(promise, condition, detail=""):
     if not condition:
         problems.append(promise)
         if problems.count(promise) <= 5:
-            print(f"{time.strftime('%T')} BROKEN {promise}: {str(detail() if callable(detail) else detail)[:900]}", flush=True)
+            print(
+                f"{time.strftime('%T')} BROKEN {promise}: {str(detail() if callable(detail) else detail)[:900]}",
+                flush=True,
+            )
     return condition
 
 
@@ -36,7 +46,12 @@ class Loops:
 
     def __init__(self, *steps, salt=""):
         self.over = threading.Event()
-        self.threads = [threading.Thread(target=self.repeat, args=(step, random.Random(f"{SEED} {n} {step.__name__}{salt}")), daemon=True) for n, step in enumerate(steps)]
+        self.threads = [
+            threading.Thread(
+                target=self.repeat, args=(step, random.Random(f"{SEED} {n} {step.__name__}{salt}")), daemon=True
+            )
+            for n, step in enumerate(steps)
+        ]
 
     def repeat(self, step, dice):
         while not self.over.is_set():
@@ -90,11 +105,20 @@ class Hosts(Cluster):
         return [f"http://127.0.0.{host}:{self.port}" for host in (1, 2, 3)]
 
     def pids(self, role=None, host=None):
-        return [node["pid"] for each in ([host] if host else (1, 2, 3)) for node in self.nodes(role, each) if node.get("pid")]
+        return [
+            node["pid"]
+            for each in ([host] if host else (1, 2, 3))
+            for node in self.nodes(role, each)
+            if node.get("pid")
+        ]
 
     def fault(self, dice):
         time.sleep(dice.uniform(0.5, 3))
-        kind, host, seconds = dice.choice(["kill", "kill", "kill all", "pause", "pause", "host", "all hosts", "partition", "loss"]), dice.randint(1, 3), dice.uniform(0.2, 4)
+        kind, host, seconds = (
+            dice.choice(["kill", "kill", "kill all", "pause", "pause", "host", "all hosts", "partition", "loss"]),
+            dice.randint(1, 3),
+            dice.uniform(0.2, 4),
+        )
         pids = self.pids(dice.choice(["log", "log", "gateway", "program", "query"]))
         counts["faults"] += 1
         if kind.startswith("kill"):
@@ -106,7 +130,10 @@ class Hosts(Cluster):
                 time.sleep(seconds)
         elif kind in ("partition", "loss"):
             some = "numgen random mod 100 < 20 " if kind == "loss" else ""
-            with filtered(f"ip daddr 127.0.0.{host} tcp dport {self.port}-{self.port + 80} {some}drop", f"ip saddr 127.0.0.{host} tcp sport {self.port}-{self.port + 80} {some}drop"):
+            with filtered(
+                f"ip daddr 127.0.0.{host} tcp dport {self.port}-{self.port + 80} {some}drop",
+                f"ip saddr 127.0.0.{host} tcp sport {self.port}-{self.port + 80} {some}drop",
+            ):
                 time.sleep(seconds)
         else:
             with self.restarting:
@@ -117,7 +144,9 @@ class Hosts(Cluster):
                     self.launch(each)
 
     def settle(self):
-        ready = wait_for(lambda: all(self.once(None, "GET", "/readyz", url=url, timeout=5)[0] == 200 for url in self.urls()), 90)
+        ready = wait_for(
+            lambda: all(self.once(None, "GET", "/readyz", url=url, timeout=5)[0] == 200 for url in self.urls()), 90
+        )
         expect("Q20", ready, "a gateway is not ready 90 s after the last fault")
 
 
@@ -130,7 +159,9 @@ class Subscriber:
 
     def follow(self):
         while True:
-            target = f"/v1/watch?progress_ms=200&queries={','.join(self.queries)}" + (f"&after={self.cursor}" if self.cursor else "")
+            target = f"/v1/watch?progress_ms=200&queries={','.join(self.queries)}" + (
+                f"&after={self.cursor}" if self.cursor else ""
+            )
             # A cluster that has ended has no gateway to choose.
             with suppress(OSError, http.client.HTTPException, IndexError):
                 response = self.cluster.open(self.who, "GET", target, timeout=8)
@@ -152,7 +183,11 @@ class Subscriber:
         answers, last = {name: set() for name in self.queries}, None
         for event in list(self.record):
             expect("Q5", not last or event["cut"] > last["cut"], (last, event))
-            expect("B7", not last or all(event["positions"].get(name, n) >= n for name, n in last["positions"].items()), (last, event))
+            expect(
+                "B7",
+                not last or all(event["positions"].get(name, n) >= n for name, n in last["positions"].items()),
+                (last, event),
+            )
             for name, change in event["changes"].items():
                 gone, come = (set(map(tuple, change[side])) for side in ("delete", "insert"))
                 expect("Q6", gone <= answers[name] and not come & answers[name], change)

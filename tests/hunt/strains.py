@@ -1,19 +1,39 @@
 #!/usr/bin/env python3
-"""strains.py BINARY PORT SEED SECONDS CASE: a cluster at one of its limits, under load and faults. It needs root and nft.
+"""strains.py BINARY PORT SEED SECONDS CASE: a cluster at one of its limits, under load and faults. It needs root and
+nft.
 
-CASE is `holds`, `overload`, `full_gateway`, `peak`, `absences`, `strangers` or `verify_full`. With `SABOTAGE=1` the first three must fail.
+CASE is `holds`, `overload`, `full_gateway`, `peak`, `absences`, `strangers` or `verify_full`. With `SABOTAGE=1` the
+first three must fail.
 """
-import re
 
-from rig import *
+import http.client
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from harness import Feed, Postgres, network, rows, wait_for
+from rig import SABOTAGE, Hosts, Loops, Subscriber, counts, expect, paused, verdict
+from script import BINARY, PORT, Cluster, unclear
 
 SECONDS, ITEMS = float(sys.argv[4]), ".decl a(n: number) .output a a(n) :- item(n)."
 
 
 def numbers(rules, keys=""):
     """A source of numbers, and a program that passes them on to the view `item`."""
-    return {"s.dl": ".decl n(n: number)", "p.dl": f".decl n, item(n: number) .input n .output item {rules}",
-            "network.toml": f'[sources.s]\nschema = "s.dl"\n[programs.p]\nrules = "p.dl"\ninputs.n = "s.n"\n{keys}\n[views.item]\nfrom = "p.item"\npublic = true\n'}
+    return {
+        "s.dl": ".decl n(n: number)",
+        "p.dl": f".decl n, item(n: number) .input n .output item {rules}",
+        "network.toml": (
+            f'[sources.s]\nschema = "s.dl"\n[programs.p]\nrules = "p.dl"\ninputs.n = "s.n"\n{keys}\n[views.item]\n'
+            'from = "p.item"\npublic = true\n'
+        ),
+    }
 
 
 class Counting:
@@ -25,7 +45,10 @@ class Counting:
     def write(self, _):
         n = self.position + 1
         body = {"producer": "p", "seq": n, "insert": {"n": [[n]]}, "delete": {"n": [[n - 10]]}}
-        while (outcome := self.cluster.once("source:s", "POST", "/v1/sources/s/transactions", body, timeout=3))[0] in (None, 503):
+        while (outcome := self.cluster.once("source:s", "POST", "/v1/sources/s/transactions", body, timeout=3))[0] in (
+            None,
+            503,
+        ):
             outcome[0] and counts.update([f"503 {outcome[1].get('limit')}"])
             time.sleep(0.1)
         expect("W1", outcome == (200, {"position": n}), outcome) or os._exit(1)
@@ -41,10 +64,15 @@ class Counting:
 
 
 def holds():
-    """Three producers of each of three sources write in parts, and follow each other's writes, held ones too. Backups are taken meanwhile."""
+    """Three producers of each of three sources write in parts, and follow each other's writes, held ones too. Backups
+    are taken meanwhile.
+    """
     sources, logs, cuts = ["a", "b", "c"], {name: {} for name in "abc"}, []
-    files = {"s.dl": ".decl r(source: symbol, k: number, v: number)",
-             "network.toml": "".join(f'[sources.{name}]\nschema = "s.dl"\nkeys.r = ["k"]\n' for name in sources) + '[views.r]\nfrom = "*.r"\n'}
+    files = {
+        "s.dl": ".decl r(source: symbol, k: number, v: number)",
+        "network.toml": "".join(f'[sources.{name}]\nschema = "s.dl"\nkeys.r = ["k"]\n' for name in sources)
+        + '[views.r]\nfrom = "*.r"\n',
+    }
     query = ".decl a(source: symbol, k: number, v: number) .output a a(s, k, v) :- r(s, k, v)."
 
     def producer(source, name):
@@ -54,15 +82,28 @@ def holds():
             nonlocal seq
             for left in reversed(range(dice.choice([1, 1, 1, 2, 4]))):
                 seq, other = seq + 1, dice.choice(sorted(set(sources) - {source}))
-                body = {"producer": name, "seq": seq, "continued": left > 0, "insert": {"r": [[source, dice.randrange(20), seq]]}, "delete": {"r": [[None, dice.randrange(20), None]]}}
+                body = {
+                    "producer": name,
+                    "seq": seq,
+                    "continued": left > 0,
+                    "insert": {"r": [[source, dice.randrange(20), seq]]},
+                    "delete": {"r": [[None, dice.randrange(20), None]]},
+                }
                 body |= {"clear": ["r"]} if dice.random() < 0.03 else {}
                 body |= {"follows": {other: max(list(logs[other]), default=0)}} if dice.random() < 0.08 else {}
-                send = lambda: cluster.call(f"source:{source}", "POST", f"/v1/sources/{source}/transactions", body, patience=300, timeout=35)
+
+                def send():
+                    return cluster.call(
+                        f"source:{source}", "POST", f"/v1/sources/{source}/transactions", body, patience=300, timeout=35
+                    )
+
                 if (outcome := send())[0] == 409 and outcome[1]["code"] == "deadlock":
                     counts["deadlocks"] += 1
                     del body["follows"]
                     outcome = send()
-                expect("W10", outcome[0] == 200 and outcome[1]["position"] not in logs[source], (source, body, outcome)) or os._exit(1)
+                expect(
+                    "W10", outcome[0] == 200 and outcome[1]["position"] not in logs[source], (source, body, outcome)
+                ) or os._exit(1)
                 logs[source][outcome[1]["position"]] = body
                 time.sleep(dice.uniform(0, 0.03))
             time.sleep(dice.uniform(0, 0.2))
@@ -88,16 +129,33 @@ def holds():
         subscriber = Subscriber(cluster, "operator", "q")
         with Loops(back_up, *(producer(source, f"p{n}") for source in sources for n in range(3))), Loops(cluster.fault):
             time.sleep(SECONDS)
-        expect("B3", all(subscriber.reaches(source, len(logs[source])) for source in sources), "a subscriber has not caught up")
+        expect(
+            "B3",
+            all(subscriber.reaches(source, len(logs[source])) for source in sources),
+            "a subscriber has not caught up",
+        )
         prefixes = {source: [({}, set(), {})] for source in sources}
         for source in sources:
             counts["writes"] += len(logs[source])
             expect("W1", sorted(logs[source]) == list(range(1, len(logs[source]) + 1)), source)
             for _, body in sorted(logs[source].items()):
-                (state, holders, needs), [row], [(_, gone, _)] = prefixes[source][-1], body["insert"]["r"], body["delete"]["r"]
-                state = {key: old for key, old in state.items() if key != gone and "clear" not in body} | {row[1]: tuple(row)}
+                (state, holders, needs), [row], [(_, gone, _)] = (
+                    prefixes[source][-1],
+                    body["insert"]["r"],
+                    body["delete"]["r"],
+                )
+                state = {key: old for key, old in state.items() if key != gone and "clear" not in body} | {
+                    row[1]: tuple(row)
+                }
                 holders = holders | {body["producer"]} if body["continued"] else holders - {body["producer"]}
-                prefixes[source].append((state, holders, needs | {other: max(end, needs.get(other, 0)) for other, end in body.get("follows", {}).items()}))
+                prefixes[source].append(
+                    (
+                        state,
+                        holders,
+                        needs
+                        | {other: max(end, needs.get(other, 0)) for other, end in body.get("follows", {}).items()},
+                    )
+                )
         for event, answers in subscriber.states():
             counts["events"] += 1
             judge("I2", event["positions"], answers["q"])
@@ -108,8 +166,22 @@ def holds():
                 answer = restored.call("operator", "GET", "/v1/queries/q/answer")[1]
                 judge("H9", answer["positions"], set(map(tuple, answer["rows"])))
                 for source, name in [(source, f"p{n}") for source in sources for n in range(3)]:
-                    seq = max((body["seq"] for at, body in logs[source].items() if at <= answer["positions"][source] and body["producer"] == name), default=None)
-                    expect("H9", (latest := restored.call("operator", "GET", f"/v1/sources/{source}/producers/{name}"))[1].get("seq") == seq, (seq, latest))
+                    seq = max(
+                        (
+                            body["seq"]
+                            for at, body in logs[source].items()
+                            if at <= answer["positions"][source] and body["producer"] == name
+                        ),
+                        default=None,
+                    )
+                    expect(
+                        "H9",
+                        (latest := restored.call("operator", "GET", f"/v1/sources/{source}/producers/{name}"))[1].get(
+                            "seq"
+                        )
+                        == seq,
+                        (seq, latest),
+                    )
 
 
 def overload():
@@ -122,18 +194,29 @@ def overload():
             with Loops(cluster.fault):
                 time.sleep(SECONDS)
         writer.judge(subscriber)
-        expect("H16", wait_for(lambda: "\ncutwater_overloaded 0" in cluster.once("monitor", "GET", "/metrics")[1], 60), "it does not recover")
+        expect(
+            "H16",
+            wait_for(lambda: "\ncutwater_overloaded 0" in cluster.once("monitor", "GET", "/metrics")[1], 60),
+            "it does not recover",
+        )
 
 
 def full_gateway():
-    """While newcomers keep a gateway full, and all other nodes are killed in turn, it keeps its connections, and its streams stay right."""
+    """While newcomers keep a gateway full, and all other nodes are killed in turn, it keeps its connections, and its
+    streams stay right.
+    """
     cluster = Hosts(numbers("item(x) :- n(x)."))
-    (limited := cluster.folder / "limited").write_text(f'#!/bin/sh\nulimit -n 700\nexec "{BINARY}" "$@"\n'), limited.chmod(0o755)
+    (
+        (limited := cluster.folder / "limited").write_text(f'#!/bin/sh\nulimit -n 700\nexec "{BINARY}" "$@"\n'),
+        limited.chmod(0o755),
+    )
     cluster.binary = str(limited)
 
     def ask(connection):
         with suppress(OSError, http.client.HTTPException):
-            connection.request("GET", "/v1/gateways", headers={"Authorization": "Bearer " + cluster.token("tenant:other")})
+            connection.request(
+                "GET", "/v1/gateways", headers={"Authorization": "Bearer " + cluster.token("tenant:other")}
+            )
             return connection.getresponse().read()
 
     def knock(_):
@@ -152,47 +235,82 @@ def full_gateway():
 
     with cluster:
         cluster.register("t", "q", ITEMS)
-        subscriber, writer, [gateway] = Subscriber(cluster, "tenant:t", "q"), Counting(cluster, 0.02), cluster.pids("gateway", 1)
+        subscriber, writer, [gateway] = (
+            Subscriber(cluster, "tenant:t", "q"),
+            Counting(cluster, 0.02),
+            cluster.pids("gateway", 1),
+        )
         connect, kept = lambda: http.client.HTTPConnection("127.0.0.1", PORT, timeout=10), []
         while ask(connection := connect()):
             kept.append(connection)
         with Loops(writer.write), Loops(knock, keep, kill):
             time.sleep(SECONDS)
-        expect("I6e", cluster.pids("gateway", 1) == [gateway] and counts["newcomers refused"], "the gateway has ended, or was never full")
+        expect(
+            "I6e",
+            cluster.pids("gateway", 1) == [gateway] and counts["newcomers refused"],
+            "the gateway has ended, or was never full",
+        )
         counts["connections"] = len(kept)
         writer.judge(subscriber)
 
 
 def peak():
     """A program that holds most of its `memory` runs away. It may count as much again within the step."""
-    rules = ".decl far(n: number, m: number) far(x, i) :- n(x), i = range(0, x). item(x) :- n(x), x = count : { far(x, m), far(x, m + 0) }."
+    rules = (
+        ".decl far(n: number, m: number) far(x, i) :- n(x), i = range(0, x). item(x) :- n(x), x = count : { far(x, m), "
+        "far(x, m + 0) }."
+    )
     with Cluster(numbers(rules, 'memory = "200MiB"')) as cluster:
         cluster.register("t", "q", ITEMS)
-        subscriber, metrics = Subscriber(cluster, "tenant:t", "q"), lambda: cluster.once("monitor", "GET", "/metrics")[1]
-        held, size = lambda: max(float(n) for n in re.findall(r"^cutwater_program_memory_bytes\S* (\S+)", metrics(), re.M)) / 2**20, 200000
+        subscriber, metrics = (
+            Subscriber(cluster, "tenant:t", "q"),
+            lambda: cluster.once("monitor", "GET", "/metrics")[1],
+        )
+        held, size = (
+            lambda: (
+                max(float(n) for n in re.findall(r"^cutwater_program_memory_bytes\S* (\S+)", metrics(), re.M)) / 2**20
+            ),
+            200000,
+        )
         while held() < 130:
             subscriber.reaches("s", cluster.write("s", insert={"n": [[size := size + 1]]})), time.sleep(2)
         counts["MiB before"], pids = int(held()), [node["pid"] for node in cluster.nodes("program")]
         cluster.write("s", insert={"n": [[10**10]]})
         expect("I9a", wait_for(lambda: "\ncutwater_failed_programs 1" in metrics(), 120, 1), "the program is not named")
         time.sleep(SECONDS)
-        expect("I9c", subscriber.reaches("s", cluster.write("s", delete={"n": [[10**10]]})), "the subscriber does not go on")
-        counts["MiB at the peak"] = most = max(int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10 for pid in pids)
+        expect(
+            "I9c",
+            subscriber.reaches("s", cluster.write("s", delete={"n": [[10**10]]})),
+            "the subscriber does not go on",
+        )
+        counts["MiB at the peak"] = most = max(
+            int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10 for pid in pids
+        )
         expect("H22", most <= 2 * 200 + 50, most)
 
 
 def absences():
-    """Two of six hosts die, and nothing may move until one is back. A drained host gets no nodes until it joins with an empty folder."""
+    """Two of six hosts die, and nothing may move until one is back. A drained host gets no nodes until it joins with an
+    empty folder.
+    """
+
     def with_programs(count):
         files = numbers("item(x) :- n(x).")
-        return files | {"network.toml": files["network.toml"] + "".join(f'[programs.p{n}]\nrules = "p.dl"\ninputs.n = "s.n"\n' for n in range(count))}
+        return files | {
+            "network.toml": files["network.toml"]
+            + "".join(f'[programs.p{n}]\nrules = "p.dl"\ninputs.n = "s.n"\n' for n in range(count))
+        }
 
     def apply(count):
         cluster.define(with_programs(count))
         expect("R1", cluster.cli("apply", cluster.folder / "network.toml").returncode == 0)
 
     def on(*hosts):
-        return {node["name"] for node in cluster.call("operator", "GET", "/v1/status")[1]["nodes"] if node["host"] in [f"127.0.0.{n}" for n in hosts]}
+        return {
+            node["name"]
+            for node in cluster.call("operator", "GET", "/v1/status")[1]["nodes"]
+            if node["host"] in [f"127.0.0.{n}" for n in hosts]
+        }
 
     with Hosts(with_programs(0), "--move-after", "3s") as cluster:
         cluster.register("t", "q", ITEMS)
@@ -209,8 +327,15 @@ def absences():
             expect("H21", on(5, 6) == before, lambda: f"of {before}, {on(5, 6)} are left")
             with paused(*cluster.pids("gateway")):
                 cluster.launch(5, join=True)
-                is_running = lambda node: node.get("pid") and Path(f"/proc/{node['pid']}").exists()
-                expect("H21", wait_for(lambda: any(map(is_running, cluster.nodes(host=5))), 30), "a joined host does not start without a gateway")
+
+                def is_running(node):
+                    return node.get("pid") and Path(f"/proc/{node['pid']}").exists()
+
+                expect(
+                    "H21",
+                    wait_for(lambda: any(map(is_running, cluster.nodes(host=5))), 30),
+                    "a joined host does not start without a gateway",
+                )
             expect("H5", wait_for(lambda: not on(6), 90), "nodes stay on a single dead host")
             cluster.launch(6, join=True)
             expect("H4", cluster.cli("drain", "127.0.0.4").returncode == 0 and not on(4))
@@ -222,7 +347,9 @@ def absences():
 
 
 def strangers():
-    """A host comes back with another secret, or empty with another network or placement. It serves nothing, and the others go on. Then the local links are looked at."""
+    """A host comes back with another secret, or empty with another network or placement. It serves nothing, and the
+    others go on. Then the local links are looked at.
+    """
     with Hosts(files := numbers("item(x) :- n(x).")) as cluster:
         cluster.register("t", "q", ITEMS)
         subscriber, writer, own = Subscriber(cluster, "tenant:t", "q"), Counting(cluster, 0.02), cluster.secret
@@ -232,7 +359,9 @@ def strangers():
             for kind in ("secret", "network", "placement"):
                 time.sleep(5), cluster.crash(3)
                 shutil.move(cluster.data(3), kept := cluster.folder / "kept")
-                cluster.define({"secret": {"secret": "x" * 64}, "network": numbers("item(x + 1) :- n(x)."), "placement": {}}[kind])
+                cluster.define(
+                    {"secret": {"secret": "x" * 64}, "network": numbers("item(x + 1) :- n(x)."), "placement": {}}[kind]
+                )
                 cluster.launch(3, *["--replicas", 3] * (kind == "placement"))
                 began, before = time.time(), writer.position
                 while time.time() < began + SECONDS:
@@ -243,24 +372,40 @@ def strangers():
                 shutil.rmtree(cluster.data(3)), shutil.move(kept, cluster.data(3)), cluster.launch(3)
         writer.judge(subscriber)
         cluster.folder.chmod(0o755)
-        for path in {line.split()[7] for line in Path("/proc/net/unix").read_text().splitlines()[1:] if len(line.split()) > 7}:
+        for path in {
+            line.split()[7] for line in Path("/proc/net/unix").read_text().splitlines()[1:] if len(line.split()) > 7
+        }:
             visit = subprocess.run(["test", "-w", path], user="nobody")
             expect("S8", not path.startswith("@") and visit.returncode, f"another user can reach {path}")
 
 
 def verify_full():
-    """A feed that is told to verify reads nothing from a server without TLS, of another authority or of another name. Nor does it when it connects again."""
-    with Cluster(network("r(id: number, v: number)")) as cluster, Postgres() as postgres:
+    """A feed that is told to verify reads nothing from a server without TLS, of another authority or of another name.
+    Nor does it when it connects again.
+    """
+    with Cluster(network("r(id: number, v: number)")) as cluster, Postgres(port=PORT + 90) as postgres:
         postgres.sql("CREATE TABLE r (id int PRIMARY KEY, v int)")
-        openssl = lambda words: postgres.as_owner("openssl", *f"req -x509 -nodes -newkey rsa:2048 {words}".split())
+
+        def openssl(words):
+            return postgres.as_owner("openssl", *f"req -x509 -nodes -newkey rsa:2048 {words}".split())
+
         for name in ("ours", "theirs"):
             openssl(f"-subj /CN={name} -keyout {name}.key -out {name}.crt")
-        for name, authority, address in [("good", "ours", "127.0.0.1"), ("foreign", "theirs", "127.0.0.1"), ("misnamed", "ours", "127.0.0.9")]:
-            openssl(f"-subj /CN=db -CA {authority}.crt -CAkey {authority}.key -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{address} -keyout {name}.key -out {name}.crt")
+        for name, authority, address in [
+            ("good", "ours", "127.0.0.1"),
+            ("foreign", "theirs", "127.0.0.1"),
+            ("misnamed", "ours", "127.0.0.9"),
+        ]:
+            openssl(
+                f"-subj /CN=db -CA {authority}.crt -CAkey {authority}.key -addext basicConstraints=CA:FALSE "
+                f"-addext subjectAltName=IP:{address} -keyout {name}.key -out {name}.crt"
+            )
 
         def serve(name):
             postgres.stop(signal.SIGQUIT)
-            postgres.settings = ["ssl=on", f"ssl_cert_file=../{name}.crt", f"ssl_key_file=../{name}.key"] if name else []
+            postgres.settings = (
+                ["ssl=on", f"ssl_cert_file=../{name}.crt", f"ssl_key_file=../{name}.key"] if name else []
+            )
             postgres.start()
             postgres.sql(f"INSERT INTO r VALUES ({len(postgres.sql('TABLE r'))}, 0)")
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""How each formatN.tar.gz was made: make.py BINARY. That was a build of commit 0eeeddd for format 3, and of 3f52bfe for 4.
+"""How each formatN.tar.gz was made: make.py BINARY. That was a build of commit 0eeeddd for format 3, and of 3f52bfe for
+4.
 
 An archive holds `data`, the folder as that build left it, and `served.json`, what it answered just before it stopped.
 The first run has a short retention, so that the logs are compacted and an answer is saved. The second leaves a tail.
