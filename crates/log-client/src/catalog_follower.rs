@@ -125,10 +125,10 @@ impl CatalogFollower {
     pub fn heartbeat(&mut self, io: &mut dyn Io, host: &str, processes: usize, report: &HostReport) -> Instant {
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + INTERVAL;
-            let heartbeat = FromSupervisor::Heartbeat { host: host.to_owned(), processes };
+            let heartbeat = FromSupervisor::Heartbeat { host: host.to_owned(), processes, report: report.clone() };
             for link in self.links() {
                 if io.unsent(link) == 0 {
-                    io.send(link, &(&heartbeat, report));
+                    io.send(link, &heartbeat);
                 }
             }
         }
@@ -140,7 +140,7 @@ impl CatalogFollower {
     }
 
     fn send_follow(&self, io: &mut dyn Io, link: Link) {
-        io.send(link, &(FromSupervisor::Follow(self.follow), self.cluster));
+        io.send(link, &FromSupervisor::Follow(self.follow, self.cluster));
     }
 
     /// The cluster that two replicas have named.

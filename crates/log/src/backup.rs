@@ -23,7 +23,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    machine::{Begins, CutEntry, Effects, Head, State, StateMachine, encode_entry},
+    machine::{Begins, CutEntry, Effects, Head, LogEntry, State, StateMachine, encode_entry},
     startup::name,
     storage::{LogFiles, Snapshot, decode_state, encode_state},
 };
@@ -34,8 +34,7 @@ const RECORD_BYTES: usize = cutwater_runtime::mib(256);
 /// A state as a backup has it: a snapshot's value, and then a checksum. That covers the whole way from the log's leader,
 /// also if there was more than one.
 pub(crate) fn encode(format: u32, state: &State) -> Bytes {
-    let (format, stored) = state.stored(format);
-    let (mut bytes, _) = encode_state(format, &stored);
+    let (mut bytes, _) = encode_state(format, state);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
@@ -83,10 +82,9 @@ impl<R: Read> Backup<R> {
     /// [`Catalog::restore`].
     pub fn restore(mut self, catalog: &Catalog, disks_of: impl Fn(Publisher) -> Vec<Arc<dyn Disk>>) -> io::Result<()> {
         let write = |log, state: &State| {
-            let (format, stored) = state.stored(catalog.format);
             disks_of(log).into_iter().filter(|_| state.head.end.index > 0).try_for_each(|disk| {
                 Snapshot::create(&LogFiles { disk, log: name(catalog, log) }, state.head.end.index, 0)?
-                    .write(format, &stored)
+                    .write(catalog.format, state)
             })
         };
         let (mut cuts, unsaved) = self.read_rest(write)?;
@@ -156,7 +154,7 @@ fn state_of(bytes: Vec<u8>) -> io::Result<State> {
 }
 
 /// Applies one more entry, as if its last leader had.
-fn append(state: &mut State, entry: &impl Serialize) {
+fn append(state: &mut State, entry: &impl LogEntry) {
     let end = EntryId { index: state.head.end.index + 1, ..state.head.end };
     state.apply(end, &encode_entry(entry), &mut Effects::default());
 }

@@ -84,16 +84,14 @@ impl Supervisors {
             self.introduced.remove(&link);
             return Ok(());
         };
-        let (message, rest) = postcard::take_from_bytes(&message).map_err(Fatal::malformed::<FromSupervisor>)?;
-        match (message, cutter) {
-            (FromSupervisor::Follow(follow), _) => {
-                let first = || Introduction { wants_cluster: !rest.is_empty(), ..Introduction::default() };
-                self.introduced.entry(link).or_insert_with(first).cluster =
-                    if rest.is_empty() { None } else { decode(rest)? };
+        match (decode(&message)?, cutter) {
+            (FromSupervisor::Follow(follow, cluster), _) => {
+                let first = || Introduction { wants_cluster: true, ..Introduction::default() };
+                self.introduced.entry(link).or_insert_with(first).cluster = cluster;
                 self.waiting.insert(link, follow);
             }
-            (FromSupervisor::Heartbeat { host, processes }, Some(cutter)) => {
-                cutter.on_heartbeat(now, &host, processes, (!rest.is_empty()).then(|| decode(rest)).transpose()?);
+            (FromSupervisor::Heartbeat { host, processes, report }, Some(cutter)) => {
+                cutter.on_heartbeat(now, &host, processes, Some(report));
             }
             (FromSupervisor::Catalog(first), _) if first.tag.version == 0 && self.first.is_none() => {
                 self.first = Catalog::decode(&first.bytes, Some(own)).ok().filter(|first| first.cluster == own.cluster);

@@ -9,11 +9,9 @@
 //! restart without it. They may not have applied that catalog, though some supervisor has acted on it. So a replica that stays
 //! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on.
 //!
-//! No catalog goes from one cluster to another. After each `Follow`, in its frame, a supervisor names the [`ClusterId`] of its
+//! No catalog goes from one cluster to another. With each `Follow`, a supervisor names the [`ClusterId`] of its
 //! catalog, or `None`, and only one of the replica's own cluster is asked for it. A replica tells such a supervisor its own id, ahead
-//! of any catalog. A build before format 7 reads no further than the `Follow`, names no id, and is told none.
-//!
-//! In the same way a [`HostReport`] follows each heartbeat, which a build before format 8 neither sends nor reads.
+//! of any catalog.
 
 use bytes::Bytes;
 use cutwater_runtime::{Build, Incarnation, NodeId};
@@ -42,7 +40,7 @@ impl CatalogTag {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromSupervisor {
     /// It wants any other catalog than the one that it has.
-    Follow(Follow),
+    Follow(Follow, Option<ClusterId>),
     /// Its catalog, which was asked for.
     Catalog(StoredCatalog),
     /// Once a second, so that the cut log knows which hosts could start a node.
@@ -51,6 +49,8 @@ pub enum FromSupervisor {
         host: String,
         /// How many processes it has.
         processes: usize,
+        /// How it is.
+        report: HostReport,
     },
 }
 

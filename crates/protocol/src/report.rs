@@ -57,7 +57,7 @@ pub struct Report {
     pub counters: Vec<(String, u64)>,
 }
 
-/// A program has outgrown its memory, or its limit of work.
+/// A program could not evaluate a cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
     /// The epoch of its cut.
@@ -66,19 +66,33 @@ pub struct Failure {
     pub cut: Cut,
     /// The name of its largest relation, or of that on which it was working.
     pub relation: String,
-    /// How much memory that had taken, or [`Failure::WORK`].
-    pub bytes: u64,
+    /// What went wrong there.
+    pub cause: Cause,
     /// Its program's `memory`, unless the process has a lower limit of its own.
     pub memory: u64,
 }
 
-impl Failure {
-    /// In place of its bytes, says that the cut took too much work. Every format has room for that.
-    pub const WORK: u64 = u64::MAX;
+/// Why a program has failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It has outgrown its memory.
+    Memory {
+        /// How much the relation had taken.
+        bytes: u64,
+    },
+    /// The cut took too much work.
+    Work,
+    /// A rule has no result, as when a sum overflows.
+    Error {
+        /// What is wrong, and in which rule.
+        message: String,
+    },
+}
 
-    /// Whether the cut took too much work, and not too much memory.
+impl Failure {
+    /// Whether the cut took too much work.
     pub fn is_of_work(&self) -> bool {
-        self.bytes == Failure::WORK
+        self.cause == Cause::Work
     }
 }
 

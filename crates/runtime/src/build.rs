@@ -36,6 +36,11 @@ impl Formats {
     pub fn contains(self, format: u32) -> bool {
         (self.min..=self.max).contains(&format)
     }
+
+    /// Whether some format is among both.
+    pub fn overlaps(self, other: Formats) -> bool {
+        self.min.max(other.min) <= self.max.min(other.max)
+    }
 }
 
 impl std::fmt::Display for Formats {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::{Address, Build, Disk, Fatal, Incarnation, Instant};
 
@@ -71,7 +71,7 @@ pub struct Link {
 /// What happened on a link.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A message arrived; see [`decode`].
+    /// A message arrived; see [`decode`](crate::decode).
     Received(Bytes),
     /// The link failed to open, broke, or was closed by the peer. Nothing follows.
     Closed,
@@ -167,17 +167,17 @@ pub trait Io {
 }
 
 impl dyn Io + '_ {
-    /// Encodes and queues a message.
+    /// Queues a message with tagged fields, for [`decode`](crate::decode).
     pub fn send(&mut self, link: Link, message: &impl Serialize) {
+        self.send_bytes(link, &crate::encode(message));
+    }
+
+    /// Queues a message of the kind that carries rows, for [`decode_positional`](crate::decode_positional).
+    pub fn send_positional(&mut self, link: Link, message: &impl Serialize) {
         // Most messages are small, and spare the allocator.
         match postcard::to_slice(message, &mut [0; SMALL_MESSAGE_BYTES]) {
             Ok(bytes) => self.send_bytes(link, bytes),
             Err(_) => self.send_bytes(link, &postcard::to_stdvec(message).expect("every message can be encoded")),
         }
     }
-}
-
-/// Reads what `Io::send` or [`record::put_value`](crate::record::put_value) wrote.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Fatal> {
-    postcard::from_bytes(bytes).map_err(Fatal::malformed::<T>)
 }

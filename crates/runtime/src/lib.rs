@@ -6,6 +6,7 @@
 mod address;
 mod build;
 mod disk;
+mod encoding;
 pub mod failover;
 mod fatal;
 mod io;
@@ -25,8 +26,9 @@ mod time;
 pub use address::{Address, AddressBook, Incarnation};
 pub use build::{Build, Formats};
 pub use disk::{Disk, File, is_media_error};
+pub use encoding::{decode, decode_next, decode_positional, encode, encode_into, encode_unnamed_into};
 pub use fatal::Fatal;
-pub use io::{Event, Io, Link, NodeId, Role, Service, decode};
+pub use io::{Event, Io, Link, NodeId, Role, Service};
 pub use job::Job;
 pub use reconnect::ReconnectingLink;
 pub use secrets::Secrets;

@@ -50,7 +50,7 @@ pub fn put(out: &mut Vec<u8>, payload: &[u8]) {
     out.extend_from_slice(payload);
 }
 
-/// Appends a record that [`decode`](crate::decode) turns back into the value.
+/// Appends a record that [`decode_positional`](crate::decode_positional) turns back into the value.
 pub fn put_value(out: &mut Vec<u8>, value: &impl Serialize) {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);

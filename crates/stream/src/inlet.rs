@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::Partition;
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode_positional};
 use cutwater_topology::{Layout, Publisher};
 use serde::{Deserialize, Serialize};
 
@@ -270,7 +270,7 @@ impl Inlet {
             self.followers[input].on_closed(io.now(), copy);
             return Ok(());
         };
-        let frame: Frame = decode(&message)?;
+        let frame: Frame = decode_positional(&message)?;
         let weight = frame.weight();
         let mid_cut = !matches!(frame, Frame::Progress { .. });
         match frame {

@@ -161,7 +161,10 @@ impl Outlet {
                 }
             }
             Request::Probe(publisher) => {
-                io.send(link, &Frame::Extent(self.offers.get(&publisher).and_then(|offer| offer.stream.extent())));
+                io.send_positional(
+                    link,
+                    &Frame::Extent(self.offers.get(&publisher).and_then(|offer| offer.stream.extent())),
+                );
             }
         }
         Ok(())
@@ -341,19 +344,19 @@ impl Reader {
     fn send_lineage(&mut self, io: &mut dyn Io, link: Link, content: &Content) {
         if self.lineage.as_ref() != Some(&content.lineage) {
             self.lineage = Some(content.lineage.clone());
-            io.send(link, &Frame::Lineage(content.extent.epoch, content.lineage.clone()));
+            io.send_positional(link, &Frame::Lineage(content.extent.epoch, content.lineage.clone()));
         }
     }
 
     fn send_gone(&mut self, io: &mut dyn Io, link: Link) -> Next {
-        io.send(link, &Frame::Gone);
+        io.send_positional(link, &Frame::Gone);
         Next::Nothing
     }
 
     fn send(&mut self, io: &mut dyn Io, link: Link, frame: Frame) {
         self.credit -= frame.weight() as isize;
         self.served = io.now();
-        io.send(link, &frame);
+        io.send_positional(link, &frame);
     }
 }
 
@@ -388,7 +391,7 @@ mod tests {
             };
             for _ in 0..READERS {
                 let link = io.connect(reader, Service::Stream);
-                outlet.handle(io, link, Event::Received(postcard::to_allocvec(&request).unwrap().into())).unwrap();
+                outlet.handle(io, link, Event::Received(cutwater_runtime::encode(&request).into())).unwrap();
             }
             let served =
                 |outlet: &Outlet| outlet.offers[&Publisher::Cuts].readers.values().filter(|r| r.credit <= 0).count();

@@ -11,10 +11,10 @@ use anyhow::{Context, Result};
 use cutwater_log_client::{CatalogFollower, HostLogs};
 use cutwater_protocol::catalog::{CatalogTag, HostReport, StoredCatalog};
 use cutwater_runtime::{
-    Address, Build, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
+    Address, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{ANY_CLUSTER, Config, FileDisk, Process},
 };
-use cutwater_topology::{Catalog, NodeKind};
+use cutwater_topology::{Catalog, FORMAT, NodeKind, this_build};
 
 use super::calls::Calls;
 use crate::{data_dir::DataDir, saver::Saver};
@@ -115,8 +115,7 @@ pub fn config(data: &DataDir, host: &str, secrets: Secrets, catalog: &Catalog) -
     let (me, mut addresses) = (NodeId::SUPERVISOR, catalog.layout.addresses());
     addresses.learn(me, &Address { host: host.to_owned(), ..Address::default() });
     let (dir, sockets) = (data.0.clone(), data.sockets());
-    // Any build may follow the catalog, in any format.
-    let (fingerprint, build, format) = (ANY_CLUSTER, Build::default(), 0);
+    let (fingerprint, build, format) = (ANY_CLUSTER, this_build(FORMAT), FORMAT);
     Config { me, addresses, listen: false, secrets, fingerprint, build, format, dir, sockets }
 }
 

@@ -22,7 +22,10 @@
 use std::time::Duration;
 
 use cutwater_engine::{Cause, Exhausted, Patience};
-use cutwater_protocol::{Cut, Epoch, GapNotice, Gaps, report::Failure};
+use cutwater_protocol::{
+    Cut, Epoch, GapNotice, Gaps,
+    report::{self, Failure},
+};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_stream::{Inlet, Stream};
 
@@ -193,12 +196,12 @@ impl ProgramNode {
             self.cut = Some(cut);
         }
         let memory = self.setup.program.memory;
-        let bytes = match cause {
-            Cause::Memory { bytes } => bytes,
-            Cause::Work => Failure::WORK,
-            Cause::Error { .. } => 0,
+        let cause = match cause {
+            Cause::Memory { bytes } => report::Cause::Memory { bytes },
+            Cause::Work => report::Cause::Work,
+            Cause::Error { message } => report::Cause::Error { message },
         };
-        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, bytes, memory };
+        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory };
         self.runner = self.setup.runner();
         self.state = State::Failed { after_gap, failure, tried: cut, is_sure, is_final };
         self.reporter.expedite();

@@ -401,7 +401,7 @@ mod tests {
     use cutwater_engine::Parallelism;
     use cutwater_protocol::Epoch;
     use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
-    use cutwater_runtime::{Role, record, simulated::World};
+    use cutwater_runtime::{Role, simulated::World};
     use cutwater_stream::{Arrival, Delta};
     use cutwater_topology::{Definition, Network, ProgramId};
 
@@ -452,9 +452,8 @@ mod tests {
                 group.own = Some(Statements::new(start, None));
                 let link = group.sessions().next().unwrap().link;
                 let mut hear = |message: Message| {
-                    let mut bytes = Vec::new();
-                    record::put_value(&mut bytes, &message);
-                    group.handle(io, link, Event::Received(Bytes::from(bytes).slice(record::HEADER_BYTES..))).unwrap();
+                    let bytes = cutwater_runtime::encode(&message);
+                    group.handle(io, link, Event::Received(bytes.into())).unwrap();
                     (0..10).for_each(|_| _ = runner.run(io, &mut group).unwrap());
                     (group.halts().flatten().count(), group.is_lost())
                 };

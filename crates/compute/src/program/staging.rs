@@ -12,7 +12,7 @@ use cutwater_datalog::profile::Profile;
 use cutwater_engine::{Exhausted, Patience};
 use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
-use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode, kib, mib, record};
+use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode_positional, kib, mib, record};
 use cutwater_stream::{Arrival, Delta, Payload};
 use foldhash::quality::FixedState;
 
@@ -123,7 +123,7 @@ impl Spill {
         let passes = bucket.get().iter().map(|&(_, length)| length).sum::<usize>().div_ceil(limit) as u64;
         let mut net = BTreeMap::<usize, Tally>::new();
         for &(offset, length) in bucket.get() {
-            let (input, rows): (usize, Payload) = decode(&record::read(&*self.file, offset, length)?)?;
+            let (input, rows): (usize, Payload) = decode_positional(&record::read(&*self.file, offset, length)?)?;
             let rows = rows.into_changes().filter(|row| hash(row) / BUCKETS % passes == self.passes);
             net.entry(input).or_default().add_all(&rows);
         }

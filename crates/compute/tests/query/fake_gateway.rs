@@ -6,7 +6,7 @@ use cutwater_protocol::watch::{
     Heartbeat, PIECE_BYTES, Piece, PieceKind, Reply, Request, RowRun, Subscription, WatchId,
 };
 use cutwater_rows::Sign;
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode_positional};
 
 /// Writes down what each watch is sent.
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl Role for FakeGateway {
             self.links.retain(|_, open| *open != link);
             return Ok(());
         };
-        match decode(&message)? {
+        match decode_positional(&message)? {
             Reply::Heartbeat(heartbeat) => _ = self.heartbeats.insert(link.peer, heartbeat),
             Reply::Accepted(id) => self.watches[id.0 as usize].lines.push("accepted".to_owned()),
             Reply::Ended(id, ending) => self.watches[id.0 as usize].lines.push(format!("{ending:?}")),

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::watch::{Reply, Request, Subscription, WatchId};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode_positional};
 use cutwater_topology::{Layout, NodeKind, Shard};
 
 use super::{RequestId, copy_selector::CopySelector};
@@ -184,7 +184,7 @@ impl Evaluators {
                 watches.into_values().map(|request_id| (request_id, FailoverReason::Lost)).collect(),
             )));
         };
-        Ok(match decode(&message)? {
+        Ok(match decode_positional(&message)? {
             Reply::Heartbeat(heartbeat) => {
                 evaluator.loaded |= heartbeat.epoch.is_some();
                 evaluator.selector.receive(index, io.now(), heartbeat);

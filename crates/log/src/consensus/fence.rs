@@ -73,7 +73,7 @@ impl Fence {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_runtime::{Incarnation, decode};
+    use cutwater_runtime::{Incarnation, decode_positional};
 
     use super::*;
 
@@ -81,7 +81,7 @@ mod tests {
     fn the_stored_form_stays_readable() {
         let address = Address { host: "b".to_owned(), port: 7401, incarnation: Incarnation(3) };
         assert_eq!(
-            decode::<AddressBook>(b"\x01\x02\x01b\xe9\x39\x03").unwrap(),
+            decode_positional::<AddressBook>(b"\x01\x02\x01b\xe9\x39\x03").unwrap(),
             AddressBook::from_iter([(NodeId(2), address)])
         );
     }

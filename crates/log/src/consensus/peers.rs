@@ -18,7 +18,8 @@ use std::{collections::BTreeMap, io, time::SystemTime};
 use bytes::Bytes;
 use cutwater_protocol::{ClusterId, EntryId, Epoch};
 use cutwater_runtime::{
-    Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode,
+    Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
+    encode_into,
 };
 use cutwater_topology::{Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
@@ -397,7 +398,7 @@ impl Peer {
         if self.admitted.is_some() {
             let open = self.frames.pop_if(|frame| frame.len() < FRAME_BYTES);
             let mut frame = open.unwrap_or_else(|| Vec::with_capacity(USUAL_FRAME_BYTES));
-            postcard::to_io(envelope, &mut frame).expect("every envelope can be encoded");
+            encode_into(&mut frame, envelope);
             self.frames.push(frame);
         }
     }
@@ -424,9 +425,7 @@ impl Peer {
 fn decode_envelopes(mut frame: &[u8]) -> Result<Vec<Envelope>, Fatal> {
     let mut envelopes = Vec::new();
     while !frame.is_empty() {
-        let (envelope, rest) = postcard::take_from_bytes(frame).map_err(Fatal::malformed::<Envelope>)?;
-        envelopes.push(envelope);
-        frame = rest;
+        envelopes.push(decode_next(&mut frame)?);
     }
     Ok(envelopes)
 }

@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn the_stored_form_stays_readable() {
-        let tenures: Tenures = cutwater_runtime::decode(b"\x01\x02\x03\x04\x05").unwrap();
+        let tenures: Tenures = cutwater_runtime::decode_positional(b"\x01\x02\x03\x04\x05").unwrap();
         assert_eq!(tenures.of(NodeId(2)), Some(Tenure { incarnation: Incarnation(3), number: 4, nonce: 5 }));
     }
 }

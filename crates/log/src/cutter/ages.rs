@@ -10,7 +10,7 @@
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::{BranchId, Cut, Epoch};
-use cutwater_runtime::{Disk, File, Instant, Io, Job, decode, record};
+use cutwater_runtime::{Disk, File, Instant, Io, Job, decode_positional, record};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::Cuts;
@@ -218,7 +218,7 @@ fn read(disk: &dyn Disk) -> io::Result<Vec<Record>> {
     }
     let file = disk.open(FILE)?;
     let mut scan = record::Scan::new(&*file);
-    Ok(std::iter::from_fn(|| decode(&scan.next_payload().ok()??).ok()).collect())
+    Ok(std::iter::from_fn(|| decode_positional(&scan.next_payload().ok()??).ok()).collect())
 }
 
 #[cfg(test)]

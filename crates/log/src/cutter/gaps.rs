@@ -258,6 +258,7 @@ fn is_final(report: &Report) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use cutwater_protocol::report::Cause;
     use std::time::Duration;
 
     use cutwater_protocol::report::Progress;
@@ -273,7 +274,13 @@ mod tests {
     }
 
     fn failed_at(cut: u64) -> Report {
-        let failure = Failure { epoch: EPOCH, cut: Cut(cut), relation: String::new(), bytes: 0, memory: 0 };
+        let failure = Failure {
+            epoch: EPOCH,
+            cut: Cut(cut),
+            relation: String::new(),
+            cause: Cause::Memory { bytes: 0 },
+            memory: 0,
+        };
         Report { failure: Some(failure), ..at(cut - 1) }
     }
 

@@ -14,9 +14,9 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use cutwater_protocol::{
     BranchId, Cut, Epoch,
-    report::{self, Failure, PROCESS_MEMORY, Progress, Report},
+    report::{self, Cause, Failure, PROCESS_MEMORY, Progress, Report},
 };
-use cutwater_runtime::{Disk, Instant, decode, record};
+use cutwater_runtime::{Disk, Instant, decode_positional, record};
 use cutwater_topology::{Audience, Catalog, NodeKind, Output, ProgramId, Publisher};
 
 use super::health::Health;
@@ -88,7 +88,9 @@ impl Ulimits {
         catalog: &Catalog,
         health: &Health,
     ) -> Option<bool> {
-        if failure.is_of_work() || catalog.program(program).is_none_or(|it| it.memory <= failure.memory) {
+        if !matches!(failure.cause, Cause::Memory { .. })
+            || catalog.program(program).is_none_or(|it| it.memory <= failure.memory)
+        {
             return Some(false);
         }
         if self.waiting.get(&program).is_some_and(|it| failure.cut < it.cut && failure.memory <= it.memory) {
@@ -137,7 +139,7 @@ fn has_been_read(now: Instant, (program, at): (ProgramId, (Epoch, Cut)), catalog
 
 fn read(disk: &dyn Disk) -> Option<Finished> {
     let file = disk.list().ok()?.iter().find(|name| *name == FILE).map(|name| disk.open(name))?.ok()?;
-    decode(&record::Scan::new(&*file).next_payload().ok()??).ok()
+    decode_positional(&record::Scan::new(&*file).next_payload().ok()??).ok()
 }
 
 fn write(disk: &dyn Disk, finished: &Finished) -> io::Result<()> {

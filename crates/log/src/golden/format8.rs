@@ -4,7 +4,7 @@ use cutwater_protocol::{
     BranchId, Cut, QueryId,
     catalog::CatalogChange,
     log::{AnswerId, Command, GapAnswerPiece, IdempotencyKey, Transaction, batch::Batch},
-    report::Failure,
+    report::{Cause, Failure},
 };
 use cutwater_topology::ProgramId;
 
@@ -40,7 +40,13 @@ pub(super) fn commands() -> Vec<Command> {
 }
 
 pub(super) fn cuts() -> Vec<CutEntry> {
-    let failure = Failure { epoch: EPOCH, cut: Cut(3), relation: "depth".into(), bytes: 1 << 31, memory: 1 << 30 };
+    let failure = Failure {
+        epoch: EPOCH,
+        cut: Cut(3),
+        relation: "depth".into(),
+        cause: Cause::Memory { bytes: 1 << 31 },
+        memory: 1 << 30,
+    };
     let begins = Begins::Fence(ProgramId(301), failure, BranchId::fence(ProgramId(301), 7));
     vec![CutEntry { begins, ..CutEntry::default() }]
 }

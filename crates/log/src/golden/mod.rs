@@ -19,7 +19,7 @@ use cutwater_protocol::{
         AnswerId, Command, Format3Allowance, IdempotencyKey, Registration, Transaction,
         batch::{Batch, BatchBuilder, Header},
     },
-    report::Failure,
+    report::{Cause, Failure},
 };
 use cutwater_rows::{ChangesBuilder, Sign, Type, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
@@ -27,10 +27,9 @@ use cutwater_topology::{
     Declaration, FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RelationTable, RevisionId,
     SourceId, ViewId,
 };
-use serde::de::DeserializeOwned;
 
 use crate::{
-    machine::{Begins, CutEntry, Effects, Head, State, declaration, decode_entry, encode_entry, slices},
+    machine::{Begins, CutEntry, Effects, Head, LogEntry, State, declaration, decode_entry, encode_entry, slices},
     storage::{Entry, EntryRange, LogFiles, LogStore, Snapshot, Vote, Wal},
 };
 
@@ -103,7 +102,9 @@ fn keyed_part(seq: u64, continued: bool) -> Batch {
 
 /// The transactions, each in the form of format 3, and then the batches.
 fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
-    let old = |each: Transaction| encode_entry(&(each.idempotency_key, each.follows, each.deletes, each.inserts));
+    let old = |each: Transaction| {
+        postcard::to_stdvec(&(each.idempotency_key, each.follows, each.deletes, each.inserts)).unwrap().into()
+    };
     transactions()
         .into_iter()
         .map(old)
@@ -178,7 +179,13 @@ fn commands(format: u32) -> Vec<Command> {
 fn cuts(format: u32) -> Vec<CutEntry> {
     let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1) };
     let heads = vec![(0, head(200)), (1, head(300))];
-    let failure = Failure { epoch: EPOCH, cut: Cut(2), relation: "depth".into(), bytes: 1 << 31, memory: 1 << 32 };
+    let failure = Failure {
+        epoch: EPOCH,
+        cut: Cut(2),
+        relation: "depth".into(),
+        cause: Cause::Memory { bytes: 1 << 31 },
+        memory: 1 << 32,
+    };
     let mut cuts = vec![
         CutEntry { begins: Begins::Epoch(EPOCH.nonce), time: EPOCH.began, ..CutEntry::default() },
         CutEntry { begins: Begins::Nothing, time: EPOCH.began + 18, heads, floor: Cut(1), lagging: true },
@@ -231,8 +238,7 @@ fn replay(stored: &Stored, (name, log): (&str, Publisher)) -> State {
 
 fn snapshot_of(format: u32, state: &State) -> Bytes {
     let files = no_files();
-    let (format, stored) = state.stored(format);
-    Snapshot::create(&files, 1, 0).unwrap().write(format, &stored).unwrap();
+    Snapshot::create(&files, 1, 0).unwrap().write(format, state).unwrap();
     only_file(&*files.disk)
 }
 
@@ -299,7 +305,7 @@ fn what_is_stored_is_pinned() {
 
 #[test]
 fn entries_of_every_format_decode_to_the_same_values() {
-    fn check<T: Debug + DeserializeOwned>(stored: &Stored, log: &str, samples: Vec<T>) {
+    fn check<T: Debug + LogEntry>(stored: &Stored, log: &str, samples: Vec<T>) {
         for (number, entry) in entries_of(stored, log).enumerate() {
             assert_same(decode_entry::<T>(entry), &samples[number]);
         }

@@ -44,9 +44,9 @@ pub(crate) enum Begins {
     Failure(ProgramId, Failure),
     /// A program's being evaluated again. Its gap ends at this cut.
     Recovery(ProgramId),
-    /// Since format 7: an epoch, and the generations of the sources that are held at a head of an earlier one, by slot.
+    /// An epoch, and the generations of the sources that are held at a head of an earlier one, by slot.
     EpochWhileHeld(u64, BTreeMap<usize, u64>),
-    /// Since format 8: the gap of a program that has failed at a cut which may have been served, and a branch that is its fence.
+    /// The gap of a program that has failed at a cut which may have been served, and a branch that is its fence.
     Fence(ProgramId, Failure, BranchId),
 }
 
@@ -74,7 +74,6 @@ pub(crate) struct Cuts {
     pub(crate) lineage: Lineage,
     pub(crate) failed: BTreeMap<ProgramId, ProgramGaps>,
     /// The sources that were held as the epoch began; see [`Begins::EpochWhileHeld`].
-    #[serde(skip)]
     pub(crate) held_generations: BTreeMap<usize, u64>,
 }
 

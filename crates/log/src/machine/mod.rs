@@ -7,14 +7,10 @@ mod answers;
 mod catalog;
 mod cuts;
 mod effects;
-mod format10;
-mod format3;
 mod format3_limits;
-mod format4;
-mod format7;
-mod format8;
 mod gap_answers;
 mod keyed_rows;
+mod positional;
 mod registry;
 mod relations;
 mod rows;
@@ -23,7 +19,11 @@ mod source;
 mod versions;
 
 pub(crate) use cuts::{Begins, CutEntry, Cuts, head_of};
-use cutwater_protocol::{EntryId, Position, log::Reply};
+use cutwater_protocol::{
+    EntryId, Position,
+    log::{Command, Reply},
+};
+use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 use cutwater_topology::{Publisher, RelationTable};
 pub(crate) use effects::Effects;
 pub(crate) use registry::Registry;
@@ -32,7 +32,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use source::Holders;
 
 use self::slices::Part;
-use crate::storage::unreadable;
+use crate::storage::{unreadable, whole};
+
+const FIRST_TAGGED_FORMAT: u32 = 10;
+/// The first byte of a tagged entry. That of a positional one is the number of a variant, which is far smaller.
+const TAGGED_ENTRY: u8 = 0xfd;
 
 /// How far a log has come. An entry that changes nothing, such as a repeated write, takes an index but no position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,7 +45,7 @@ pub(crate) struct Head {
     pub(crate) position: Position,
 }
 
-/// The state after a prefix of a log. A snapshot holds one, so its fields are part of the [`cutwater_topology::FORMAT`].
+/// The state after a prefix of a log. A snapshot holds one, by the names of its fields.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
     pub(crate) head: Head,
@@ -71,21 +75,12 @@ impl State {
         State { head: Head::default(), machine, partial_entry: Vec::new() }
     }
 
-    /// Reads a snapshot's state, in any format that has been written, from the start of `bytes`. Returns the rest too.
-    pub(crate) fn decode(format: u32, bytes: &[u8]) -> postcard::Result<(State, &[u8])> {
+    /// Reads a snapshot's state, in any format that has been written.
+    pub(crate) fn decode(format: u32, bytes: &[u8]) -> Result<State, String> {
         match format {
-            3 => postcard::take_from_bytes::<format3::State>(bytes).map(|(state, rest)| (state.into(), rest)),
-            4 => postcard::take_from_bytes::<format4::State>(bytes).map(|(state, rest)| (state.into(), rest)),
-            5 | 6 => postcard::take_from_bytes(bytes),
-            7 => format7::decode(bytes),
-            8 | 9 => format8::decode(bytes),
-            _ => format10::decode(bytes),
+            ..FIRST_TAGGED_FORMAT => whole(positional::decode_state(format, bytes)),
+            _ => decode(bytes).map_err(|why| why.to_string()),
         }
-    }
-
-    /// What a snapshot holds of it while a format is in force, and the format that this is in.
-    pub(crate) fn stored(&self, in_force: u32) -> (u32, impl Serialize) {
-        (in_force, format10::stored(self))
     }
 
     /// Applies the next entry.
@@ -159,11 +154,43 @@ impl State {
     }
 }
 
-/// The data of an entry. Its first byte names its form, and a form that has been stored never changes.
-pub(crate) fn encode_entry(entry: &impl Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(entry).expect("every entry can be encoded").into()
+/// What the registry or the cut log applies. The first byte of its data names its form, and a form that has been stored stays readable.
+pub(crate) trait LogEntry: Sized {
+    fn encode(&self) -> Vec<u8>;
+    fn decode(data: &[u8]) -> Result<Self, Fatal>;
 }
 
-pub(crate) fn decode_entry<T: serde::de::DeserializeOwned>(data: &[u8]) -> T {
-    postcard::from_bytes(data).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)))
+/// A command is positional, so it changes only by new variants at the end.
+impl LogEntry for Command {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every command can be encoded")
+    }
+
+    fn decode(data: &[u8]) -> Result<Self, Fatal> {
+        decode_positional(data)
+    }
+}
+
+/// There are hundreds of cuts a second, so their fields go without names.
+impl LogEntry for CutEntry {
+    fn encode(&self) -> Vec<u8> {
+        let mut data = vec![TAGGED_ENTRY];
+        encode_unnamed_into(&mut data, self);
+        data
+    }
+
+    fn decode(data: &[u8]) -> Result<Self, Fatal> {
+        match data {
+            [TAGGED_ENTRY, tagged @ ..] => decode(tagged),
+            _ => decode_positional::<positional::CutEntry>(data).map(Into::into),
+        }
+    }
+}
+
+pub(crate) fn encode_entry(entry: &impl LogEntry) -> bytes::Bytes {
+    entry.encode().into()
+}
+
+pub(crate) fn decode_entry<T: LogEntry>(data: &[u8]) -> T {
+    T::decode(data).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)))
 }

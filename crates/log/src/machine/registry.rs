@@ -39,30 +39,27 @@ type Cursor = (Epoch, Cut);
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Registry {
     /// Each tenant's queries, by name.
-    names: BTreeMap<String, BTreeMap<String, QueryId>>,
-    queries: BTreeMap<QueryId, Registered>,
-    seal: Option<Cursor>,
+    pub(super) names: BTreeMap<String, BTreeMap<String, QueryId>>,
+    pub(super) queries: BTreeMap<QueryId, Registered>,
+    pub(super) seal: Option<Cursor>,
     /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
-    unsaved: BTreeSet<(Cursor, QueryId)>,
+    pub(super) unsaved: BTreeSet<(Cursor, QueryId)>,
     /// The answers that have been granted, at their full sizes.
-    saved: Usage,
-    shares: format3_limits::Shares,
+    pub(super) saved: Usage,
+    pub(super) shares: format3_limits::Shares,
     /// What the queries take of a snapshot, without their answers.
-    query_bytes: u64,
+    pub(super) query_bytes: u64,
     pub(crate) catalog: CatalogState,
-    #[serde(skip)]
     pub(super) versions: Versions,
     /// The bytes of each tenant's texts, once they have been added up.
     #[serde(skip)]
-    texts: Option<Usage>,
-    #[serde(skip)]
+    pub(super) texts: Option<Usage>,
     pub(super) lasting: LastingCursors,
-    /// The work with which some queries have grown. It is new in format 8.
-    #[serde(skip)]
+    /// The work with which some queries have grown.
     pub(super) work: BTreeMap<QueryId, u64>,
 }
 
-/// What keeps cursors good through a trimmed history, a slow tenant and a gap. It is new in format 8.
+/// What keeps cursors good through a trimmed history, a slow tenant and a gap.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LastingCursors {
     /// The seals of single queries, while they are above that of all.
@@ -72,26 +69,8 @@ pub(super) struct LastingCursors {
     gap_answers: GapAnswers,
 }
 
-/// What formats 3 and 4 had of it.
-#[derive(Deserialize)]
-pub(super) struct Format3Registry {
-    names: BTreeMap<String, BTreeMap<String, QueryId>>,
-    queries: BTreeMap<QueryId, Registered>,
-    seal: Option<Cursor>,
-    unsaved: BTreeSet<(Cursor, QueryId)>,
-    saved: Usage,
-    shares: format3_limits::Shares,
-    query_bytes: u64,
-}
-
-impl From<Format3Registry> for Registry {
-    fn from(Format3Registry { names, queries, seal, unsaved, saved, shares, query_bytes }: Format3Registry) -> Self {
-        Registry { names, queries, seal, unsaved, saved, shares, query_bytes, ..Registry::default() }
-    }
-}
-
 #[derive(Serialize, Deserialize)]
-struct Registered {
+pub(super) struct Registered {
     tenant: String,
     name: String,
     text: String,

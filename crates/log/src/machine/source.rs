@@ -43,7 +43,6 @@ pub(crate) struct Source {
     #[serde(skip)]
     pub(super) holders: Holders,
     /// What the indexes stand for. It is empty until the first declaration.
-    #[serde(skip)]
     pub(super) table: Arc<RelationTable>,
 }
 
@@ -83,12 +82,25 @@ pub(super) type Producers = IndexMap<ProducerKey, LastWrite, RandomState>;
 /// A hash of a producer's name, so that each takes the same few bytes.
 type ProducerKey = u128;
 
-/// The `seq` and the position are those of the batch's last transaction.
+/// The `seq` and the position are those of the batch's last transaction. There may be millions, so they are stored without names.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "(u64, u64, Position)", into = "(u64, u64, Position)")]
 pub(super) struct LastWrite {
     seq: u64,
     digest: u64,
     position: Position,
+}
+
+impl From<(u64, u64, Position)> for LastWrite {
+    fn from((seq, digest, position): (u64, u64, Position)) -> Self {
+        LastWrite { seq, digest, position }
+    }
+}
+
+impl From<LastWrite> for (u64, u64, Position) {
+    fn from(LastWrite { seq, digest, position }: LastWrite) -> Self {
+        (seq, digest, position)
+    }
 }
 
 /// Those of the producers whose latest write had one.

@@ -44,8 +44,7 @@ impl Compaction {
         let new = snapshot.clone();
         let job = Job::start(io, move || {
             let state = replay.run()?;
-            let (format, stored) = state.stored(format);
-            new.write_if_room(format, &stored)
+            new.write_if_room(format, &state)
         });
         Ok(Some(Compaction { head, snapshot, job }))
     }

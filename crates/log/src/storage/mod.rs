@@ -31,7 +31,7 @@ pub(crate) use archive::{Block, read_entries};
 use bytes::Bytes;
 use cutwater_runtime::{Disk, File, record::Corruption, segment};
 pub(crate) use entries::{Entry, EntryRange};
-pub(crate) use snapshot::{Snapshot, SnapshotChunk, decode_state, encode_state};
+pub(crate) use snapshot::{Snapshot, SnapshotChunk, decode_state, encode_state, whole};
 pub(crate) use source_names::{Parking, SourceNames, read_source_names, write_source_names};
 pub(crate) use store::{LogStore, Vote};
 pub(crate) use wal::{Lsn, Wal};

@@ -2,7 +2,7 @@
 
 use std::{io, time::Duration};
 
-use cutwater_runtime::{Disk, Instant, Io, Job, decode, record};
+use cutwater_runtime::{Disk, Instant, Io, Job, decode_positional, record};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::unreadable;
@@ -14,7 +14,7 @@ pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Resu
     }
     match record::Scan::new(&*disk.open(name)?).next_payload() {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
-        payload => payload?.map(|payload| decode(&payload).map_err(|why| unreadable(name, why))).transpose(),
+        payload => payload?.map(|payload| decode_positional(&payload).map_err(|why| unreadable(name, why))).transpose(),
     }
 }
 

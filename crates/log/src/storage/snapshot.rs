@@ -33,7 +33,7 @@ const HEADER: u8 = 0;
 const FIRST_COMPRESSED_FORMAT: u32 = 6;
 
 /// Reads a state of the given format from the start of some bytes, and returns the rest of them.
-pub(crate) type Decode<T> = fn(u32, &[u8]) -> postcard::Result<(T, &[u8])>;
+pub(crate) type Decode<T> = fn(u32, &[u8]) -> Result<T, String>;
 
 /// A snapshot's file.
 #[derive(Clone)]
@@ -192,7 +192,7 @@ impl Snapshot {
 /// A snapshot's value, and its [plain size](Snapshot::plain_size).
 pub(crate) fn encode_state(format: u32, state: &impl Serialize) -> (Vec<u8>, u64) {
     let mut bytes = postcard::to_stdvec(&(HEADER, format)).expect("a header can be encoded");
-    let plain = postcard::to_stdvec(state).expect("every state can be encoded");
+    let plain = cutwater_runtime::encode(state);
     let plain_size = plain.len() as u64;
     bytes.extend(if format >= FIRST_COMPRESSED_FORMAT { compress(plain) } else { plain });
     (bytes, plain_size)
@@ -208,7 +208,7 @@ pub(crate) fn decode_state<T>(bytes: &[u8], decode: Decode<T>) -> Result<(T, u64
         return Err(format!("it is of format {format}, and this version reads none after {FORMAT}"));
     }
     let plain = if format >= FIRST_COMPRESSED_FORMAT { &decompress(bytes)? } else { bytes };
-    Ok((whole(decode(format, plain))?, plain.len() as u64))
+    Ok((decode(format, plain)?, plain.len() as u64))
 }
 
 fn compress(plain: Vec<u8>) -> Vec<u8> {
@@ -224,7 +224,8 @@ fn decompress(bytes: &[u8]) -> Result<Vec<u8>, String> {
     Ok(plain)
 }
 
-fn whole<T>(decoded: postcard::Result<(T, &[u8])>) -> Result<T, String> {
+/// A positional value that takes all of its bytes.
+pub(crate) fn whole<T>(decoded: postcard::Result<(T, &[u8])>) -> Result<T, String> {
     match decoded.map_err(|error| error.to_string())? {
         (value, []) => Ok(value),
         (_, rest) => Err(format!("{} bytes are left over", rest.len())),
@@ -256,7 +257,8 @@ mod tests {
     }
 
     fn recovered(files: &LogFiles) -> io::Result<Option<String>> {
-        Ok(Snapshot::recover(files, |_, bytes| postcard::take_from_bytes(bytes))?.map(|(_, state)| state))
+        Ok(Snapshot::recover(files, |_, bytes| cutwater_runtime::decode(bytes).map_err(|why| why.to_string()))?
+            .map(|(_, state)| state))
     }
 
     #[test]
@@ -285,7 +287,10 @@ mod tests {
         written(&files, 1, &"old");
         let snapshot = written_in(FORMAT, &files, 2, &state);
         assert!(snapshot.chunks() > 2 && snapshot.size() < snapshot.plain_size());
-        assert_eq!(snapshot.read::<String>(|_, bytes| postcard::take_from_bytes(bytes)).unwrap(), state);
+        assert_eq!(
+            snapshot.read::<String>(|_, bytes| cutwater_runtime::decode(bytes).map_err(|why| why.to_string())).unwrap(),
+            state
+        );
         snapshot.file.truncate(2 * RECORD_BYTES).unwrap();
         assert_eq!(recovered(&files).unwrap().as_deref(), Some("old"));
     }

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use cutwater_runtime::{Disk, decode, record};
+use cutwater_runtime::{Disk, decode_positional, record};
 use cutwater_topology::SourceId;
 
 use super::{EntryRange, LogFiles, Vote, survey::SUPERSEDED, unreadable, valid_blocks};
@@ -26,7 +26,7 @@ pub(crate) fn read_source_names(disk: &dyn Disk) -> io::Result<SourceNames> {
         return Ok(SourceNames::new());
     }
     let Some(scanned) = valid_blocks(&disk.open(TABLE)?, TABLE).next() else { return Ok(SourceNames::new()) };
-    decode(&scanned?.1).map_err(|why| unreadable(TABLE, why))
+    decode_positional(&scanned?.1).map_err(|why| unreadable(TABLE, why))
 }
 
 pub(crate) fn write_source_names(disk: &dyn Disk, names: &SourceNames) -> io::Result<()> {

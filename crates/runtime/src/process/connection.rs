@@ -270,20 +270,20 @@ impl Connection {
         Ok(())
     }
 
-    /// A supervisor's messages are the same in every format, so that any build can learn which one is in force.
+    /// A supervisor has yet to learn which format is in force, so its link needs only some format that both ends speak.
     fn check_dialect(&mut self, credentials: &Credentials, dialer: NodeId, theirs: Dialect) -> io::Result<()> {
-        if dialer == NodeId::SUPERVISOR {
-            return Ok(());
-        }
-        let ours = credentials.dialect;
-        if !(theirs.speaks.contains(ours.sends) && ours.speaks.contains(theirs.sends)) {
-            let why = format!(
-                "a peer of another version is refused: it {theirs}, and this node {ours}. Stop all hosts, and then start them all on the later version"
-            );
-            return Err(io::Error::new(ErrorKind::Unsupported, why));
-        }
-        self.peer_speaks = Some(theirs.speaks);
-        Ok(())
+        let (ours, is_of_nodes) = (credentials.dialect, dialer != NodeId::SUPERVISOR);
+        let are_spoken = theirs.speaks.contains(ours.sends) && ours.speaks.contains(theirs.sends);
+        let advice = match ours.speaks.overlaps(theirs.speaks) {
+            false => "Stop all hosts, and then start them all on the later version",
+            true if is_of_nodes && !are_spoken => "Start the later version on both hosts",
+            true => {
+                self.peer_speaks = is_of_nodes.then_some(theirs.speaks);
+                return Ok(());
+            }
+        };
+        let why = format!("a peer of another version is refused: it {theirs}, and this node {ours}. {advice}");
+        Err(io::Error::new(ErrorKind::Unsupported, why))
     }
 }
 

@@ -110,7 +110,7 @@ struct Offering(Vec<StoredCatalog>);
 impl Role for Offering {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         if let Event::Received(message) = event
-            && let FromSupervisor::Follow(follow) = decode(&message)?
+            && let FromSupervisor::Follow(follow, _) = decode(&message)?
             && !self.0.is_empty()
         {
             io.send(link, &Notice::Reply { id: follow.id, reply: Reply::Catalog(self.0.remove(0)) });

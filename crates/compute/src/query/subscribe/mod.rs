@@ -112,7 +112,7 @@ impl Watches {
         let reply = Reply::Heartbeat(heartbeat);
         for gateway in self.gateways.values() {
             if io.unsent(gateway.link) < 2 * UNSENT_BYTES {
-                io.send(gateway.link, &reply);
+                io.send_positional(gateway.link, &reply);
             }
         }
     }
@@ -234,7 +234,7 @@ impl Watches {
                 Admission::Defer => self.defer(key, read.next(), subscription),
                 Admission::Reject(end_reason) => self.end(io, key, end_reason, tenants),
                 Admission::Accept(mut watch, request) => {
-                    io.send(self.gateways[&key.link].link, &Reply::Accepted(key.id));
+                    io.send_positional(self.gateways[&key.link].link, &Reply::Accepted(key.id));
                     self.subscribers.extend(watch.queries.iter().map(|&query| (query, key)));
                     if let Some((cut, request)) = request {
                         watch.request_read(key, cut, request, tenants);
@@ -273,7 +273,7 @@ impl Watches {
                 if piece.last {
                     self.release(key);
                 }
-                io.send(link, &Reply::Piece(id, piece));
+                io.send_positional(link, &Reply::Piece(id, piece));
                 self.schedule(key);
             }
             Next::Nothing => {}
@@ -331,7 +331,7 @@ impl Watches {
     }
 
     fn end(&mut self, io: &mut dyn Io, key: WatchKey, end_reason: EndReason, tenants: &mut Tenants) {
-        io.send(self.gateways[&key.link].link, &Reply::Ended(key.id, end_reason));
+        io.send_positional(self.gateways[&key.link].link, &Reply::Ended(key.id, end_reason));
         self.remove(key, tenants);
     }
 

@@ -141,7 +141,11 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
             time: format_time(*since),
             relation: failure.relation.clone(),
             out_of_work: failure.is_of_work(),
-            relation_bytes: if failure.is_of_work() { 0 } else { failure.bytes },
+            relation_bytes: if let cutwater_protocol::report::Cause::Memory { bytes } = failure.cause {
+                bytes
+            } else {
+                0
+            },
             memory: failure.memory,
         });
         programs.insert(id, describe_program(network, program, failure, &programs, &nodes, &copies));
