@@ -154,6 +154,25 @@ fn a_server_whose_disk_hangs_lets_a_mate_recover_if_the_third_has_saved_its_tenu
     }
 }
 
+/// Bug 253. Each of its campaigns raises its term, which the third learns from a refusal before the restarted one's vote has come.
+#[test]
+fn a_replica_that_cannot_save_its_own_vote_does_not_spoil_the_elections_of_the_others() {
+    for hung in [1, 2] {
+        let mut cluster = calm_cluster();
+        let servers = cluster.leader_first(LOG);
+        let before = cluster.world.disk(servers[0]).image();
+        cluster.write(SOURCE);
+        cluster.world.run_for(SECOND);
+        cluster.world.delay_jobs(servers[hung], 3600 * SECOND);
+        // The leader comes back without that write, so it can vote and cannot campaign.
+        cluster.world.delay_messages(servers[0], SECOND / 50);
+        cluster.restart_on(servers[0], Some(before));
+        cluster.world.run_for(10 * SECOND);
+        assert!(Cluster::has_recovered(&cluster.world, servers[0]));
+        assert_eq!(cluster.write(SOURCE), Position(2));
+    }
+}
+
 #[test]
 fn two_that_restart_do_not_wait_for_an_entry_that_only_the_memory_of_a_hung_leader_has() {
     let mut cluster = calm_cluster();

@@ -145,7 +145,7 @@ impl Group {
         self.peer_is_ready = self.peer_is_ready.saturating_sub(1);
         if self.ticks_skipped < self.ticks_to_skip(is_ready && self.peer_is_ready > 0) {
             self.ticks_skipped += 1;
-        } else if self.is_electable || self.leads().is_some() {
+        } else if self.is_electable && !self.would_spoil_an_election() || self.leads().is_some() {
             self.ticks_skipped = 0;
             self.mark_committed_as_applied();
             self.raft.tick();
@@ -158,6 +158,12 @@ impl Group {
             // Capped, so that replicas that become electable together still campaign in their order.
             self.raft.election_elapsed = (self.raft.election_elapsed + 1).min(self.raft.election_timeout());
         }
+    }
+
+    /// Whether its vote for itself is still unsaved, while another replica is ready. To campaign again would only raise the term.
+    fn would_spoil_an_election(&self) -> bool {
+        self.peer_is_ready > 0
+            && self.held_messages.iter().any(|(_, held)| held.msg_type == MessageType::MsgRequestVote)
     }
 
     pub(crate) fn is_following(&self) -> bool {
