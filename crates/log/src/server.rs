@@ -17,7 +17,7 @@ use std::{
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     log::envelope::Notice,
-    report::{DISK_WAIT, FLOOR_HELD_AT, Report},
+    report::{FloorHold, LogReport, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_stream::Outlet;
@@ -29,10 +29,7 @@ use crate::{
         Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
-    cutter::{
-        CATALOG_UNSAVED, Cutter, DISK_AVAILABLE, DISK_HUNG, DISK_NEEDED, FLOOR_STEPS, LOGS_CATCHING_UP,
-        LOGS_TAKING_OVER,
-    },
+    cutter::{Cutter, FLOOR_STEPS},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
@@ -379,27 +376,26 @@ impl LogServer {
                 .max(unsaved.min(self.catalog.leaving.len()));
             let counters = [
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
-                (LOGS_CATCHING_UP, count(is_behind)),
-                (LOGS_TAKING_OVER, taking_over),
-                (CATALOG_UNSAVED, unsaved),
-                (DISK_AVAILABLE, self.disk.space.available() as usize),
-                (DISK_NEEDED, self.bytes_needed as usize),
-                (DISK_HUNG, usize::from(self.wal.is_hung(now))),
-                (DISK_WAIT, self.wal.waited(now).as_micros() as usize),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
             let pace = self.cutter.as_ref().map(|cutter| ("pace_microseconds", cutter.interval().as_micros() as usize));
-            let held = self.cutter.as_ref().and_then(Cutter::floor_held_at).map(|cut| (FLOOR_HELD_AT, cut.0 as usize));
-            let counters = counters
-                .into_iter()
-                .chain(pace)
-                .chain(held)
-                .map(|(name, value)| (name.to_owned(), value as u64))
-                .collect();
+            let floor_hold =
+                self.cutter.as_ref().and_then(Cutter::floor_held_at).map(|cut| FloorHold { cut, lasts: None });
+            let log = Some(LogReport {
+                catching_up: count(is_behind),
+                taking_over,
+                is_catalog_unsaved: self.catalog.is_unsaved,
+                available_bytes: self.disk.space.available(),
+                needed_bytes: self.bytes_needed,
+                disk_wait: self.wal.waited(now),
+                is_disk_hung: self.wal.is_hung(now),
+            });
+            let counters =
+                counters.into_iter().chain(pace).map(|(name, value)| (name.to_owned(), value as u64)).collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
             let is_ready = !in_use().any(is_behind);
             let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
-            Report { progress, counters, sources, ..Report::default() }
+            Report { progress, floor_hold, log, counters, sources, ..Report::default() }
         })
     }
 }

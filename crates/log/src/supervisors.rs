@@ -91,7 +91,7 @@ impl Supervisors {
                 self.waiting.insert(link, follow);
             }
             (FromSupervisor::Heartbeat { host, processes, report }, Some(cutter)) => {
-                cutter.on_heartbeat(now, &host, processes, Some(report));
+                cutter.on_heartbeat(now, &host, processes, report);
             }
             (FromSupervisor::Catalog(first), _) if first.tag.version == 0 && self.first.is_none() => {
                 self.first = Catalog::decode(&first.bytes, Some(own)).ok().filter(|first| first.cluster == own.cluster);

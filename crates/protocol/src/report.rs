@@ -12,20 +12,10 @@ use crate::{Cut, Epoch, Position};
 
 /// The time between two reports.
 pub const INTERVAL: Duration = Duration::from_secs(1);
-/// The counter by which a log server says for how long its present sync has lasted.
-pub const DISK_WAIT: &str = "log_disk_wait_microseconds";
-/// The counter by which a gateway, or a replica of the cut log, repeats the earliest cut at which it has the floor held.
-pub const FLOOR_HELD_AT: &str = "floor_held_cut";
-/// For how long a gateway's hold is still to last.
-pub const FLOOR_HELD_FOR: &str = "floor_held_microseconds";
-
-/// A counter that a program's copy has while its failure is beyond what any evaluation may have taken for that cut.
-pub const FAILURE_IS_FINAL: &str = "program_failure_is_final";
-/// The memory that a process of a program may count, if its `ulimit` makes that less than the program's.
-pub const PROCESS_MEMORY: &str = "program_process_limit_bytes";
 
 /// A node's progress and metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     /// `None` while it is loading its snapshots, which holds the floor where it is.
     pub progress: Option<Progress>,
@@ -33,6 +23,10 @@ pub struct Report {
     pub waiting_for: Option<Publisher>,
     /// Where a program's copy has failed, until a gap takes it beyond that cut.
     pub failure: Option<Failure>,
+    /// Whether that is beyond what any evaluation may have taken for that cut.
+    pub is_failure_final: bool,
+    /// The memory that a process of a program may count, if its `ulimit` makes that less than the program's.
+    pub process_memory: Option<u64>,
     /// A cut within its gap that a program's copy has been able to evaluate from scratch.
     pub evaluable: Option<(Epoch, Cut)>,
     /// Which incarnation of its node it is, which the reporter fills in.
@@ -47,6 +41,10 @@ pub struct Report {
     pub prepared: Option<RevisionId>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
+    /// The earliest cut at which a gateway, or a replica of the cut log, has the floor held.
+    pub floor_hold: Option<FloorHold>,
+    /// What only a log server has.
+    pub log: Option<LogReport>,
     /// The sources that a log server leads.
     pub sources: Vec<(SourceId, SourceReport)>,
     /// Its [`Io::cpu_wait`](cutwater_runtime::Io::cpu_wait), which the reporter fills in. The pace of cuts follows it.
@@ -54,7 +52,37 @@ pub struct Report {
     /// Its [`Io::cpu_time`](cutwater_runtime::Io::cpu_time), likewise. With the wait, it is what the node costs its host.
     pub cpu_time: Duration,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.
+    /// Nothing is decided by them.
     pub counters: Vec<(String, u64)>,
+}
+
+/// A hold on the floor, for a subscriber that catches up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloorHold {
+    /// The floor must not pass this.
+    pub cut: Cut,
+    /// For how long a gateway's hold is still to last. A replica repeats its own for as long as it does.
+    pub lasts: Option<Duration>,
+}
+
+/// How a log server is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LogReport {
+    /// How many of its replicas are recovering or replaying.
+    pub catching_up: usize,
+    /// How many have yet to take over from one that is leaving.
+    pub taking_over: usize,
+    /// Whether its host has failed to save its catalog.
+    pub is_catalog_unsaved: bool,
+    /// What is free on its disk, and in no log server's reserve.
+    pub available_bytes: u64,
+    /// What its logs take of a disk, with their reserve.
+    pub needed_bytes: u64,
+    /// For how long its present sync has lasted.
+    pub disk_wait: Duration,
+    /// Whether that is far longer than the last.
+    pub is_disk_hung: bool,
 }
 
 /// A program could not evaluate a cut.
@@ -116,8 +144,8 @@ pub struct Progress {
     pub epoch: Epoch,
     /// The last cut that it has dealt with. Its lag is measured from here.
     pub cut: Cut,
-    /// The floor must not pass this: for a query evaluator the cut of its slowest tenant, and otherwise `cut`. From
-    /// format 8 a gateway names the earliest cut that it has just sent to a watch that is catching up, which holds for one retention.
+    /// The floor must not pass this: for a query evaluator the cut of its slowest tenant, and otherwise `cut`. A
+    /// gateway names the earliest cut that it has just sent to a watch that is catching up, which holds for one retention.
     pub needs: Cut,
 }
 

@@ -30,7 +30,7 @@ use cutwater_engine::{Parallelism, Patience};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
-    report::{FAILURE_IS_FINAL, PROCESS_MEMORY, Progress, Report},
+    report::{Progress, Report},
 };
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
@@ -417,14 +417,14 @@ impl Role for ProgramNode {
             State::Failed { .. } => self.await_gap(io)?,
             State::InGap(_) => self.pass_gap(io)?,
         };
-        let is_final = matches!(self.state, State::Failed { is_final: true, .. }).then(|| (FAILURE_IS_FINAL.into(), 1));
-        let ulimit = || self.setup.is_ulimited.then(|| (PROCESS_MEMORY.into(), self.setup.program.memory));
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!is_behind).then(|| self.inlet.slowest()),
             failure: self.state.failure(),
             evaluable: self.state.evaluable(),
-            counters: self.runner.counters().into_iter().chain(is_final).chain(ulimit()).collect(),
+            is_failure_final: matches!(self.state, State::Failed { is_final: true, .. }),
+            process_memory: self.setup.is_ulimited.then_some(self.setup.program.memory),
+            counters: self.runner.counters(),
             ..Report::default()
         };
         let deadline = deadline

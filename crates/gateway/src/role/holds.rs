@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use cutwater_protocol::{
     Cut,
-    report::{FLOOR_HELD_AT, FLOOR_HELD_FOR, INTERVAL},
+    report::{FloorHold, INTERVAL},
 };
 use cutwater_runtime::Instant;
 
@@ -38,18 +38,18 @@ impl Holds {
         self.next = Some(self.next.map_or(cut, |next| next.min(cut)));
     }
 
-    /// For a report: the cut of its new hold, and the counters that repeat an earlier one.
-    pub(super) fn report(&mut self, now: Instant) -> (Option<Cut>, Vec<(String, u64)>) {
+    /// For a report: the cut of its new hold, and the earliest that still lasts.
+    pub(super) fn report(&mut self, now: Instant) -> (Option<Cut>, Option<FloorHold>) {
         while self.reported.pop_front_if(|&mut (_, end)| end <= now).is_some() {}
         if let (Some(cut), Some((_, lasts))) = (self.next, self.granted) {
             self.reported.truncate(self.reported.partition_point(|&(held, _)| held < cut));
             self.reported.push_back((cut, now + lasts));
         }
-        let mut counters = Vec::new();
-        if let (Some(&(cut, end)), Some(&(_, last_end))) = (self.reported.front(), self.reported.back()) {
-            let left = (end + OVERLAP).min(last_end) - now;
-            counters = vec![(FLOOR_HELD_AT.to_owned(), cut.0), (FLOOR_HELD_FOR.to_owned(), left.as_micros() as u64)];
-        }
-        (self.next.take(), counters)
+        let earliest = self
+            .reported
+            .front()
+            .zip(self.reported.back())
+            .map(|(&(cut, end), &(_, last_end))| FloorHold { cut, lasts: Some((end + OVERLAP).min(last_end) - now) });
+        (self.next.take(), earliest)
     }
 }

@@ -387,10 +387,10 @@ impl Shared {
     }
 
     fn report(&mut self, now: Instant) -> Report {
-        let ((held, counters), follower) = (self.cuts.holds.report(now), &self.cuts.follower);
+        let ((held, floor_hold), follower) = (self.cuts.holds.report(now), &self.cuts.follower);
         let progress = follower.epoch().zip(follower.latest());
         let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: held.unwrap_or(cut) });
-        Report { progress, waiting_for: Some(Publisher::Cuts), counters, ..Report::default() }
+        Report { progress, waiting_for: Some(Publisher::Cuts), floor_hold, ..Report::default() }
     }
 }
 

@@ -21,7 +21,7 @@ use std::{
 
 use cutwater_protocol::{
     Cut, Epoch, GapNotice,
-    report::{FAILURE_IS_FINAL, Failure, Report},
+    report::{Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
 use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
@@ -115,10 +115,10 @@ impl GapKeeper {
         if !is_starved && is_unserved(now, program, &failure, &catalog.layout, health) {
             return Some(Verdict::Failed(failure));
         }
-        self.doubted.extend((!is_final(report)).then_some(link));
+        self.doubted.extend((!report.is_failure_final).then_some(link));
         let may_fence =
             !is_superseded && self.refilled.get(&program).is_none_or(|&at| at < now + FENCE_BURST * FENCE_INTERVAL);
-        (may_fence && (is_starved || !is_final(report))).then_some(Verdict::Fenced { failure, is_starved })
+        (may_fence && (is_starved || !report.is_failure_final)).then_some(Verdict::Fenced { failure, is_starved })
     }
 
     pub(super) fn on_closed(&mut self, link: Link) {
@@ -247,13 +247,9 @@ fn is_unserved(now: Instant, program: ProgramId, failure: &Failure, layout: &Lay
     };
     let copies = Vec::from_iter(layout.copies(Publisher::Program(program)).into_iter().map(|node| layout.group(node)));
     let is_beyond_margin =
-        |&node: &_| failed(node).is_some_and(|(report, own)| is_final(report) && own.cut == failure.cut);
+        |&node: &_| failed(node).is_some_and(|(report, own)| report.is_failure_final && own.cut == failure.cut);
     copies.iter().all(|workers| workers.iter().any(|&node| failed(node).is_some()))
         || copies.iter().any(|workers| workers.iter().all(is_beyond_margin))
-}
-
-fn is_final(report: &Report) -> bool {
-    report.counters.iter().any(|(name, _)| name == FAILURE_IS_FINAL)
 }
 
 #[cfg(test)]
@@ -314,8 +310,8 @@ mod tests {
         let (mut health, now) = (Health::new(&layout), Instant::START + FRESH);
         let copies = layout.copies(Publisher::Program(ProgramId(0)));
         health.on_report(Instant::START, copies[0], at(9), Duration::ZERO);
-        let is_sure = [Vec::new(), vec![(FAILURE_IS_FINAL.into(), 1)]].map(|counters| {
-            health.on_report(now, copies[1], Report { counters, ..failed_at(10) }, Duration::ZERO);
+        let is_sure = [false, true].map(|is_failure_final| {
+            health.on_report(now, copies[1], Report { is_failure_final, ..failed_at(10) }, Duration::ZERO);
             is_unserved(now, ProgramId(0), &failed_at(10).failure.unwrap(), &layout, &health)
         });
         assert_eq!(is_sure, [false, true]);

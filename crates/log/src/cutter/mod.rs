@@ -36,11 +36,12 @@ use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch,
     catalog::HostReport,
     log::{Reply, Status},
-    report::{FLOOR_HELD_AT, FLOOR_HELD_FOR, Progress, Report},
+    report::{FloorHold, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, SourceId};
 
+pub(crate) use self::floor::FLOOR_STEPS;
 use self::{
     contention::Contention,
     floor::Floor,
@@ -51,10 +52,6 @@ use self::{
     pace::Pace,
     rollout::Rollout,
 };
-pub(crate) use self::{
-    floor::FLOOR_STEPS,
-    moves::{CATALOG_UNSAVED, DISK_AVAILABLE, DISK_HUNG, DISK_NEEDED, LOGS_TAKING_OVER},
-};
 use crate::{
     Settings,
     consensus::generation,
@@ -63,8 +60,6 @@ use crate::{
     replica::Replica,
 };
 
-/// The counter by which a log server reports how many of its replicas are recovering or replaying.
-pub(crate) const LOGS_CATCHING_UP: &str = "logs_catching_up";
 /// For how long a leader's confirmation of its log's head is good for the start of an epoch.
 const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
 
@@ -210,24 +205,21 @@ impl Cutter {
             if needs < cut {
                 floor.hold(now, needs, Duration::MAX);
             }
-            floor.hold(
-                now,
-                Cut(counter(&report, FLOOR_HELD_AT)),
-                Duration::from_micros(counter(&report, FLOOR_HELD_FOR)),
-            );
+            if let Some(FloorHold { cut, lasts: Some(lasts) }) = report.floor_hold {
+                floor.hold(now, cut, lasts);
+            }
         }
         if let Some(floor) = &mut self.floor
             && progress.is_none_or(|progress| progress.epoch == floor.epoch())
             && catalog.layout.nodes.get(&node).is_some_and(|node| matches!(node.kind, NodeKind::Log { .. }))
-            && let Some(&(_, cut)) = report.counters.iter().find(|(name, _)| name == FLOOR_HELD_AT)
+            && let Some(FloorHold { cut, .. }) = report.floor_hold
         {
-            floor.on_peer_hold(now, node, Cut(cut));
+            floor.on_peer_hold(now, node, cut);
         }
-        let has_any = |name| counter(&report, name) > 0;
-        let (is_taking_over, saved) =
-            (has_any(LOGS_TAKING_OVER), if has_any(CATALOG_UNSAVED) { 0 } else { report.catalog });
-        let available = report.counters.iter().find(|(name, _)| name == DISK_AVAILABLE).map(|&(_, bytes)| bytes);
-        let disk = LogDisk { is_hung: has_any(DISK_HUNG), needed: counter(&report, DISK_NEEDED), available };
+        let log = report.log.unwrap_or_default();
+        let (is_taking_over, saved) = (log.taking_over > 0, if log.is_catalog_unsaved { 0 } else { report.catalog });
+        let available = report.log.map(|log| log.available_bytes);
+        let disk = LogDisk { is_hung: log.is_disk_hung, needed: log.needed_bytes, available };
         let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over, disk };
         self.mover.hosts.on_report(node, seen);
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
@@ -239,10 +231,10 @@ impl Cutter {
         self.gaps.on_report(now, link, catalog, &self.health);
     }
 
-    /// A host's supervisor has said how many processes it has, and unless it is of a build before format 8, how it is.
-    pub(crate) fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: Option<HostReport>) {
-        self.rollout.builds.on_supervisor(now, host, report.as_ref());
-        self.mover.hosts.on_supervisor(now, host, processes, report.unwrap_or_default());
+    /// A host's supervisor has said how many processes it has, and how it is.
+    pub(crate) fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: HostReport) {
+        self.rollout.builds.on_supervisor(now, host, &report);
+        self.mover.hosts.on_supervisor(now, host, processes, report);
     }
 
     /// Says which catalog this server's replica of the registry has, by the digest of its ids.
@@ -406,11 +398,6 @@ impl Cutter {
         let begins = if has_branch { self.gaps.take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
         Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
     }
-}
-
-/// One of a report's counters, or 0 if it has none of that name.
-fn counter(report: &Report, name: &str) -> u64 {
-    report.counters.iter().find(|(own, _)| own == name).map_or(0, |&(_, count)| count)
 }
 
 #[cfg(test)]

@@ -25,17 +25,6 @@ use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind,
 
 use super::hosts::{FRESH, Hosts, LogDisk};
 
-/// The counter by which a log server reports how many of its replicas have yet to take over from one that is leaving.
-pub(crate) const LOGS_TAKING_OVER: &str = "logs_taking_over";
-/// And that by which it reports that its host has failed to save its catalog.
-pub(crate) const CATALOG_UNSAVED: &str = "catalog_unsaved";
-/// That a sync does not end.
-pub(crate) const DISK_HUNG: &str = "log_disk_is_hung";
-/// What is free on its disk, and in no log server's reserve.
-pub(crate) const DISK_AVAILABLE: &str = "log_disk_available_bytes";
-/// How much of a disk its logs take, with their reserve.
-pub(crate) const DISK_NEEDED: &str = "log_disk_needed_bytes";
-
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A copy can do another's work if it lags by at most this much more.

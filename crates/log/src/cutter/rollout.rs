@@ -17,7 +17,6 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId, SourceId, Staged};
 
 use super::{
-    LOGS_CATCHING_UP, counter,
     declarations::{Declarations, Verdict},
     health::{FRESH, Health, LastReport},
     upgrade::{self, Builds},
@@ -236,8 +235,9 @@ impl Reports<'_> {
                 }
                 // A log takes no write until all its replicas have heard of one another.
                 NodeKind::Log { ref logs } if logs.iter().any(|&log| self.is_new_log(staged, log)) => {
-                    let has_recovered =
-                        |report: &Report| report.progress.is_some() && counter(report, LOGS_CATCHING_UP) == 0;
+                    let has_recovered = |report: &Report| {
+                        report.progress.is_some() && report.log.is_none_or(|log| log.catching_up == 0)
+                    };
                     (None, last.is_some_and(|last| last.report.catalog >= id.0 && has_recovered(&last.report)))
                 }
                 NodeKind::Log { .. } | NodeKind::Gateway => (None, last.is_none_or(|last| last.report.catalog >= id.0)),

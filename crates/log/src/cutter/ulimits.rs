@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use cutwater_protocol::{
     BranchId, Cut, Epoch,
-    report::{self, Cause, Failure, PROCESS_MEMORY, Progress, Report},
+    report::{self, Cause, Failure, Progress, Report},
 };
 use cutwater_runtime::{Disk, Instant, decode_positional, record};
 use cutwater_topology::{Audience, Catalog, NodeKind, Output, ProgramId, Publisher};
@@ -159,6 +159,5 @@ pub(super) fn fence(program: ProgramId, is_starved: bool, random: u32) -> Branch
 
 /// What their `ulimit`s leave to the workers of a copy. Any one of them stops the rest, so the least counts.
 pub(super) fn memory_of<'a>(workers: impl IntoIterator<Item = &'a Report>) -> u64 {
-    let counters = workers.into_iter().flat_map(|report| &report.counters);
-    counters.filter(|(name, _)| name == PROCESS_MEMORY).map(|&(_, bytes)| bytes).min().unwrap_or(u64::MAX)
+    workers.into_iter().filter_map(|report| report.process_memory).min().unwrap_or(u64::MAX)
 }

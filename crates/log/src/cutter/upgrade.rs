@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use cutwater_protocol::{catalog::HostReport, report::Report};
-use cutwater_runtime::{Build, Formats, Instant, NodeId};
-use cutwater_topology::{Catalog, FORMAT, Member, NodeKind, OLDEST_SPOKEN_FORMAT, Staged, VERSION};
+use cutwater_runtime::{Build, Instant, NodeId};
+use cutwater_topology::{Catalog, FORMAT, Member, NodeKind, Staged, VERSION};
 
 use super::hosts::FRESH;
 
@@ -28,16 +28,9 @@ impl Builds {
         self.heard.insert(host.to_owned(), (build.clone(), now));
     }
 
-    /// A supervisor that sends no report is of a build before format 8. Unless its nodes have said which, it may speak
-    /// no later format than any.
-    pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, report: Option<&HostReport>) {
-        let build = report.map(|report| report.build.clone()).unwrap_or_else(|| {
-            let formats = Formats { min: OLDEST_SPOKEN_FORMAT, max: OLDEST_SPOKEN_FORMAT };
-            let named = self.heard.get(host).map(|(build, _)| build).filter(|build| build.is_earlier_than(VERSION));
-            named.cloned().unwrap_or(Build { version: "0.3.0 or earlier".to_owned(), formats })
-        });
-        self.on_node(now, host, &build);
-        if report.is_some_and(|report| report.ends_holds) {
+    pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, report: &HostReport) {
+        self.on_node(now, host, &report.build);
+        if report.ends_holds {
             self.holds_ended = Some(now);
         }
     }
@@ -111,6 +104,7 @@ pub(super) fn next_step<'a>(
 #[cfg(test)]
 mod tests {
     use cutwater_protocol::{Cut, Epoch, report::Progress};
+    use cutwater_runtime::Formats;
     use cutwater_topology::{Definition, HostChange, Layout, Network, Placement};
 
     use super::*;
@@ -160,9 +154,9 @@ mod tests {
         fn settle(&mut self, spare: Option<Build>, ends_holds: bool) -> u32 {
             let (mut builds, now, build) = (Builds::default(), Instant::START, held_to(FORMAT));
             let report = Report { build: build.clone(), ..up_on(FORMAT) };
-            builds.on_supervisor(now, &self.0.layout.hosts[0].host.name, Some(&host_report(build, ends_holds)));
+            builds.on_supervisor(now, &self.0.layout.hosts[0].host.name, &host_report(build, ends_holds));
             if let Some(build) = spare {
-                builds.on_supervisor(now, "spare", Some(&host_report(build, false)));
+                builds.on_supervisor(now, "spare", &host_report(build, false));
             }
             while let Some(next) = next_step(now, &self.0, &builds, |_| Some(&report)) {
                 self.0 = Catalog::decode(&next.encode(), None).unwrap();

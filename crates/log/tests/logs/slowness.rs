@@ -6,7 +6,6 @@ use cutwater_log::LogServer;
 use cutwater_protocol::{
     Position,
     log::{Reply, Request, Transaction},
-    report::DISK_WAIT,
 };
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::Publisher;
@@ -131,8 +130,7 @@ fn a_server_whose_disk_hangs_says_so_and_leads_nothing_until_that_is_over() {
             cluster.write(SOURCE);
             cluster.world.run_for(SECOND);
         }
-        let counters = cluster.status().of(hung).unwrap().report.counters.clone();
-        assert!(counters.iter().any(|(name, microseconds)| name == DISK_WAIT && *microseconds > 40_000_000));
+        assert!(cluster.status().of(hung).unwrap().report.log.unwrap().disk_wait > 40 * SECOND);
         cluster.world.delay_jobs(hung, Duration::ZERO);
         cluster.world.run_for(30 * SECOND);
         assert_eq!(cluster.leader(log), Some(hung));

@@ -2,7 +2,7 @@
 //!
 //! They follow Prometheus's text format and its conventions for names. docs/monitoring.md lists them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
@@ -10,7 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::status::{Health, Node, Status};
-use cutwater_protocol::log;
+use cutwater_protocol::{log, report::Report};
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Network, SourceId};
 use prometheus::{CounterVec, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
@@ -160,6 +160,30 @@ fn add_failures(registry: &Registry, status: &Status) {
     }
 }
 
+/// A report's counters, and those of its fields that are metrics too.
+fn numbers(report: &Report) -> BTreeMap<&str, u64> {
+    let microseconds = |time: Duration| time.as_micros() as u64;
+    let of_log = report.log.into_iter().flat_map(|log| {
+        [
+            ("logs_catching_up", log.catching_up as u64),
+            ("logs_taking_over", log.taking_over as u64),
+            ("catalog_unsaved", log.is_catalog_unsaved.into()),
+            ("log_disk_available_bytes", log.available_bytes),
+            ("log_disk_needed_bytes", log.needed_bytes),
+            ("log_disk_is_hung", log.is_disk_hung.into()),
+            ("log_disk_wait_microseconds", microseconds(log.disk_wait)),
+        ]
+    });
+    let at_times = [
+        ("floor_held_cut", report.floor_hold.map(|hold| hold.cut.0)),
+        ("floor_held_microseconds", report.floor_hold.and_then(|hold| hold.lasts).map(microseconds)),
+        ("program_failure_is_final", report.is_failure_final.then_some(1)),
+        ("program_process_limit_bytes", report.process_memory),
+    ];
+    let counters = report.counters.iter().map(|(name, value)| (name.as_str(), *value));
+    counters.chain(of_log).chain(at_times.into_iter().filter_map(|(name, value)| Some((name, value?)))).collect()
+}
+
 /// The numbers in the nodes' reports.
 fn add_reported<'a>(
     registry: &Registry,
@@ -167,7 +191,8 @@ fn add_reported<'a>(
     status: &log::Status,
 ) {
     let reports = || nodes.clone().filter_map(|(&id, node)| Some((node, &status.of(id)?.report)));
-    for (name, _) in reports().flat_map(|(_, report)| &report.counters) {
+    let numbers = Vec::from_iter(reports().map(|(node, report)| (node, numbers(report))));
+    for name in numbers.iter().flat_map(|(_, numbers)| numbers.keys()) {
         debug_assert!(REPORTED.iter().any(|(known, _)| known == name), "`{name}` needs a help text");
     }
     let help = "Cores that a node has lately used or waited for. Nodes are placed by it.";
@@ -178,9 +203,7 @@ fn add_reported<'a>(
     reports()
         .for_each(|(node, it)| times.with_label_values(&[&node.name, &node.role]).inc_by(it.cpu_time.as_secs_f64()));
     for &(name, help) in REPORTED {
-        let values = reports().filter_map(|(node, report)| {
-            report.counters.iter().find(|(own, _)| own == name).map(|&(_, value)| (node, value as f64))
-        });
+        let values = numbers.iter().filter_map(|(node, numbers)| Some((*node, *numbers.get(name)? as f64)));
         // Hosts are replaced by this one, so a dead machine's last word must not stand. The later value of a node counts.
         let is_unknown =
             |node: &&Node| name == "logs_catching_up" && node.role == "log" && node.health == Health::Silent;

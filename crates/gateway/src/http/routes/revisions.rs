@@ -187,8 +187,12 @@ fn broken_among(queries: Vec<log::RegisteredQuery>, present: &Network, next: &Ne
 /// The least that is available on a disk of the registry, of those that have reported.
 fn registry_room(catalog: &Catalog, status: &log::Status) -> u64 {
     let replicas = catalog.layout.copies(Publisher::Registry);
-    let counters = replicas.iter().filter_map(|&replica| status.of(replica)).flat_map(|it| &it.report.counters);
-    counters.filter(|(name, _)| name == "log_disk_available_bytes").map(|&(_, bytes)| bytes).min().unwrap_or(u64::MAX)
+    replicas
+        .iter()
+        .filter_map(|&replica| status.of(replica)?.report.log)
+        .map(|log| log.available_bytes)
+        .min()
+        .unwrap_or(u64::MAX)
 }
 
 /// No step of a rollout waits for the low watermark, as it may be what frees the disks. So all must fit before the first.

@@ -21,7 +21,7 @@ use cutwater_api::{
 use cutwater_protocol::{
     Cut, log,
     log::NodeStatus,
-    report::{DISK_WAIT, Progress, SourceReport},
+    report::{Progress, SourceReport},
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
@@ -246,8 +246,7 @@ fn describe_node(
 
 /// For how long a log server had been waiting for its disk.
 fn disk_wait(reported: &NodeStatus) -> Duration {
-    let counter = reported.report.counters.iter().find(|(name, _)| name == DISK_WAIT);
-    Duration::from_micros(counter.map_or(0, |&(_, microseconds)| microseconds))
+    reported.report.log.unwrap_or_default().disk_wait
 }
 
 /// Describes a copy as one that has been in a gap for so long: that of an input, or else its own.
