@@ -5,7 +5,7 @@
 //! Michael et al. ("Recovering Shared Objects Without Stable Storage", 2017).
 //!
 //! Two of the three seats may move. A replica that has been replaced runs on for ever, and any process may restart, or
-//! lose its disk, any number of times. One disk at a time is lost, and never the last copy of the write that a move has left.
+//! lose its disk. Each start takes a later tenure, as a clock that does not go back ensures, so a search bounds the starts. One disk at a time is lost, and never the last copy of the write that a move has left.
 //! A message arrives as it is sent; `logs/random.rs` has the delays, and the real code.
 
 use std::collections::VecDeque;
@@ -15,17 +15,22 @@ use foldhash::HashMap;
 /// Each process's seat and incarnation. The last two start when their seat moves.
 const PROCESSES: [(usize, u8); 5] = [(0, 0), (1, 0), (2, 0), (0, 1), (1, 1)];
 
+/// An incarnation, and how often that had restarted.
+type Tenure = (u8, u8);
+
 /// The rules, of which a search may leave out one.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
-    /// What a replica knows of incarnations is on its disk.
+    /// What a replica knows of tenures is on its disk.
     Durable,
-    /// Replicas tell one another all the incarnations that they know.
+    /// Replicas tell one another all the tenures that they know.
     Exchange,
     /// An answer is void once its sender is known to have been replaced.
     Void,
-    /// An answer counts only if its sender has heard from the third replica that it too knows of the one who asks.
-    Witness,
+    /// A restart counts as a replacement: each process has a later tenure than the one before it.
+    Tenure,
+    /// A process takes its tenure, and so asks and answers, only once it has heard both mates.
+    HearBoth,
     /// A replica that has moved knows of all the moves before its own, from its layout.
     Layout,
     /// A seat moves only once the last that moved has recovered.
@@ -36,12 +41,15 @@ enum Rule {
 struct Process {
     exists: bool,
     has_write: bool,
-    /// The highest incarnation that it knows of each seat.
-    known: [u8; 3],
-    /// Those in the oldest layout that names it, which is what it knows without a disk.
+    /// How often it has restarted.
+    starts: u8,
+    /// The latest tenure that it knows of each seat.
+    known: [Tenure; 3],
+    /// The incarnations in the oldest layout that names it, which is what it knows without a disk.
     layout: [u8; 3],
-    /// For each seat, its highest incarnation that the third replica has said that it knows.
-    witnessed: [u8; 3],
+    /// The seats that it has heard since it started, until it has a tenure.
+    heard: [bool; 3],
+    has_tenure: bool,
     takes_part: bool,
     /// While it recovers, whether each seat that has answered had the write.
     answers: [Option<bool>; 3],
@@ -55,6 +63,7 @@ struct State {
     is_acknowledged: bool,
     /// The process whose disk was lost, until it has recovered. One that is replaced first may never do so.
     damaged: Option<u8>,
+    restarts_left: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +71,7 @@ enum Step {
     Move(usize),
     /// The first process is told of the second by a new layout.
     Learn(usize, usize),
-    /// The first says which incarnations it knows.
+    /// The first says which tenures it knows.
     Greet(usize, usize),
     /// The second asks the first for recovery, and is answered. Each greets the other before.
     Answer(usize, usize),
@@ -81,10 +90,11 @@ fn steps(moves: usize) -> Vec<Step> {
 }
 
 impl State {
-    fn start() -> State {
-        let first = Process { exists: true, takes_part: true, has_joined: true, ..Process::default() };
+    fn start(restarts_left: u8) -> State {
+        let first =
+            Process { exists: true, has_tenure: true, takes_part: true, has_joined: true, ..Process::default() };
         let processes = PROCESSES.map(|(_, incarnation)| if incarnation == 0 { first } else { Process::default() });
-        State { processes, is_acknowledged: false, damaged: None }
+        State { processes, is_acknowledged: false, damaged: None, restarts_left }
     }
 
     /// The state after a step, if that can be taken.
@@ -105,14 +115,13 @@ impl State {
             }
             Step::Learn(at, of) => {
                 require(self.processes[at].exists && self.processes[of].exists)?;
-                self.learn(at, PROCESSES[of], holds(Rule::Void));
+                self.learn(at, PROCESSES[of].0, (PROCESSES[of].1, 0), holds(Rule::Void));
             }
             Step::Greet(from, to) => self.greet(from, to, without)?,
             Step::Answer(from, to) => {
+                require(self.processes[from].has_tenure && self.processes[to].has_tenure)?;
                 self.greet(to, from, without)?;
                 self.greet(from, to, without)?;
-                let (seat, incarnation) = PROCESSES[to];
-                require(!holds(Rule::Witness) || self.processes[from].witnessed[seat] == incarnation)?;
                 self.answer(from, to)?;
             }
             Step::Write(a, b) => {
@@ -126,11 +135,13 @@ impl State {
             }
             Step::Restart(at) => {
                 require(self.processes[at].exists)?;
+                self.count_start(at, holds(Rule::Tenure))?;
                 self.restart(at, holds(Rule::Durable));
             }
             Step::LoseDisk(at) => {
                 require(self.processes[at].exists && self.damaged.is_none_or(|damaged| usize::from(damaged) == at))?;
                 self.processes[at].has_write = false;
+                self.count_start(at, holds(Rule::Tenure))?;
                 self.restart(at, false);
                 self.damaged = Some(at as u8);
                 require(self.has_a_copy())?;
@@ -139,34 +150,47 @@ impl State {
         Some(self)
     }
 
-    fn restart(&mut self, at: usize, remembers: bool) {
-        let Process { has_write, has_joined, known, layout, .. } = self.processes[at];
-        let known = if remembers { known } else { layout };
-        self.processes[at] = Process { exists: true, has_write, has_joined, known, layout, ..Process::default() };
+    fn count_start(&mut self, at: usize, takes_tenure: bool) -> Option<()> {
+        self.restarts_left = self.restarts_left.checked_sub(1)?;
+        self.processes[at].starts += u8::from(takes_tenure);
+        Some(())
     }
 
-    fn learn(&mut self, at: usize, (seat, incarnation): (usize, u8), voids: bool) {
+    fn restart(&mut self, at: usize, remembers: bool) {
+        let Process { has_write, has_joined, starts, known, layout, .. } = self.processes[at];
+        let known = if remembers { known } else { layout.map(|incarnation| (incarnation, 0)) };
+        self.processes[at] =
+            Process { exists: true, has_write, has_joined, starts, known, layout, ..Process::default() };
+    }
+
+    fn tenure(&self, of: usize) -> Tenure {
+        (PROCESSES[of].1, self.processes[of].starts)
+    }
+
+    fn learn(&mut self, at: usize, seat: usize, tenure: Tenure, voids: bool) {
         let process = &mut self.processes[at];
-        if incarnation > process.known[seat] && seat != PROCESSES[at].0 {
-            process.known[seat] = incarnation;
+        if tenure > process.known[seat] && seat != PROCESSES[at].0 {
+            process.heard[seat] &= tenure.0 == process.known[seat].0;
+            process.known[seat] = tenure;
             process.answers[seat] = process.answers[seat].filter(|_| !voids);
-            // What the predecessor said of the third seat says nothing of the successor.
-            process.witnessed[3 - seat - PROCESSES[at].0] = 0;
         }
     }
 
     fn greet(&mut self, from: usize, to: usize, without: Option<Rule>) -> Option<()> {
-        let (seat, incarnation) = PROCESSES[from];
+        let (seat, tenure) = (PROCESSES[from].0, self.tenure(from));
         require(self.processes[from].exists && self.processes[to].exists)?;
-        require(self.processes[to].known[seat] <= incarnation)?;
-        require(self.processes[from].known[PROCESSES[to].0] <= PROCESSES[to].1)?;
-        let third = 3 - seat - PROCESSES[to].0;
-        let (known, voids) = (self.processes[from].known[third], without != Some(Rule::Void));
-        self.learn(to, (seat, incarnation), voids);
+        require(self.processes[to].known[seat] <= tenure)?;
+        require(self.processes[from].known[PROCESSES[to].0] <= self.tenure(to))?;
+        let (third, voids) = (3 - seat - PROCESSES[to].0, without != Some(Rule::Void));
+        self.learn(to, seat, if self.processes[from].has_tenure { tenure } else { (tenure.0, 0) }, voids);
         if without != Some(Rule::Exchange) {
-            self.learn(to, (third, known), voids);
+            self.learn(to, third, self.processes[from].known[third], voids);
         }
-        self.processes[to].witnessed[third] = known;
+        let process = &mut self.processes[to];
+        process.heard[seat] = true;
+        if process.has_tenure || process.heard[third] || without == Some(Rule::HearBoth) {
+            (process.has_tenure, process.heard) = (true, [false; 3]);
+        }
         Some(())
     }
 
@@ -185,7 +209,7 @@ impl State {
 
     /// Whether a process takes another for the holder of its seat.
     fn accepts(&self, at: usize, other: usize) -> bool {
-        self.processes[at].known[PROCESSES[other].0] == PROCESSES[other].1
+        self.processes[at].known[PROCESSES[other].0].0 == PROCESSES[other].1
     }
 
     fn is_majority(&self, a: usize, b: usize) -> bool {
@@ -211,8 +235,8 @@ fn require(condition: bool) -> Option<()> {
 }
 
 /// The number of states, or else the shortest way to lose the write.
-fn search(moves: usize, without: Option<Rule>) -> Result<usize, Vec<Step>> {
-    let (steps, start) = (steps(moves), State::start());
+fn search(moves: usize, restarts: u8, without: Option<Rule>) -> Result<usize, Vec<Step>> {
+    let (steps, start) = (steps(moves), State::start(restarts));
     let (mut reached, mut queue) = (HashMap::from_iter([(start, None)]), VecDeque::from([start]));
     while let Some(state) = queue.pop_front() {
         if state.has_lost_the_write() {
@@ -231,19 +255,30 @@ fn search(moves: usize, without: Option<Rule>) -> Result<usize, Vec<Step>> {
 }
 
 #[test]
-fn no_order_of_a_move_restarts_and_lost_disks_loses_the_write() {
-    println!("{} states", search(1, None).unwrap());
+fn no_order_of_moves_restarts_and_lost_disks_loses_the_write() {
+    for (moves, restarts) in [(1, 3), (2, 1)] {
+        println!("{} states", search(moves, restarts, None).unwrap());
+    }
 }
 
 #[test]
-#[ignore = "30 million states, which take five minutes"]
-fn nor_does_any_with_two_moves() {
-    println!("{} states", search(2, None).unwrap());
+#[ignore = "4 million states, which take most of a minute"]
+fn nor_does_any_with_two_moves_and_two_restarts() {
+    println!("{} states", search(2, 2, None).unwrap());
 }
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::Durable, Rule::Exchange, Rule::Void, Rule::Witness, Rule::Layout, Rule::OneAtATime] {
-        println!("without {rule:?}: {:?}", search(2, Some(rule)).expect_err("a way to lose the write"));
+    use Rule::*;
+    for (rule, moves, restarts) in [
+        (Durable, 1, 2),
+        (Exchange, 1, 1),
+        (Void, 1, 1),
+        (Tenure, 1, 1),
+        (HearBoth, 1, 3),
+        (Layout, 2, 1),
+        (OneAtATime, 2, 0),
+    ] {
+        println!("without {rule:?}: {:?}", search(moves, restarts, Some(rule)).expect_err("a way to lose the write"));
     }
 }
