@@ -27,3 +27,6 @@ The test is `209_a_restart_while_a_follower_is_behind.py`. `DestroyBroker` needs
 
 A feed that waited at its start still exited if the follower was restarted, as each retry counted as a first start. Once it has waited for such a reason the brokers have answered, so it now waits out whatever they leave unanswered.
 The test is `209_a_follower_restarts_while_a_feed_waits_at_its_start.py`.
+
+A feed still exited if it *started* while any one broker was away, as during a rolling restart. Once one broker has answered, timeouts and missing leaders are now waited out at the start too.
+An unknown topic or a missing right is still fatal. The scripts of this bug and the next are now `tests/system/feeds/test_kafka_brokers.py`.

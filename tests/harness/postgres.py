@@ -5,10 +5,12 @@ import shutil
 import signal
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
 from .cluster import PORT, Cluster
+from .source_db import rows
 from .waiting import HarnessError, eventually, wait_for
 
 OWNER = "nobody" if os.getuid() == 0 else None
@@ -71,9 +73,12 @@ class Feed:
     """`cutwater feed postgres db`, which is killed at the end of a `with` block."""
 
     def __init__(self, cluster: Cluster, postgres: Postgres, *flags: str, **environment: str) -> None:
+        self.launch(cluster, ["postgres", "db", "--database", postgres.url, *flags], environment)
+
+    def launch(self, cluster: Cluster, words: list[str], environment: dict[str, str]) -> None:
         descriptor, name = tempfile.mkstemp(prefix="feed-", suffix=".log")
         self.errors = Path(name)
-        command = [cluster.binary, "feed", "postgres", "db", "--database", postgres.url, "--log", "info", *flags]
+        command = [str(cluster.binary), "feed", *words, "--log", "info"]
         self.process = subprocess.Popen(command, env=cluster.access() | environment, stderr=descriptor)
         os.close(descriptor)
 
@@ -91,6 +96,16 @@ class Feed:
 
     def has_stopped(self) -> bool:
         return self.process.poll() is not None
+
+    def error(self) -> str:
+        """Waits until it stops, and gives the reason."""
+        assert wait_for(self.has_stopped), "the feed goes on"
+        return self.log().rpartition("error: ")[2]
+
+    def await_rows(self, cluster: Cluster, relation: str, expected: Sequence[tuple[object, ...]]) -> None:
+        """Asserts that a relation comes to have just these rows, and that the feed goes on."""
+        wait_for(lambda: rows(cluster, relation) == expected or self.has_stopped())
+        assert rows(cluster, relation) == expected and not self.has_stopped(), f"it has {rows(cluster, relation)}"
 
     def await_stream(self) -> Self:
         """Waits until its snapshot is written, and it follows the changes."""

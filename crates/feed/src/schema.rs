@@ -78,6 +78,29 @@ impl Relation {
         Ok(())
     }
 
+    /// For each column, the value that `--null` lets stand for null.
+    pub(crate) fn nulls(&self, given: &[(String, String)]) -> Result<Vec<Option<Value>>> {
+        let null = |column: &Column| {
+            let given = given.iter().rfind(|(path, _)| *path == self.path_of(column));
+            given.map(|(_, text)| column.parse(text.as_bytes()).context("--null does not fit")).transpose()
+        };
+        self.columns.iter().map(null).collect()
+    }
+
+    /// Fails unless each `--null` names a column of these relations.
+    pub(crate) fn check_nulls(fed: &[&Relation], given: &[(String, String)]) -> Result<()> {
+        for (path, _) in given {
+            let has = |relation: &&Relation| relation.columns.iter().any(|it| relation.path_of(it) == *path);
+            ensure!(fed.iter().any(has), "--null names `{path}`, which is no RELATION.COLUMN that is fed");
+        }
+        Ok(())
+    }
+
+    /// As `--null` names a column.
+    pub(crate) fn path_of(&self, column: &Column) -> String {
+        format!("{}.{}", self.name, column.name)
+    }
+
     /// What deletes the row with the same key: null in all other columns. Without a key that is the row itself.
     pub(crate) fn key_of(&self, row: &Row) -> Row {
         let value = |(value, column): (&Value, &Column)| match column.is_key || !self.has_key {

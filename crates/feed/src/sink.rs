@@ -374,12 +374,12 @@ impl Writer {
 
     fn write(&mut self, transaction: Transaction) -> Result<u64, SinkError> {
         let (producer, seq) = (Some(self.producer.clone()), Some(self.latest.seq + 1));
-        let mut transaction = Transaction { producer, seq, ..transaction };
+        let mut transaction = Transaction { producer, seq, consecutive: true, ..transaction };
         let checkpoint = transaction.checkpoint.as_deref().unwrap_or_default();
         if transaction.continued && checkpoint.len() + MARK_BYTES <= CHECKPOINT_BYTES {
             transaction.checkpoint = Some(format!("{checkpoint}{BEFORE_MARK}{:016x}", self.mark));
         }
-        if let Some(position) = retry(|| self.attempt(&mut transaction))? {
+        if let Some(position) = retry(|| self.attempt(&transaction))? {
             let Transaction { checkpoint, continued, .. } = transaction;
             self.latest = ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued };
             return Ok(position);
@@ -389,22 +389,12 @@ impl Writer {
     }
 
     /// Sends a write. `None` if it does not directly follow the producer's latest.
-    fn attempt(&mut self, transaction: &mut Transaction) -> Result<Option<u64>, Error> {
+    fn attempt(&mut self, transaction: &Transaction) -> Result<Option<u64>, Error> {
         if self.confirmed.elapsed() >= TRUSTED_FOR && self.is_rewound()? {
             return Ok(None);
         }
         let sent = Instant::now();
-        transaction.consecutive = true;
-        let mut outcome = self.client.write_as_is(&self.source, transaction);
-        // A gateway of version 0.2.0 does not know the precondition, so it is checked here, just before each attempt.
-        if matches!(&outcome, Err(Error::Refused(why)) if why.detail.contains("unknown field `consecutive`")) {
-            if self.is_rewound()? {
-                return Ok(None);
-            }
-            transaction.consecutive = false;
-            outcome = self.client.write_as_is(&self.source, transaction);
-        }
-        match outcome {
+        match self.client.write_as_is(&self.source, transaction) {
             Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
             Ok(position) => {
                 self.confirmed = sent;

@@ -52,6 +52,9 @@ struct Kafka {
     /// Feed a relation from a topic [default: every relation, from the topic of its name]
     #[arg(long = "topic", value_name = "RELATION[=TOPIC]")]
     topics: Vec<String>,
+    /// How a relation's topic spells its keys: as this example, or `any` [default: as the first key that makes a row]
+    #[arg(long = "key", value_name = "RELATION=EXAMPLE")]
+    keys: Vec<String>,
     /// Properties of librdkafka, as for TLS and SASL: a NAME=VALUE on each line
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -130,16 +133,16 @@ impl Kafka {
     fn run(self) -> Result<()> {
         use cutwater_feed::kafka;
 
-        let Kafka { brokers, mut topics, config, split_transactions, common } = self;
+        let Kafka { brokers, mut topics, keys, config, split_transactions, common } = self;
         let properties = config.as_deref().map(kafka::read_properties).transpose()?.unwrap_or_default();
         let client = common.start()?;
         if topics.is_empty() {
             topics = Relation::list(&client, &common.source)?.into_iter().map(|relation| relation.name).collect();
         }
-        let topics = topics.into_iter().map(split_pair).collect();
+        let [topics, keys] = [topics, keys].map(|pairs| pairs.into_iter().map(split_pair).collect());
         let Common { source, nulls, skip_bad_rows, resnapshot, .. } = common;
         let options =
-            kafka::Options { brokers, properties, topics, nulls, skip_bad_rows, resnapshot, split_transactions };
+            kafka::Options { brokers, properties, topics, nulls, keys, skip_bad_rows, resnapshot, split_transactions };
         match kafka::run(client, &source, &options)? {}
     }
 

@@ -13,6 +13,7 @@ use super::{
     boundary::{Offsets, Partition},
     continuity::{PackedWitness, Witness},
     describe::Description,
+    spelling::Spelling,
     tombstones::Lease,
     topic::Topic,
 };
@@ -42,6 +43,12 @@ pub(super) struct TopicOffsets {
     /// Only a compacted topic whose relation has a key needs one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) lease: Option<Lease>,
+    /// That of the keys which have made rows.
+    #[serde(default, skip_serializing_if = "Spelling::is_empty")]
+    pub(super) spelling: Spelling,
+    /// By the index of each column that has had a `--null` since the snapshot, a checksum of that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    nulls: BTreeMap<usize, u32>,
     pub(super) offsets: Vec<i64>,
     /// Only where room is short, and only as text: `earlier`, and if need be `offsets`, as a [`Packed`] in base 64.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -99,6 +106,8 @@ impl Checkpoint {
             witness: None,
             earlier: Vec::new(),
             lease: None,
+            spelling: topic.given_spelling().cloned().unwrap_or_default(),
+            nulls: topic.checksums_of_nulls().collect(),
             offsets: Vec::new(),
             packed: None,
         };
@@ -116,6 +125,26 @@ impl Checkpoint {
         let unpacked = stored.topics.values_mut().try_for_each(TopicOffsets::unpack);
         unpacked.with_context(|| format!("the checkpoint is damaged; {RESNAPSHOT}"))?;
         Ok(stored)
+    }
+
+    /// Takes the present options for those of a stored checkpoint. Fails if they would have made other rows of its records.
+    pub(super) fn adopt_options(&mut self, topics: &BTreeMap<String, Topic>) -> Result<()> {
+        for (name, topic) in topics {
+            let (stored, relation) = (self.topic_mut(name), &topic.relation);
+            for (index, checksum) in topic.checksums_of_nulls() {
+                let path = relation.path_of(&relation.columns[index]);
+                ensure!(
+                    *stored.nulls.entry(index).or_insert(checksum) == checksum,
+                    "--null {path} has had another value"
+                );
+            }
+            if let Some(given) = topic.given_spelling() {
+                let is_same = stored.spelling.difference(given).is_none();
+                ensure!(is_same, "the keys of topic `{name}` have been spelled otherwise than --key says");
+                stored.spelling.learn(given);
+            }
+        }
+        Ok(())
     }
 
     /// Where room is short, it packs what it has, and then leaves out what it can do without.
@@ -141,13 +170,17 @@ impl Checkpoint {
         serde_json::to_string(&packed).expect("only strings are keys")
     }
 
-    /// The oldest witnesses go first, then the last of topics that have an id, and then leases, which will count as lapsed.
+    /// The oldest witnesses go first, then the last of topics that have an id, then leases, which will count as lapsed,
+    /// and then what is known of keys and nulls, which will be taken on trust.
     fn shorten(&mut self) -> Option<()> {
         let most = self.topics.values_mut().map(|topic| &mut topic.earlier).max_by_key(|earlier| earlier.len())?;
         if !most.is_empty() {
             most.drain(..most.len().div_ceil(8));
-        } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none() {
-            self.topics.values_mut().find_map(|topic| topic.lease.take())?;
+        } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none()
+            && self.topics.values_mut().find_map(|topic| topic.lease.take()).is_none()
+        {
+            let topic = self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty())?;
+            (topic.spelling, topic.nulls) = Default::default();
         }
         Some(())
     }
@@ -175,6 +208,10 @@ impl Checkpoint {
             topic.earlier.retain(|earlier| earlier.partition != witness.partition);
             topic.earlier.push(last);
         }
+    }
+
+    pub(super) fn learn_spelling(&mut self, topic: &str, spelling: &Spelling) {
+        self.topic_mut(topic).spelling.learn(spelling);
     }
 
     pub(super) fn set_lease(&mut self, topic: &str, lease: Option<Lease>) {

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rdkafka::{
     ClientConfig, ClientContext, Offset, TopicPartitionList,
     config::RDKafkaLogLevel,
@@ -63,7 +63,7 @@ struct Behind;
 pub(super) fn is_passing(error: &anyhow::Error) -> bool {
     let code = error.downcast_ref().copied().or_else(|| error.downcast_ref::<KafkaError>()?.rdkafka_error_code());
     // The library drops its requests to a broker that another no longer lists.
-    error.is::<Behind>() || code == Some(Code::DestroyBroker)
+    error.is::<Behind>() || code.is_some_and(|code| code == Code::DestroyBroker || is_transient(code))
 }
 
 /// A Kafka cluster.
@@ -109,7 +109,9 @@ impl Brokers {
     pub(super) fn cluster_id(&self) -> Result<Option<String>> {
         let answer = self.metadata.fetch_metadata(None, REQUEST_TIMEOUT);
         self.log_errors();
+        // As text, so that it does not count as passing: the options may be wrong.
         answer
+            .map_err(|error| anyhow!("{error}"))
             .with_context(|| Unanswered("its brokers".into()))
             .with_context(|| format!("cannot reach Kafka at {}", self.config.get("bootstrap.servers").unwrap_or("")))?;
         Ok(self.metadata.client().fetch_cluster_id(REQUEST_TIMEOUT))
@@ -284,6 +286,10 @@ impl ClientContext for Log {
             *self.latest_end.lock().expect(UNPOISONED) = offset;
             return;
         }
+        // The library looks the group up, though the feed has no use for it.
+        if error.rdkafka_error_code() == Some(Code::GroupAuthorizationFailed) {
+            return;
+        }
         reason.clone_into(&mut self.latest_error.lock().expect(UNPOISONED));
         let mut warned = self.warned.lock().expect(UNPOISONED);
         if warned.is_none_or(|warned| warned.elapsed() >= WARNING_INTERVAL) {
@@ -328,5 +334,9 @@ fn is_transient(code: Code) -> bool {
             | Code::CoordinatorNotAvailable
             | Code::CoordinatorLoadInProgress
             | Code::NotCoordinator
+            | Code::GroupAuthorizationFailed
+            // The library also says these of a broker that goes away during a handshake.
+            | Code::Authentication
+            | Code::SSL
     )
 }

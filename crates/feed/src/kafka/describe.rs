@@ -91,7 +91,7 @@ unsafe fn await_answer<T>(
     // SAFETY: the event is destroyed once, after it has been read.
     unsafe {
         let event = rd_kafka_queue_poll(queue, timeout.as_millis() as i32);
-        ensure!(!event.is_null(), "a broker has not answered");
+        ensure!(!event.is_null(), Code::OperationTimedOut);
         let answer = check(rd_kafka_event_error(event)).and_then(|()| read(event));
         rd_kafka_event_destroy(event);
         answer

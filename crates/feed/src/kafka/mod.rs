@@ -12,9 +12,12 @@
 
 mod boundary;
 mod checkpoint;
+mod connect;
 mod consumer;
 mod continuity;
+mod debezium;
 mod describe;
+mod spelling;
 mod tombstones;
 mod topic;
 
@@ -35,6 +38,7 @@ use self::{
     checkpoint::Checkpoint,
     consumer::{Brokers, Polled, Reader, Unanswered, WARNING_INTERVAL, is_passing},
     continuity::{Unproven, Witness},
+    spelling::Spelling,
     tombstones::{Lapsed, Lease, Renewal},
     topic::{AmbiguousKey, Change, Topic},
 };
@@ -61,6 +65,8 @@ pub struct Options {
     pub topics: Vec<(String, String)>,
     /// `RELATION.COLUMN`, with the text that stands for a null or missing field in it.
     pub nulls: Vec<(String, String)>,
+    /// A relation's name, with an example of how its topic spells keys, or `any`.
+    pub keys: Vec<(String, String)>,
     /// Whether a record that does not fit is left out. If not, it stops the feed.
     pub skip_bad_rows: bool,
     /// Whether to begin with a snapshot, whatever the checkpoint.
@@ -129,6 +135,8 @@ struct Feed<'a> {
 struct Content {
     /// `None` for a record that is left out. An error stops the feed when it gets there.
     change: Result<Option<Change>>,
+    /// That of its key.
+    spelling: Spelling,
     witness: Witness,
 }
 
@@ -139,7 +147,11 @@ impl<'a> Feed<'a> {
         let brokers = Brokers::connect(options)?;
         let mut given = Checkpoint::new(brokers.cluster_id()?, &topics);
         let resumed = match sink.checkpoint().filter(|_| !resnapshot) {
-            Some(text) => resume(&brokers, &topics, given.resumed(text)?, sink.is_held(), lapsed)?,
+            Some(text) => {
+                let mut stored = given.resumed(text)?;
+                let doubt = stored.adopt_options(&topics).err().or(lapsed.map(Into::into));
+                resume(&brokers, &topics, stored, sink.is_held(), doubt)?
+            }
             None => None,
         };
         let is_snapshot = resumed.is_none();
@@ -251,7 +263,7 @@ impl<'a> Feed<'a> {
             )),
         };
         let bytes = change.as_ref().ok().and_then(Option::as_ref).map_or(1, Change::bytes);
-        let content = Content { change, witness: Witness::of(record) };
+        let content = Content { change, spelling: topic.spelling_of(record.key()), witness: Witness::of(record) };
         self.boundaries.receive(Record { partition, offset, content }, bytes);
         bytes
     }
@@ -347,10 +359,19 @@ impl<'a> Feed<'a> {
 
     fn apply(&mut self, Batch { records, ends }: Batch<Content>) -> Result<()> {
         for Record { partition, offset, content } in records {
+            let admitted = match content.change {
+                Ok(Some(change)) => self.admit(change, &content.spelling, &partition, offset),
+                other => other,
+            };
             let relation = &self.topics[&partition.topic].relation;
-            match content.change {
+            match admitted {
                 Ok(Some(Change::Upsert(row))) => self.sink.insert(relation, row)?,
                 Ok(Some(Change::Delete(key))) => self.sink.delete(relation, &key)?,
+                Ok(Some(Change::Move { from, to })) => {
+                    self.sink.delete(relation, &from)?;
+                    self.sink.insert(relation, to)?;
+                }
+                Ok(Some(Change::Truncate)) => self.sink.clear(relation),
                 Ok(None) => {}
                 // What precedes a bad record is kept if it is whole, so the next feed begins at that record.
                 Err(error) => return self.commit_at_boundary().and(Err(error)),
@@ -360,6 +381,42 @@ impl<'a> Feed<'a> {
         }
         ends.iter().for_each(|(partition, &offset)| self.given.advance(partition, offset));
         self.commit_at_boundary()
+    }
+
+    /// Judges what a record does not show by itself. `None` if it is left out.
+    fn admit(
+        &mut self,
+        change: Change,
+        spelling: &Spelling,
+        partition: &Partition,
+        offset: i64,
+    ) -> Result<Option<Change>> {
+        let (topic, known) = (&self.topics[&partition.topic], self.given.topic(&partition.topic));
+        let (why, may_skip) = match (&change, known.spelling.difference(spelling)) {
+            (Change::Truncate, _) if known.offsets.len() > 1 => (
+                "this is Debezium's TRUNCATE, which has no order with the records of the topic's other partitions"
+                    .into(),
+                true,
+            ),
+            (_, Some(difference)) => {
+                let name = &topic.relation.name;
+                let why = format!(
+                    "the key differs from the topic's other keys in {difference}, so two keys could become one row. Name \
+                     the right spelling with --key {name}=EXAMPLE, or let all be one with --key {name}=any"
+                );
+                // Such a delete has no row to delete. But which of two spellings makes rows is not for their order to decide.
+                (why, matches!(change, Change::Delete(_)) || topic.given_spelling().is_some())
+            }
+            (Change::Upsert(_), None) => {
+                self.given.learn_spelling(&partition.topic, spelling);
+                return Ok(Some(change));
+            }
+            _ => return Ok(Some(change)),
+        };
+        let advice = if may_skip { ". To leave the record out, give --skip-bad-rows" } else { "" };
+        ensure!(may_skip && self.skip_bad_rows, "{partition}, offset {offset}: {why}{advice}");
+        tracing::warn!("leaving out {partition}, offset {offset}: {why}");
+        Ok(None)
     }
 
     /// The sink joins commits while it waits for the cluster.
@@ -406,9 +463,9 @@ fn resume(
     topics: &BTreeMap<String, Topic>,
     mut stored: Checkpoint,
     is_held: bool,
-    lapsed: Option<Lapsed>,
+    mut doubt: Option<anyhow::Error>,
 ) -> Result<Option<Checkpoint>> {
-    let (mut doubt, mut has_expired) = (lapsed.map(anyhow::Error::from), false);
+    let mut has_expired = false;
     for name in topics.keys() {
         let (description, known) = (brokers.describe(name)?, stored.topic(name));
         match continuity::check(brokers, name, known, &description, None) {
