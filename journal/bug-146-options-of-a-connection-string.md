@@ -15,3 +15,5 @@
 **A second tester's attack on the fix** got the same by other spellings in `PGOPTIONS`, and by `PGDATABASE` and `PGSERVICE`. The feed now refuses any of libpq's variables that would choose a server, a user, a database or TLS which the string leaves open (`tests/bugs/146_variables_…`).
 
 **A third tester** found that it refused values which change nothing, such as `PGPORT=5432`, and missed three variables. Both are mended. `PGSSLROOTCERT` is ignored again: a mode that needs it then fails to connect.
+
+**Since then** the feed [connects with libpq](libpq.md), and heeds all of this in place of refusing it. The tests are in `tests/system/feeds/test_postgres_connections.py`.

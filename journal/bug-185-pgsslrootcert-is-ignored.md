@@ -28,3 +28,5 @@ The test is `tests/bugs/185_the_certificates_of_the_manual.py`.
 
 The feed also took a certificate that psql refuses by its default file, `~/.postgresql/root.crt`. If that exists, a mode from `require` on now refuses to start without an `sslrootcert`.
 The test is `tests/bugs/185_the_default_file_of_roots.py`.
+
+**Since then** the feed [connects with libpq](libpq.md), and heeds all of this in place of refusing it. The tests are in `tests/system/feeds/test_postgres_connections.py`.

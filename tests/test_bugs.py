@@ -23,12 +23,8 @@ UNSTEADY = {
 
 
 def scripts(folder):
-    plain, kafka = (sorted((FOLDER / parent / folder).glob("[0-9]*.py")) for parent in ("", "kafka"))
-    return [
-        pytest.param(script, id=script.stem, marks=[pytest.mark.bug(number(script)), *marks])
-        for found, marks in ((plain, []), (kafka, [pytest.mark.kafka]))
-        for script in found
-    ]
+    found = sorted((FOLDER / folder).glob("[0-9]*.py"))
+    return [pytest.param(script, id=script.stem, marks=pytest.mark.bug(number(script))) for script in found]
 
 
 def number(script):

@@ -399,11 +399,11 @@ def test_row_security_stops_a_snapshot_before_it_holds_the_source(cluster, postg
 @pytest.mark.parametrize(
     "mode, is_trusted, outcome",
     [
-        ("verify-full", True, "not valid for name"),
+        ("verify-full", True, "does not match host name"),
         ("verify-ca", True, "the snapshot is written"),
-        ("verify-ca", False, "UnknownIssuer"),
+        ("verify-ca", False, "certificate verify failed"),
         ("require", True, "the snapshot is written"),
-        ("require", False, "UnknownIssuer"),
+        ("require", False, "certificate verify failed"),
     ],
 )
 def test_the_connection_that_reads_the_tables_checks_the_certificate_too(cluster, postgres, mode, is_trusted, outcome):
@@ -454,10 +454,15 @@ def test_a_byte_that_is_not_utf_8_is_a_bad_row(cluster, postgres):
 
 
 def test_a_change_that_cannot_be_read_stops_the_feed_and_a_snapshot_passes_it(cluster, postgres):
-    postgres.sql(TABLES + "ALTER TABLE route ADD content bytea")
+    postgres.sql("CREATE DATABASE legacy ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0")
+    postgres.url = postgres.url.replace("/postgres?", "/legacy?")
+    postgres.sql(TABLES + "ALTER TABLE route ADD content bytea, ADD note text")
     with Feed(cluster, postgres, *BOTH) as feed:
         await_tables(cluster, postgres, feed)
         postgres.sql("INSERT INTO route VALUES (2, 'large', repeat('x', 70000000)::bytea)")
+        await_tables(cluster, postgres, feed)
+        # UTF-8 has no character for this byte.
+        postgres.sql(r"INSERT INTO route VALUES (3, 'odd', '', E'\x81')")
         assert "the next change cannot be read" in feed.error()
     with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
         await_tables(cluster, postgres, feed)

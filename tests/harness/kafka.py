@@ -46,7 +46,7 @@ def _sized(data: bytes | None) -> bytes:
     return b"\1" if data is None else _varint(2 * len(data)) + data
 
 
-def _crc32c(data: bytes) -> int:
+def crc32c(data: bytes) -> int:
     crc = 0xFFFFFFFF
     for byte in data:
         crc ^= byte
@@ -80,7 +80,7 @@ class Kafka:
         record = _sized(b"\0\0\0" + _sized(key) + _sized(value) + b"\0")
         checked = pack("hiqqqhii", attributes, 0, 1, 1, *producer, 1) + record
         log = self.logs[partition]
-        log.append(pack("qiibI", len(log), len(checked) + 9, 0, 2, _crc32c(checked)) + checked)
+        log.append(pack("qiibI", len(log), len(checked) + 9, 0, 2, crc32c(checked)) + checked)
 
     def send(self, key: Any, value: Any, partition: int = 0) -> None:
         """One that all brokers know to be committed."""

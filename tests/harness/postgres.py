@@ -70,10 +70,11 @@ class Postgres:
 
 
 class Feed:
-    """`cutwater feed postgres db`, which is killed at the end of a `with` block."""
+    """`cutwater feed postgres db`, of a server or a connection string. It is killed at the end of a `with` block."""
 
-    def __init__(self, cluster: Cluster, postgres: Postgres, *flags: str, **environment: str) -> None:
-        self.launch(cluster, ["postgres", "db", "--database", postgres.url, *flags], environment)
+    def __init__(self, cluster: Cluster, postgres: Postgres | str, *flags: str, **environment: str) -> None:
+        database = postgres if isinstance(postgres, str) else postgres.url
+        self.launch(cluster, ["postgres", "db", "--database", database, *flags], environment)
 
     def launch(self, cluster: Cluster, words: list[str], environment: dict[str, str]) -> None:
         descriptor, name = tempfile.mkstemp(prefix="feed-", suffix=".log")
@@ -100,7 +101,7 @@ class Feed:
     def error(self) -> str:
         """Waits until it stops, and gives the reason."""
         assert wait_for(self.has_stopped), "the feed goes on"
-        return self.log().rpartition("error: ")[2]
+        return self.log().partition("error: ")[2]
 
     def await_rows(self, cluster: Cluster, relation: str, expected: Sequence[tuple[object, ...]]) -> None:
         """Asserts that a relation comes to have just these rows, and that the feed goes on."""

@@ -1,18 +1,21 @@
-//! What Postgres's catalog says of tables, the publication and the replication slot.
+//! What Postgres's catalog says of tables and of the replication slot.
 
 use std::{ops::RangeInclusive, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use pg_walstream::ReplicationError;
 
-use super::connection::{Connection, Lsn, SAFE_PATH, identifier, is_transient, literal};
+use super::connection::{Connection, Interrupted, Lsn, POSTGRES_17, SAFE_PATH, identifier, literal};
 
 /// Publications have had row filters and column lists since this version, and the queries here ask about them.
 const OLDEST_SERVER: i32 = 15_00_00;
 /// How often a standby asks for the slot.
 const STANDBY_POLL: Duration = Duration::from_millis(200);
-/// Ends a deadlock by way of another of the feed's connections, which Postgres cannot see.
-const BRIEF_WAIT: &str = "SET LOCAL lock_timeout = '1s'";
+pub(super) const IN_RECOVERY: &str = "Postgres is in recovery, and a feed needs the primary";
+
+/// Whether a row of `pg_attribute` is in its table's key. While a deferrable one is being changed, two rows may share it.
+const IS_KEY: &str = "EXISTS (
+    SELECT FROM pg_index WHERE indrelid = attrelid AND indimmediate AND attnum = ANY (indkey[:indnkeyatts - 1])
+    AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END)";
 
 /// A table as the catalog has it.
 #[derive(Debug, PartialEq)]
@@ -22,8 +25,18 @@ pub(super) struct Definition {
     pub(super) oid: u32,
     /// With its schema, and quoted.
     pub(super) name: String,
-    /// Those that logical replication sends, in its order. It leaves generated ones out.
+    /// All but the generated ones.
     pub(super) columns: Vec<Attribute>,
+    /// The tables that hold its rows: itself, or the partitions that have none of their own.
+    pub(super) leaves: Vec<Leaf>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Leaf {
+    pub(super) oid: u32,
+    pub(super) name: String,
+    /// Whether an update logs all of the old row.
+    pub(super) is_identity_full: bool,
 }
 
 /// A column of a table.
@@ -34,6 +47,8 @@ pub(super) struct Attribute {
     pub(super) number: u16,
     pub(super) type_id: u32,
     pub(super) type_modifier: i32,
+    /// That of the type which is left once all domains are taken off.
+    pub(super) base_type_id: u32,
     /// Whether it is in the index that is the table's replica identity, or else in its primary key.
     pub(super) is_key: bool,
 }
@@ -42,8 +57,7 @@ pub(super) fn check_server(sql: &mut Connection) -> Result<()> {
     ensure!(sql.0.server_version() >= OLDEST_SERVER, "a feed needs Postgres 15 or later");
     // A server that has been put back, or is about to be promoted, takes connections before it can be followed.
     if sql.exists("SELECT 1 WHERE pg_is_in_recovery()")? {
-        let why = "Postgres is in recovery, and a feed needs the primary";
-        return Err(ReplicationError::TransientConnection(why.into()).into());
+        bail!(Interrupted(IN_RECOVERY.into()));
     }
     let is_logical = sql.exists("SELECT 1 WHERE current_setting('wal_level') = 'logical'")?;
     ensure!(is_logical, "Postgres needs `ALTER SYSTEM SET wal_level = logical`, and then a restart");
@@ -53,72 +67,67 @@ pub(super) fn check_server(sql: &mut Connection) -> Result<()> {
 /// The table that SQL means by this name.
 pub(super) fn definition(sql: &mut Connection, table: &str) -> Result<Definition> {
     // Only this runs under the user's `search_path`, so it names the schema of all that it uses.
-    let resolve = format!("SELECT pg_catalog.to_regclass({})::pg_catalog.oid", literal(table));
-    let [oid] = sql.query(&format!("RESET search_path; {resolve}; {SAFE_PATH}"))?.remove(0);
+    let resolve = format!("RESET search_path; SELECT pg_catalog.to_regclass({})::pg_catalog.oid", literal(table));
+    let [oid] = sql.query(&resolve)?.remove(0);
     let found = sql.query(&format!(
-        "SELECT (pg_control_system()).system_identifier, c.oid, format('%I.%I', nspname, relname),
-                relkind = 'r' AND relpersistence = 'p'
+        "{SAFE_PATH}; SELECT (pg_control_system()).system_identifier, c.oid, format('%I.%I', nspname, relname)
          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = nullif('{oid}', '')::oid"
     ))?;
-    let [system, oid, name, is_plain] =
-        found.into_iter().next().with_context(|| format!("there is no table {table}"))?;
-    ensure!(is_plain == "t", "{name} is a view, or is partitioned or unlogged; only an ordinary table can be fed");
-    // While a deferrable key is being changed two rows may share it, so it does not identify a row.
-    let columns: Vec<[String; 6]> = sql.query(&format!(
-        "SELECT attname, attnum, atttypid, atttypmod, EXISTS (
-             SELECT FROM pg_index WHERE indrelid = attrelid AND indimmediate AND attnum = ANY (indkey[:indnkeyatts - 1])
-             AND CASE relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END),
-             attgenerated
+    let [system, oid, name] = found.into_iter().next().with_context(|| format!("there is no table {table}"))?;
+    let (leaves, columns) = (leaves(sql, &oid)?, columns(sql, &oid, &name)?);
+    Ok(Definition { system, oid: oid.parse()?, name, columns, leaves })
+}
+
+fn columns(sql: &mut Connection, oid: &str, table: &str) -> Result<Vec<Attribute>> {
+    let columns: Vec<[String; 7]> = sql.query(&format!(
+        "SELECT attname, attnum, atttypid, atttypmod,
+             (WITH RECURSIVE base (id, depth) AS (
+                  SELECT atttypid, 0
+                  UNION ALL SELECT typbasetype, depth + 1 FROM base JOIN pg_type t ON t.oid = id AND typtype = 'd'
+              ) SELECT id FROM base ORDER BY depth DESC LIMIT 1),
+             {IS_KEY}, attgenerated
          FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
          WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
     ))?;
     let (columns, generated): (Vec<_>, Vec<_>) = columns.into_iter().partition(|[.., generated]| generated.is_empty());
     if let Some([column, ..]) = generated.iter().find(|[.., is_key, _]| is_key == "t") {
         bail!(
-            "the key of {name} has the generated column `{column}`, which Postgres does not send; \
+            "the key of {table} has the generated column `{column}`, which cannot be fed; \
              give the table a replica identity index without it"
         );
     }
-    let attribute = |[name, number, type_id, modifier, is_key, _]: [String; 6]| {
+    let attribute = |[name, number, type_id, modifier, base, is_key, _]: [String; 7]| {
         let (number, type_id, type_modifier) = (number.parse()?, type_id.parse()?, modifier.parse()?);
-        Ok(Attribute { name, number, type_id, type_modifier, is_key: is_key == "t" })
+        Ok(Attribute { name, number, type_id, type_modifier, base_type_id: base.parse()?, is_key: is_key == "t" })
     };
-    Ok(Definition {
-        system,
-        oid: oid.parse()?,
-        name,
-        columns: columns.into_iter().map(attribute).collect::<Result<_>>()?,
-    })
+    columns.into_iter().map(attribute).collect()
 }
 
-/// Whether a publication has every change of a table, to every row and column.
-pub(super) fn is_published(sql: &mut Connection, publication: &str, table: u32) -> Result<bool> {
-    // Since Postgres 16 this locks the tables, and so might wait for a migration that waits for the snapshot.
-    sql.exists(&format!(
-        "{BRIEF_WAIT}; SELECT 1 FROM pg_publication p, pg_get_publication_tables(pubname::text) t
-         WHERE pubname = {} AND relid = {table} AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
-         AND NOT (pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = relid))
-         AND NOT EXISTS (SELECT FROM pg_publication_rel
-                         WHERE prpubid = p.oid AND prrelid = relid AND (prqual IS NOT NULL OR prattrs IS NOT NULL))",
-        literal(publication)
-    ))
-}
-
-/// Adds a table to a publication, and makes that if there is none. It needs no privilege if that has been done.
-pub(super) fn publish(sql: &mut Connection, publication: &str, table: &Definition) -> Result<()> {
-    if is_published(sql, publication, table.oid)? {
-        return Ok(());
-    }
-    let exists = sql.exists(&format!("SELECT 1 FROM pg_publication WHERE pubname = {}", literal(publication)))?;
-    let (verb, preposition) = if exists { ("ALTER", "ADD") } else { ("CREATE", "FOR") };
-    let command = format!("{verb} PUBLICATION {} {preposition} TABLE ONLY {}", identifier(publication), table.name);
-    let refusal = match sql.0.exec(&command) {
-        Err(error) if is_transient(&error) => return Err(error.into()),
-        outcome => outcome.err().map(|error| format!(" ({error})")).unwrap_or_default(),
+/// `pg_partition_tree` would lock them, and would not keep to the transaction's snapshot.
+fn leaves(sql: &mut Connection, oid: &str) -> Result<Vec<Leaf>> {
+    let found = sql.query(&format!(
+        "WITH RECURSIVE tree (id) AS (
+             SELECT {oid}::oid
+             UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid
+             WHERE relispartition AND NOT inhdetachpending
+         ), keys (id, names) AS (
+             SELECT id, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = id AND {IS_KEY} ORDER BY 1)
+             FROM tree JOIN pg_class c ON c.oid = id
+         )
+         SELECT id, format('%I.%I', nspname, relname), relkind = 'r' AND relpersistence = 'p', relreplident = 'f',
+                names = (SELECT names FROM keys WHERE id = {oid}) OR (SELECT names FROM keys WHERE id = {oid}) = '{{}}'
+         FROM keys JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
+         WHERE relkind <> 'p' ORDER BY id"
+    ))?;
+    let leaf = |[oid, name, is_plain, is_full, has_same_key]: [String; 5]| {
+        ensure!(is_plain == "t", "{name} is a view, or is foreign or unlogged, so Postgres logs no changes of it");
+        ensure!(
+            is_full == "t" || has_same_key == "t",
+            "the partition {name} needs the replica identity that its table has, or REPLICA IDENTITY FULL"
+        );
+        Ok(Leaf { oid: oid.parse()?, name, is_identity_full: is_full == "t" })
     };
-    let is_whole = is_published(sql, publication, table.oid)?;
-    ensure!(is_whole, "the publication must have all changes to {}, as after `{command}`{refusal}", table.name);
-    Ok(())
+    found.into_iter().map(leaf).collect()
 }
 
 /// Waits until nobody else uses the slot. A lock keeps other feeds from it for as long as this connection lasts.
@@ -154,6 +163,29 @@ pub(super) fn slot_range(sql: &mut Connection, slot: &str) -> Result<Option<Rang
         literal(slot)
     ))?;
     found.first().map(|[first, last]| Ok(first.parse()?..=last.parse()?)).transpose()
+}
+
+/// Makes a slot, and gives its LSN. It leaves a transaction open, with the snapshot at which the slot's stream begins.
+pub(super) fn create_slot(replication: &mut Connection, slot: &str) -> Result<Lsn> {
+    if replication.exists("SELECT 1 WHERE current_setting('max_slot_wal_keep_size') = '-1'")? {
+        tracing::warn!(
+            "while no feed runs, Postgres will keep its log until its disk is full; set max_slot_wal_keep_size"
+        );
+    }
+    replication.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ")?;
+    let failover = if replication.0.server_version() >= POSTGRES_17 { ", FAILOVER" } else { "" };
+    let command = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'use'{failover})", identifier(slot));
+    let [_, lsn] = replication.query(&command)?.pop().context("Postgres made no replication slot")?;
+    lsn.parse()
+}
+
+/// Has standbys copy a slot that was made without that, where Postgres can.
+pub(super) fn enable_failover(replication: &mut Connection, slot: &str) -> Result<()> {
+    let lacks = format!("SELECT 1 FROM pg_replication_slots WHERE slot_name = {} AND NOT failover", literal(slot));
+    if replication.0.server_version() >= POSTGRES_17 && replication.exists(&lacks)? {
+        replication.execute(&format!("ALTER_REPLICATION_SLOT {} (FAILOVER true)", identifier(slot)))?;
+    }
+    Ok(())
 }
 
 /// Drops a slot, if there is one. A slot of the same name in another database is somebody else's.

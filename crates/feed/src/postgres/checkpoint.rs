@@ -1,11 +1,12 @@
 //! The feed's checkpoint: an LSN, a checksum of each table's definition, and what shows that Postgres goes on from there.
 //!
 //! ```text
-//! 0/16B3748 9f2c01aa 5be07731 catalog=8d1f03c2a47be610 last=0/16B3510:731:852481805125000 earlier=0/16B3540
+//! 0/16B3748 9f2c01aa 5be07731 values=77d01c3e catalog=8d1f03c2a47be610 last=0/16B3510:731:852481805125000 earlier=0/16B3540
 //! ```
 //!
 //! The checksums let a feed that starts again tell that a table was changed, or replaced, while it was away. Version 0.2.0
-//! wrote nothing after them, so its checkpoints show no continuity, and lead to a snapshot.
+//! wrote nothing after them, so its checkpoints show no continuity, and lead to a snapshot. Versions up to 0.5.0 wrote
+//! no `values`, and their checksums and fingerprint cover the columns that are not fed too.
 
 use std::{fmt, str::FromStr};
 
@@ -20,6 +21,8 @@ const EARLIER_LSNS: usize = 16;
 pub(super) struct Checkpoint {
     pub(super) lsn: Lsn,
     checksums: Vec<u32>,
+    /// A checksum of how the tables' values become the relations'. If that changes, old rows would differ from new ones.
+    values: Option<u32>,
     /// The [fingerprint](super::fingerprint) of the catalog.
     pub(super) catalog: Option<String>,
     /// The latest transaction that the stream has sent, if there was one since the snapshot.
@@ -43,12 +46,28 @@ pub(super) struct Commit {
 impl Checkpoint {
     /// That of a snapshot.
     pub(super) fn new(lsn: Lsn, tables: &[Table], catalog: String) -> Checkpoint {
-        let checksums = tables.iter().map(|table| table.checksum).collect();
-        Checkpoint { checksums, catalog: Some(catalog), ..Checkpoint::at(lsn) }
+        Checkpoint::at(lsn).of(tables, catalog)
+    }
+
+    /// The same place in the log, with these tables and this fingerprint.
+    pub(super) fn of(self, tables: &[Table], catalog: String) -> Checkpoint {
+        let checksums = tables.iter().map(Table::checksum).collect();
+        Checkpoint { checksums, values: Some(checksum_of_values(tables)), catalog: Some(catalog), ..self }
+    }
+
+    /// Whether it is of a version up to 0.5.0.
+    pub(super) fn covers_all_columns(&self) -> bool {
+        self.values.is_none()
+    }
+
+    /// Whether the source's rows are known to have been made as these tables would make them.
+    pub(super) fn has_values_of(&self, tables: &[Table]) -> bool {
+        self.values.map_or(tables.iter().all(Table::has_only_plain_values), |it| it == checksum_of_values(tables))
     }
 
     fn at(lsn: Lsn) -> Checkpoint {
-        Checkpoint { lsn, checksums: Vec::new(), catalog: None, last: None, earlier: Vec::new(), partial: None }
+        let (checksums, earlier) = (Vec::new(), Vec::new());
+        Checkpoint { lsn, checksums, values: None, catalog: None, last: None, earlier, partial: None }
     }
 
     pub(super) fn parse(text: &str) -> Result<Checkpoint> {
@@ -72,14 +91,19 @@ impl Checkpoint {
 
     /// Fails unless these are the tables that the source holds.
     pub(super) fn check_tables(&self, tables: &[Table]) -> Result<()> {
-        for Table { checksum, definition, .. } in tables {
-            let name = &definition.name;
-            let is_known = self.checksums.contains(checksum);
+        for table in tables {
+            let checksum = if self.covers_all_columns() { table.checksum_of_all_columns() } else { table.checksum() };
+            let (name, is_known) = (&table.definition.name, self.checksums.contains(&checksum));
             ensure!(is_known, "table {name} has changed since the snapshot, or was not in it; {RESNAPSHOT}");
         }
         ensure!(tables.len() == self.checksums.len(), "the snapshot had more tables than these; {RESNAPSHOT}");
         Ok(())
     }
+}
+
+/// The order of the tables does not matter.
+fn checksum_of_values(tables: &[Table]) -> u32 {
+    tables.iter().map(Table::checksum_of_values).fold(0, u32::wrapping_add)
 }
 
 impl FromStr for Checkpoint {
@@ -91,6 +115,7 @@ impl FromStr for Checkpoint {
         for word in words {
             match word.split_once('=') {
                 None => checkpoint.checksums.push(u32::from_str_radix(word, 16)?),
+                Some(("values", value)) => checkpoint.values = Some(u32::from_str_radix(value, 16)?),
                 Some(("catalog", value)) => checkpoint.catalog = Some(value.into()),
                 Some(("last", value)) => checkpoint.last = Some(value.parse()?),
                 Some(("earlier", value)) => checkpoint.earlier.push(value.parse()?),
@@ -106,6 +131,7 @@ impl fmt::Display for Checkpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.lsn.fmt(f)?;
         self.checksums.iter().try_for_each(|checksum| write!(f, " {checksum:08x}"))?;
+        self.values.iter().try_for_each(|values| write!(f, " values={values:08x}"))?;
         self.catalog.iter().try_for_each(|catalog| write!(f, " catalog={catalog}"))?;
         self.last.iter().try_for_each(|commit| write!(f, " last={commit}"))?;
         self.earlier.iter().try_for_each(|lsn| write!(f, " earlier={lsn}"))?;

@@ -3,25 +3,43 @@
 use std::{fmt, str::FromStr};
 
 use anyhow::{Context, Result};
-use pg_walstream::{PgReplicationConnection, ReplicationError, format_lsn, parse_lsn};
+use pg_walstream::{format_lsn, parse_lsn};
 
-use super::{catalog, conninfo, fingerprint};
+use super::{
+    catalog,
+    conninfo::Conninfo,
+    libpq::{self, Handle},
+};
 
 /// Keeps other users' functions and operators out of the feed's queries (CVE-2018-1058).
 pub(super) const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 /// These fix how values are written, keep a long snapshot from being ended or filtered in silence, and save planning.
 /// Postgres would check the bytes of `SQL_ASCII` as it converts them, and could not name the row that has a bad one.
 /// The keepalives have it drop a feed whose machine has died, and so free the slot's lock, in half a minute.
-pub(super) const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET intervalstyle = 'postgres';
+const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET intervalstyle = 'postgres';
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on;
-    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = off;
+    SET quote_all_identifiers = off; SET client_min_messages = warning; SET row_security = off;
+    SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+    SET idle_session_timeout = 0;
     SET default_transaction_isolation = 'read committed'; SET jit = off; SET plan_cache_mode = force_generic_plan;
     SET tcp_keepalives_idle = 15; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
     SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
-/// Errors of a statement that another session has caused: a deadlock, a lock's timeout, a cancellation.
-const TRANSIENT_SQLSTATES: [&str; 3] = ["[40P01]", "[55P03]", "[57014]"];
-/// The class of errors with which Postgres ends a session as it goes down. The library takes any during SCRAM for a wrong password.
-const SHUTDOWN: &str = "(SQLSTATE 57P";
+/// The versions that brought slots for failover and `transaction_timeout`, and the publishing of generated columns.
+pub(super) const POSTGRES_17: i32 = 17_00_00;
+pub(super) const POSTGRES_18: i32 = 18_00_00;
+/// How the SQLSTATEs begin of what another session has caused, and of a server that goes down or has too many.
+const TRANSIENT_SQLSTATES: [&str; 6] = ["40P01", "55P03", "57014", "08", "57P", "53300"];
+/// Those of a slot that is gone or has lost log, or whose log is from when the publication was gone.
+const SPOILT_SQLSTATES: [&str; 2] = ["55000", "42704"];
+/// libpq gives no SQLSTATE for a login. These refusals would come again; after any other the feed tries again.
+const LASTING_REFUSALS: [&str; 6] = [
+    "authentication failed",
+    "pg_hba.conf",
+    "does not exist",
+    "permission denied",
+    "not permitted to log in",
+    "must be superuser or replication role",
+];
 /// What Postgres may say of a new slot, if it has reloaded its settings while it made that.
 const DISTURBED_SLOT: &str = "cannot build an initial slot snapshot";
 
@@ -43,59 +61,70 @@ impl FromStr for Lsn {
     }
 }
 
-pub(super) struct Connection(pub(super) PgReplicationConnection);
+/// Something has come in the way that a new session may not meet.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct Interrupted(pub(super) String);
+
+pub(super) struct Connection(pub(super) Handle);
 
 impl Connection {
-    pub(super) fn open(database: &str) -> Result<Connection> {
-        // A server that is short of processes, or a proxy without one, breaks the protocol in many ways.
-        let connection = PgReplicationConnection::connect(&conninfo::complete(database)).map_err(|error| match error {
-            ReplicationError::Protocol(why) => ReplicationError::TransientConnection(why),
-            ReplicationError::Authentication(why) if why.contains(SHUTDOWN) => {
-                ReplicationError::TransientConnection(why)
-            }
-            error => error,
+    pub(super) fn open(conninfo: &Conninfo) -> Result<Connection> {
+        let handle = conninfo.connect().map_err(|libpq::Error { message, .. }| {
+            let is_lasting = LASTING_REFUSALS.iter().any(|refusal| message.contains(refusal));
+            let message = message.replace("server is in hot standby mode", catalog::IN_RECOVERY);
+            if is_lasting { anyhow::Error::msg(message) } else { Interrupted(message).into() }
         });
-        let mut connection = Connection(connection.map_err(explain).context("cannot connect to Postgres")?);
-        connection.execute(&format!("{SAFE_PATH}; {SETTINGS}"))?;
+        let mut connection = Connection(handle.context("cannot connect to Postgres")?);
+        if connection.0.server_version() >= POSTGRES_17 {
+            connection.execute("SET transaction_timeout = 0")?;
+        }
+        connection.execute(SAFE_PATH)?;
         catalog::check_server(&mut connection)?;
-        connection.execute("SET idle_session_timeout = 0")?;
-        fingerprint::prepare(&mut connection)?;
+        connection.execute(SETTINGS)?;
         Ok(connection)
     }
 
     /// One that takes the commands of replication as well as SQL.
-    pub(super) fn open_for_replication(database: &str) -> Result<Connection> {
-        let mut connection = Connection::open(&conninfo::with(database, "replication=database"))?;
+    pub(super) fn open_for_replication(conninfo: &Conninfo) -> Result<Connection> {
+        let mut connection = Connection::open(&conninfo.clone().with("replication", "database"))?;
         // No keepalive is sent while an answer to a dead feed is unacknowledged.
         connection.execute("SET tcp_user_timeout = 30000")?;
         Ok(connection)
     }
 
     pub(super) fn execute(&mut self, sql: &str) -> Result<()> {
-        Ok(self.0.exec(sql).map(drop)?)
+        Ok(self.0.execute(sql).map(drop)?)
     }
 
-    /// The first columns of a small result. `NULL` is the empty string.
+    /// The first columns of the last statement's small result. `NULL` is the empty string.
     pub(super) fn query<const N: usize>(&mut self, sql: &str) -> Result<Vec<[String; N]>> {
-        let result = self.0.exec(sql)?;
-        let row = |row| std::array::from_fn(|column| result.get_value(row, column as i32).unwrap_or_default());
-        Ok((0..result.ntuples()).map(row).collect())
+        let first = |mut row: Vec<String>| std::array::from_fn(|column| std::mem::take(&mut row[column]));
+        Ok(self.0.execute(sql)?.into_iter().map(first).collect())
     }
 
     /// Whether a query has any row.
     pub(super) fn exists(&mut self, sql: &str) -> Result<bool> {
-        Ok(self.0.exec(sql)?.ntuples() > 0)
+        Ok(!self.0.execute(sql)?.is_empty())
     }
 }
 
-/// Whether an error is one of the connection, so that another may do better. Any other would come again and again.
-pub(super) fn is_transient(error: &ReplicationError) -> bool {
-    use ReplicationError::{Backend, Io, Protocol, ReplicationConnection, Timeout, TransientConnection};
-    match error {
-        TransientConnection(_) | ReplicationConnection(_) | Timeout(_) | Io(_) | Backend(_) => true,
-        Protocol(why) => TRANSIENT_SQLSTATES.iter().any(|code| why.starts_with(code)) || why.contains(DISTURBED_SLOT),
-        _ => false,
-    }
+/// Whether another session may do better. Any other error would come again and again.
+pub(super) fn is_transient(error: &anyhow::Error) -> bool {
+    let is_passing = |libpq::Error { code, message }: &libpq::Error| {
+        code.as_ref().is_none_or(|code| TRANSIENT_SQLSTATES.iter().any(|start| code.starts_with(start)))
+            || message.contains(DISTURBED_SLOT)
+    };
+    error.is::<Interrupted>() || error.downcast_ref().is_some_and(is_passing)
+}
+
+/// Whether only a new slot can get past an error.
+pub(super) fn spoils_slot(error: &anyhow::Error) -> bool {
+    SPOILT_SQLSTATES.iter().any(|sqlstate| has_sqlstate(error, sqlstate))
+}
+
+pub(super) fn has_sqlstate(error: &anyhow::Error, sqlstate: &str) -> bool {
+    matches!(error.downcast_ref(), Some(libpq::Error { code: Some(code), .. }) if code == sqlstate)
 }
 
 /// A string, quoted for SQL.
@@ -106,16 +135,4 @@ pub(super) fn literal(text: &str) -> String {
 /// A name, quoted for SQL.
 pub(super) fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
-}
-
-/// Adds the way on for a certificate that OpenSSL takes and rustls does not, such as those of Postgres's manual.
-fn explain(error: ReplicationError) -> anyhow::Error {
-    let (reason, error) = (error.to_string(), anyhow::Error::from(error));
-    if !reason.contains("CaUsedAsEndEntity") && !reason.contains("UnsupportedCertVersion") {
-        return error;
-    }
-    error.context(
-        "the feed can check only a certificate of X.509 version 3 that is not marked as an authority's. Make the server's \
-         with the extension basicConstraints=CA:FALSE; or, to check nothing, give sslmode=require and no sslrootcert",
-    )
 }

@@ -1,8 +1,15 @@
 -- The rows of the catalog that decide what the stream says of the fed tables. See fingerprint.rs.
 -- $1 is the publication's name. $2 and $3 have the table and the number of each column that is fed.
+-- With $4 the other columns count too, as they did in version 0.5.0.
 WITH RECURSIVE
 fed (table_id, number) AS (SELECT * FROM unnest($2, $3)),
-tables AS (SELECT oid, xmax, relfilenode, relreplident FROM pg_class WHERE oid = ANY ($2)),
+-- The fed tables, and their partitions.
+tree (id) AS (
+    SELECT unnest($2)
+    UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id
+    WHERE (SELECT relispartition FROM pg_class WHERE oid = inhrelid)
+),
+tables AS (SELECT oid, xmax, relfilenode, relreplident FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))),
 publication AS (SELECT oid, xmin, xmax FROM pg_publication WHERE pubname = $1),
 -- A partition may be published by way of an ancestor.
 family (id) AS (SELECT oid FROM tables UNION SELECT inhparent FROM family JOIN pg_inherits ON inhrelid = id),
@@ -40,11 +47,13 @@ facts (fact, xmax) AS (
     SELECT concat_ws(' ', 'schema', oid, nspname), xmax FROM pg_namespace WHERE oid IN (SELECT relnamespace FROM members)
     UNION ALL
     -- Only a table that no publication lists can be made unlogged, and only its file shows that it was.
-    SELECT concat_ws(' ', 'file', oid, relfilenode), xmax FROM tables WHERE oid NOT IN (SELECT prrelid FROM listed)
+    -- The file also shows that a partition was truncated, which deletes rows that the stream does not name.
+    SELECT concat_ws(' ', 'file', oid, relfilenode), xmax FROM tables
+    WHERE oid NOT IN (SELECT prrelid FROM listed) OR oid <> ALL ($2)
     UNION ALL
     SELECT concat_ws(' ', 'column', attrelid, attnum, attname, atttypid, atttypmod, attgenerated,
                      CASE WHEN (attrelid, attnum) IN (TABLE fed) THEN xmin END), xmax
-    FROM pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0
+    FROM pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND ($4 OR (attrelid, attnum) IN (TABLE fed))
     UNION ALL
     -- The key was unique for as long as this has existed. A constraint outlasts REINDEX CONCURRENTLY, and an index CLUSTER.
     SELECT concat_ws(' ', 'key', coalesce(c.oid, indexrelid)), coalesce(c.xmax, i.xmax)
@@ -72,4 +81,7 @@ writers (id) AS (
 SELECT
     (SELECT to_hex(hashtextextended(string_agg(fact, ',' ORDER BY fact COLLATE "C") COLLATE "C", 0)) FROM facts),
     (SELECT bool_or(pg_xact_status(id) <> 'aborted') FROM writers),
-    (SELECT min(typname::text) FROM types WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)')
+    (SELECT min(typname::text) FROM types WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem)'),
+    -- Which transactions others cannot see yet; but not if those may be waiting for the feed, as a synchronous standby.
+    (SELECT pg_current_snapshot() WHERE NOT ARRAY['*', lower(current_setting('application_name'))]
+        && regexp_split_to_array(lower(current_setting('synchronous_standby_names')), '[\s,()"]+'))

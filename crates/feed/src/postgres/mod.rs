@@ -13,23 +13,26 @@ mod checkpoint;
 mod connection;
 mod conninfo;
 mod fingerprint;
+mod large_values;
+mod libpq;
 mod progress;
+mod publication;
 mod reader;
 mod snapshot;
 mod stream;
 mod table;
-mod tls;
 
-use std::{convert::Infallible, thread, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, thread, time::Duration};
 
 use anyhow::{Result, ensure};
 use cutwater_client::Client;
-use pg_walstream::ReplicationError;
 
 use self::{
     checkpoint::Checkpoint,
-    connection::{Connection, is_transient},
+    connection::{Connection, is_transient, spoils_slot},
+    conninfo::Conninfo,
     fingerprint::Fingerprinter,
+    large_values::{LargeValues, Unlogged},
     progress::{Diverged, Progress},
     table::Table,
 };
@@ -71,24 +74,27 @@ impl Options {
 #[derive(Default)]
 struct Attempts {
     has_connected: bool,
-    /// Whether `--resnapshot` has yet to be done.
+    /// Whether `--resnapshot` has yet to be done, or a snapshot for the sake of [`LargeValues`].
     is_snapshot_ordered: bool,
     /// Whether the slot has proved useless, which the catalog need not show.
     is_slot_spoilt: bool,
     /// How many snapshots in a row have been broken off, or are under way.
     broken_snapshots: u32,
+    /// By the names of the relations.
+    large_values: BTreeMap<String, LargeValues>,
 }
 
 /// Feeds a source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
-    conninfo::refuse_what_is_ignored(&options.database)?;
+    let conninfo = Conninfo::parse(&options.database)?;
     let mut attempts = Attempts { is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
     loop {
         // The producer is taken over only by a feed that has the slot. So a second one is a standby, and fences nobody.
-        let error = match connect(&Relation::list(&client, source)?, options, &mut attempts) {
+        let error = match connect(&conninfo, &Relation::list(&client, source)?, options, &mut attempts) {
             Ok(replication) => {
                 let mut sink = Sink::open_for_feed(client, source, &options.relations())?;
-                let Err(error) = Session::open(&mut sink, replication, options, &mut attempts).and_then(Session::run);
+                let Err(error) =
+                    Session::open(&mut sink, replication, &conninfo, options, &mut attempts).and_then(Session::run);
                 if sink.is_held() {
                     tracing::warn!("the source has part of a transaction, and stays as it was until a feed goes on");
                 }
@@ -109,8 +115,16 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
 }
 
 /// Opens the connection for the slot, and waits for its turn at that.
-fn connect(relations: &[Relation], options: &Options, attempts: &mut Attempts) -> Result<Connection> {
-    let mut replication = Connection::open_for_replication(&options.database)?;
+fn connect(
+    conninfo: &Conninfo,
+    relations: &[Relation],
+    options: &Options,
+    attempts: &mut Attempts,
+) -> Result<Connection> {
+    let mut replication = Connection::open_for_replication(conninfo)?;
+    // This comes first, as what makes the publication harmful also stops the feed.
+    publication::prepare(&mut replication)?;
+    publication::protect(&mut replication, &options.slot, &[])?;
     // A standby that is set up wrongly should say so now, and not when it is needed.
     find_lsn_relation(relations, options)?;
     Table::map_all(&mut replication, relations, options)?;
@@ -131,13 +145,16 @@ fn find_lsn_relation(relations: &[Relation], options: &Options) -> Result<Option
 impl Attempts {
     /// Whether a new session may do better than the one that has ended with this error.
     fn should_retry(&mut self, error: &anyhow::Error) -> bool {
-        let from_postgres = error.downcast_ref::<ReplicationError>();
-        if error.is::<Diverged>() || matches!(from_postgres, Some(ReplicationError::ReplicationSlot(_))) {
+        if error.is::<Unlogged>() {
+            self.is_snapshot_ordered = true;
+            return true;
+        }
+        if error.is::<Diverged>() || spoils_slot(error) {
             // If a new slot was to be made already, another is of no more use.
             return self.has_connected && !std::mem::replace(&mut self.is_slot_spoilt, true);
         }
         let is_outdated = matches!(error.downcast_ref(), Some(SinkError::Rewound | SinkError::Vetoed(_)));
-        self.has_connected && (is_outdated || from_postgres.is_some_and(is_transient))
+        self.has_connected && (is_outdated || is_transient(error))
     }
 }
 
@@ -146,6 +163,8 @@ struct Session<'a> {
     sink: &'a mut Sink,
     options: &'a Options,
     attempts: &'a mut Attempts,
+    /// Of the one server that all its connections go to.
+    conninfo: Conninfo,
     /// For the slot and its snapshot.
     replication: Connection,
     /// For the catalog as it is now, which the other cannot read during a snapshot or while it streams.
@@ -159,15 +178,20 @@ impl<'a> Session<'a> {
     /// Finds the relations and the tables as they are now, which may be long after a standby has connected.
     fn open(
         sink: &'a mut Sink,
-        replication: Connection,
+        mut replication: Connection,
+        conninfo: &Conninfo,
         options: &'a Options,
         attempts: &'a mut Attempts,
     ) -> Result<Self> {
-        let mut sql = Connection::open(&options.database)?;
+        let conninfo = conninfo.pinned_to(&replication.0);
+        let mut sql = Connection::open(&conninfo)?;
+        [&mut sql, &mut replication].into_iter().try_for_each(fingerprint::prepare)?;
+        publication::prepare(&mut sql)?;
         let tables = Table::map_all(&mut sql, sink.relations(), options)?;
+        publication::protect(&mut sql, &options.slot, &tables)?;
         let lsn_relation = find_lsn_relation(sink.relations(), options)?;
         let fingerprinter = Fingerprinter::new(&options.slot, &tables);
-        Ok(Session { sink, options, attempts, replication, sql, tables, fingerprinter, lsn_relation })
+        Ok(Session { sink, options, attempts, conninfo, replication, sql, tables, fingerprinter, lsn_relation })
     }
 
     fn run(mut self) -> Result<Infallible> {
@@ -177,7 +201,8 @@ impl<'a> Session<'a> {
         let Err(error) = self.stream(progress);
         if let Some(SinkError::Vetoed(_)) = error.downcast_ref() {
             drop(self.replication);
-            self.fingerprinter.await_writers(&mut self.sql)?;
+            self.fingerprinter.await_transactions(&mut self.sql)?;
+            publication::protect(&mut self.sql, &self.options.slot, &self.tables)?;
             // The next session would stop too, but could not say which column has changed.
             check_catalog(&mut self.sql, &self.tables, &self.options.slot)?;
         }
@@ -189,16 +214,26 @@ impl<'a> Session<'a> {
         let Some(checkpoint) = self.sink.checkpoint().map(Checkpoint::parse).transpose()? else { return Ok(None) };
         checkpoint.check_tables(&self.tables)?;
         let (slot, lsn) = (&self.options.slot, checkpoint.lsn);
-        let range = catalog::slot_range(&mut self.sql, slot)?;
-        let Some(progress) = range.and_then(|range| Progress::resume(checkpoint, range)) else {
+        let (range, catalog) = (catalog::slot_range(&mut self.sql, slot)?, self.fingerprinter.take(&mut self.sql)?);
+        let present = checkpoint.clone().of(&self.tables, catalog.clone());
+        let Some(progress) = range.and_then(|range| Progress::resume(present, range)) else {
             tracing::warn!(slot, "the replication slot has lost what follows {lsn}, or cannot show that it has not");
             return Ok(None);
         };
         check_catalog(&mut self.sql, &self.tables, slot)?;
-        if progress.checkpoint().catalog != Some(self.fingerprinter.take(&mut self.sql)?) {
+        let comparable = match checkpoint.covers_all_columns() {
+            true => self.fingerprinter.take_with_all_columns(&mut self.sql)?,
+            false => catalog,
+        };
+        if checkpoint.catalog != Some(comparable) {
             tracing::warn!("a table, one of its types or the publication may have been altered since {lsn}");
             return Ok(None);
         }
+        if !checkpoint.has_values_of(&self.tables) {
+            tracing::warn!("the source's rows may have been made with another --null, or by an earlier version");
+            return Ok(None);
+        }
+        catalog::enable_failover(&mut self.replication, slot)?;
         Ok((!self.attempts.is_slot_spoilt).then_some(progress))
     }
 
@@ -208,6 +243,7 @@ impl<'a> Session<'a> {
             self.sink.clear(relation);
             self.sink.insert(relation, vec![checkpoint.lsn.to_string().into()])?;
         }
+        self.attempts.large_values.values_mut().for_each(|values| values.commit(checkpoint));
         Ok(self.sink.commit(Some(checkpoint.to_string()))?)
     }
 }
@@ -217,7 +253,7 @@ fn check_catalog(sql: &mut Connection, tables: &[Table], publication: &str) -> R
     for table in tables {
         table.check_definition(sql)?;
         let (name, is_published) =
-            (&table.definition.name, catalog::is_published(sql, publication, table.definition.oid)?);
+            (&table.definition.name, publication::has_whole(sql, publication, &table.definition)?);
         ensure!(is_published, "table {name} is no longer whole in the publication `{publication}`; {RESNAPSHOT}");
     }
     Ok(())

@@ -3,7 +3,9 @@
 //! The relation's key must be the table's. Then rows correspond one to one, whichever other columns are left out, and a
 //! delete, of which Postgres sends only the key, says enough.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, anyhow, ensure};
 use cutwater_api::Row;
 use pg_walstream::ColumnInfo;
 use serde_json::Value;
@@ -23,23 +25,15 @@ const PADDED: u32 = 1042;
 pub(super) struct Table {
     pub(super) definition: Definition,
     pub(super) relation: Relation,
-    /// Of the definition and the relation's name. Checkpoints hold it, so it may never be computed otherwise.
-    pub(super) checksum: u32,
     /// For each column of the relation, the index of the table's.
-    pub(super) places: Vec<usize>,
+    places: Vec<usize>,
     /// For each column of the relation, what stands for `NULL`.
     nulls: Vec<Option<Value>>,
     skip_bad_rows: bool,
 }
 
-/// One value of a row.
-#[derive(Clone, Copy)]
-pub(super) enum Cell<'a> {
-    Text(&'a [u8]),
-    Null,
-    /// A large value that an update left as it was, and that Postgres therefore did not log.
-    Unchanged,
-}
+/// One value of a row, as text. `None` is `NULL`.
+pub(super) type Cell<'a> = Option<&'a [u8]>;
 
 impl Table {
     /// The tables that the options name, as they are now.
@@ -51,15 +45,12 @@ impl Table {
             let relation = Relation::find(relations, relation)?;
             tables.push(Table::map(catalog::definition(sql, table)?, relation, options)?);
         }
-        for (path, _) in &options.nulls {
-            let has = |table: &Table| table.relation.columns.iter().any(|it| path_of(&table.relation, it) == *path);
-            ensure!(tables.iter().any(has), "--null names `{path}`, which is no RELATION.COLUMN that is fed");
-        }
+        Relation::check_nulls(&Vec::from_iter(tables.iter().map(|table| &table.relation)), &options.nulls)?;
         Ok(tables)
     }
 
     fn map(definition: Definition, relation: Relation, options: &Options) -> Result<Table> {
-        let Definition { system, oid, name, columns } = &definition;
+        let Definition { name, columns, .. } = &definition;
         let place = |column: &Column| {
             let place = columns.iter().position(|attribute| attribute.name == column.name);
             place.with_context(|| format!("table {name} has no column `{}`, or it is generated", column.name))
@@ -75,43 +66,83 @@ impl Table {
         let is_same = own_key.len() == key.len() && key.iter().all(|column| own_key.contains(column));
         ensure!(is_same, "to be fed from {name}, the source needs `keys.{} = {key:?}`", relation.name);
 
-        let null = |column: &Column| {
-            let given = options.nulls.iter().rfind(|(path, _)| *path == path_of(&relation, column));
-            given.map(|(_, text)| column.parse(text.as_bytes()).context("--null does not fit")).transpose()
-        };
-        let nulls = relation.columns.iter().map(null).collect::<Result<_>>()?;
+        let (nulls, skip_bad_rows) = (relation.nulls(&options.nulls)?, options.skip_bad_rows);
+        Ok(Table { definition, relation, places, nulls, skip_bad_rows })
+    }
 
-        let describe = |Attribute { name, number, type_id, type_modifier, is_key }: &Attribute| {
+    /// The table's column for each of the relation's.
+    pub(super) fn attributes(&self) -> impl Iterator<Item = &Attribute> {
+        self.places.iter().map(|&place| &self.definition.columns[place])
+    }
+
+    /// Of the relation's name, the table and its fed columns. Checkpoints hold the checksums, so none may be computed otherwise.
+    pub(super) fn checksum(&self) -> u32 {
+        self.checksum_with(self.attributes())
+    }
+
+    pub(super) fn checksum_of_all_columns(&self) -> u32 {
+        self.checksum_with(self.definition.columns.iter())
+    }
+
+    fn checksum_with<'a>(&self, columns: impl Iterator<Item = &'a Attribute>) -> u32 {
+        let describe = |Attribute { name, number, type_id, type_modifier, is_key, .. }: &Attribute| {
             format!(" {name} {number} {type_id} {type_modifier} {is_key}")
         };
-        let text = format!("{} {system} {oid}{}", relation.name, String::from_iter(columns.iter().map(describe)));
-        let (checksum, skip_bad_rows) = (crc32c::crc32c(text.as_bytes()), options.skip_bad_rows);
-        Ok(Table { definition, relation, checksum, places, nulls, skip_bad_rows })
+        let (relation, Definition { system, oid, .. }) = (&self.relation.name, &self.definition);
+        crc32c::crc32c(format!("{relation} {system} {oid}{}", String::from_iter(columns.map(describe))).as_bytes())
     }
 
-    /// Fails unless the catalog still has the table as it was.
-    pub(super) fn check_definition(&self, sql: &mut Connection) -> Result<()> {
+    /// Of what stands for `NULL` in each column.
+    pub(super) fn checksum_of_values(&self) -> u32 {
+        crc32c::crc32c(serde_json::json!([self.relation.name, self.nulls]).to_string().as_bytes())
+    }
+
+    /// Whether any run of version 0.5.0 has made the same values: there is no `--null`, and no domain over `boolean`.
+    pub(super) fn has_only_plain_values(&self) -> bool {
+        self.nulls.iter().all(Option::is_none)
+            && self.attributes().all(|it| it.base_type_id != BOOLEAN || it.type_id == BOOLEAN)
+    }
+
+    /// Whether the stream's changes of the table with this OID are this one's.
+    pub(super) fn includes(&self, oid: u32) -> bool {
+        oid == self.definition.oid || self.definition.leaves.iter().any(|leaf| leaf.oid == oid)
+    }
+
+    /// Fails unless the catalog still has the table with its key and the fed columns as they were. Gives all as it is now.
+    pub(super) fn check_definition(&self, sql: &mut Connection) -> Result<Definition> {
         let (old, new) = (&self.definition, catalog::definition(sql, &self.definition.name)?);
         ensure!(old.oid == new.oid, "table {} has been replaced; {RESNAPSHOT}", old.name);
-        self.check_columns(&old.columns, &new.columns, |column| &column.name)
+        self.find_columns(&new.columns, |old, new| old == new)?;
+        self.check_key(new.columns.iter().filter(|it| it.is_key).map(|it| &*it.name))?;
+        Ok(new)
     }
 
-    /// Fails unless these columns, which the stream announces, are the table's.
-    pub(super) fn check_announced(&self, announced: &[ColumnInfo]) -> Result<()> {
-        let old = Vec::from_iter(self.definition.columns.iter().map(|it| (&*it.name, it.type_id, it.type_modifier)));
-        let new = Vec::from_iter(announced.iter().map(|it| (&*it.name, it.type_id, it.type_modifier)));
-        self.check_columns(&old, &new, |column| column.0)?;
+    /// The index of each fed column among these, which the stream announces for the table or a partition.
+    pub(super) fn find_announced(&self, announced: &[ColumnInfo]) -> Result<Vec<usize>> {
+        let places = self.find_columns(announced, |old, new| {
+            (&*old.name, old.type_id, old.type_modifier) == (&*new.name, new.type_id, new.type_modifier)
+        })?;
         // With `REPLICA IDENTITY FULL`, every column is marked.
-        let (old, new) = (self.definition.columns.iter().map(|it| it.is_key), announced.iter().map(ColumnInfo::is_key));
-        let has_same_key = new.clone().all(|is_key| is_key) || old.eq(new);
-        ensure!(has_same_key, "table {} has another key than it had; {RESNAPSHOT}", self.definition.name);
-        Ok(())
+        if !announced.iter().all(ColumnInfo::is_key) {
+            self.check_key(announced.iter().filter(|it| it.is_key()).map(|it| &*it.name))?;
+        }
+        Ok(places)
     }
 
-    fn check_columns<T: PartialEq>(&self, old: &[T], new: &[T], name: impl Fn(&T) -> &str) -> Result<()> {
-        let same = old.iter().zip(new).take_while(|(old, new)| old == new).count();
-        let Some(column) = old.get(same).or(new.get(same)) else { return Ok(()) };
-        bail!("table {} has changed, at column `{}`; {RESNAPSHOT}", self.definition.name, name(column))
+    fn find_columns<T>(&self, columns: &[T], is_same: impl Fn(&Attribute, &T) -> bool) -> Result<Vec<usize>> {
+        let find = |old: &Attribute| {
+            let place = columns.iter().position(|new| is_same(old, new));
+            place.with_context(|| {
+                format!("table {} has changed, at column `{}`; {RESNAPSHOT}", self.definition.name, old.name)
+            })
+        };
+        self.attributes().map(find).collect()
+    }
+
+    fn check_key<'a>(&self, key: impl Iterator<Item = &'a str>) -> Result<()> {
+        let own = BTreeSet::from_iter(self.attributes().filter(|it| it.is_key).map(|it| &*it.name));
+        ensure!(own == key.collect(), "table {} has another key than it had; {RESNAPSHOT}", self.definition.name);
+        Ok(())
     }
 
     /// Inserts or replaces a row, given a cell for each column of the relation.
@@ -142,30 +173,27 @@ impl Table {
 
     fn convert(&self, index: usize, cell: Cell<'_>) -> Result<Value> {
         let column = &self.relation.columns[index];
-        let type_id = self.definition.columns[self.places[index]].type_id;
+        let type_id = self.definition.columns[self.places[index]].base_type_id;
         let is_boolean = type_id == BOOLEAN;
         match (cell, column.kind) {
-            (Cell::Text(text), ColumnType::Number) if is_boolean => Ok(i64::from(text == b"t").into()),
-            (Cell::Text(text), ColumnType::Symbol) if is_boolean => Ok((text == b"t").to_string().into()),
+            (Some(text), ColumnType::Number) if is_boolean => Ok(i64::from(text == b"t").into()),
+            (Some(text), ColumnType::Symbol) if is_boolean => Ok((text == b"t").to_string().into()),
             // Postgres itself ignores the padding, so it tells no two keys apart.
-            (Cell::Text(text), ColumnType::Number) if type_id == PADDED => {
+            (Some(text), ColumnType::Number) if type_id == PADDED => {
                 column.parse_upstream(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)])
             }
-            (Cell::Text(text), _) => column.parse_upstream(text),
-            (Cell::Null, _) => self.nulls[index].clone().with_context(|| {
-                let path = path_of(&self.relation, column);
+            (Some(text), _) => column.parse_upstream(text),
+            (None, _) => self.nulls[index].clone().with_context(|| {
+                let path = self.relation.path_of(column);
                 format!("column `{}` is NULL, and no --null {path}=VALUE says what stands for that", column.name)
             }),
-            (Cell::Unchanged, _) => {
-                bail!("column `{}` is too large to be logged again, without REPLICA IDENTITY FULL", column.name)
-            }
         }
     }
 
     /// As in "the row of public.vm with id = 7".
     fn describe_row<'a>(&self, cell: &impl Fn(usize) -> Cell<'a>) -> String {
         let part = |(index, column): (usize, &Column)| match cell(index) {
-            Cell::Text(text) if column.is_key => {
+            Some(text) if column.is_key => {
                 Some(format!("{} = {:.60}", column.name, String::from_utf8_lossy(text).escape_debug().to_string()))
             }
             _ => None,
@@ -173,8 +201,4 @@ impl Table {
         let key = Vec::from_iter(self.relation.columns.iter().enumerate().filter_map(part));
         format!("the row of {} with {}", self.definition.name, key.join(" and "))
     }
-}
-
-fn path_of(relation: &Relation, column: &Column) -> String {
-    format!("{}.{}", relation.name, column.name)
 }
