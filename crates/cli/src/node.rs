@@ -136,7 +136,7 @@ impl RunNode {
         let NodeConfig { secrets, settings, catalog, .. } = node_config;
         if let Some(bytes) = ulimit() {
             Allocator::reserve_sparingly(bytes);
-            cutwater_engine::set_ulimit(bytes);
+            cutwater_store::set_ulimit(bytes);
         }
         let data = DataDir(self.data.clone());
         let shared = Arc::new(SharedCatalog::inherit(catalog).context("cannot open the catalog")?);

@@ -4,19 +4,19 @@
 //! because of its rules and its data, and not because of the machine or of other tenants. That matters because a failure
 //! at one copy is recorded for all.
 //!
-//! Rows and bytes are judged by what the queries need once a commit is done (`tenant::verdict`), and work by the commit
-//! alone (`tenant::rebuild`). The meter only ever stops a query, and so never changes an answer.
+//! Rows and bytes are judged by what the queries need once a commit is done (crate `tenant`, `verdict`), and work by the commit
+//! alone (`rebuild`). The meter only ever stops a query, and so never changes an answer.
 
 use std::ops::{Add, Sub};
 
 use cutwater_datalog::{RuleError, value::MAX_CAT_BYTES};
 
-use crate::{Patience, WorkLimit, tenant::views::MAX_INDEXES};
+use crate::{Patience, WorkLimit};
 
 /// How many bytes of text are copied, compared or hashed for a unit of work.
-pub(crate) const BYTES_PER_WORK: usize = 32;
+pub const BYTES_PER_WORK: usize = 32;
 /// The work of counting a row in a table, which is a search and often an insertion.
-pub(crate) const COUNT_WORK: usize = 3;
+pub const COUNT_WORK: usize = 3;
 /// The work of finding a place in an interval index.
 pub(crate) const SEEK_WORK: usize = 12;
 /// The work of entering a row in an index, beyond as many as an ordinary table may have.
@@ -24,9 +24,11 @@ const INDEX_WORK: usize = 4;
 const COUNTED_INDEXES: usize = 8;
 /// The work between two questions to a [`Watchdog`].
 const CHECKPOINT_WORK: i64 = 1 << 14;
+/// How many indexes one view may have. Without interval indexes, five columns can need no more.
+pub const MAX_INDEXES: usize = 30;
 /// The longest row of an answer, which goes in one piece to a gateway, and perhaps to the registry. Any row that was
 /// written fits.
-pub(crate) const MAX_ROW_BYTES: usize = 128 << 20;
+pub const MAX_ROW_BYTES: usize = 128 << 20;
 
 /// The limits of one tenant.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +57,7 @@ impl Budget {
     }
 
     /// Says which of its limits was met.
-    pub(crate) fn exceeded(self, limit: Limit) -> OverBudget {
+    pub fn exceeded(self, limit: Limit) -> OverBudget {
         match limit {
             Limit::Error => unreachable!("only the rules that met an error can name it"),
             Limit::Work => OverBudget::Work(self.work),
@@ -66,23 +68,6 @@ impl Budget {
             Limit::Indexes => OverBudget::Indexes(MAX_INDEXES as u64),
         }
     }
-}
-
-/// What a tenant uses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    /// What counts against [`Budget::rows`].
-    pub rows: u64,
-    /// What counts against [`Budget::bytes`].
-    pub bytes: u64,
-    /// All the work that it has ever done.
-    pub work: u64,
-    /// How many rule instances have derived nothing because an expression had no value.
-    pub undefined: u64,
-    /// The rows that it holds of views. Those of public views count as `bytes`, and its own against nothing.
-    pub view_rows: u64,
-    /// The keys by which its queries have searched those.
-    pub reads: u64,
 }
 
 /// Why a query failed. Each number is the limit.
@@ -113,28 +98,37 @@ pub enum OverBudget {
 
 /// Which limit was met. What was being done is left half done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Limit {
+pub enum Limit {
+    /// [`Budget::rows`].
     Rows,
+    /// [`Budget::bytes`].
     Bytes,
+    /// [`Budget::work`], or a [`WorkLimit`].
     Work,
+    /// [`MAX_INDEXES`].
     Indexes,
+    /// The length of a symbol.
     Symbol,
+    /// [`MAX_ROW_BYTES`].
     Row,
     /// See [`Derived::error`](crate::eval::Derived::error).
     Error,
 }
 
 /// The result of anything that is metered.
-pub(crate) type Metered<T = ()> = Result<T, Limit>;
+pub type Metered<T = ()> = Result<T, Limit>;
 
 /// An amount of rows and of memory, or a difference of two.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Size {
+pub struct Size {
+    /// Of derived relations.
     pub rows: i64,
+    /// Of memory.
     pub bytes: i64,
 }
 
 impl Size {
+    /// So much memory, and no rows.
     pub fn of_bytes(bytes: usize) -> Size {
         Size { rows: 0, bytes: bytes as i64 }
     }
@@ -157,8 +151,10 @@ impl Sub for Size {
 }
 
 /// The work and memory that the current task may still use.
-pub(crate) struct Meter {
+pub struct Meter {
+    /// What is left of the work.
     pub work: i64,
+    /// What is left of the rows and the memory.
     pub headroom: Size,
     /// Once less work than this is left, the `watchdog` is asked.
     checkpoint: i64,
@@ -166,18 +162,19 @@ pub(crate) struct Meter {
 }
 
 /// Holds a task to a program's [`WorkLimit`], which may change while it runs.
-pub(crate) struct Watchdog {
-    pub limit: WorkLimit,
-    pub is_load: bool,
+pub struct Watchdog {
+    pub(crate) limit: WorkLimit,
+    pub(crate) is_load: bool,
     /// The work that the meter had left when the cut began, and its headroom if nothing were held.
     pub work: i64,
-    pub memory: i64,
+    pub(crate) memory: i64,
 }
 
 impl Meter {
     /// More than can be used, and yet far from overflowing.
     pub const UNLIMITED: i64 = i64::MAX / 2;
 
+    /// One that allows so much.
     pub fn new(work: i64, headroom: Size) -> Meter {
         Meter { work, headroom, checkpoint: 0, watchdog: None }
     }
@@ -197,14 +194,17 @@ impl Meter {
         }
     }
 
+    /// One that limits only the work.
     pub fn of_work(work: i64) -> Meter {
         Meter::new(work, Size { rows: Meter::UNLIMITED, bytes: Meter::UNLIMITED })
     }
 
+    /// One that only counts.
     pub fn unlimited() -> Meter {
         Meter::of_work(Meter::UNLIMITED)
     }
 
+    /// Charges for work.
     #[inline]
     pub fn spend(&mut self, work: usize) -> Metered {
         self.work -= work as i64;
@@ -238,6 +238,7 @@ impl Meter {
         done
     }
 
+    /// Charges for rows and memory, or gives them back.
     #[inline]
     pub fn grow(&mut self, growth: Size) -> Metered {
         self.headroom = self.headroom - growth;

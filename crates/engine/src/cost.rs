@@ -14,7 +14,7 @@ const CIDR_WORK: usize = 8;
 
 /// The work of a test. It compiles a pattern that is new, so it is to be asked first.
 #[inline]
-pub(crate) fn of_test(test: Test, a: Value, b: Value, patterns: &mut Patterns) -> usize {
+pub fn of_test(test: Test, a: Value, b: Value, patterns: &mut Patterns) -> usize {
     match (test, a) {
         (Test::Matches | Test::NotMatches, Value::Symbol(pattern)) => {
             let compiled = patterns.compiled();
@@ -28,7 +28,7 @@ pub(crate) fn of_test(test: Test, a: Value, b: Value, patterns: &mut Patterns) -
 
 /// The work of going over the texts among some values.
 #[inline]
-pub(crate) fn of_texts(values: &[Value]) -> usize {
+pub fn of_texts(values: &[Value]) -> usize {
     values.iter().map(|&value| length(value)).sum::<usize>() / BYTES_PER_WORK
 }
 

@@ -2,27 +2,22 @@
 //!
 //! The default evaluator uses delta rules: for each atom of each rule, a join that starts from that atom's changed
 //! rows. It keeps no history and has no notion of time, so a step costs what its rows cost, however often steps come.
-//! It runs a program as [`DeltaRules`], and a tenant's queries, over views that they share, as a [`Tenant`].
+//! It runs a program as [`DeltaRules`]. The crate `tenant` runs queries with the same planner and interpreter, over [`views`].
 //!
-//! From the bottom up:
-//! - `table` stores counted rows with their indexes, `symbols` interns their texts, and `parallel` divides large tasks.
-//! - `planner` compiles a plan to bytecode: it rewrites rules, orders their joins, and picks indexes.
-//! - `eval` runs that: counting, semi-naive evaluation, DRed, aggregates and subsumption.
-//! - `program` evaluates a program's inputs, within a limit of `work`. `tenant` evaluates queries over views, within a `budget`.
+//! From the bottom up, above the tables of the crate `store`:
+//! - [`budget`] counts work and memory.
+//! - [`planner`] compiles a plan to bytecode: it rewrites rules, orders their joins, and picks indexes.
+//! - [`eval`] runs that: counting, semi-naive evaluation, DRed, aggregates and subsumption.
+//! - `program` evaluates a program's inputs, within a limit of `work`.
 //!
-//! A program that has several [`Worker`]s runs the same plans on differential dataflow.
+//! The crate `dataflow` runs the same plans as an [`Evaluator`] with several workers.
 
-mod budget;
-mod cost;
-mod dataflow;
-mod eval;
-mod parallel;
-mod planner;
+pub mod budget;
+pub mod cost;
+pub mod eval;
+pub mod planner;
 mod program;
-pub mod symbols;
-mod table;
-mod tenant;
-mod ulimit;
+pub mod views;
 mod work;
 
 use cutwater_datalog::{
@@ -34,19 +29,9 @@ use cutwater_rows::Changes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
-    budget::{Budget, OverBudget, Usage},
-    dataflow::{Dataflow, Time, Worker},
-    parallel::{Parallelism, parallel_map},
+    budget::{Budget, OverBudget},
     planner::explain,
     program::{DeltaRules, ranked::evaluate_ranked},
-    table::codec::PIECE_BYTES,
-    tenant::{
-        Outcome, Tenant,
-        cache::Interest,
-        public::{Pin, PublicView, Published},
-        rebuild::Basis,
-    },
-    ulimit::set_ulimit,
     work::{Patience, WorkLimit},
 };
 
@@ -104,12 +89,13 @@ impl Exhausted {
         self.cause == Cause::Work
     }
 
-    fn of_work(relation: &str) -> Exhausted {
+    /// One that has met that while it was busy with a relation.
+    pub fn of_work(relation: &str) -> Exhausted {
         Exhausted { relation: declared_name(relation).to_owned(), cause: Cause::Work }
     }
 
-    /// A relation that planning has added goes by the name of the one that it serves.
-    fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
+    /// One that has outgrown its memory, given the size of each relation. One that planning has added goes by the name of the one that it serves.
+    pub fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
         let (name, bytes) = relations.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
         Exhausted { relation: declared_name(name).to_owned(), cause: Cause::Memory { bytes: bytes as u64 } }
     }

@@ -56,7 +56,8 @@ impl WorkLimit {
         WorkLimit { base: u64::MAX, patience }
     }
 
-    pub(crate) fn allows(&self, work: u64, held_bytes: u64, is_load: bool) -> bool {
+    /// Whether an evaluator that holds so much may do so much work for one cut.
+    pub fn allows(&self, work: u64, held_bytes: u64, is_load: bool) -> bool {
         let times = if is_load { self.patience.times() } else { self.patience.times().min(1) };
         work < self.base.saturating_add(held_bytes.saturating_mul(WORK_PER_BYTE)).saturating_mul(times)
     }

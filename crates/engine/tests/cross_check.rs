@@ -11,16 +11,17 @@ use std::{
     sync::LazyLock,
 };
 
+use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{
     Plan, QueryId, RuleError, compile, compile_query,
     plan::Constant,
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
 };
-use cutwater_engine::{
-    Budget, Dataflow, DeltaRules, Evaluator, Outcome, OverBudget, Parallelism, Part, Tenant, Transaction,
-};
+use cutwater_engine::{Budget, DeltaRules, Evaluator, OverBudget, Part, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_store::parallel::Parallelism;
+use cutwater_tenant::{Outcome, Tenant};
 use fastrand::Rng;
 
 const SEEDS: Range<u64> = 0..2000;

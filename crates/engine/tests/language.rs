@@ -3,15 +3,15 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{
     File, QueryId, compile, compile_query,
     plan::{Column, RelationId},
     reference::{Database, Reference},
 };
-use cutwater_engine::{
-    Budget, Dataflow, DeltaRules, Evaluator, Outcome, Patience, PublicView, Tenant, evaluate_ranked,
-};
+use cutwater_engine::{Budget, DeltaRules, Evaluator, Patience, evaluate_ranked};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
+use cutwater_tenant::{Outcome, PublicView, Tenant};
 
 const MAX: i64 = i64::MAX;
 const MIN: i64 = i64::MIN;

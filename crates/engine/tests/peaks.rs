@@ -2,9 +2,11 @@
 //!
 //! These tests have a process to themselves, as they look at its greatest resident size.
 
+use cutwater_dataflow::{Dataflow, Worker};
 use cutwater_datalog::{File, Plan, QueryId, compile, compile_query};
-use cutwater_engine::{Budget, Dataflow, Evaluator, Outcome, OverBudget, Tenant, Worker};
+use cutwater_engine::{Budget, Evaluator, OverBudget};
 use cutwater_rows::Partition;
+use cutwater_tenant::{Outcome, Tenant};
 
 const BYTES: u64 = 16 << 20;
 /// For all tests at once.

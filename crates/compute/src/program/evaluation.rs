@@ -6,10 +6,11 @@ use std::sync::{
 };
 
 use cutwater_datalog::{plan::RelationId, profile::Profile};
-use cutwater_engine::{Exhausted, Parallelism, Part, Patience, parallel_map};
+use cutwater_engine::{Exhausted, Part, Patience};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
 use cutwater_runtime::{Fatal, Instant, Io};
+use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Arrival, Delta, Payload, Sharding};
 
 use super::{group::Group, limits::Limits};

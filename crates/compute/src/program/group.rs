@@ -398,10 +398,10 @@ impl Statements {
 mod tests {
     use std::sync::Arc;
 
-    use cutwater_engine::Parallelism;
     use cutwater_protocol::Epoch;
     use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
     use cutwater_runtime::{Role, simulated::World};
+    use cutwater_store::parallel::Parallelism;
     use cutwater_stream::{Arrival, Delta};
     use cutwater_topology::{Definition, Network, ProgramId};
 

@@ -26,7 +26,7 @@ mod worker;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use cutwater_engine::{Parallelism, Patience};
+use cutwater_engine::Patience;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
@@ -34,6 +34,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service};
+use cutwater_store::parallel::Parallelism;
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 

@@ -9,9 +9,10 @@
 use std::collections::VecDeque;
 
 use cutwater_datalog::{plan::RelationId, profile::Profile};
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Parallelism, Part, Patience, WorkLimit, parallel_map};
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, WorkLimit};
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Fatal, Instant, Io, Job};
+use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Arrival, Delta};
 use cutwater_topology::Program;
 

@@ -16,8 +16,9 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use cutwater_dataflow::{Time, Worker};
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
-use cutwater_engine::{Exhausted, Part, Patience, Time, WorkLimit, Worker};
+use cutwater_engine::{Exhausted, Part, Patience, WorkLimit};
 use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, Partition};
 use cutwater_runtime::{Fatal, Instant, Io};
@@ -331,7 +332,7 @@ impl Evaluation for WorkerRunner {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_engine::Parallelism;
+    use cutwater_store::parallel::Parallelism;
     use cutwater_topology::{Definition, Network, ProgramId};
 
     use super::*;

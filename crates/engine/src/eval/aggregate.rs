@@ -7,9 +7,7 @@
 
 use cutwater_datalog::plan::{Extreme, Fold};
 use cutwater_rows::Type;
-
-use crate::{
-    eval::heaps::{Heaps, Root},
+use cutwater_store::{
     symbols::Symbols,
     table::{
         NEW, OLD, Table,
@@ -17,6 +15,8 @@ use crate::{
         words::{join_words, split_words},
     },
 };
+
+use crate::eval::heaps::{Heaps, Root};
 
 /// The payload of a group: two optional values, of three words each, and a sum or a heap's root, of four.
 pub(crate) const PAYLOAD_WORDS: u32 = 10;
@@ -26,7 +26,7 @@ const STATE: usize = 6;
 
 /// How a rule reads an aggregate's table.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reading {
+pub enum Reading {
     /// An empty group has no value.
     Extreme,
     /// An empty group has the value 0, and a sum that does not fit has none.

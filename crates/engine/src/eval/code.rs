@@ -10,19 +10,17 @@ use cutwater_datalog::{
     plan::{Functor, Test},
 };
 use cutwater_rows::Type;
+pub use cutwater_store::symbols::temporaries::Register;
+use cutwater_store::table::IndexId;
 
 use crate::{
     eval::{aggregate::Reading, pruning::Pruning, store::TableId},
-    table::IndexId,
-    tenant::views::PathId,
+    views::PathId,
 };
-
-/// The place of a value's first word among the registers.
-pub(crate) type Register = u32;
 
 /// A part of one of the arrays of [`Code`].
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Span {
+pub struct Span {
     start: u32,
     end: u32,
 }
@@ -40,7 +38,7 @@ impl Span {
 
 /// A table that a rule reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Source {
+pub enum Source {
     /// One of the program's or the query's.
     Own(TableId),
     /// One of the tenant's.
@@ -50,7 +48,7 @@ pub(crate) enum Source {
 /// Where an atom is relative to the changed one that a join starts from, in a fixed order of the rule's atoms. When
 /// several atoms of a derivation change at once, only the join from the first of them finds it.
 #[derive(Clone, Copy)]
-pub(crate) struct AtomRole {
+pub struct AtomRole {
     pub earlier: bool,
     /// Whether its table belongs to the rule's stratum.
     pub recursive: bool,
@@ -58,7 +56,7 @@ pub(crate) struct AtomRole {
 
 /// A search of a table.
 #[derive(Clone, Copy)]
-pub(crate) struct Search {
+pub struct Search {
     pub source: Source,
     pub role: AtomRole,
     /// The register of each word of the key.
@@ -67,7 +65,7 @@ pub(crate) struct Search {
 
 /// What to do with the words of a row. Both are pairs of an offset in the row and a register.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Pattern {
+pub struct Pattern {
     /// The words to copy.
     pub binds: Span,
     /// The words that must then be equal.
@@ -76,14 +74,14 @@ pub(crate) struct Pattern {
 
 /// A register, and what it holds.
 #[derive(Clone, Copy)]
-pub(crate) struct Operand {
+pub struct Operand {
     pub register: Register,
     pub kind: Type,
 }
 
 /// The registers of a range's first number, limit and step.
 #[derive(Clone, Copy)]
-pub(crate) struct Bounds {
+pub struct Bounds {
     pub from: Register,
     pub to: Register,
     pub step: Option<Register>,
@@ -91,7 +89,7 @@ pub(crate) struct Bounds {
 
 /// The first step of each branch that a join may take. `join::choose_plan` defines the three kinds.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct ChoosePlan {
+pub struct ChoosePlan {
     pub preferred: u32,
     pub connected: Span,
     pub independent: Span,
@@ -99,7 +97,7 @@ pub(crate) struct ChoosePlan {
 
 /// One step of a join. Execution continues at the next step once for each way in which it holds.
 #[derive(Clone, Copy)]
-pub(crate) enum Op {
+pub enum Op {
     /// Holds for each row that fits the pattern: among those with the key in the index, or without one, among all.
     Scan { search: Search, index: Option<IndexId>, pattern: Pattern },
     /// The same with an interval index. The last two registers of the key hold the endpoints of the interval.
@@ -153,7 +151,7 @@ impl Op {
 
 /// Which changes of a table start a join, and how.
 #[derive(Clone, Copy)]
-pub(crate) enum Seed {
+pub enum Seed {
     /// An inserted row gains derivations, and a deleted one loses them.
     Present,
     /// The reverse.
@@ -165,7 +163,7 @@ pub(crate) enum Seed {
 }
 
 /// What one rule does when one of its atoms changes.
-pub(crate) struct Trigger {
+pub struct Trigger {
     pub source: Source,
     pub recursive: bool,
     pub seed: Seed,
@@ -174,7 +172,7 @@ pub(crate) struct Trigger {
     pub ops: Span,
 }
 
-pub(crate) struct Rule {
+pub struct Rule {
     pub head: TableId,
     /// The steps of the join that finds all its derivations from scratch.
     pub ops: Span,
@@ -183,7 +181,7 @@ pub(crate) struct Rule {
 
 /// How a stratum keeps its rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Maintenance {
+pub enum Maintenance {
     /// Not at all: they are an output that no rule reads, and none can have two derivations.
     Stateless,
     /// With the number of their derivations.
@@ -192,7 +190,7 @@ pub(crate) enum Maintenance {
     Dred,
 }
 
-pub(crate) struct Stratum {
+pub struct Stratum {
     pub maintenance: Maintenance,
     /// Whether an input is loaded straight into one of its tables.
     pub has_input: bool,
@@ -207,7 +205,7 @@ pub(crate) struct Stratum {
 
 /// A compiled program or query.
 #[derive(Default)]
-pub(crate) struct Code {
+pub struct Code {
     pub strata: Vec<Stratum>,
     pub rules: Vec<Rule>,
     /// Of each of a program's rules.

@@ -9,7 +9,7 @@
 //! - A row also counts all its derivations, as in Hu, Motik and Horrocks (2018), so rederivation needs no backward
 //!   join. Once overdeletion has ended, an overdeleted row whose count is positive is inserted again, with a new rank.
 
-use crate::{
+use cutwater_store::{
     parallel::Parallelism,
     table::{
         FRONTIER, NEW, Record, Table,

@@ -9,12 +9,12 @@ use super::{
     code::{Code, Op, Source, Trigger},
     join::Pass,
 };
-use crate::{budget::Metered, tenant::views::Views};
+use crate::{budget::Metered, views::Reads};
 
 impl Derived {
     /// After how many dry runs, each followed by its fetches, a run changes nothing that a tenant's queries share.
     /// `None` if it may do so regardless.
-    pub fn dry_runs(&self, views: &Views) -> Option<usize> {
+    pub fn dry_runs(&self, views: &dyn Reads) -> Option<usize> {
         let code = &self.code;
         let needed = |trigger: &Trigger| {
             let ops = &code.ops[trigger.ops.range()];
@@ -33,7 +33,7 @@ impl Derived {
         self.with_join(run, |join, _| {
             join.pass = Pass::INSERT;
             for (number, trigger) in join.code.triggers.iter().enumerate() {
-                if public_reads(join.code, trigger, reader.views) > 0 {
+                if public_reads(join.code, trigger, reader.reads) > 0 {
                     let rows = reader.hits.of(number);
                     let mut left = 0..rows.len();
                     while !left.is_empty() {
@@ -46,7 +46,7 @@ impl Derived {
     }
 }
 
-fn public_reads(code: &Code, trigger: &Trigger, views: &Views) -> usize {
+fn public_reads(code: &Code, trigger: &Trigger, views: &dyn Reads) -> usize {
     code.ops[trigger.ops.range()]
         .iter()
         .filter(|op| matches!(op, Op::Read { path, .. } if views.is_public(*path)))

@@ -13,8 +13,7 @@
 
 use cutwater_datalog::plan::Extreme;
 use cutwater_rows::Type;
-
-use crate::{
+use cutwater_store::{
     symbols::Symbols,
     table::words::{join_words, split_words},
 };

@@ -16,13 +16,18 @@ pub(crate) mod code;
 pub(crate) mod dred;
 mod dry_run;
 mod heaps;
-pub(crate) mod join;
+pub mod join;
 pub(crate) mod pruning;
 pub(crate) mod stopwatch;
-pub(crate) mod store;
+pub mod store;
 
 use cutwater_datalog::RuleError;
 use cutwater_rows::ChangesBuilder;
+use cutwater_store::{
+    parallel::Partitions,
+    symbols::Symbols,
+    table::{self, NEW, Table, codec, hash::RowId},
+};
 
 use self::{
     code::{Code, Maintenance, Rule, Source, Span, Stratum, Trigger},
@@ -36,10 +41,7 @@ use self::{
 };
 use crate::{
     budget::{Limit, Meter, Metered},
-    parallel::Partitions,
-    symbols::Symbols,
-    table::{self, NEW, Table, codec, hash::RowId},
-    tenant::routing::{Hits, Reader},
+    views::{Hits, Reader},
 };
 
 /// The work of a round of recursion, beyond that of its joins.
@@ -47,25 +49,32 @@ const ROUND_WORK: usize = 4;
 /// How many triggers are found to have no rows for a unit of work.
 const TRIGGERS_PER_WORK: usize = 8;
 
-pub(crate) struct Derived {
+/// The derived relations of one program or query, and the code that maintains them.
+pub struct Derived {
+    /// Its rules.
     pub code: Code,
+    /// Its tables.
     pub store: Store,
     /// How many rounds have inserted rows: the highest rank.
     rounds: i64,
 }
 
 /// What a run needs, beside the rules and their tables.
-pub(crate) struct Run<'a, 'r> {
+pub struct Run<'a, 'r> {
+    /// What it shares with other runs.
     pub context: &'a mut Context,
+    /// Its buffers.
     pub scratch: &'a mut Scratch,
+    /// What it may use.
     pub meter: &'a mut Meter,
+    /// For a query that runs alone, its views.
     pub reader: Option<&'a mut Reader<'r>>,
     /// For a query that runs beside others, in place of the reader and of the context's symbols.
     pub shared: Option<&'a Shared<'a>>,
 }
 
 impl Derived {
-    pub fn new(code: Code, store: Store) -> Derived {
+    pub(crate) fn new(code: Code, store: Store) -> Derived {
         Derived { code, store, rounds: 0 }
     }
 

@@ -20,6 +20,11 @@
 use std::{collections::BTreeMap, iter::successors};
 
 use cutwater_datalog::plan::{Extreme, Subsumption};
+use cutwater_store::table::{
+    IndexId, NEW, Table,
+    hash::RowId,
+    words::{BATCH_ROWS, Batch, join_words},
+};
 
 use crate::{
     budget::{COUNT_WORK, Meter, Metered},
@@ -27,18 +32,13 @@ use crate::{
         dred,
         store::{Store, TableId, size_of_table},
     },
-    table::{
-        IndexId, NEW, Table,
-        hash::RowId,
-        words::{BATCH_ROWS, Batch, join_words},
-    },
 };
 
 /// How many collected rows each displaced one pays for.
 const COLLECTED_PER_DISPLACED: usize = 16;
 
 /// The two tables of a pruned relation.
-pub(crate) struct Pruning {
+pub struct Pruning {
     pub candidates: TableId,
     pub chosen: TableId,
     best: Extreme,

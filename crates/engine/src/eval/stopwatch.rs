@@ -11,7 +11,7 @@ use super::store::TableId;
 
 /// What a lap is charged to.
 #[derive(Clone, Copy)]
-pub(crate) enum Account {
+pub enum Account {
     /// The joins of the rule with this index in the code.
     Rule(usize),
     /// Loading, summarizing, indexing and encoding the rows of a table.
@@ -20,7 +20,7 @@ pub(crate) enum Account {
 
 /// A tenant's is off, and does nothing.
 #[derive(Default)]
-pub(crate) struct Stopwatch(Option<Box<Laps>>);
+pub struct Stopwatch(Option<Box<Laps>>);
 
 struct Laps {
     began: Instant,

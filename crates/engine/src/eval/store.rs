@@ -9,13 +9,7 @@ use std::mem::replace;
 
 use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
-
-use crate::{
-    budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered, Size},
-    eval::{
-        aggregate::{self, Accumulator},
-        heaps::Heaps,
-    },
+use cutwater_store::{
     parallel::{Parallelism, Partitions, parallel_map},
     symbols::Symbols,
     table::{
@@ -25,23 +19,36 @@ use crate::{
     },
 };
 
+use crate::{
+    budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered, Size},
+    eval::{
+        aggregate::{self, Accumulator},
+        heaps::Heaps,
+    },
+};
+
 /// More than a row of a summary takes beside its words, and more than it takes in each index.
 const ENTRY_BYTES: usize = 96;
 
 /// A table's place in its store.
-pub(crate) type TableId = u32;
+pub type TableId = u32;
 
 /// What a summary is of.
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) struct SummaryShape {
+pub struct SummaryShape {
+    /// The table that it follows.
     pub source: TableId,
     /// The columns that are kept, in ascending order: for an aggregate, those of the group.
     pub columns: Box<[usize]>,
+    /// None for a projection.
     pub fold: Option<Fold>,
 }
 
-pub(crate) struct Summary {
+/// A projection or an aggregate of one table.
+pub struct Summary {
+    /// What it is of.
     pub shape: SummaryShape,
+    /// Where its rows are.
     pub table: TableId,
     offsets: Box<[u32]>,
     accumulator: Option<Box<Accumulator>>,
@@ -49,8 +56,10 @@ pub(crate) struct Summary {
 
 /// Which rows of its source a summary has yet to count.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Uncounted {
+pub enum Uncounted {
+    /// Every row, as in a run from scratch.
     All,
+    /// Those that have changed in this step.
     Changes,
 }
 
@@ -73,15 +82,19 @@ impl Uncounted {
     }
 }
 
+/// Some tables, and the summaries among them.
 #[derive(Default)]
-pub(crate) struct Store {
+pub struct Store {
+    /// By [`TableId`].
     pub tables: Vec<Table>,
+    /// In the order in which they were added.
     pub summaries: Vec<Summary>,
     /// The tables of summaries that were removed.
     unused: Vec<TableId>,
 }
 
 impl Store {
+    /// Adds a table, in the place of a removed one if there is any.
     pub fn add_table(&mut self, table: Table) -> TableId {
         if let Some(id) = self.unused.pop() {
             self.tables[id as usize] = table;
@@ -206,6 +219,7 @@ impl Store {
         }
     }
 
+    /// Ends a step: the new version of each table becomes the old.
     pub fn commit(&mut self, parallelism: Parallelism) {
         self.tables.iter_mut().for_each(|table| table.commit(parallelism));
     }

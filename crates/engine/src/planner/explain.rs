@@ -5,9 +5,10 @@ use cutwater_datalog::{
     Plan,
     plan::{Literal, Term, Variable},
 };
+use cutwater_store::symbols::Symbols;
 
 use super::{Inputs, Planner, writer::JoinWriter};
-use crate::{budget::Meter, planner::rewrite::rewrite, symbols::Symbols};
+use crate::{budget::Meter, planner::rewrite::rewrite};
 
 /// Each rule that a program runs, and the steps of each of its joins.
 pub fn explain(plan: &Plan) -> String {

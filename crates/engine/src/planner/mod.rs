@@ -7,7 +7,7 @@
 mod explain;
 mod interval;
 mod order;
-pub(crate) mod rewrite;
+pub mod rewrite;
 mod sequence;
 mod stages;
 mod writer;
@@ -15,11 +15,11 @@ mod writer;
 use std::collections::BTreeMap;
 
 use cutwater_datalog::{
-    Plan, plan,
-    plan::{Atom, Constant, Fold, Literal, RelationId, Term},
+    Plan,
+    plan::{self, Atom, Constant, Fold, Literal, RelationId, Term},
 };
+use cutwater_store::{symbols::Symbols, table::Table};
 
-pub use self::explain::explain;
 use self::{
     explain::Explanation,
     order::{Bindings, Origin, RuleInfo},
@@ -36,21 +36,26 @@ use crate::{
         store::{Store, SummaryShape, TableId},
     },
     program::loader::InputLoader,
-    symbols::Symbols,
-    table::Table,
-    tenant::views::{PathRefs, Views},
+    views::Catalog,
 };
 
+pub use self::explain::explain;
+
 /// Where a plan's inputs come from.
-pub(crate) enum Inputs<'a> {
+pub enum Inputs<'a> {
     /// From outside, into these tables, which the planner adds. No input is held with more columns than are read.
     Program(&'a mut Vec<InputLoader>),
-    /// From a tenant's views, one for each input. The access paths that the planner acquires are added to `refs`.
-    Query { views: &'a mut Views, of_inputs: &'a [usize], refs: &'a mut PathRefs },
+    /// From views.
+    Query {
+        /// Where they are.
+        views: &'a mut dyn Catalog,
+        /// The number of each input's view.
+        of_inputs: &'a [usize],
+    },
 }
 
 /// Compiles a plan. The table of a relation that is no input has the relation's number.
-pub(crate) fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut Meter) -> Metered<Derived> {
+pub fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut Meter) -> Metered<Derived> {
     let mut planner = Planner::new(plan, inputs, symbols, meter);
     for stratum in &plan.strata {
         planner.stratum(stratum)?;
@@ -233,7 +238,7 @@ impl<'a, 'i> Planner<'a, 'i> {
             Inputs::Query { views, of_inputs, .. } => plan
                 .inputs()
                 .zip(*of_inputs)
-                .filter(|&(_, &view)| views.is_shared(view))
+                .filter(|&(_, &view)| views.is_public(view))
                 .map(|((id, _), _)| id)
                 .collect(),
         };
@@ -307,8 +312,8 @@ impl<'a, 'i> Planner<'a, 'i> {
         self.meter.spend(self.store.summaries.len())?;
         let shape = |source| SummaryShape { source, columns: columns.clone(), fold };
         let source = match (whole, &mut self.inputs) {
-            (Source::View(table), Inputs::Query { views, refs, .. }) => {
-                Source::View(views.acquire_summary(shape(table), refs, self.symbols, self.meter)?)
+            (Source::View(table), Inputs::Query { views, .. }) => {
+                Source::View(views.summary(shape(table), self.symbols, self.meter)?)
             }
             (Source::Own(table) | Source::View(table), _) => {
                 let summary = self.store.summary(shape(table));
@@ -326,7 +331,7 @@ impl<'a, 'i> Planner<'a, 'i> {
             _ if !declared.input => Source::Own(self.chosen.get(&relation).copied().unwrap_or(relation.0 as TableId)),
             Inputs::Query { views, of_inputs, .. } => {
                 let input = self.plan.inputs().take_while(|&(id, _)| id != relation).count();
-                Source::View(views.table(of_inputs[input], kinds))
+                Source::View(views.table(of_inputs[input], kinds()))
             }
             Inputs::Program(loaders) => {
                 let mut added = loaders.iter().filter(|loader| loader.table as usize >= self.plan.relations.len());

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::{
-    plan,
-    plan::{Constant, Expression, Literal, Term, Test, Variable},
-};
+use cutwater_datalog::plan::{self, Constant, Expression, Literal, Term, Test, Variable};
 use cutwater_rows::Type;
+use cutwater_store::table::{
+    IndexId, IntervalColumns, Table,
+    words::{split_words, width},
+};
 
 use super::{AtomSource, Body, Inputs, Planner};
 use crate::{
@@ -16,11 +17,6 @@ use crate::{
         code::{AtomRole, Bounds, ChoosePlan, Op, Operand, Pattern, Register, Search, Seed, Source, Span, Trigger},
     },
     planner::interval::{Endpoint, Interval},
-    table::{
-        IndexId, IntervalColumns, Table,
-        words::{split_words, width},
-    },
-    tenant::views::Purpose,
 };
 
 pub(super) struct JoinWriter<'l, 'a, 'i> {
@@ -182,10 +178,7 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         }
         let Planner { inputs, store, meter, .. } = self.planner;
         match (source, inputs) {
-            (Source::View(table), Inputs::Query { views, refs, .. }) => {
-                let path = views.acquire_path(table, offsets, Purpose::Index(ends), refs, meter)?;
-                Ok(views.path(path).index)
-            }
+            (Source::View(table), Inputs::Query { views, .. }) => views.index(table, offsets, ends, meter).map(Some),
             (Source::Own(table) | Source::View(table), _) => {
                 Ok(Some(store.tables[table as usize].index(offsets, ends)))
             }
@@ -201,8 +194,8 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         let registers = self.registers.clone();
         let known = self.words(*source, terms).known;
         self.registers = registers;
-        let Inputs::Query { views, refs, .. } = &mut self.planner.inputs else { unreachable!("a query has views") };
-        let path = views.acquire_path(*table, &offsets(&known), Purpose::Read, refs, self.planner.meter)?;
+        let Inputs::Query { views, .. } = &mut self.planner.inputs else { unreachable!("a query has views") };
+        let path = views.path(*table, &offsets(&known), self.planner.meter)?;
         let key = self.registers_of(&known);
         self.push(Op::Read { path, key, trigger: *trigger });
         Ok(())

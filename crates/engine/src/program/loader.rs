@@ -5,19 +5,17 @@
 
 use cutwater_datalog::plan::RelationId;
 use cutwater_rows::Changes;
+use cutwater_store::table::{Record, codec, hash::RowId, words::BATCH_ROWS};
 
-use crate::{
-    eval::{
-        dred,
-        join::Context,
-        stopwatch::Account,
-        store::{Store, TableId},
-    },
-    table::{Record, codec, hash::RowId, words::BATCH_ROWS},
+use crate::eval::{
+    dred,
+    join::Context,
+    stopwatch::Account,
+    store::{Store, TableId},
 };
 
 /// A table that counts some columns of a program's input.
-pub(crate) struct InputLoader {
+pub struct InputLoader {
     pub input: RelationId,
     pub columns: Box<[usize]>,
     pub table: TableId,

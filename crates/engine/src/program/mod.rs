@@ -18,6 +18,11 @@ use std::collections::VecDeque;
 
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
 use cutwater_rows::Changes;
+use cutwater_store::{
+    parallel::{Parallelism, Partitions},
+    symbols::collector::SymbolCollector,
+    table::{Table, codec::Pieces, words::gather},
+};
 use smallvec::{SmallVec, smallvec};
 
 use self::loader::InputLoader;
@@ -30,10 +35,7 @@ use crate::{
         stopwatch::{Account, Stopwatch},
         store::{TableId, Uncounted, size_of_table},
     },
-    parallel::{Parallelism, Partitions},
     planner::{self, Inputs, rewrite::rewrite},
-    symbols::collector::SymbolCollector,
-    table::{Table, codec::Pieces, words::gather},
 };
 
 /// Input is counted up to the memory that is left divided by this.

@@ -14,9 +14,13 @@ use cutwater_datalog::{
     provenance::{RankedRows, Tables},
 };
 use cutwater_rows::{Changes, ChangesBuilder};
+use cutwater_store::{
+    parallel::Parallelism,
+    table::{NEW, codec},
+};
 
 use crate::{
-    Budget, OverBudget, Parallelism, Patience, WorkLimit,
+    Budget, OverBudget, Patience, WorkLimit,
     budget::{BYTES_PER_WORK, Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Run,
@@ -26,7 +30,6 @@ use crate::{
         store::Uncounted,
     },
     planner::{self, Inputs, rewrite::rewrite_within},
-    table::{NEW, codec},
 };
 
 /// How much of an input goes into a table before its growth is charged.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_engine::Parallelism;
+use cutwater_store::parallel::Parallelism;
 use fastrand::Rng;
 
 use super::{

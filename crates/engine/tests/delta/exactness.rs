@@ -4,8 +4,10 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{File, compile};
-use cutwater_engine::{Dataflow, DeltaRules, Parallelism};
+use cutwater_engine::DeltaRules;
+use cutwater_store::parallel::Parallelism;
 
 use super::*;
 

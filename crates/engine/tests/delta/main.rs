@@ -18,8 +18,9 @@ mod subsumption;
 mod verdicts;
 
 use cutwater_datalog::{Plan, QueryId, compile_query, plan::Column};
-use cutwater_engine::{Basis, Budget, Evaluator, Interest, Outcome, PublicView, Tenant, Transaction};
+use cutwater_engine::{Budget, Evaluator, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
+use cutwater_tenant::{Basis, Interest, Outcome, PublicView, Tenant};
 
 /// The views of every tenant here, by number.
 const VIEWS: [(&str, &[Type]); 5] = [

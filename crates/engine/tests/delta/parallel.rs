@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_engine::{Parallelism, Usage};
+use cutwater_store::parallel::Parallelism;
+use cutwater_tenant::Usage;
 
 use super::{
     exactness::{QUERIES, churn},

@@ -7,7 +7,7 @@ use cutwater_datalog::{
     plan::Constant,
     reference::{Reference, Rows, owned},
 };
-use cutwater_engine::Parallelism;
+use cutwater_store::parallel::Parallelism;
 
 use super::*;
 

@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_engine::PublicView;
 use cutwater_protocol::{examine::Failure, log::RegisteredQuery};
 use cutwater_rows::{Changes, ChangesBuilder, Tally, Value};
+use cutwater_tenant::PublicView;
 use cutwater_topology::{Audience, Catalog, Network, Outage, Shard, View, ViewId};
 
 use super::{

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use cutwater_api::{AnswerPreview, BrokenQuery, Change, Preview};
-use cutwater_engine::Outcome;
 use cutwater_protocol::{QueryId, log::RegisteredQuery};
 use cutwater_rows::{Changes, Sign};
+use cutwater_tenant::Outcome;
 
 use super::{broken, owner};
 use crate::scope::to_json;

@@ -14,13 +14,13 @@ mod programs;
 mod tenant;
 
 use cutwater_api::{BrokenQuery, Preview};
-use cutwater_engine::Parallelism;
 use cutwater_protocol::{
     examine::Failure,
     log::{self, QueryName, RegisteredQuery},
 };
 use cutwater_rows::Changes;
 use cutwater_runtime::mib;
+use cutwater_store::parallel::Parallelism;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
 use self::{

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use cutwater_dataflow::Worker;
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit, Worker};
+use cutwater_engine::{Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Changes, Partition};
 use cutwater_topology::{ByteSize, Network, Outage, Output, Program, ProgramId, Publisher};

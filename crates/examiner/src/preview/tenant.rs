@@ -11,9 +11,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Basis, Budget, Outcome, OverBudget, Tenant, Usage};
+use cutwater_engine::{Budget, OverBudget};
 use cutwater_protocol::log::{self, RegisteredQuery};
 use cutwater_rows::{Changes, Tally};
+use cutwater_tenant::{Basis, Outcome, Tenant, Usage};
 use cutwater_topology::{Catalog, Network, Shard, ViewId};
 
 use super::{

@@ -8,10 +8,10 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use cutwater_engine::{Pin, PublicView};
 use cutwater_protocol::{Cut, Gaps};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Io, Job};
+use cutwater_tenant::{Pin, PublicView};
 use cutwater_topology::{Limits, ViewId};
 use foldhash::HashMap;
 

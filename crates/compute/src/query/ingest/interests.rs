@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use cutwater_engine::Interest;
+use cutwater_tenant::Interest;
 use cutwater_topology::ViewId;
 use foldhash::HashMap;
 use smallvec::SmallVec;

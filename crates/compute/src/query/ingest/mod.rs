@@ -18,25 +18,26 @@ mod view;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use cutwater_engine::{Basis, Published};
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_stream::{Delta, Inlet, Input};
+use cutwater_tenant::{Basis, Published};
 use cutwater_topology::{Catalog, Publisher, Revision, RevisionId, Shard, ViewId};
 use foldhash::HashMap;
 
-pub(crate) use self::{
-    backlog::{Backlog, QueueKey, Upstream},
-    interests::Interests,
-    partition::Partition,
-};
 use self::{
     input::{InputStream, ROUND_BYTES},
     partition::Owner,
     view::{Reader, ViewStream, revision_is_gone},
 };
 use super::{revisions::Revisions, schedule::Tenants};
+
+pub(crate) use self::{
+    backlog::{Backlog, QueueKey, Upstream},
+    interests::Interests,
+    partition::Partition,
+};
 
 pub(super) const NO_LIMIT: Cut = Cut(u64::MAX);
 

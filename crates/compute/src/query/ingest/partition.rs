@@ -3,8 +3,8 @@
 //! The partitions are in the order of their first rows. They share only those buffers of the delta that are large and
 //! belong to one tenant, so one tenant's backlog never keeps another's rows in memory.
 
-use cutwater_engine::symbols::same_text;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Value};
+use cutwater_store::symbols::same_text;
 use cutwater_stream::Delta;
 use cutwater_topology::Shard;
 use foldhash::HashMap;

@@ -11,11 +11,11 @@
 
 use std::sync::Arc;
 
-use cutwater_engine::PublicView;
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::Tally;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId};
 use cutwater_stream::{Delta, Inlet, Input, Selection};
+use cutwater_tenant::PublicView;
 use cutwater_topology::{Audience, Catalog, Output, Publisher, Revision, RevisionId, Shard, ViewId};
 
 use super::{

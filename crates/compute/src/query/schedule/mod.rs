@@ -23,17 +23,18 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_engine::{Parallelism, Patience, Published};
+use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{Instant, Io};
+use cutwater_store::parallel::Parallelism;
 use cutwater_stream::Delta;
+use cutwater_tenant::Published;
 use cutwater_topology::{Catalog, Limits, QuotaTable, Shard, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
-pub(crate) use self::lag::LagLimit;
 use self::{forks::Forks, pool::WorkerPool};
 use super::{
     earliest,
@@ -45,6 +46,8 @@ use super::{
     tenant::{Query, QueryText, Step, Task, Tenant, TenantId},
 };
 use crate::deferral::Deferral;
+
+pub(crate) use self::lag::LagLimit;
 
 /// How many tenants are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;

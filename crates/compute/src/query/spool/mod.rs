@@ -30,7 +30,7 @@ use indexmap::IndexMap;
 pub(crate) use self::reader::SpoolReader;
 
 /// An entry should end with the row that takes it to this size.
-pub(crate) const ENTRY_BYTES: usize = cutwater_engine::PIECE_BYTES;
+pub(crate) const ENTRY_BYTES: usize = cutwater_store::table::codec::PIECE_BYTES;
 /// A longer list may be split into entries of half this size. Only a list with a long row reaches it.
 const UNSPLIT_BYTES: usize = cutwater_runtime::kib(48);
 /// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.

@@ -9,9 +9,10 @@
 
 use std::{collections::BTreeSet, io};
 
-use cutwater_engine::{Basis, Patience, Tenant as Engine};
+use cutwater_engine::Patience;
 use cutwater_protocol::QueryId;
 use cutwater_rows::{Changes, Sign};
+use cutwater_tenant::{Basis, Tenant as Engine};
 use cutwater_topology::ViewId;
 
 use super::{QueryText, Tenant, TenantId, ViewState};

@@ -20,23 +20,26 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_engine::{Budget, Parallelism, Tenant as Engine, Usage};
+use cutwater_engine::Budget;
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
+use cutwater_store::parallel::Parallelism;
+use cutwater_tenant::{Tenant as Engine, Usage};
 use cutwater_topology::{QuotaTable, Quotas, RevisionId, ViewId};
 
-pub(crate) use self::{
-    fork::Fork,
-    frontier::Step,
-    query::Query,
-    task::{QueryText, Task},
-};
 use self::{frontier::Skip, retention::GapAnswers, suspension::Suspensions, task::CompiledQuery};
 use super::{
     events::{ReadRequest, Requester},
     history::History,
     ingest::{Backlog, Partition, QueueKey, Upstream},
     revisions::Revisions,
+};
+
+pub(crate) use self::{
+    fork::Fork,
+    frontier::Step,
+    query::Query,
+    task::{QueryText, Task},
 };
 
 /// Unique within one run of an evaluator.

@@ -8,8 +8,8 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use cutwater_engine::Tenant as Engine;
 use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
+use cutwater_tenant::Tenant as Engine;
 use cutwater_topology::{Network, QuotaExceeded};
 
 use super::{

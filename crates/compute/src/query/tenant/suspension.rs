@@ -10,9 +10,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_engine::{Basis, Tenant as Engine};
 use cutwater_protocol::{Cut, Gaps, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
+use cutwater_tenant::{Basis, Tenant as Engine};
 
 use super::{
     Tenant,

@@ -16,9 +16,10 @@ use std::{
 };
 
 use cutwater_datalog::Plan;
-use cutwater_engine::{Basis, Outcome, OverBudget, Patience, Pin, PublicView, Tenant as Engine};
+use cutwater_engine::{OverBudget, Patience};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
+use cutwater_tenant::{Basis, Outcome, Pin, PublicView, Tenant as Engine};
 use cutwater_topology::{Network, Quota, ViewId};
 
 use super::{

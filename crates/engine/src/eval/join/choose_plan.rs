@@ -11,13 +11,11 @@
 //! branch's cost by its own rows, so it goes first only if it has almost none, and may end the join early. Every branch
 //! finds the same derivations.
 
+use cutwater_store::table::{IndexId, Table, hash::RowId};
 use smallvec::SmallVec;
 
 use super::{ChoicePoint, Join, Remaining};
-use crate::{
-    eval::code::{ChoosePlan, Code, Op},
-    table::{IndexId, Table, hash::RowId},
-};
+use crate::eval::code::{ChoosePlan, Code, Op};
 
 /// A branch with no more rows than this is short.
 const FEW_ROWS: usize = 8;
@@ -28,7 +26,7 @@ const MAX_INDEPENDENT_ROWS: usize = 2;
 
 /// The rows that the step at some place would read.
 #[derive(Clone, Copy)]
-pub(crate) struct Branch<'t> {
+pub struct Branch<'t> {
     pub at: u32,
     pub table: &'t Table,
     pub index: Option<IndexId>,

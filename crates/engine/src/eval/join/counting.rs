@@ -7,6 +7,13 @@
 use std::{array::from_mut, mem::take};
 
 use cutwater_rows::Changes;
+use cutwater_store::{
+    parallel::{PARTITIONS, parallel_map},
+    table::{
+        codec::Pieces,
+        words::{BATCH_ROWS, Batch},
+    },
+};
 
 use crate::{
     budget::{Metered, Size},
@@ -18,11 +25,6 @@ use crate::{
             parallel::{Access, TYPICAL_WIDTH},
         },
         store::size_of_table,
-    },
-    parallel::{PARTITIONS, parallel_map},
-    table::{
-        codec::Pieces,
-        words::{BATCH_ROWS, Batch},
     },
 };
 

@@ -9,6 +9,10 @@ use cutwater_datalog::{
     value::Steps,
 };
 use cutwater_rows::{Type, Value};
+use cutwater_store::table::{
+    NEW, OLD, codec,
+    words::{join_words, split_words, width},
+};
 
 use super::{Context, Join, Scratch, pass::BOTH};
 use crate::{
@@ -17,10 +21,6 @@ use crate::{
     eval::{
         aggregate::{self, Reading},
         code::{Bounds, Operand, Register, Search, Span},
-    },
-    table::{
-        NEW, OLD, codec,
-        words::{join_words, split_words, width},
     },
 };
 

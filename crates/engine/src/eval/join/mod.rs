@@ -9,15 +9,23 @@
 mod choose_plan;
 mod counting;
 mod expressions;
-pub(crate) mod parallel;
+pub mod parallel;
 mod pass;
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use cutwater_datalog::value::{Patterns, Steps};
+use cutwater_store::{
+    parallel::{Parallelism, Partitions},
+    symbols::{Symbols, temporaries::Temporaries},
+    table::{
+        IndexId, NEW, OLD, Table,
+        codec::Pieces,
+        hash::RowId,
+        words::{BATCH_ROWS, Batch, gather, width},
+    },
+};
 
-pub(crate) use self::pass::Pass;
 use self::{
     choose_plan::Branch,
     expressions::store,
@@ -33,29 +41,25 @@ use crate::{
         stopwatch::Stopwatch,
         store::{Store, TableId},
     },
-    parallel::{Parallelism, Partitions},
-    symbols::{Symbols, temporaries::Temporaries},
-    table::{
-        IndexId, NEW, OLD, Table,
-        codec::Pieces,
-        hash::RowId,
-        words::{BATCH_ROWS, Batch, gather, width},
-    },
-    tenant::{
-        routing::{ReadChange, Reader},
-        views::PathId,
-    },
+    views::{KeySearch, PathId, ReadChange, Reader},
 };
+
+pub(crate) use self::pass::Pass;
 
 /// What all the rules of a program, or of a tenant, share.
 #[derive(Default)]
-pub(crate) struct Context {
+pub struct Context {
+    /// Those of all their tables.
     pub symbols: Symbols,
+    /// Those of `match` that have been compiled.
     pub patterns: Patterns,
+    /// How many rule instances have derived nothing because an expression had no value.
     pub undefined: u64,
     /// How many rows, and numbers of ranges, the joins have gone on with.
     pub tried: u64,
+    /// How large tasks are divided.
     pub parallelism: Parallelism,
+    /// Where a program's time goes.
     pub stopwatch: Stopwatch,
     /// The tables that come to a fixed point before each round of the others, and so add nothing to the order of their ranks.
     pub eager: BTreeSet<usize>,
@@ -71,8 +75,8 @@ impl Context {
 
 /// Buffers that last from one join to the next, so that they are allocated once.
 #[derive(Default)]
-pub(crate) struct Scratch {
-    pub registers: Vec<u32>,
+pub struct Scratch {
+    pub(crate) registers: Vec<u32>,
     /// By table, the recursive rows to insert or overdelete in the next round.
     pub pending: Vec<Vec<RowId>>,
     /// By table, the changes of the outputs that are not kept.
@@ -89,10 +93,11 @@ pub(crate) struct Scratch {
     pub found: usize,
     /// In a join that may only read the tenant, the reads that its caller is to record.
     pub reads: Vec<ReadChange>,
-    /// Whether derivations and reads are dropped, and the reads that need a fetch.
+    /// Whether derivations and reads are dropped.
     pub is_dry_run: bool,
+    /// The reads that need a fetch.
     pub unfetched: Vec<ReadChange>,
-    pub temporaries: Temporaries,
+    pub(crate) temporaries: Temporaries,
     choice_points: Vec<ChoicePoint>,
     /// The rows that searches of interval indexes have found, and that have yet to be tried.
     listed: Vec<RowId>,
@@ -100,11 +105,11 @@ pub(crate) struct Scratch {
 }
 
 /// A join from the touched rows of a table, whose derivations no rule reads.
-pub(crate) struct DeferredJoin {
-    pub head: TableId,
-    pub pass: Pass,
-    pub trigger: usize,
-    pub partitions: Partitions,
+pub struct DeferredJoin {
+    pub(crate) head: TableId,
+    pub(crate) pass: Pass,
+    pub(crate) trigger: usize,
+    pub(crate) partitions: Partitions,
 }
 
 /// A step that has results left to try.
@@ -156,7 +161,7 @@ pub(crate) struct Join<'a, 'r> {
 #[inline]
 fn table<'a>(source: Source, store: &'a Store, reader: &'a Option<&mut Reader>, shared: &'a [Table]) -> &'a Table {
     match (source, reader) {
-        (Source::View(table), Some(reader)) => &reader.views.tables()[table as usize],
+        (Source::View(table), Some(reader)) => &reader.store.tables[table as usize],
         (Source::View(table), None) => &shared[table as usize],
         (Source::Own(table), _) => &store.tables[table as usize],
     }
@@ -336,22 +341,22 @@ impl Join<'_, '_> {
     #[inline(never)]
     fn read(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
         let Scratch { registers, reads, is_dry_run, unfetched, temporaries, .. } = self.scratch;
-        let (key, change) = (gather(registers, self.code.numbers(key)), (trigger, self.pass.change));
-        if let Some(reader) = &mut self.reader {
-            let read = ReadChange::new((reader.views, path), key, change, &self.context.symbols, self.meter)?;
-            let before = reader.views.fetched_rows;
-            let recorded = reader.record(read, &mut self.context.symbols, self.meter);
-            if reader.views.fetched_rows > before {
+        let search =
+            &KeySearch { path, key: self.code.numbers(key), registers, trigger, change: self.pass.change as i32 };
+        if let Some(Reader { store, recorder, .. }) = &mut self.reader {
+            let mut has_fetched = false;
+            let recorded = recorder.record(search, (store, &mut self.context.symbols), &mut has_fetched, self.meter);
+            if has_fetched {
                 temporaries.keep_all();
             }
             return recorded.map(|()| true);
         }
         let Some(Shared { symbols, reader: Some(reader) }) = self.shared else { unreachable!("a query reads views") };
-        if *is_dry_run && !reader.views.is_public(path) {
+        if *is_dry_run && !reader.reads.is_public(path) {
             return Ok(true);
         }
-        let read = ReadChange::new((reader.views, path), key, change, symbols, self.meter)?;
-        let is_held = !read.needs_fetch(reader.views, reader.reads);
+        let (read, needs_fetch) = reader.reads.prepare(search, symbols, self.meter)?;
+        let is_held = !needs_fetch;
         if !(is_held && *is_dry_run) {
             self.meter.grow(read.size())?;
             if is_held { reads } else { unfetched }.push(read);

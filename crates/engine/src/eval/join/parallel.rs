@@ -12,6 +12,11 @@ use std::{
 };
 
 use cutwater_rows::Changes;
+use cutwater_store::{
+    parallel::{Parallelism, Partitions},
+    symbols::Symbols,
+    table::{Table, codec::Pieces, hash::RowId, words::Batch},
+};
 
 use crate::{
     budget::{Meter, Metered},
@@ -20,10 +25,7 @@ use crate::{
         join::{Context, Join, Scratch},
         store::Store,
     },
-    parallel::{Parallelism, Partitions},
-    symbols::Symbols,
-    table::{Table, codec::Pieces, hash::RowId, words::Batch},
-    tenant::routing::{ReadChange, SharedReader},
+    views::{ReadChange, SharedReader},
 };
 
 /// A morsel ends between two rows. A worker buffers all that it derives, so it abandons a morsel that takes this many
@@ -59,15 +61,17 @@ impl DerefMut for Access<'_> {
 }
 
 /// What a worker, or a query that runs beside others, borrows from its caller.
-pub(crate) struct Shared<'a> {
+pub struct Shared<'a> {
+    /// In place of the context's.
     pub symbols: &'a Symbols,
+    /// The views, unless it is a program.
     pub reader: Option<SharedReader<'a>>,
 }
 
 impl<'a> Shared<'a> {
     /// The tables of the views. A program has none.
     pub fn views(&self) -> &'a [Table] {
-        self.reader.map_or(&[], |reader| reader.views.tables())
+        self.reader.map_or(&[], |reader| reader.tables)
     }
 }
 
@@ -106,7 +110,7 @@ impl Join<'_, '_> {
 
     fn only_reads(&self, trigger: &Trigger) -> bool {
         self.code.ops[trigger.ops.range()].iter().all(|op| match op {
-            Op::Read { path, .. } => self.reader.as_ref().is_none_or(|reader| !reader.views.is_public(*path)),
+            Op::Read { path, .. } => self.reader.as_ref().is_none_or(|reader| !reader.recorder.is_public(*path)),
             _ => !op.changes_context(),
         })
     }
@@ -132,7 +136,7 @@ impl Join<'_, '_> {
 
     fn record_all(&mut self, mut reads: impl Iterator<Item = ReadChange>) -> Metered {
         match &mut self.reader {
-            Some(reader) => reader.record_all(reads, self.meter),
+            Some(reader) => reader.recorder.record_all(reads.collect(), self.meter),
             None => reads.try_for_each(|read| self.meter.grow(self.scratch.reads.push_mut(read).size())),
         }
     }

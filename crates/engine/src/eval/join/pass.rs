@@ -5,17 +5,16 @@
 //! say which versions have it, so a version is a *visibility mask*. Deletions and insertions are separate passes, so no
 //! join pairs a deleted row with an inserted one, and each gained or lost derivation is found exactly once.
 
-use crate::{
-    eval::code::{Search, Source},
-    table::{FRONTIER, NEW, OLD},
-};
+use cutwater_store::table::{FRONTIER, NEW, OLD};
+
+use crate::eval::code::{Search, Source};
 
 /// The rows that were present before the step, and still are.
 pub(super) const BOTH: u32 = OLD | NEW;
 
 /// Whether joins look for gained or for lost derivations, and so which rows they see.
 #[derive(Clone, Copy)]
-pub(crate) struct Pass {
+pub struct Pass {
     /// 1 or -1.
     pub change: i64,
     /// By whether an atom is recursive, and then by whether it is before the changed one.

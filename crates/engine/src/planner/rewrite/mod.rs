@@ -24,7 +24,7 @@ pub(crate) fn rewrite(plan: &Plan, public: Option<BTreeSet<RelationId>>) -> Plan
 }
 
 /// The same, charged for its work and for the rules that it adds.
-pub(crate) fn rewrite_within(plan: &Plan, public: Option<BTreeSet<RelationId>>, meter: &mut Meter) -> Metered<Plan> {
+pub fn rewrite_within(plan: &Plan, public: Option<BTreeSet<RelationId>>, meter: &mut Meter) -> Metered<Plan> {
     let (relations, (strata, members, rules, projections)) = (plan.relations.clone(), Default::default());
     let mut rewriter = Rewriter { meter, public, relations, strata, members, rules, projections };
     plan.strata.iter().try_for_each(|stratum| rewriter.stratum(stratum))?;

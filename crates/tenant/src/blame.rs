@@ -1,0 +1,138 @@
+//! Says whose growth it is if a view's indexes or a cache have grown, which no run of one query accounts for.
+//!
+//! It is that of the queries that need them at the verdict: the users of the view's last index, and the readers of each
+//! row that a cache has gained, whoever fetched it. This is only worked out for a tenant that is beyond its budget.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_datalog::QueryId;
+use cutwater_rows::{Row, Sign, Value};
+use cutwater_store::{symbols::Symbols, table::words::gather};
+use foldhash::HashMap;
+
+use crate::{
+    Tenant,
+    public::{SharedRow, hash_key},
+    verdict::{Growth, Need},
+};
+
+/// The bytes of some rows of caches, by the queries that read their keys, in order.
+pub(crate) type ByReaders = BTreeMap<Vec<QueryId>, i64>;
+
+impl Tenant {
+    /// Notes that a view gains so many rows at this cut.
+    pub(crate) fn note_growth(&mut self, view: usize, rows: i64) {
+        if self.views.index_bytes(view) > 0 {
+            *self.grown_views.entry(view).or_default() += rows;
+        }
+    }
+
+    pub(crate) fn note_freed(&mut self, query: QueryId, need: Need) {
+        let freed = self.freed.entry(query).or_default();
+        *freed = *freed + need;
+    }
+
+    /// What so many rows of some views are charged for their indexes, each with its view.
+    pub(crate) fn index_bytes(&self, rows: &BTreeMap<usize, i64>) -> impl Iterator<Item = (i64, usize)> {
+        rows.iter().map(|(&view, rows)| (rows * self.views.index_bytes(view) as i64, view))
+    }
+
+    /// In order.
+    pub(crate) fn users_of_last_index(&self, view: usize) -> Vec<QueryId> {
+        let paths = self.views.last_index(view);
+        let users = self.slots_where(|query| paths.iter().any(|&path| query.refs.contains(path)));
+        users.into_iter().flat_map(|slot| &self.slots[slot as usize]).map(|query| query.id).collect()
+    }
+
+    pub(crate) fn index_growths(&self) -> Vec<Growth> {
+        let growths = self.index_bytes(&self.grown_views).filter(|&(bytes, _)| bytes > 0).flat_map(|(bytes, view)| {
+            let users = self.users_of_last_index(view).into_iter();
+            users.map(move |query| Growth { query, need: Need::of_bytes(bytes), symbols: 0 })
+        });
+        growths.collect()
+    }
+
+    /// What the caches have gained since the last call, which is added to `shared` too. Up to as much of what they have lost
+    /// counts as freed.
+    pub(crate) fn take_cache_growths(&mut self, shared: &mut ByReaders) -> Vec<Growth> {
+        let mut growths = Vec::new();
+        for (view, changed) in self.views.take_changed() {
+            let (gained, all) = self.bytes_by_readers(view, &changed, Sign::Insert);
+            if gained.is_empty() {
+                continue;
+            }
+            let (lost, all_lost) = self.bytes_by_readers(view, &changed, Sign::Delete);
+            // Rows that nobody reads any more may have been those of any query that has moved to another key, so each gets its share.
+            let (left, lost) = (lost.get(&Vec::new()).copied().unwrap_or(0), by_query(&lost, all_lost));
+            for (query, bytes) in by_query(&gained, all) {
+                let share = (i128::from(bytes) * i128::from(left) / i128::from(all.max(1))).min(bytes.into()) as i64;
+                self.note_freed(query, Need::of_bytes(bytes.min(share + lost.get(&query).unwrap_or(&0))));
+                growths.push(Growth { query, need: Need::of_bytes(bytes), symbols: 0 });
+            }
+            gained.into_iter().for_each(|(readers, bytes)| *shared.entry(readers).or_default() += bytes);
+        }
+        growths
+    }
+
+    /// Who reads the rows that a cache has gained, or else those that it has lost; and how large they are in all.
+    fn bytes_by_readers(&self, view: usize, changed: &HashMap<SharedRow, Sign>, sign: Sign) -> (ByReaders, i64) {
+        let (cache, paths) = self.views.cache(view);
+        let rows = Vec::from_iter(changed.iter().filter(|(_, of)| **of == sign).map(|(row, _)| row));
+        let kept = cache.rows().filter(|row| !changed.contains_key(*row));
+        let holders = self.holders_of_texts(&rows, kept);
+        let share = |text: &[u8]| holders.get(text).map_or(0, |&rows| Symbols::bytes_of(text.len()).div_ceil(rows));
+        let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.surcharge(table));
+        let (mut all, mut by_key, mut by_readers) = (0, HashMap::<_, i64>::default(), ByReaders::new());
+        for row in rows {
+            let bytes = (row_bytes + texts(row).map(share).sum::<usize>()) as i64;
+            all += bytes;
+            let keys = paths.iter().map(|(path, columns)| (*path, hash_key(row, columns)));
+            let mut read = keys.filter(|&(path, hash)| self.reads.has(path, hash)).peekable();
+            if read.peek().is_none() {
+                *by_readers.entry(Vec::new()).or_default() += bytes;
+            }
+            read.for_each(|key| *by_key.entry(key).or_default() += bytes);
+        }
+        for ((path, hash), bytes) in by_key {
+            let queries = self.reads.readers(path, hash).flat_map(|(slot, _)| &self.slots[slot as usize]);
+            let readers = BTreeSet::from_iter(queries.map(|query| query.id));
+            *by_readers.entry(Vec::from_iter(readers)).or_default() += bytes;
+        }
+        (by_readers, all)
+    }
+
+    /// How often some rows hold each text that neither the `kept` rows nor the tenant's own views do.
+    fn holders_of_texts<'a>(
+        &self,
+        rows: &[&'a SharedRow],
+        kept: impl Iterator<Item = &'a SharedRow>,
+    ) -> HashMap<&'a [u8], usize> {
+        let mut holders = HashMap::<_, usize>::default();
+        rows.iter().flat_map(|row| texts(row)).for_each(|text| *holders.entry(text).or_default() += 1);
+        if !holders.is_empty() {
+            kept.flat_map(|row| texts(row)).for_each(|text| _ = holders.remove(text));
+            for table in self.views.own_tables() {
+                let offsets = table.symbol_offsets();
+                let words = table.ids().flat_map(|row| gather(table.words(row), &offsets));
+                words.for_each(|word| _ = holders.remove(self.context.symbols.text(word)));
+            }
+        }
+        holders
+    }
+}
+
+/// How much each reads. That is no more than `all`, though it may read one row by several keys.
+fn by_query(by_readers: &ByReaders, all: i64) -> BTreeMap<QueryId, i64> {
+    let mut sums = BTreeMap::new();
+    for (readers, bytes) in by_readers {
+        for &query in readers {
+            let sum = sums.entry(query).or_default();
+            *sum = all.min(*sum + bytes);
+        }
+    }
+    sums
+}
+
+fn texts(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    Row::from_bytes(row).values().filter_map(|value| if let Value::Symbol(text) = value { Some(text) } else { None })
+}

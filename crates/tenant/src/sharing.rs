@@ -1,0 +1,168 @@
+//! Holds the growth of a tenant's views to its budget, as far as that is for its queries.
+//!
+//! A public view can gain any number of rows under a key that is read, and the indexes of any view grow with it.
+//! Both are charged before they are spent, but the commit may be about to free the room for them. So the verdict judges
+//! them (`blame`), and here they are only bounded. Indexes may grow by a budget. Rows may take the room that there is: beyond
+//! that their readers, which may be about to leave those keys, are rebuilt, and fetch only what they still search for.
+
+use std::collections::BTreeMap;
+
+use cutwater_engine::{budget::OverBudget, eval::store::TableId};
+use cutwater_rows::{Changes, Row, Value};
+use cutwater_store::symbols::Symbols;
+use foldhash::HashSet;
+
+use crate::{
+    Outcome, Tenant,
+    cache::{Paths, Update},
+    public::hash_key,
+    query::Query,
+    read_set::QuerySlot,
+};
+
+/// How many dropped indexes may keep their links in a view's table while it grows. Nobody is charged for those.
+const MAX_DROPPED: usize = 4;
+
+impl Tenant {
+    /// Stages the changes of the public views up to a version, or to the latest if that is earlier. This takes time in
+    /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
+    pub fn advance_public(&mut self, version: u64) {
+        self.assert_finished();
+        self.afford_public_indexes(version);
+        for view in self.views.shared() {
+            self.views.budget = self.ceiling(self.rebuilding).size.bytes as usize;
+            let update = loop {
+                match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
+                    Ok(update) => break update,
+                    Err(slots) => slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot)),
+                }
+            };
+            self.views.advance(view, update, (&mut self.context.symbols, self.parallelism));
+        }
+    }
+
+    /// Makes sure that the indexes of the public views may grow up to a version.
+    fn afford_public_indexes(&mut self, version: u64) {
+        let mut sizes = Vec::new();
+        for view in self.views.shared() {
+            self.apply_removals();
+            let (cache, _) = self.views.cache(view);
+            if cache.index_bytes() > 0 {
+                let size = cache.view.size(cache.reachable(version)) as i64;
+                self.note_growth(view, size - cache.size as i64);
+                sizes.push((view, size));
+            }
+        }
+        sizes.into_iter().for_each(|(view, size)| self.bound_indexes(view, size, 0));
+    }
+
+    /// Fails queries until the indexes of a view fit the limit if it has so many rows and gains some more, and until all
+    /// indexes together grow by no more than the limit. Otherwise the verdict could not be passed.
+    fn bound_indexes(&mut self, view: usize, rows: i64, more: i64) {
+        let limit = self.limit(self.rebuilding).size.bytes;
+        let mut grown = self.grown_views.clone();
+        *grown.entry(view).or_default() += more;
+        while (rows + more) * self.views.index_bytes(view) as i64 > limit {
+            self.fail_for_index(view);
+        }
+        while self.index_bytes(&grown).map(|(bytes, _)| bytes.max(0)).sum::<i64>() > limit {
+            let (_, view) = self.index_bytes(&grown).max().expect("a view that has grown");
+            self.fail_for_index(view);
+        }
+    }
+
+    /// Fails the newest query that needs the last index of a view, as the verdict would.
+    fn fail_for_index(&mut self, view: usize) {
+        self.fail_for_bytes(self.slot_of[self.users_of_last_index(view).last().expect("an index that is charged")]);
+    }
+
+    /// Makes sure that the indexes of an own view may grow by some changes of its table.
+    pub(crate) fn afford_indexes(&mut self, view: usize, table: TableId, lists: &[Changes]) {
+        if self.views.surcharge(table) > 0 {
+            self.apply_removals();
+            let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum();
+            self.bound_indexes(view, self.views.tables()[table as usize].present() as i64, growth);
+        }
+        let table = &mut self.views.store.tables[table as usize];
+        // That copies the table, so it waits for changes that are worth it, unless too many are left.
+        if lists.iter().map(Changes::size).sum::<usize>() > table.present() || table.dropped_indexes() > MAX_DROPPED {
+            table.shed_dropped_indexes();
+        }
+    }
+
+    /// The tenant without its garbage.
+    fn swept(&mut self) -> &Tenant {
+        self.sweep_now();
+        self
+    }
+
+    pub(crate) fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
+        let slots = self.slot_of.values().copied();
+        slots.filter(|&slot| self.slots[slot as usize].as_deref().is_some_and(&is_wanted)).collect()
+    }
+
+    /// The version that a cache comes to and its update, or else some queries that make that too large.
+    fn afford(&self, view: usize, version: u64) -> Result<(u64, Update), Vec<QuerySlot>> {
+        let ((cache, paths), room) = (self.views.cache(view), self.room().bytes as usize);
+        let version = cache.reachable(version);
+        let update = cache.update_to(version, &paths, &self.reads, self.views.budget);
+        let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.surcharge(table));
+        let room = room + update.lost.iter().map(|row| row_bytes + row.len()).sum::<usize>();
+        if self.fits(&update, row_bytes, room) {
+            Ok((version, update))
+        } else {
+            Err(self.gaining_most(&update, &paths))
+        }
+    }
+
+    /// Whether the rows that a cache gains take no more than `room` bytes, with their new symbols.
+    fn fits(&self, update: &Update, row_bytes: usize, room: usize) -> bool {
+        let (mut bytes, mut new) = (update.gained.len() * row_bytes, HashSet::default());
+        // No value is encoded in less than a byte.
+        if bytes + update.gained.iter().map(|row| row.len() * Symbols::bytes_of(1)).sum::<usize>() <= room {
+            return true;
+        }
+        for value in update.gained.iter().flat_map(|row| Row::from_bytes(row).values()) {
+            if let Value::Symbol(text) = value
+                && bytes <= room
+                && !self.context.symbols.contains(text)
+                && new.insert(text)
+            {
+                bytes += Symbols::bytes_of(text.len());
+            }
+        }
+        bytes <= room
+    }
+
+    /// The queries that read the most of what a cache gains.
+    fn gaining_most(&self, update: &Update, paths: Paths) -> Vec<QuerySlot> {
+        let mut by_key = BTreeMap::<_, usize>::new();
+        for (row, (path, columns)) in update.gained.iter().flat_map(|row| paths.iter().map(move |path| (row, path))) {
+            let hash = hash_key(row, columns);
+            if self.reads.has(*path, hash) {
+                *by_key.entry((*path, hash)).or_default() += row.len();
+            }
+        }
+        let mut by_query = BTreeMap::<_, usize>::new();
+        for ((path, hash), bytes) in by_key {
+            self.reads.readers(path, hash).for_each(|(slot, _)| *by_query.entry(slot).or_default() += bytes);
+        }
+        let most = by_query.values().copied().max();
+        by_query.into_iter().filter(|&(_, bytes)| Some(bytes) == most).map(|(slot, _)| slot).collect()
+    }
+
+    /// Has the next commit evaluate a query from scratch, unless that is due already and has not made room.
+    fn rebuild_or_fail(&mut self, slot: QuerySlot) {
+        let Some(query) = self.slots[slot as usize].take_if(|query| query.rebuild.is_none()) else {
+            return self.fail_for_bytes(slot);
+        };
+        self.rebuild_alone(query, slot);
+        self.has_restarted = true;
+    }
+
+    fn fail_for_bytes(&mut self, slot: QuerySlot) {
+        let id = self.slots[slot as usize].as_ref().expect("a query in its slot").id;
+        self.failed.push((id, Outcome::Failed(OverBudget::Bytes(self.budget.bytes))));
+        self.remove_query(slot);
+    }
+}

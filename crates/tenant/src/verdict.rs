@@ -1,0 +1,189 @@
+//! Holds a tenant to its budget of rows and bytes, by what its queries need.
+//!
+//! The verdict comes when the queries have run, and counts no garbage. So it depends neither on their order nor on the
+//! tenant's past. If they need more than the budget, and more than before, those that have grown most fail.
+//!
+//! Until then the meter only has to stop a runaway. It leaves room for all that the commit may be about to free,
+//! which includes what the changes of the views have added before any query ran.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Add, Sub},
+};
+
+use cutwater_datalog::QueryId;
+use cutwater_engine::budget::{Budget, Limit, Size};
+
+use crate::{Commit, Outcome, Tenant, blame::ByReaders, clamp_amount, query::Query, rebuild::Basis};
+
+/// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
+const SLACK_SHARE: i64 = 4;
+/// A query that has passed its cut is stopped only at this many times any budget that it is likely to have had.
+const PASSED_BUDGETS: u64 = 2;
+
+/// So many queries fail one by one at a verdict. Each costs a sweep, so further ones fail with all that share their growth.
+const SINGLE_CULPRITS: usize = 8;
+
+/// What some queries need, or may need, or a difference of two such.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Need {
+    pub size: Size,
+    /// The size of their encoded answers.
+    pub answers: i64,
+}
+
+/// One of the amounts of a need.
+type Measure = fn(Need) -> i64;
+
+/// What a query's run, or something that it shares, has added to its tenant's need.
+pub(crate) struct Growth {
+    pub query: QueryId,
+    pub need: Need,
+    /// The part of its bytes that is new symbols, which may only have replaced others.
+    pub symbols: i64,
+}
+
+impl Need {
+    pub fn of_bytes(bytes: i64) -> Need {
+        Need { size: Size { rows: 0, bytes }, answers: 0 }
+    }
+}
+
+impl Add for Need {
+    type Output = Need;
+
+    fn add(self, other: Need) -> Need {
+        Need { size: self.size + other.size, answers: self.answers + other.answers }
+    }
+}
+
+impl Sub for Need {
+    type Output = Need;
+
+    fn sub(self, other: Need) -> Need {
+        Need { size: self.size - other.size, answers: self.answers - other.answers }
+    }
+}
+
+impl Tenant {
+    /// What its queries need now, with any unused symbols that have yet to be swept.
+    pub(crate) fn need(&self) -> Need {
+        let fetched = self.fetched_bytes().saturating_sub(self.abandoned_bytes);
+        let shared = self.summary_bytes as usize + self.reads.bytes() + fetched;
+        Need { size: self.queries_size + Size::of_bytes(shared), answers: self.answer_bytes }
+    }
+
+    /// The most that they may need after a rebuild on this basis, or else after any other run.
+    pub(crate) fn limit(&self, basis: Option<Basis>) -> Need {
+        let (Budget { rows, bytes, .. }, times) = match basis {
+            None if !self.is_replaying => (self.budget, 1),
+            None | Some(Basis::Merged) => (self.highest, 1),
+            Some(Basis::Passed) => (self.highest.max(Budget::default()), PASSED_BUDGETS),
+        };
+        // Several of these are added up.
+        let limit = |budget: u64, had: i64| clamp_amount(budget.saturating_mul(times).min(1 << 60)).max(had);
+        let Need { size, answers } = self.settled;
+        Need {
+            size: Size { rows: limit(rows, size.rows), bytes: limit(bytes, size.bytes) },
+            answers: limit(bytes, answers),
+        }
+    }
+
+    /// The memory to which a rebuild on this basis is held, in place of the budget's.
+    pub fn rebuild_bytes(&self, basis: Basis) -> usize {
+        self.limit(Some(basis)).size.bytes as usize
+    }
+
+    /// By how much the tenant may still grow for good.
+    pub(crate) fn room(&self) -> Size {
+        let Size { rows, bytes } = self.limit(self.rebuilding).size - self.need().size;
+        Size { rows: rows.max(0), bytes: bytes.max(0) }
+    }
+
+    /// The most that it may take before the verdict.
+    pub(crate) fn ceiling(&self, basis: Option<Basis>) -> Need {
+        let limit = self.limit(basis);
+        limit + self.settled + Need::of_bytes(self.staged_bytes + limit.size.bytes / SLACK_SHARE)
+    }
+
+    /// By how much a run may grow it until then. No query alone has a larger answer than the limit, or gains more rows.
+    /// All the rows that it has may be about to go, in a later stratum than the one that grows.
+    pub(crate) fn headroom(&self, basis: Option<Basis>, query: Option<&Query>) -> Need {
+        let (left, limit) = (self.ceiling(basis) - self.need(), self.limit(basis));
+        let answer = query.map_or(0, |query| query.answer_bytes);
+        let size = Size { rows: left.size.rows.min(limit.size.rows).max(0), bytes: left.size.bytes.max(0) };
+        Need { size, answers: left.answers.min(limit.answers - answer).max(0) }
+    }
+
+    /// Gives the verdict on the queries that have run. Only between steps.
+    pub(crate) fn settle(&mut self, commit: &mut Commit) {
+        let (limit, mut shared) = (self.limit(commit.basis.take()), ByReaders::new());
+        for round in 0.. {
+            let together = round >= SINGLE_CULPRITS;
+            let Some((culprits, exceeded)) = self.culprits(limit, commit, &mut shared, together) else { break };
+            // One may have replaced a query of its number that failed.
+            commit.outcomes.retain(|(of, outcome)| !culprits.contains(of) || matches!(outcome, Outcome::Failed(_)));
+            for id in culprits {
+                commit.outcomes.push((id, Outcome::Failed(self.budget.exceeded(exceeded))));
+                self.remove_query(self.slot_of[&id]);
+            }
+            self.commit_views();
+        }
+        commit.growths.clear();
+        commit.summary_growths.clear();
+        self.views.take_changed();
+        (self.grown_views, self.freed) = Default::default();
+        (self.settled, self.settled_symbol_bytes, self.staged_bytes) = (self.need(), self.charged_symbol_bytes(), 0);
+    }
+
+    /// If the tenant is beyond a limit, the query that has grown most towards it. If that was mostly by an index or by
+    /// public keys, and they are to fail `together`, all that need the same, as that goes only with the last of them.
+    fn culprits(
+        &mut self,
+        limit: Need,
+        Commit { growths, summary_growths, .. }: &mut Commit,
+        shared: &mut ByReaders,
+        together: bool,
+    ) -> Option<(BTreeSet<QueryId>, Limit)> {
+        if self.need().size.bytes > limit.size.bytes {
+            self.sweep_now();
+        }
+        let excess = self.need() - limit;
+        let new_symbols = self.charged_symbol_bytes().saturating_sub(self.settled_symbol_bytes) as i64;
+        let measures: [(Limit, Measure); 3] =
+            [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
+        measures.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
+            for (table, bytes) in summary_growths.drain(..) {
+                let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
+                growths.extend(readers.map(|query| Growth {
+                    query: query.id,
+                    need: Need::of_bytes(bytes),
+                    symbols: 0,
+                }));
+            }
+            growths.extend(self.take_cache_growths(shared));
+            // Who has the last index of a view changes as queries fail.
+            let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
+            for growth in growths.iter().chain(&indexes).filter(|growth| self.slot_of.contains_key(&growth.query)) {
+                let (all, symbols) = sums.entry(growth.query).or_default();
+                *all += measure(growth.need);
+                *symbols += measure(Need::of_bytes(growth.symbols));
+            }
+            // One that has only taken again what it had freed comes last, but does come: no growth stays without a culprit.
+            let ranked = sums.into_iter().filter(|&(_, (all, _))| all > 0).map(|(query, (all, symbols))| {
+                let net = all - self.freed.get(&query).copied().map_or(0, measure);
+                // Its symbols have only replaced others, as far as the tenant's have not grown.
+                let gained = net - (symbols - new_symbols).max(0);
+                (net > 0, gained.max(0), net, query)
+            });
+            let (.., net, query) = ranked.max()?;
+            let is_cause = |bytes| together && 2 * measure(Need::of_bytes(bytes)) > net.max(0);
+            let views = self.index_bytes(&self.grown_views).filter(|&(bytes, _)| is_cause(bytes));
+            let users = views.map(|(_, view)| self.users_of_last_index(view)).find(|users| users.contains(&query));
+            let readers = shared.iter().filter(|(readers, _)| readers.binary_search(&query).is_ok());
+            let readers = readers.max_by_key(|&(_, bytes)| bytes).filter(|&(_, &bytes)| is_cause(bytes));
+            let culprits = users.or(readers.map(|(readers, _)| readers.clone())).unwrap_or(vec![query]);
+            Some((culprits.into_iter().filter(|query| self.slot_of.contains_key(query)).collect(), exceeded))
+        })
+    }
+}
