@@ -17,11 +17,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::{LogServer, Salvage};
+use cutwater_program::ProgramNode;
 use cutwater_protocol::catalog::HostReport;
+use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{
     Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
     process::{CatalogCheck, Config, Process, SmallProcesses, Waker},

@@ -5,6 +5,7 @@
 
 mod address;
 mod build;
+pub mod deferral;
 mod disk;
 mod encoding;
 pub mod failover;

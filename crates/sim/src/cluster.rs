@@ -14,10 +14,11 @@ use std::{
     time::Duration,
 };
 
-use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
+use cutwater_program::ProgramNode;
+use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{IS_CRAMPED, Io, NodeId, Secrets, mib, simulated::World};
 use cutwater_topology::{Catalog, Layout, Limits, Network, Node, NodeKind, Placement, Publisher};
 

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_compute::ProgramNode;
 use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_log::trust_disk;
+use cutwater_program::ProgramNode;
 use cutwater_protocol::{Position, log::NodeStatus, report::Progress};
 use cutwater_rows::Sign;
 use cutwater_runtime::{NodeId, simulated::World};

@@ -6,7 +6,6 @@
 
 use std::{future::Ready, time::Duration};
 
-use cutwater_compute::QueryEvaluator;
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request};
 use cutwater_protocol::{
@@ -14,6 +13,7 @@ use cutwater_protocol::{
     log::{NodeStatus, Status},
     report::Report,
 };
+use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{
     NodeId,
     simulated::{Latencies, World},

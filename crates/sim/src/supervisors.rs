@@ -11,14 +11,15 @@ use std::{
     time::Duration,
 };
 
-use cutwater_compute::{ProgramNode, QueryEvaluator};
 use cutwater_examiner::Examiner;
 use cutwater_log::LogServer;
 use cutwater_log_client::CatalogFollower;
+use cutwater_program::ProgramNode;
 use cutwater_protocol::{
     ClusterId,
     catalog::{CatalogTag, HostReport, StoredCatalog},
 };
+use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, Reconfigure};
 use fastrand::Rng;

@@ -356,6 +356,11 @@ impl Tenant {
         Some(commit.outcomes)
     }
 
+    /// Whether the last commit has been finished.
+    pub fn is_between_commits(&self) -> bool {
+        self.unfinished.is_none()
+    }
+
     /// If the next turn goes on with a rebuild that takes longer than any query may for one cut, the most work of that turn.
     pub fn long_rebuild(&self) -> Option<u64> {
         let next = self.slots[*self.unfinished.as_ref()?.waiting.last()? as usize].as_ref()?;
@@ -422,7 +427,7 @@ impl Tenant {
     }
 
     fn assert_finished(&self) {
-        assert!(self.unfinished.is_none(), "a commit that ran out of fuel has to be finished first");
+        assert!(self.is_between_commits(), "a commit that ran out of fuel has to be finished first");
     }
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {

@@ -11,10 +11,10 @@ use std::{
 };
 
 use cutwater_api::mint;
-use cutwater_compute::QueryEvaluator;
 use cutwater_examiner::Examiner;
 use cutwater_gateway::{Options, Tls, serve};
 use cutwater_log::{LogServer, Settings};
+use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{
     Fatal, NodeId, Secrets,
     process::{Config, Process, SocketFolder},

@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use cutwater_compute::QueryEvaluator;
 use cutwater_examiner::Examiner;
 use cutwater_gateway::{Gateway, RedirectPolicy, Reply, Request, RequestId, Watch, WatchStart};
 use cutwater_log::{LogServer, Settings};
@@ -15,6 +14,7 @@ use cutwater_protocol::{
     log::Transaction,
     watch::{Piece, PieceKind, RowRun},
 };
+use cutwater_query::QueryEvaluator;
 use cutwater_rows::{ChangesBuilder, Sign};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service, simulated::World};
 use cutwater_topology::{Catalog, Layout, Network, NodeKind, Shard, SourceId};

@@ -1,0 +1,431 @@
+//! What a program's copy does when it has outgrown its memory or its limit of work or has met an error, or one of its inputs has.
+//!
+//! ```text
+//!   Evaluating ──▶ Failed ──▶ InGap ──▶ Evaluating, from scratch at the gap's end
+//!       └─────────────────────▲   an input is in a gap, or the cut log has already logged this one
+//! ```
+//!
+//! A failure is data, as in Materialize's error collections: within a gap the stream goes on from cut to cut, with no rows
+//! but a mark. So no reader stalls, the floor rises, and a copy can be rebuilt within a gap.
+//!
+//! A copy never decides on a gap by itself. It reports its failure, and the cut log says where the gap begins. Within it,
+//! the copy tries the latest cut from scratch whenever its inputs have changed, and reports when one succeeds. The cut log
+//! then says where the gap ends. Trials publish nothing, and run beside the stream.
+//!
+//! A silent copy may have served the cut at which this one has failed. The cut log's leader then closes the link of the reports,
+//! and the copy replays that cut, so that it either gets past it or its failure is [final](super::limits). Its gap then begins at a later
+//! cut, which is a *fence*: no copy takes that in before it has been told of it.
+//!
+//! A cut that took too much work may only be long. So each trial that runs out of work gives the next more, and that is made
+//! whether the inputs have changed or not: whatever has an end gets there. A trial of unchanged inputs gives way to any change.
+
+use std::time::Duration;
+
+use cutwater_engine::{Cause, Exhausted, Patience};
+use cutwater_protocol::{
+    Cut, Epoch, GapNotice, Gaps,
+    report::{self, Failure},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_stream::{Inlet, Stream};
+
+use crate::{
+    Pending, ProgramNode, Setup,
+    evaluation::{Evaluation, Output},
+    group::Group,
+    limits::Standing,
+};
+
+/// After a trial that has failed, the next waits for as long as that one took, and for this long times its patience at least.
+const MIN_TRIAL_PAUSE: Duration = Duration::from_millis(500);
+/// A trial that runs out of work raises the next one's limit by itself divided by this. A mended input may wait for a whole
+/// trial and its pause, and so for about this share of the time for which the program has been failing.
+const PATIENCE_SHARE: u64 = 4;
+/// The load at a gap's end may take this many times the work of the last trial, as its cut is a later one.
+const GAP_END_MARGIN: u64 = 2;
+/// After a change of state, the node is polled again at once.
+const AGAIN: Pending = Pending { is_behind: true, deadline: Instant::START };
+
+pub(crate) enum State {
+    /// `after_gap` is the end of the gap in which the stream stands, if the copy is loading for that cut.
+    Evaluating { after_gap: Option<(Epoch, Cut)> },
+    /// It has failed at the cut `tried`, and waits for a gap. From scratch that cut may still succeed, unless it `is_sure`.
+    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut, is_sure: bool, is_final: bool },
+    /// The gap is an input's, or else its own, in which it makes trials.
+    InGap(Option<Trials>),
+}
+
+pub(crate) struct Trials {
+    running: Option<Box<Trial>>,
+    /// The last cut that has been too much, whether it would be so again, and when the next may be tried.
+    tried: Cut,
+    is_sure: bool,
+    due: Instant,
+    /// Whether the latest trial is of inputs that had been tried before.
+    is_repeat: bool,
+    /// How many times the limit of work a trial may take.
+    patience: u64,
+    succeeded: Option<(Epoch, Cut)>,
+}
+
+/// An evaluation of one cut from scratch.
+struct Trial {
+    /// Until it has released its snapshot.
+    inlet: Option<Inlet>,
+    runner: Box<dyn Evaluation>,
+    epoch: Epoch,
+    began: Instant,
+}
+
+/// The program's own gaps, as the cut log has last told of them.
+#[derive(Default)]
+pub(crate) struct OwnGaps {
+    notice: Option<GapNotice>,
+    /// The link on which that came, while it is open.
+    link: Option<Link>,
+    /// The cut of the first notice of that epoch.
+    first_cut: Cut,
+}
+
+impl OwnGaps {
+    /// A deposed leader's notice may come late. But after a restore, which closes every link, cuts do go back.
+    pub(crate) fn handle(&mut self, link: Link, event: Event) -> Result<(), Fatal> {
+        let Event::Received(message) = event else {
+            self.link.take_if(|known| *known == link);
+            return Ok(());
+        };
+        let notice: GapNotice = decode(&message)?;
+        let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
+        if !(is_late && self.link.is_some()) {
+            let is_first = self.notice.as_ref().is_none_or(|known| known.epoch != notice.epoch);
+            self.first_cut = if is_first { notice.cut } else { notice.cut.min(self.first_cut) };
+            (self.notice, self.link) = (Some(notice), Some(link));
+        }
+        Ok(())
+    }
+
+    /// `None` until they are known. Those of a later epoch do no harm to a copy that is about to hear of it, and stop.
+    pub(crate) fn of(&self, epoch: Epoch) -> Option<&GapNotice> {
+        self.notice.as_ref().filter(|notice| notice.epoch >= epoch)
+    }
+
+    /// Fails if the stream has rows within a gap, which it has if the copy finished a cut while it was taken for dead.
+    pub(crate) fn check(&self, stream: &mut Stream) -> Result<(), Fatal> {
+        match (&self.notice, stream.extent(), stream.gaps()) {
+            (Some(notice), Some(extent), Some(gaps))
+                if notice.epoch == extent.epoch && !gaps.cover(&notice.gaps, extent.since, extent.upper) =>
+            {
+                stream.discard().and(Err(Fatal::OtherGaps))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The latest cut when they were first told. Nothing that ran before then can have published a later one.
+    pub(crate) fn first_cut(&self, epoch: Epoch) -> Option<Cut> {
+        self.notice.as_ref().filter(|notice| notice.epoch == epoch).map(|_| self.first_cut)
+    }
+
+    /// The cut up to which gaps have been forgotten.
+    pub(crate) fn floor(&self, epoch: Option<Epoch>) -> Cut {
+        self.notice.as_ref().filter(|notice| Some(notice.epoch) == epoch).map_or(Cut(0), |notice| notice.floor)
+    }
+
+    fn gaps(&self) -> Option<&Gaps> {
+        self.notice.as_ref().map(|notice| &notice.gaps)
+    }
+}
+
+impl State {
+    pub(crate) fn failure(&self) -> Option<Failure> {
+        if let State::Failed { failure, .. } = self { Some(failure.clone()) } else { None }
+    }
+
+    fn is_evaluating(&self) -> bool {
+        matches!(self, State::Evaluating { .. })
+    }
+
+    pub(crate) fn evaluable(&self) -> Option<(Epoch, Cut)> {
+        if let State::InGap(Some(trials)) = self { trials.succeeded } else { None }
+    }
+
+    /// Gives up the trial that is running, if any.
+    pub(crate) fn end_trial(&mut self, io: &mut dyn Io) {
+        if let State::InGap(Some(trials)) = self
+            && let Some(inlet) = trials.running.take().and_then(|trial| trial.inlet)
+        {
+            inlet.close(io);
+        }
+    }
+
+    /// The inlet of a trial, if a link is one of its.
+    pub(crate) fn inlet_of(&mut self, link: Link) -> Option<&mut Inlet> {
+        let State::InGap(Some(Trials { running: Some(trial), .. })) = self else { return None };
+        trial.inlet.as_mut().filter(|inlet| inlet.owns(link))
+    }
+}
+
+impl ProgramNode {
+    /// The first cut that has been released and not written, and that is within a gap of the program or of an input.
+    pub(crate) fn gap_start(&self) -> Option<Cut> {
+        let released = self.inlet.released()?;
+        let next = self.cut.map(Cut::next).or(self.runner.next_cut()).unwrap_or(released);
+        let own = self.own_gaps.gaps()?.first_within(next).filter(|&cut| cut <= released);
+        own.or(self.inlet.is_in_gap().then_some(released))
+    }
+
+    pub(crate) fn fail(&mut self, io: &mut dyn Io, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
+        let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
+        let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
+        let (is_of_work, Exhausted { relation, cause }) = (exhausted.is_of_work(), exhausted);
+        match &cause {
+            Cause::Work => tracing::warn!(%cut, relation, "takes too much work"),
+            Cause::Memory { bytes } => tracing::warn!(%cut, relation, bytes, "outgrows its memory"),
+            Cause::Error { message } => tracing::warn!(%cut, relation, error = message, "meets an error"),
+        }
+        let is_final = self.standing() != Standing::New;
+        // A step also holds what the cut has deleted.
+        let is_sure = self.cut.is_none() && !is_of_work;
+        // The cuts in between have changed nothing. A reader that starts at one of them must not wait until the gap begins.
+        if self.cut.is_some_and(|written| written.next() < cut) && !self.is_mid_cut {
+            self.publish(io, cut.previous(), Some(Vec::new()))?;
+        }
+        // If an earlier process has finished the cut at which this one loads, it stands.
+        let is_finished = self.has_finished(cut) && self.group.is_kept_by_all(cut);
+        if is_finished {
+            self.cut = Some(cut);
+        }
+        let memory = self.setup.program.memory;
+        let cause = match cause {
+            Cause::Memory { bytes } => report::Cause::Memory { bytes },
+            Cause::Work => report::Cause::Work,
+            Cause::Error { message } => report::Cause::Error { message },
+        };
+        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory };
+        self.runner = self.setup.runner();
+        self.state = State::Failed { after_gap, failure, tried: cut, is_sure, is_final };
+        self.reporter.expedite();
+        Ok(AGAIN)
+    }
+
+    /// Waits for a gap to be logged. If the other copies go on instead, it starts again once the floor has passed it,
+    /// or at once if it has been replaced before it, or the cut log doubts its failure.
+    pub(crate) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
+        let State::Failed { ref failure, is_final, .. } = self.state else { unreachable!() };
+        let (failed, is_of_work) = (failure.cut, failure.is_of_work());
+        while self.release(self.last_cut()).is_some() {}
+        self.follow_lineage()?;
+        let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
+        match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
+            Some(gap) => self.enter_gap(io, gap),
+            None if self.floor() > failed || self.last_cut() < failed => {
+                if is_of_work {
+                    self.load_patience = Patience::LOAD.max(self.load_patience.saturating_mul(2));
+                }
+                Ok(self.start_again(io))
+            }
+            None if !is_final && self.own_gaps.link.is_none() && gap.is_none_or(|gap| gap > failed) => match self
+                .is_mid_cut
+            {
+                // The replay would send those rows twice. Only a restart takes them back, from the stream and from its readers.
+                true => Err(Fatal::FellBehind("this copy is to replay a cut of which it has sent a part".to_owned())),
+                false => Ok(self.start_again(io)),
+            },
+            None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
+        }
+    }
+
+    pub(crate) fn enter_gap(&mut self, io: &mut dyn Io, cut: Cut) -> Result<Pending, Fatal> {
+        let is_own = self.own_gaps.gaps().is_some_and(|gaps| gaps.contains(cut));
+        tracing::info!(%cut, is_own, "a gap begins");
+        // Peers that have halted would wait for its first trial, which an input's gap may put off.
+        if !is_own || self.state.is_evaluating() {
+            self.group.enter_input_gap(io, cut);
+        }
+        let (tried, is_sure) = match self.state {
+            State::Failed { tried, is_sure, .. } => (tried, is_sure),
+            // A copy that has not failed here makes a trial, even if no input changes: it may have more memory than those that did.
+            _ => {
+                self.last_change = self.last_change.max(cut).max(Cut(1));
+                (cut.previous(), true)
+            }
+        };
+        self.runner = self.setup.runner();
+        self.result.clear();
+        self.publish(io, cut, None)?;
+        let trials =
+            Trials { running: None, tried, is_sure, due: io.now(), is_repeat: false, patience: 1, succeeded: None };
+        self.state = State::InGap(is_own.then_some(trials));
+        self.reporter.expedite();
+        Ok(AGAIN)
+    }
+
+    /// Takes the stream as far through the gap as that is known to last, and loads again at its end.
+    pub(crate) fn pass_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
+        let is_own = matches!(self.state, State::InGap(Some(_)));
+        while (is_own || self.inlet.is_in_gap()) && self.release(self.last_cut()).is_some() {}
+        self.follow_lineage()?;
+        let known = self.inlet.epoch().zip(self.inlet.released()).zip(self.cut);
+        let ((epoch, released), written) = known.expect("a gap begins at a cut that was released");
+        let (through, end) = match self.own_gaps.of(epoch).filter(|_| is_own) {
+            Some(notice) => (released.min(notice.cut), notice.gaps.first_outside(written.next())),
+            None => (released, (!self.inlet.is_in_gap()).then_some(released)),
+        };
+        // The stream first goes through the whole gap, as the inputs of a version that has been replaced may stop before its end.
+        let through = end.map_or(through, |end| through.min(end.previous()));
+        if through > written {
+            self.publish(io, through, None)?;
+        }
+        if let Some(end) = end.filter(|&end| through.max(written).next() >= end) {
+            tracing::info!(cut = %end, "a gap ends");
+            self.group.end_gap(end);
+            if let State::InGap(Some(trials)) = &self.state {
+                self.load_patience = trials.patience.saturating_mul(GAP_END_MARGIN);
+            }
+            return Ok(self.load(io, Some((epoch, end)), Some((epoch, end))));
+        }
+        self.group.ends_no_gap_through(through);
+        let mut deadline = Instant::NEVER;
+        if let State::InGap(Some(trials)) = &mut self.state
+            && trials.succeeded.is_none()
+        {
+            let has_changed = self.last_change > trials.tried;
+            let latest = (!self.inlet.is_in_gap() || self.group.is_trial_awaited()).then_some((epoch, released));
+            deadline = trials.poll(io, &self.setup, &mut self.group, latest, has_changed)?;
+            if trials.succeeded.is_some() {
+                self.reporter.expedite();
+            }
+        }
+        Ok(Pending { is_behind: false, deadline })
+    }
+
+    /// The highest floor that it has heard of.
+    pub(crate) fn floor(&self) -> Cut {
+        self.inlet.floor().max(self.own_gaps.floor(self.inlet.epoch()))
+    }
+
+    /// Begins to evaluate from scratch with a new group, at the stream's last cut unless the floor has passed that.
+    pub(crate) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
+        let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
+        let start = kept.max(self.inlet.epoch().map(|epoch| (epoch, self.floor()))).max(self.span.since);
+        self.published = self.published.max(kept);
+        self.retried = self.cut.zip(self.inlet.released()).map(|(written, released)| written.next()..=released);
+        // It may now get past a cut at which it has reported a failure. So it waits for a notice that follows its next report.
+        if matches!(self.state, State::Failed { .. })
+            || self.group.halts().flatten().next().is_some() && self.state.is_evaluating()
+        {
+            self.reporter.reconnect(io);
+            self.own_gaps = OwnGaps::default();
+        }
+        self.group.dissolve(io);
+        self.load(io, start, None)
+    }
+
+    /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.
+    fn load(&mut self, io: &mut dyn Io, start: Option<(Epoch, Cut)>, after_gap: Option<(Epoch, Cut)>) -> Pending {
+        self.state.end_trial(io);
+        std::mem::replace(&mut self.inlet, self.setup.inlet(start)).close(io);
+        self.runner = self.setup.runner();
+        self.result.clear();
+        (self.cut, self.is_finished, self.has_skipped) = (None, false, false);
+        self.state = State::Evaluating { after_gap };
+        AGAIN
+    }
+}
+
+impl Trials {
+    /// Goes on with the running trial, or starts one at the `latest` cut if there is a reason.
+    fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        setup: &Setup,
+        group: &mut Group,
+        latest: Option<(Epoch, Cut)>,
+        has_changed: bool,
+    ) -> Result<Instant, Fatal> {
+        // A worker that has followed another into a trial learns only from the others whether that is a repeat.
+        let is_repeat = self.is_repeat || group.is_repeat();
+        let gives_way = is_repeat && has_changed;
+        if self.running.is_none() {
+            let is_new = has_changed || group.is_trial_awaited();
+            let Some(start @ (epoch, cut)) = latest.filter(|_| is_new || !self.is_sure) else {
+                return Ok(Instant::NEVER);
+            };
+            // A peer that waits has had its pause, or has given way.
+            if io.now() < self.due && !gives_way && !group.is_trial_awaited() {
+                return Ok(self.due);
+            }
+            let runner = setup.runner();
+            runner.patience().lower_to(self.patience);
+            self.is_repeat = !is_new;
+            group.begin_trial(!has_changed);
+            self.tried = cut;
+            self.running =
+                Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));
+        } else if let Some(trial) = self.running.as_ref().filter(|_| gives_way) {
+            trial.runner.patience().end();
+        }
+        let trial = self.running.as_mut().expect("one has been started");
+        match trial.poll(io, group)? {
+            Outcome::Pending(deadline) => return Ok(deadline),
+            Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
+            Outcome::Failed => self.is_sure = true,
+            Outcome::OutOfWork if trial.runner.patience().times() == 0 => {}
+            Outcome::OutOfWork => {
+                self.is_sure = false;
+                self.patience = self.patience.saturating_add(self.patience.div_ceil(PATIENCE_SHARE));
+            }
+            Outcome::Inconclusive => self.tried = Cut(0),
+        }
+        let least = MIN_TRIAL_PAUSE * u32::try_from(self.patience).unwrap_or(u32::MAX);
+        self.due = io.now() + least.max(io.now() - trial.began);
+        self.running = None;
+        Ok(Instant::START)
+    }
+}
+
+enum Outcome {
+    Pending(Instant),
+    Evaluated(Cut),
+    /// For its memory or an error, as the same inputs would again.
+    Failed,
+    OutOfWork,
+    /// Its snapshot came from a copy that is still in an earlier epoch, or lay within an input's gap.
+    Inconclusive,
+}
+
+impl Trial {
+    fn poll(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Outcome, Fatal> {
+        let mut deadline = Instant::NEVER;
+        if let Some(mut inlet) = self.inlet.take() {
+            while inlet.released().is_none()
+                && group.admits(io, &mut inlet, None)
+                && self.runner.has_room()
+                && let Some(arrival) = inlet.release_early(Cut(u64::MAX))
+            {
+                self.runner.push(arrival);
+            }
+            if inlet.released().is_none() {
+                deadline = self.inlet.insert(inlet).poll(io);
+            } else {
+                inlet.close(io);
+                if inlet.is_in_gap() || inlet.epoch() != Some(self.epoch) {
+                    return Ok(Outcome::Inconclusive);
+                }
+            }
+        }
+        let is_full = !self.runner.has_room();
+        let deadline = deadline.min(self.runner.run(io, group)?);
+        let deadline = if is_full && self.runner.has_room() { Instant::START } else { deadline };
+        while let Some((cut, part)) = self.runner.pop() {
+            if let Output::End = part {
+                return Ok(Outcome::Evaluated(cut));
+            }
+        }
+        Ok(match self.runner.exhausted() {
+            Some((_, exhausted)) if exhausted.is_of_work() => Outcome::OutOfWork,
+            Some(_) => Outcome::Failed,
+            None => Outcome::Pending(deadline),
+        })
+    }
+}

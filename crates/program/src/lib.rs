@@ -1,0 +1,443 @@
+//! One copy of a program: cuts come in through an inlet, go through the evaluator, and leave as a stream.
+//!
+//! The evaluator's state is never saved. A copy that starts loads its inputs' snapshots at the last cut that its own
+//! stream holds, or as early as they allow if it holds none that is of use, and goes on from there.
+//!
+//! Each cut is one transaction, and its result is appended under the same cut. The evaluator takes in a large one while
+//! it is still coming, and its result is sent while the rest is still being made. So the hops of a storm overlap.
+//! What the evaluator cannot take yet waits in [`staging`].
+//!
+//! A standby copy defers large cuts while its host is busy, and evaluates them at a low priority, unless a first copy reads it.
+//!
+//! A copy may be a [`group`] of workers, each a node like this with a partition of the inputs and of the stream. They load at
+//! the last cut that all their streams hold, and each passes over the results that its own has already.
+//!
+//! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, and [`span`] where a version begins and ends.
+
+mod evaluation;
+mod gap;
+mod group;
+mod limits;
+mod runner;
+mod span;
+mod staging;
+mod window;
+mod worker;
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use cutwater_engine::Patience;
+use cutwater_log_client::Reporter;
+use cutwater_protocol::{
+    Cut, Epoch, Gaps,
+    report::{Progress, Report},
+};
+use cutwater_rows::Partition;
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
+use cutwater_store::parallel::Parallelism;
+use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Stream};
+use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
+
+use self::{
+    evaluation::{Evaluation, Output, Steps},
+    gap::{OwnGaps, State},
+    group::Group,
+    limits::Standing,
+    runner::Runner,
+    staging::Staging,
+    worker::WorkerRunner,
+};
+
+/// A step is large from this size on, and this much of a result is written before its readers are served.
+const STEP_BYTES: usize = cutwater_runtime::kib(256);
+/// A report may be this late, so that it can share a wake-up with other work.
+const REPORT_LEEWAY: Duration = Duration::from_millis(250);
+
+/// The role of a program's copy.
+pub struct ProgramNode {
+    setup: Setup,
+    publisher: Publisher,
+    span: Span,
+    /// Whether it has come to the end of that.
+    is_finished: bool,
+    /// Whether a revision, staged or not, has another version in its place.
+    is_superseded: bool,
+    /// How many times the limit of work its next load may take.
+    load_patience: u64,
+    /// The last cut of its stream when it last began to load, and the cuts that it had under way if its group was lost.
+    published: Option<(Epoch, Cut)>,
+    retried: Option<RangeInclusive<Cut>>,
+    inlet: Inlet,
+    runner: Box<dyn Evaluation>,
+    group: Group,
+    deferral: Deferral,
+    outlet: Outlet,
+    reporter: Reporter,
+    own_gaps: OwnGaps,
+    state: State,
+    /// The rows of the next result that have not been written to the stream.
+    result: Vec<(usize, Payload)>,
+    /// Whether others have, so that the stream ends in the middle of a cut.
+    is_mid_cut: bool,
+    /// The last cut whose result has been written in full; `None` while it loads.
+    cut: Option<Cut>,
+    /// The last cut that the inlet has released with any rows.
+    last_change: Cut,
+    /// Whether it has released rows of the next cut already. They may be all that the cut has.
+    has_early_rows: bool,
+    /// Whether the inlet has released a cut that the evaluator was not given, as it is within a gap.
+    has_skipped: bool,
+}
+
+/// What it takes to begin evaluating at some cut. The layout is not kept, as it would be a good part of a small program.
+struct Setup {
+    inputs: Vec<Input>,
+    kind: NodeKind,
+    program: Program,
+    /// The base of its limit of work.
+    work: u64,
+    /// Two more limits on its memory: for any moment, and for new cuts.
+    ceiling: u64,
+    new_cut_memory: u64,
+    /// Whether the program's `memory` has been lowered to what the process can hold.
+    is_ulimited: bool,
+    steps: Steps,
+}
+
+/// What a poll has left to do.
+struct Pending {
+    /// Whether the copy has cuts that it has not dealt with.
+    is_behind: bool,
+    deadline: Instant,
+}
+
+impl Setup {
+    fn inlet(&self, start: Option<(Epoch, Cut)>) -> Inlet {
+        Inlet::resuming(self.inputs.clone(), start).taken_early()
+    }
+
+    /// It has the limits of a new cut, and its patience is to be lowered before it runs.
+    fn runner(&self) -> Box<dyn Evaluation> {
+        let (limits, steps) = (self.limits(Standing::New), self.steps.clone());
+        let inner: Box<dyn Evaluation> = match self.kind.partition() {
+            Partition::WHOLE => Box::new(Runner::new(&self.program, limits, steps)),
+            partition => Box::new(WorkerRunner::new(&self.program, partition, limits, steps)),
+        };
+        Box::new(Staging::new(inner, self.program.memory))
+    }
+}
+
+impl ProgramNode {
+    /// The node `me`, with whatever is intact of the stream on its disk.
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
+        let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
+        let NodeKind::Program { program, .. } = kind else { panic!("{me:?} is no program") };
+        let network = catalog.network_of(program).expect("a program that has nodes");
+        let is_superseded = catalog.is_superseded(program);
+        let (publisher, span) = (Publisher::Program(program), catalog.span(program));
+        let program = network.programs[&program].clone();
+        let stream = Stream::recover(io.disk(), "stream")?;
+        let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
+        io.set_background(span.is_staged);
+        let mut outlet = Outlet::default();
+        outlet.offer(publisher, stream);
+        let parallelism = Parallelism::new(network.limits.large_step_work);
+        let tenant_columns =
+            (0..program.plan.relations.len()).map(|it| tenant_column(network, publisher, it)).collect();
+        let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
+        let work = program.work(&network.limits);
+        let inputs = inputs(&program, layout, me);
+        let setup = Setup {
+            inputs,
+            kind,
+            program,
+            work,
+            ceiling: u64::MAX,
+            new_cut_memory: u64::MAX,
+            is_ulimited: false,
+            steps,
+        };
+        let group = Group::new(&layout.group(me), me);
+        Ok(ProgramNode {
+            publisher,
+            span,
+            is_finished: false,
+            is_superseded,
+            load_patience: Patience::LOAD,
+            published,
+            retried: None,
+            inlet: setup.inlet(published.max(span.since)),
+            runner: setup.runner(),
+            group,
+            deferral: Deferral::default(),
+            outlet,
+            reporter: Reporter::new(&catalog),
+            own_gaps: OwnGaps::default(),
+            state: State::Evaluating { after_gap: None },
+            result: Vec::new(),
+            is_mid_cut: false,
+            cut: None,
+            last_change: Cut(0),
+            has_early_rows: false,
+            has_skipped: false,
+            setup,
+        })
+    }
+
+    /// The same node, with steps of this size. With a few bytes, it treats small cuts as it would a storm.
+    pub fn with_steps_of(mut self, bytes: usize) -> Self {
+        self.setup.steps.bytes = bytes;
+        self.runner = self.setup.runner();
+        self
+    }
+
+    /// The same node, which fails beyond so many bytes even if its program may have more, and never takes over a quarter more.
+    pub fn with_at_most(mut self, memory: u64) -> Self {
+        self.setup.is_ulimited = memory < self.setup.program.memory;
+        self.setup.program.memory = memory.min(self.setup.program.memory);
+        self.setup.ceiling = memory.saturating_add(memory / 4);
+        self.runner = self.setup.runner();
+        self
+    }
+
+    /// The same node, which fails at a new cut beyond so many bytes, as if it counted them otherwise than the other copies.
+    pub fn with_new_cuts_within(mut self, memory: u64) -> Self {
+        self.setup.new_cut_memory = memory;
+        self.runner = self.setup.runner();
+        self
+    }
+
+    /// The same node, with this base for its limit of work, whatever its memory.
+    pub fn with_work_of(mut self, work: u64) -> Self {
+        self.setup.work = work;
+        self.runner = self.setup.runner();
+        self
+    }
+
+    /// Takes cuts through the evaluator and into the stream, up to the next gap.
+    fn evaluate(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
+        let mut gap = self.gap_start();
+        if self.has_skipped && gap.is_none() {
+            return Err(Fatal::FellBehind("the floor has passed a gap that this copy was about to enter".to_owned()));
+        }
+        let kept = self.outlet.stream(self.publisher).extent();
+        self.group.ends_no_gap_through(self.own_gaps.floor(self.inlet.epoch()));
+        let is_admitted = self.group.admits(io, &mut self.inlet, kept);
+        while gap.is_none()
+            && is_admitted
+            && self.runner.has_room()
+            && let Some(arrival) = self.admissible().and_then(|limit| self.release(limit))
+        {
+            gap = self.gap_start();
+            self.has_skipped = gap.is_some();
+            if gap.is_none() {
+                self.runner.push(arrival);
+            }
+        }
+        gap.into_iter().for_each(|gap| self.runner.end_before(gap));
+        if let Some(next) = self.runner.next_cut().filter(|&next| gap.is_none_or(|gap| next < gap)) {
+            self.group.awaits(next);
+        }
+        self.apply_limits();
+        let (is_full, admissible) = (!self.runner.has_room(), self.admissible());
+        // A copy that is still loading stands in for nobody yet, so it does not wait.
+        let may_defer = self.cut.is_some() && self.runner.has_large_step();
+        let deferred = if may_defer { self.deferral.defer(io) } else { None };
+        let is_before_gap =
+            |runner: &dyn Evaluation| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
+        let deadline = match deferred {
+            None if is_before_gap(&*self.runner) => self.runner.run(io, &mut self.group)?,
+            _ => deferred.unwrap_or(Instant::NEVER),
+        };
+        self.follow_lineage()?;
+        self.write(io, is_before_gap)?;
+        if let Some(gap) = gap.filter(|_| !is_before_gap(&*self.runner)) {
+            return self.enter_gap(io, gap);
+        }
+        if let Some((cut, exhausted)) = self.runner.exhausted() {
+            return self.fail(io, cut, exhausted.clone());
+        }
+        let has_made_room = is_full && self.runner.has_room() || self.admissible() != admissible;
+        let deadline = if self.runner.has_output() || has_made_room { Instant::START } else { deadline };
+        Ok(Pending { is_behind: is_full || has_made_room || self.runner.next_cut().is_some(), deadline })
+    }
+
+    /// Whether the stream has the rows of a cut already, from an earlier process or group.
+    fn has_finished(&self, cut: Cut) -> bool {
+        self.is_kept(cut) && !self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.contains(cut))
+    }
+
+    /// What the inlet has next, up to a cut. Nothing is taken before the program's gaps are known.
+    fn release(&mut self, limit: Cut) -> Option<Arrival> {
+        let notice = self.own_gaps.of(self.inlet.epoch()?)?;
+        // An open gap may have ended since the notice, and before the cut at which the copy loads.
+        if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start.wanted > notice.cut) {
+            return None;
+        }
+        // A gap begins at a fence.
+        let Publisher::Program(program) = self.publisher else { unreachable!("it publishes a program's stream") };
+        let fence = self.inlet.lineage().fence_after(program, notice.cut);
+        if fence.zip(self.inlet.start()).is_some_and(|(fence, start)| start.wanted >= fence) {
+            return None;
+        }
+        let arrival = self.inlet.release_early(fence.map_or(limit, |fence| limit.min(fence.previous())))?;
+        match &arrival {
+            Arrival::Rows(..) => self.has_early_rows = true,
+            Arrival::Withdrawn => self.has_early_rows = false,
+            Arrival::Cut(Delta { cut, changes }) => {
+                if std::mem::take(&mut self.has_early_rows) || !changes.is_empty() {
+                    self.last_change = *cut;
+                }
+            }
+        }
+        Some(arrival)
+    }
+
+    /// Writes some of the evaluator's results to the stream, for as long as they are `wanted`.
+    fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&dyn Evaluation) -> bool) -> Result<(), Fatal> {
+        let mut bytes = 0;
+        while is_wanted(&*self.runner)
+            && let Some((cut, part)) = self.runner.pop()
+        {
+            if let Output::Rows(output, changes) = part {
+                bytes += changes.size();
+                self.result.push((output.0, changes));
+            } else {
+                let changes = std::mem::take(&mut self.result);
+                self.publish(io, cut, Some(changes))?;
+            }
+            // A snapshot is written whole.
+            if bytes >= self.setup.steps.bytes && self.cut.is_some() && !self.result.is_empty() && !self.is_kept(cut) {
+                let changes = std::mem::take(&mut self.result);
+                self.is_mid_cut = true;
+                return self.outlet.stream_mut(self.publisher).extend(Delta { cut, changes });
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the changes of a cut, or all its rows if it is the first since loading. With `None`, it is within a gap.
+    fn publish(&mut self, io: &mut dyn Io, cut: Cut, rows: Option<Vec<(usize, Payload)>>) -> Result<(), Fatal> {
+        let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
+        // A revision waits for this report. And it shows how much memory has been enough, should the next process have less.
+        if self.cut.is_none() {
+            self.reporter.expedite();
+        }
+        let ends_gap = self.cut.is_none()
+            && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
+        (self.load_patience, self.is_mid_cut) = (Patience::LOAD, false);
+        let is_next = self.cut.replace(cut).is_some() || ends_gap;
+        let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
+        let is_kept = self.is_kept(cut);
+        let stream = self.outlet.stream_mut(self.publisher);
+        let was_in_gap = stream.gaps().is_some_and(Gaps::is_open);
+        let agrees = stream.extent().is_some_and(|kept| cut < kept.since)
+            || stream.gaps().is_some_and(|gaps| gaps.contains(cut) == rows.is_none());
+        match rows {
+            _ if is_kept && agrees => {}
+            _ if is_kept || is_next && was_in_gap != follows_gap => return stream.discard().and(Err(Fatal::OtherGaps)),
+            Some(changes) if !is_next => stream.begin(io, epoch, self.inlet.lineage(), Delta { cut, changes })?,
+            None if !is_next => stream.begin_in_gap(io, epoch, self.inlet.lineage(), cut)?,
+            Some(changes) if was_in_gap => stream.close_gap(Delta { cut, changes })?,
+            None if !was_in_gap => stream.open_gap(cut)?,
+            rows => stream.append(Delta { cut, changes: rows.unwrap_or_default() })?,
+        }
+        stream.raise_floor(self.inlet.floor())
+    }
+
+    /// Whether the stream has a cut already, from an earlier process or group.
+    fn is_kept(&self, cut: Cut) -> bool {
+        let kept = self.outlet.stream(self.publisher).extent();
+        kept.is_some_and(|kept| Some(kept.epoch) == self.inlet.epoch() && kept.upper >= cut)
+    }
+
+    /// Passes the inputs' lineage on to the stream. If that was kept from an undone history, the inlet is waiting for
+    /// its last cut, so the node starts again without it.
+    fn follow_lineage(&mut self) -> Result<(), Fatal> {
+        let Some(epoch) = self.inlet.epoch() else { return Ok(()) };
+        if self.outlet.follow(self.publisher, epoch, self.inlet.lineage())? {
+            return Ok(());
+        }
+        Err(Fatal::Restored("this copy's stream was"))
+    }
+}
+
+/// The column by which the shards divide a relation, if a view shows each tenant its own rows of it.
+fn tenant_column(network: &Network, publisher: Publisher, relation: usize) -> Option<usize> {
+    let output = cutwater_topology::Output { publisher, relation };
+    network.views.values().filter(|view| view.from.contains(&output)).find_map(|view| match view.audience {
+        Audience::Tenant { column } => Some(column),
+        _ => None,
+    })
+}
+
+/// A program without inputs still has to move from cut to cut, and follows the cut log for that.
+fn inputs(program: &Program, layout: &Layout, me: NodeId) -> Vec<Input> {
+    if program.inputs.is_empty() {
+        return Input::partitions(layout, me, Publisher::Cuts, &[]);
+    }
+    let wanted = program.inputs.iter().flat_map(|(input, from)| {
+        from.iter().map(|output| (output.publisher, Selection::all(output.relation, input.0)))
+    });
+    Input::gather(layout, me, wanted)
+}
+
+impl Role for ProgramNode {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        match (link.service, link.dialed) {
+            (Service::Stream, true) => self.state.inlet_of(link).unwrap_or(&mut self.inlet).handle(io, link, event)?,
+            (Service::Stream, false) => {
+                self.outlet.handle(io, link, event)?;
+                self.set_priority(io);
+            }
+            (Service::Report, true) => {
+                self.reporter.handle(link, &event);
+                self.own_gaps.handle(link, event)?;
+                self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
+            }
+            (Service::Profile, false) if matches!(event, Event::Received(_)) => io.send(link, &self.runner.profile()),
+            (Service::Group, _) => self.group.handle(io, link, event)?,
+            _ => io.close(link),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        // A stream must not be left in the middle of a cut.
+        if self.group.is_lost() && !self.runner.has_output() {
+            tracing::warn!("another worker of this copy is lost, so all start again");
+            self.start_again(io);
+        }
+        let forming = self.group.form(io);
+        if let Some(end) = self.end_of_span(io) {
+            return self.serve_only(io, end);
+        }
+        let Pending { is_behind, deadline } = match self.state {
+            State::Evaluating { .. } => self.evaluate(io)?,
+            State::Failed { .. } => self.await_gap(io)?,
+            State::InGap(_) => self.pass_gap(io)?,
+        };
+        let report = || Report {
+            progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
+            waiting_for: (!is_behind).then(|| self.inlet.slowest()),
+            failure: self.state.failure(),
+            evaluable: self.state.evaluable(),
+            is_failure_final: matches!(self.state, State::Failed { is_final: true, .. }),
+            process_memory: self.setup.is_ulimited.then_some(self.setup.program.memory),
+            counters: self.runner.counters(),
+            ..Report::default()
+        };
+        let deadline = deadline
+            .min(self.outlet.poll(io)?)
+            .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
+            .min(if self.group.is_formed() { self.inlet.poll(io) } else { forming });
+        if self.outlet.is_caught_up() && self.runner.awaits_only_input() {
+            self.inlet.awaited().for_each(|link| io.defer_until_readable(link));
+        }
+        if !is_behind {
+            io.flush();
+            self.runner.tidy();
+        }
+        Ok(if self.group.is_lost() { Instant::START } else { deadline })
+    }
+}

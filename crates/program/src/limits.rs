@@ -1,0 +1,114 @@
+//! What a copy may take for a cut, which depends on whether anybody may have served that cut.
+//!
+//! A gap at a served cut would void cursors. Yet no two evaluations count quite alike: a load does at once what many steps have done,
+//! and workers have other garbage each time. So only a *new* cut is held to the program's limits. A copy that starts is told the latest
+//! cut, and *replays* those up to there with a margin. If one exceeds even that, no evaluation can have finished it, and the failure is *final*.
+//!
+//! The first new cut is held to the limits again. So a program that has come to exceed them fails there, where it costs no cursor.
+
+use std::ops::RangeInclusive;
+
+use cutwater_engine::Patience;
+use cutwater_protocol::Cut;
+
+use crate::{ProgramNode, Setup};
+
+/// A replay may exceed the memory by itself divided by this, and may take so many times the work.
+const REPLAY_MEMORY_SHARE: u64 = 2;
+const REPLAY_WORK: u64 = 2;
+/// A load at a cut that is known to have been finished does end. So it may take so many times the memory, and the patience.
+const FINISHED_MEMORY: u64 = 8;
+const FINISHED_PATIENCE: u64 = 64;
+
+/// What is known of a cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// No earlier process of this copy has published it.
+    New,
+    /// It is the very first, which every evaluation comes to in the same way.
+    First,
+    /// It may have been served, and may as well have no value.
+    Replayed,
+    /// The copy loads at it, and some evaluation has finished it.
+    Finished,
+}
+
+/// The limits of an evaluation, for the cuts that it has been given.
+#[derive(Clone)]
+pub(crate) struct Limits {
+    pub(crate) memory: u64,
+    /// What the process must not exceed even for a moment.
+    pub(crate) ceiling: u64,
+    /// The base of the limit of work.
+    pub(crate) work: u64,
+    pub(crate) is_replay: bool,
+    /// The cuts that were under way when the copy's group was last lost.
+    pub(crate) retried: Option<RangeInclusive<Cut>>,
+}
+
+#[cfg(test)]
+impl Limits {
+    pub(crate) fn of_memory(memory: u64) -> Limits {
+        Limits { memory, ceiling: u64::MAX, work: u64::MAX, is_replay: false, retried: None }
+    }
+}
+
+impl Setup {
+    pub(crate) fn limits(&self, standing: Standing) -> Limits {
+        let Setup { work, ceiling, .. } = *self;
+        let memory = self.program.memory;
+        let (memory, work) = match standing {
+            Standing::New => (memory.min(self.new_cut_memory), work),
+            Standing::First => (memory, work),
+            Standing::Replayed => {
+                (memory.saturating_add(memory / REPLAY_MEMORY_SHARE), work.saturating_mul(REPLAY_WORK))
+            }
+            Standing::Finished => (memory.saturating_mul(FINISHED_MEMORY), work),
+        };
+        Limits { memory: memory.min(ceiling), ceiling, work, is_replay: standing != Standing::New, retried: None }
+    }
+}
+
+impl ProgramNode {
+    /// The last cut that an earlier evaluation may have published. Nobody is served by a staged version.
+    fn replays_through(&self) -> Option<Cut> {
+        let epoch = self.inlet.epoch().filter(|_| !self.span.is_staged)?;
+        self.own_gaps.first_cut(epoch).max(self.published.filter(|&(of, _)| of == epoch).map(|(_, cut)| cut))
+    }
+
+    /// The last cut that the evaluator can be given now, as the next has other limits. `None` while it has its load.
+    pub(crate) fn admissible(&self) -> Option<Cut> {
+        let Some(written) = self.cut else { return self.inlet.released().is_none().then_some(self.last_cut()) };
+        Some(self.replays_through().filter(|&last| written < last).unwrap_or(Cut(u64::MAX)).min(self.last_cut()))
+    }
+
+    /// That of the cuts which the evaluator has, or gets next.
+    pub(crate) fn standing(&self) -> Standing {
+        match (self.cut.map(Cut::next).or(self.runner.next_cut()), self.cut) {
+            (Some(load), None) if self.has_finished(load) || self.is_risen_floor(load) => Standing::Finished,
+            (Some(Cut(0)), None) if !self.span.is_staged => Standing::First,
+            (Some(cut), _) if Some(cut) <= self.replays_through() => Standing::Replayed,
+            _ => Standing::New,
+        }
+    }
+
+    /// Whether a cut is the floor, and not the first of its epoch, which has no branch. The floor rises only to a cut that some copy
+    /// of each program in force has reached.
+    fn is_risen_floor(&self, cut: Cut) -> bool {
+        let began_before = self.span.since < self.inlet.epoch().map(|epoch| (epoch, cut));
+        cut == self.floor() && self.inlet.lineage().branch_at(cut).is_some() && began_before && !self.span.is_staged
+    }
+
+    /// Tells the evaluator its limits. A revision waits for the version that it replaces, or for its gap, so that has little patience.
+    pub(crate) fn apply_limits(&mut self) {
+        let standing = self.standing();
+        self.runner.limit(Limits { retried: self.retried.clone(), ..self.setup.limits(standing) });
+        if self.cut.is_none() && self.runner.next_cut().is_some() {
+            self.runner.patience().lower_to(match standing {
+                Standing::Finished => FINISHED_PATIENCE.saturating_mul(self.load_patience.max(Patience::LOAD)),
+                _ if self.is_superseded => 1,
+                _ => self.load_patience,
+            });
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! Runs a program's delta rules: inline while its steps are small, and on a worker thread while they are large.
+//!
+//! Receiving and serving a large cut take about as long as evaluating it. So the three are pipelined: the node's own
+//! thread receives and serves while the evaluator runs. The evaluator's threads also decompress its input and compress
+//! its result, which leaves the node's thread a fraction of the bytes to move.
+//!
+//! The queues before and after the evaluator each hold about `WORKER_STEPS` steps' worth of rows at most.
+
+use std::collections::VecDeque;
+
+use cutwater_datalog::{plan::RelationId, profile::Profile};
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, WorkLimit};
+use cutwater_protocol::Cut;
+use cutwater_runtime::{Fatal, Instant, Io, Job};
+use cutwater_store::parallel::{Parallelism, parallel_map};
+use cutwater_stream::{Arrival, Delta};
+use cutwater_topology::Program;
+
+use crate::{
+    evaluation::{Evaluation, Output, Steps},
+    group::Group,
+    limits::Limits,
+};
+
+/// Inline, the evaluator takes in and puts out one step's worth of rows at a time. On a worker thread, this many.
+const WORKER_STEPS: usize = 16;
+/// This many cuts count as a step whatever their size, so that a backlog of small cuts is also taken in batches.
+const CUTS_PER_STEP: usize = 256;
+/// A step ends with the cut that takes it to this much work, so that what is finished is published, and the lag is reported.
+const STEP_WORK: u64 = 20_000_000;
+
+pub(crate) struct Runner {
+    steps: Steps,
+    /// Until its first result every step counts as large. That may take long, and the node may have to end it meanwhile.
+    is_loading: bool,
+    limits: Limits,
+    patience: Patience,
+    /// `None` while a worker thread has it, and once it is exhausted.
+    evaluator: Option<Box<DeltaRules>>,
+    exhausted: Option<Exhausted>,
+    worker: Option<Job<Returned>>,
+    input: Vec<Arrival>,
+    input_bytes: usize,
+    /// How many cuts the evaluator has been given, and has not finished the results of.
+    unfinished: usize,
+    /// How many cuts are in `input`.
+    queued: usize,
+    /// The cuts that have come, and whose results have not been taken whole.
+    cuts: VecDeque<Cut>,
+    output: VecDeque<Output>,
+    output_bytes: usize,
+    /// The evaluator's count of undefined expressions, as of its last return.
+    undefined: u64,
+    /// Its profile, as of when a worker thread last took it.
+    profile: Profile,
+}
+
+/// The evaluator as it comes back from another thread, with what it has made.
+type Returned = (Box<DeltaRules>, Vec<Output>);
+
+impl Runner {
+    pub(crate) fn new(program: &Program, limits: Limits, steps: Steps) -> Self {
+        let (patience, evaluator) =
+            (Patience::new(u64::MAX), DeltaRules::with_parallelism(&program.plan, steps.parallelism));
+        let evaluator = Box::new(evaluator.with_work(WorkLimit::until(patience.clone())));
+        Runner {
+            steps,
+            is_loading: true,
+            limits,
+            patience,
+            evaluator: Some(evaluator),
+            exhausted: None,
+            worker: None,
+            input: Vec::new(),
+            input_bytes: 0,
+            unfinished: 0,
+            queued: 0,
+            cuts: VecDeque::new(),
+            output: VecDeque::new(),
+            output_bytes: 0,
+            undefined: 0,
+            profile: Profile::default(),
+        }
+    }
+
+    /// Runs the evaluator, unless it is running already, has nothing to do, or its output is full.
+    fn step(&mut self, io: &mut dyn Io) {
+        if let Some((evaluator, outputs)) = self.worker.as_mut().and_then(Job::finished) {
+            self.worker = None;
+            self.take_back(evaluator, outputs);
+        }
+        let (step_bytes, worker_bytes) = (self.steps.bytes, WORKER_STEPS * self.steps.bytes);
+        if self.output_bytes >= worker_bytes || !self.has_work() {
+            return;
+        }
+        let Some(mut evaluator) = self.evaluator.take() else { return };
+        evaluator.limit(self.limits.memory, self.limits.ceiling, self.limits.work);
+        let is_large = self.is_large();
+        let mut input = Vec::new();
+        if self.unfinished == 0 {
+            std::mem::swap(&mut input, &mut self.input);
+            (self.unfinished, self.queued, self.input_bytes) = (self.queued, 0, 0);
+        }
+        let unfinished = self.unfinished;
+        if is_large {
+            self.profile = evaluator.profile();
+            let steps = self.steps.clone();
+            self.worker = Some(Job::start(io, move || {
+                decompress(&mut input, steps.parallelism, step_bytes);
+                push_input(input, &mut *evaluator);
+                let parts = pull(&mut evaluator, unfinished, worker_bytes);
+                (evaluator, steps.compress(parts))
+            }));
+            return;
+        }
+        push_input(input, &mut *evaluator);
+        let parts = pull(&mut evaluator, unfinished, step_bytes);
+        self.take_back(evaluator, parts.into_iter().map(Output::from));
+    }
+
+    /// The rows of a cut that is still coming wait until there are enough to share among threads.
+    fn has_work(&self) -> bool {
+        self.unfinished + self.queued > 0 || 2 * self.input_bytes >= WORKER_STEPS * self.steps.bytes
+    }
+
+    fn is_large(&self) -> bool {
+        self.unfinished > 0 || self.input_bytes >= self.steps.bytes || self.is_loading
+    }
+
+    /// Takes the evaluator back, with what it has made.
+    fn take_back(&mut self, evaluator: Box<DeltaRules>, outputs: impl IntoIterator<Item = Output>) {
+        for output in outputs {
+            match &output {
+                Output::Rows(_, changes) => self.output_bytes += changes.weight(),
+                Output::End => (self.unfinished, self.is_loading) = (self.unfinished - 1, false),
+            }
+            self.output.push_back(output);
+        }
+        self.undefined = evaluator.undefined();
+        self.exhausted = evaluator.exhausted();
+        self.evaluator = self.exhausted.is_none().then_some(evaluator);
+    }
+}
+
+/// Its worker thread would go on for nobody.
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.patience.end();
+    }
+}
+
+impl Evaluation for Runner {
+    fn has_room(&self) -> bool {
+        self.input_bytes < WORKER_STEPS * self.steps.bytes
+    }
+
+    fn push(&mut self, arrival: Arrival) {
+        self.input_bytes += match &arrival {
+            Arrival::Rows(_, changes) => changes.weight(),
+            Arrival::Withdrawn => 0,
+            Arrival::Cut(Delta { cut, changes }) => {
+                self.cuts.push_back(*cut);
+                self.queued += 1;
+                self.steps.bytes.div_ceil(CUTS_PER_STEP)
+                    + changes.iter().map(|(_, changes)| changes.weight()).sum::<usize>()
+            }
+        };
+        self.input.push(arrival);
+    }
+
+    fn run(&mut self, io: &mut dyn Io, _: &mut Group) -> Result<Instant, Fatal> {
+        self.step(io);
+        Ok(if self.evaluator.is_some() && self.has_work() { Instant::START } else { Instant::NEVER })
+    }
+
+    fn next_cut(&self) -> Option<Cut> {
+        self.cuts.front().copied()
+    }
+
+    fn pop(&mut self) -> Option<(Cut, Output)> {
+        let output = self.output.pop_front()?;
+        let cut = self.cuts[0];
+        match &output {
+            Output::Rows(_, changes) => self.output_bytes -= changes.weight(),
+            Output::End => {
+                self.cuts.pop_front();
+            }
+        }
+        Some((cut, output))
+    }
+
+    fn has_output(&self) -> bool {
+        !self.output.is_empty()
+    }
+
+    fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
+        let exhausted = self.exhausted.as_ref().filter(|_| self.output.is_empty())?;
+        Some((self.cuts[0], exhausted))
+    }
+
+    fn limit(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
+    fn patience(&self) -> &Patience {
+        &self.patience
+    }
+
+    fn has_large_step(&self) -> bool {
+        self.has_work() && self.is_large()
+    }
+
+    fn awaits_only_input(&self) -> bool {
+        self.evaluator.is_some()
+    }
+
+    fn tidy(&mut self) {
+        if self.cuts.is_empty()
+            && let Some(evaluator) = &mut self.evaluator
+        {
+            pull(evaluator, 0, 0);
+        }
+    }
+
+    fn profile(&self) -> Profile {
+        self.evaluator.as_ref().map_or_else(|| self.profile.clone(), |evaluator| evaluator.profile())
+    }
+
+    fn undefined(&self) -> u64 {
+        self.undefined
+    }
+}
+
+fn push_input(input: Vec<Arrival>, evaluator: &mut dyn Evaluator) {
+    for arrival in input {
+        match arrival {
+            Arrival::Rows(input, rows) => evaluator.push(Part::Rows(RelationId(input), rows.into_changes())),
+            Arrival::Withdrawn => evaluator.withdraw(),
+            Arrival::Cut(Delta { changes, .. }) => {
+                for (input, rows) in changes {
+                    evaluator.push(Part::Rows(RelationId(input), rows.into_changes()));
+                }
+                evaluator.push(Part::End);
+            }
+        }
+    }
+}
+
+/// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work.
+/// With none unfinished, runs the deferred cleanup.
+fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<Part> {
+    let (mut parts, mut bytes, enough) = (Vec::new(), 0, evaluator.work() + STEP_WORK);
+    if unfinished == 0 {
+        assert_eq!(evaluator.pull(), None, "a result without a cut");
+    }
+    while unfinished > 0 && bytes < limit {
+        let Some(part) = evaluator.pull() else {
+            assert!(evaluator.exhausted().is_some(), "a cut without a result");
+            break;
+        };
+        match &part {
+            Part::Rows(_, changes) => bytes += changes.size(),
+            Part::End if evaluator.work() >= enough => unfinished = 0,
+            Part::End => unfinished -= 1,
+        }
+        parts.push(part);
+    }
+    parts
+}
+
+/// Decompresses all payloads, with a thread for each few steps' worth.
+fn decompress(input: &mut [Arrival], parallelism: Parallelism, step_bytes: usize) {
+    let mut payloads = Vec::new();
+    for arrival in input {
+        match arrival {
+            Arrival::Rows(_, rows) => payloads.push(rows),
+            Arrival::Withdrawn => {}
+            Arrival::Cut(delta) => payloads.extend(delta.changes.iter_mut().map(|(_, rows)| rows)),
+        }
+    }
+    payloads.retain(|rows| rows.is_compressed());
+    let steps = payloads.iter().map(|rows| rows.size()).sum::<usize>() / step_bytes;
+    parallel_map(parallelism.with_at_most(steps / 4), payloads, |rows| *rows = rows.clone().into_changes().into());
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_datalog::{File, compile};
+    use cutwater_rows::{ChangesBuilder, Sign};
+
+    use super::*;
+
+    #[test]
+    fn a_backlog_of_costly_cuts_takes_several_steps() {
+        let text = ".decl n, out(n: number) .input n .output out out(x) :- n(x), i = range(0, 8000000), i * x = 1.";
+        let plan = compile(&[File::new("p.dl", text)]).unwrap();
+        let (mut evaluator, (input, _)) = (DeltaRules::new(&plan), plan.inputs().next().unwrap());
+        for n in 2..7 {
+            let mut rows = ChangesBuilder::default();
+            rows.push_values(Sign::Insert, [n.into()]);
+            evaluator.push(Part::Rows(input, rows.finish()));
+            evaluator.push(Part::End);
+        }
+        assert!((1..5).contains(&pull(&mut evaluator, 5, usize::MAX).len()));
+    }
+}

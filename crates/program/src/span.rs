@@ -1,0 +1,69 @@
+//! Where a version of a program begins and ends.
+//!
+//! One that a revision has brought starts no earlier than where that was staged, and runs at a low priority until the commit.
+//! One that a revision has replaced stops at that revision's first cut, and frees its evaluator. Until the floor is there it
+//! still serves its stream, to whoever replays from the floor.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use cutwater_protocol::{
+    Cut, Epoch,
+    report::{Progress, Report},
+};
+use cutwater_runtime::{Fatal, Instant, Io};
+use cutwater_topology::{Catalog, Publisher, Reconfigure};
+
+use crate::ProgramNode;
+
+impl ProgramNode {
+    /// Nobody waits for a staged version, nor for a standby that no first copy reads.
+    pub(crate) fn set_priority(&mut self, io: &mut dyn Io) {
+        self.deferral.set_unread_standby(io, self.setup.kind.is_standby() && self.outlet.has_only_standby_readers());
+        if self.span.is_staged {
+            io.set_background(true);
+        }
+    }
+
+    /// The last cut that it is to evaluate.
+    pub(crate) fn last_cut(&self) -> Cut {
+        self.span.until.filter(|&(epoch, _)| Some(epoch) == self.inlet.epoch()).map_or(Cut(u64::MAX), |(_, cut)| cut)
+    }
+
+    /// The last cut of its stream, if nobody needs a later one of any worker. So a copy that starts with that loads nothing.
+    pub(crate) fn end_of_span(&mut self, io: &mut dyn Io) -> Option<(Epoch, Cut)> {
+        // A stream must not be left in the middle of a cut: if the group started again, it would get those rows twice.
+        let until = self.span.until.filter(|_| !self.runner.has_output())?;
+        let reached = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper))?;
+        (reached >= until && self.group.finish(io)).then_some(reached)
+    }
+
+    /// Lets go of its inputs and its rows, and serves its stream.
+    pub(crate) fn serve_only(&mut self, io: &mut dyn Io, (epoch, cut): (Epoch, Cut)) -> Result<Instant, Fatal> {
+        if !std::mem::replace(&mut self.is_finished, true) {
+            self.inlet.close(io);
+            self.state.end_trial(io);
+            self.runner = self.setup.runner();
+        }
+        if let Some(notice) = self.own_gaps.of(epoch)
+            && !self.outlet.follow(self.publisher, notice.epoch, &notice.lineage)?
+        {
+            return Err(Fatal::Restored("this copy's stream was"));
+        }
+        let progress = Some(Progress { epoch, cut, needs: Progress::NEEDS_NOTHING });
+        Ok(self.outlet.poll(io)?.min(self.reporter.poll(io, || Report { progress, ..Report::default() })))
+    }
+}
+
+impl Reconfigure for ProgramNode {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.setup.steps.shards.store(catalog.layout.shards, Relaxed);
+        // Its supervisor is about to stop a node that the catalog lacks.
+        if let Publisher::Program(program) = self.publisher
+            && catalog.program(program).is_some()
+        {
+            (self.span, self.is_superseded) = (catalog.span(program), catalog.is_superseded(program));
+            self.set_priority(io);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! Holds the rows that an evaluation cannot be given yet, on disk if they are many.
+//!
+//! A load comes as the inputs' snapshots and the deltas since, and only their net effect may count against the program's memory.
+//! And a dataflow cannot take rows back, so a worker is given no row of a cut that is still coming.
+//!
+//! What is too much for the memory is divided into buckets by the hashes of its rows, as in a Grace hash join. The evaluation
+//! then gets the net effect of one bucket at a time, as fast as it takes them.
+
+use std::{collections::BTreeMap, hash::BuildHasher, io, sync::Arc};
+
+use cutwater_datalog::profile::Profile;
+use cutwater_engine::{Exhausted, Patience};
+use cutwater_protocol::Cut;
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
+use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode_positional, kib, mib, record};
+use cutwater_stream::{Arrival, Delta, Payload};
+use foldhash::quality::FixedState;
+
+use crate::{
+    evaluation::{Evaluation, Output},
+    group::Group,
+    limits::Limits,
+};
+
+/// Rows go to the disk once they take the program's memory divided by this, or as much as these bounds allow.
+const MEMORY_SHARE: u64 = 8;
+const LEAST_HELD_BYTES: usize = kib(1024);
+const MOST_HELD_BYTES: usize = mib(512);
+const BUCKETS: u64 = 64;
+/// The file has this name only for a moment, so that nothing is left of it however the process ends.
+const FILE_NAME: &str = "staged";
+/// The size of the lists in which a net effect is passed on.
+const LIST_BYTES: usize = kib(64);
+
+/// Lists of changes, each with its input.
+type Lists = Vec<(usize, Payload)>;
+
+/// An evaluation, and the rows that wait for it.
+pub(crate) struct Staging {
+    inner: Box<dyn Evaluation>,
+    /// Whether the first cut has yet to come.
+    is_loading: bool,
+    limit: usize,
+    held: Lists,
+    held_bytes: usize,
+    spill: Option<Spill>,
+    /// The cut that has come whole, while its rows are being read back.
+    whole: Option<Cut>,
+}
+
+/// The rows on disk.
+struct Spill {
+    file: Arc<dyn File>,
+    /// For each bucket that has not been read back, the offset and the length of each of its records.
+    buckets: BTreeMap<u64, Vec<(u64, usize)>>,
+    /// A bucket that is too large is read several times, for some of its rows each. The first has had so many passes.
+    passes: u64,
+}
+
+impl Staging {
+    /// For an evaluation of a program that has this much memory.
+    pub(crate) fn new(inner: Box<dyn Evaluation>, memory: u64) -> Staging {
+        let limit = ((memory / MEMORY_SHARE) as usize).clamp(LEAST_HELD_BYTES, MOST_HELD_BYTES);
+        Staging { inner, is_loading: true, limit, held: Vec::new(), held_bytes: 0, spill: None, whole: None }
+    }
+
+    fn hold(&mut self, input: usize, rows: Payload) {
+        self.held_bytes += rows.size();
+        self.held.push((input, rows));
+    }
+
+    fn take_held(&mut self) -> Lists {
+        self.held_bytes = 0;
+        std::mem::take(&mut self.held)
+    }
+
+    /// Writes what is too much, and passes on some of a cut that is whole.
+    fn move_rows(&mut self, disk: &dyn Disk) -> Result<(), Fatal> {
+        if self.held_bytes >= self.limit || self.whole.is_some() && !self.held.is_empty() {
+            let held = self.take_held();
+            let spill = self.spill.take().map_or_else(|| Spill::new(disk), Ok)?;
+            self.spill.insert(spill).write(held)?;
+        }
+        let (Some(cut), Some(spill), true) = (self.whole, &mut self.spill, self.inner.has_room()) else {
+            return Ok(());
+        };
+        if let Some(lists) = spill.read_next(self.limit)? {
+            self.inner.push_part(Delta { cut, changes: lists });
+        } else {
+            (self.whole, self.spill) = (None, None);
+            self.inner.push(Arrival::Cut(Delta { cut, changes: Vec::new() }));
+        }
+        Ok(())
+    }
+}
+
+impl Spill {
+    fn new(disk: &dyn Disk) -> io::Result<Spill> {
+        let file = disk.create(FILE_NAME)?;
+        disk.remove(FILE_NAME)?;
+        Ok(Spill { file, buckets: BTreeMap::new(), passes: 0 })
+    }
+
+    fn write(&mut self, lists: Lists) -> io::Result<()> {
+        let mut divided = BTreeMap::<(u64, usize), ChangesBuilder>::new();
+        for (input, rows) in lists {
+            for (sign, row) in rows.into_changes().iter() {
+                divided.entry((hash(row) % BUCKETS, input)).or_default().push(sign, row);
+            }
+        }
+        for ((bucket, input), mut rows) in divided {
+            let mut bytes = Vec::new();
+            record::put_value(&mut bytes, &(input, Payload::from(rows.finish())));
+            self.buckets.entry(bucket).or_default().push((self.file.size(), bytes.len()));
+            self.file.append(&bytes)?;
+        }
+        Ok(())
+    }
+
+    /// The net effect of some more rows, of about `limit` bytes at most; `None` after the last.
+    fn read_next(&mut self, limit: usize) -> Result<Option<Lists>, Fatal> {
+        let Some(bucket) = self.buckets.first_entry() else { return Ok(None) };
+        let passes = bucket.get().iter().map(|&(_, length)| length).sum::<usize>().div_ceil(limit) as u64;
+        let mut net = BTreeMap::<usize, Tally>::new();
+        for &(offset, length) in bucket.get() {
+            let (input, rows): (usize, Payload) = decode_positional(&record::read(&*self.file, offset, length)?)?;
+            let rows = rows.into_changes().filter(|row| hash(row) / BUCKETS % passes == self.passes);
+            net.entry(input).or_default().add_all(&rows);
+        }
+        self.passes = (self.passes + 1) % passes;
+        if self.passes == 0 {
+            bucket.remove();
+        }
+        Ok(Some(lists_of(net)))
+    }
+}
+
+fn hash(row: Row<'_>) -> u64 {
+    FixedState::default().hash_one(row)
+}
+
+/// The same rows, but for those that cancel.
+fn net_effect(lists: Lists) -> Lists {
+    let lists = Vec::from_iter(lists.into_iter().map(|(input, rows)| (input, rows.into_changes())));
+    let deletes = |rows: &Changes| rows.iter().any(|(sign, _)| sign == Sign::Delete);
+    let mut net =
+        BTreeMap::from_iter(lists.iter().filter(|(_, rows)| deletes(rows)).map(|it| (it.0, Tally::default())));
+    let mut kept = Vec::new();
+    for (input, rows) in lists {
+        match net.get_mut(&input) {
+            Some(tally) => tally.add_all(&rows),
+            None => kept.push((input, rows.into())),
+        }
+    }
+    kept.extend(lists_of(net));
+    kept
+}
+
+fn lists_of(net: BTreeMap<usize, Tally>) -> Lists {
+    let mut lists = Vec::new();
+    for (input, tally) in net {
+        let mut rows = tally.to_changes();
+        while !rows.is_empty() {
+            lists.push((input, rows.split_front(LIST_BYTES).into()));
+        }
+    }
+    lists
+}
+
+impl Evaluation for Staging {
+    fn has_room(&self) -> bool {
+        self.whole.is_none() && self.held_bytes < self.limit && self.inner.has_room()
+    }
+
+    fn push(&mut self, arrival: Arrival) {
+        match arrival {
+            _ if !self.is_loading && self.inner.takes_early_rows() => self.inner.push(arrival),
+            Arrival::Rows(input, rows) => self.hold(input, rows),
+            Arrival::Withdrawn => (self.held, self.held_bytes, self.spill) = (Vec::new(), 0, None),
+            Arrival::Cut(Delta { cut, changes }) => {
+                changes.into_iter().for_each(|(input, rows)| self.hold(input, rows));
+                let is_load = std::mem::take(&mut self.is_loading);
+                if self.spill.is_some() {
+                    self.whole = Some(cut);
+                } else {
+                    let held = self.take_held();
+                    self.inner
+                        .push(Arrival::Cut(Delta { cut, changes: if is_load { net_effect(held) } else { held } }));
+                }
+            }
+        }
+    }
+
+    fn end_before(&mut self, end: Cut) {
+        if self.whole.is_none() {
+            self.inner.end_before(end);
+        }
+    }
+
+    fn run(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Instant, Fatal> {
+        let was_whole = self.whole.is_some();
+        if was_whole || self.held_bytes >= self.limit {
+            self.move_rows(&*io.disk())?;
+        }
+        let deadline = self.inner.run(io, group)?;
+        Ok(if was_whole && self.inner.has_room() { Instant::START } else { deadline })
+    }
+
+    fn next_cut(&self) -> Option<Cut> {
+        self.inner.next_cut().or(self.whole)
+    }
+
+    fn pop(&mut self) -> Option<(Cut, Output)> {
+        self.inner.pop()
+    }
+
+    fn has_output(&self) -> bool {
+        self.inner.has_output()
+    }
+
+    fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
+        self.inner.exhausted()
+    }
+
+    fn limit(&mut self, limits: Limits) {
+        self.inner.limit(limits);
+    }
+
+    fn patience(&self) -> &Patience {
+        self.inner.patience()
+    }
+
+    fn has_large_step(&self) -> bool {
+        self.inner.has_large_step()
+    }
+
+    fn awaits_only_input(&self) -> bool {
+        self.whole.is_none() && self.inner.awaits_only_input()
+    }
+
+    fn tidy(&mut self) {
+        self.inner.tidy();
+    }
+
+    fn undefined(&self) -> u64 {
+        self.inner.undefined()
+    }
+
+    fn profile(&self) -> Profile {
+        self.inner.profile()
+    }
+}

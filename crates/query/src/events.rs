@@ -1,0 +1,116 @@
+//! The interface of the tenants: the reads that can be requested of them, and the events that they emit.
+//!
+//! The watches and the registry client are connected to the tenants by these types alone.
+
+use std::sync::Arc;
+
+use cutwater_protocol::{Cut, QueryId, watch::WatchId};
+use cutwater_rows::{Changes, Sign};
+use cutwater_topology::ViewId;
+
+use crate::tenant_id::TenantId;
+
+/// Identifies a watch among those of all gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct WatchKey {
+    /// The serial of its link.
+    pub(crate) link: u64,
+    pub(crate) id: WatchId,
+}
+
+/// Who has requested a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Requester {
+    Watch(WatchKey),
+    /// The saving of a query's answer at a cut.
+    Save(QueryId, Cut),
+}
+
+/// What to read once a tenant has reached a cut. A request for a query that has ended is dropped.
+pub(crate) enum ReadRequest {
+    /// No rows, only the notice that these queries have reached the cut.
+    Progress(Arc<[QueryId]>),
+    /// These answers at the tenant's cut.
+    Latest(Arc<[QueryId]>),
+    /// These answers as of the requested cut, or of the start of their history if that is later. If earlier answers of
+    /// the same queries are given, they are subtracted.
+    AsOf(Arc<[QueryId]>, Vec<Changes>),
+    /// For each of some queries, the net effect of its diffs after this cut, up to the requested one. If some of those are
+    /// gone, only the notice that the cut has been reached.
+    Sum(Arc<[QueryId]>, Cut),
+}
+
+impl ReadRequest {
+    pub(crate) fn queries(&self) -> &[QueryId] {
+        match self {
+            ReadRequest::Progress(queries)
+            | ReadRequest::Latest(queries)
+            | ReadRequest::AsOf(queries, _)
+            | ReadRequest::Sum(queries, _) => queries,
+        }
+    }
+}
+
+/// Something that has happened to a tenant, for the evaluator to dispatch.
+pub(crate) enum TenantEvent {
+    /// A query's history has grown.
+    Changed(QueryId),
+    /// A query has been deleted or given up.
+    Ended(QueryId),
+    /// This evaluator has given a query up, and the registry has yet to hear of it.
+    Failed { tenant: Arc<str>, query: QueryId, reason: String },
+    /// A query has grown with so much work, which is more than the registry knows of.
+    RecordWork(TenantId, QueryId, u64),
+    /// These answers are to be saved, for one reason.
+    SaveAnswers(Reason, Vec<SavedAnswer>),
+    /// Nobody waits any more at this last cut before a gap.
+    DropGapAnswers(TenantId, Cut),
+    /// A tenant's history is beyond its quota, so some queries are to lose their diffs up to these cuts.
+    Trim(TenantId, Vec<(QueryId, Cut)>),
+    /// A watch waits for this saved answer.
+    FetchAnswer(SavedAnswer),
+    /// A query that starts at this cut reads this view.
+    OpenView(ViewId, Cut),
+    /// The last query of the operator that read this view has ended.
+    CloseView(TenantId, ViewId),
+    /// The cut of a [`ReadRequest::Progress`] has been reached.
+    CutReached(WatchKey),
+    /// A watch's read has to wait for a gap to end.
+    ReadSuspended(WatchKey),
+    /// Any other read has completed.
+    ReadCompleted(ReadResult),
+}
+
+/// Why the registry is to have an answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reason {
+    /// Its cut is acknowledged.
+    Acked,
+    /// Its cut is the last before a gap.
+    Gap,
+}
+
+/// A query's answer at a cut, which the registry has or is to have.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SavedAnswer {
+    pub(crate) tenant: TenantId,
+    pub(crate) query: QueryId,
+    pub(crate) cut: Cut,
+}
+
+/// The rows of a completed read.
+pub(crate) struct ReadResult {
+    pub(crate) requester: Requester,
+    pub(crate) cut: Cut,
+    /// By query, the inserts before the deletes. None is empty.
+    pub(crate) parts: Vec<SignedRows>,
+}
+
+/// All rows of one query that have one sign.
+pub(crate) struct SignedRows {
+    /// An index into the request's queries.
+    pub(crate) query: usize,
+    pub(crate) sign: Sign,
+    /// Shared by all reads of the same answer.
+    pub(crate) rows: Arc<Changes>,
+}

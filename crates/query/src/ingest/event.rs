@@ -1,0 +1,53 @@
+//! What ingestion returns, and what it may see of how that has been applied.
+
+use cutwater_protocol::{Cut, Epoch};
+use cutwater_stream::Delta;
+use cutwater_tenant::{Basis, Published};
+use cutwater_topology::{Revision, ViewId};
+
+use crate::{
+    backlog::{Backlog, Partition},
+    history::History,
+    revisions::Revisions,
+};
+
+/// Something that the streams have brought.
+pub(crate) enum Ingested {
+    /// The evaluator starts at this cut, at which this revision is in force. It is the first event.
+    Start(Cut, Revision),
+    /// The registry's next delta, and the revision that comes into force with it, if any.
+    Registry(Origin, Delta, Option<Revision>),
+    /// A view is followed from now on. Its snapshot is yet to come.
+    ViewOpened { view: ViewId, is_public: bool },
+    /// A view's next delta.
+    View(ViewId, Cut, ViewUpdate),
+    /// Whether a view is in a gap from a cut on. Tenants must not be stepped between its rows and this.
+    Gap { view: ViewId, cut: Cut, is_in_gap: bool },
+    /// A view has been removed, and holds back no tenant any more.
+    ViewEnded(ViewId),
+}
+
+/// What the events so far have come to. It says how far each stream may be read.
+#[derive(Clone, Copy)]
+pub(crate) struct Applied<'a> {
+    pub(crate) revisions: &'a Revisions,
+    pub(crate) backlog: &'a Backlog,
+    pub(crate) history: &'a History,
+}
+
+/// Where an evaluator started.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub(crate) epoch: Epoch,
+    pub(crate) cut: Cut,
+    /// What is known of the queries there. The floor waits for their verdicts, but an epoch begins at any cut.
+    pub(crate) basis: Basis,
+}
+
+/// One delta of a view, made ready for the tenants.
+pub(crate) enum ViewUpdate {
+    /// It has been partitioned by tenant.
+    Partitioned(Vec<Partition>),
+    /// It is now a version of its public view.
+    Published(Published),
+}

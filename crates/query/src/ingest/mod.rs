@@ -1,0 +1,280 @@
+//! Ingestion: follows the registry and each view, through an inlet each, and returns what they bring as [`Ingested`] events.
+//!
+//! Views are not multiplexed with one another here, because a view that lags must delay only the tenants that read it.
+//! Each is read as far as the registry has come, and partitioned by tenant. It changes nothing of the tenants: its caller applies
+//! each step's events before it asks for the next.
+//!
+//! The evaluator starts at one cut: the registry's first or the floor, whichever is later. Every view has a snapshot
+//! there. A cut of the registry that brings a revision waits until the catalog has that.
+//!
+//! An epoch may begin before a registry that was lost has resumed its catalog. Those cuts name no revision, which would mean the first,
+//! though an earlier epoch has replaced that. No evaluator serves them: it starts at the cut that names one.
+
+mod difference;
+mod event;
+mod input;
+mod view;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use cutwater_log_client::registry;
+use cutwater_protocol::{Cut, Lineage};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_stream::{Delta, Inlet, Input};
+use cutwater_tenant::Basis;
+use cutwater_topology::{Catalog, Publisher, Revision, RevisionId, Shard, ViewId};
+use foldhash::HashMap;
+
+pub(crate) use self::event::{Applied, Ingested, Origin, ViewUpdate};
+use self::{
+    input::{InputStream, ROUND_BYTES},
+    view::{Reader, ViewStream, revision_is_gone},
+};
+use crate::backlog::{Owner, Upstream};
+
+pub(super) const NO_LIMIT: Cut = Cut(u64::MAX);
+
+/// All streams that an evaluator follows.
+pub(crate) struct InputStreams {
+    reader: Reader,
+    registry: InputStream,
+    /// The registry's deltas that wait for the catalog, or at the start for the cut of the origin.
+    held: VecDeque<Delta>,
+    /// Whether the catalog is what they wait for.
+    awaits_catalog: bool,
+    views: Vec<ViewStream>,
+    /// For each node, the indexes of the views that it has been seen to serve.
+    served: HashMap<NodeId, Vec<usize>>,
+    /// The cut of the origin, from the registry's first delta on.
+    start: Option<Cut>,
+    origin: Option<Origin>,
+    step: Step,
+}
+
+/// What a round does next.
+#[derive(Clone, Copy)]
+enum Step {
+    /// It begins, with a round's worth of the registry.
+    Release,
+    /// It takes the registry's next delta.
+    Registry,
+    /// The views follow the revision that is in force from this cut.
+    Follow(Cut),
+    /// It takes a round's worth of the view at this index.
+    View(usize),
+    /// It is over.
+    End,
+}
+
+impl InputStreams {
+    pub(crate) fn new(catalog: Arc<Catalog>, me: NodeId, shard: Shard) -> Self {
+        let wanted = registry::selections(shard, 0).map(|selection| (Publisher::Registry, selection));
+        InputStreams {
+            registry: InputStream::new(Inlet::new(Input::gather(&catalog.layout, me, wanted))),
+            reader: Reader { catalog, me, shard },
+            held: VecDeque::new(),
+            awaits_catalog: false,
+            views: Vec::new(),
+            served: HashMap::default(),
+            start: None,
+            origin: None,
+            step: Step::Release,
+        }
+    }
+
+    /// Takes a later catalog, and starts on the differences that its revisions make.
+    pub(crate) fn reconfigure(
+        &mut self,
+        io: &mut dyn Io,
+        catalog: Arc<Catalog>,
+        applied: Applied,
+    ) -> Result<(), Fatal> {
+        (self.reader.catalog, self.awaits_catalog) = (catalog, false);
+        self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, applied.revisions))
+    }
+
+    /// Known once the registry has been loaded.
+    pub(crate) fn origin(&self) -> Option<Origin> {
+        self.origin
+    }
+
+    /// The branches of the cuts that the registry has reached.
+    pub(crate) fn lineage(&self) -> &Lineage {
+        self.registry.inlet.lineage()
+    }
+
+    /// The floor.
+    pub(crate) fn floor(&self) -> Cut {
+        self.registry.inlet.floor()
+    }
+
+    /// The floor stays before a revision's first cut until the catalog has that, as no evaluator that starts later could tell it.
+    pub(crate) fn floor_limit(&self, applied: Applied) -> Cut {
+        let (latest, first) = applied.revisions.latest();
+        let is_unrecorded = self.reader.catalog.revision(latest).is_some_and(|it| it.in_force_at.is_none());
+        if is_unrecorded && latest != RevisionId::FIRST { first.previous() } else { NO_LIMIT }
+    }
+
+    /// The staged revision, if every view could switch to it without a wait.
+    pub(crate) fn prepared(&self) -> Option<RevisionId> {
+        let staged = self.reader.catalog.staged.as_ref().filter(|_| self.origin.is_some())?.revision.id;
+        self.views.iter().all(|view| view.is_prepared_for(staged)).then_some(staged)
+    }
+
+    /// The publisher for which a stream waits; `None` if it is the evaluator that is behind.
+    pub(crate) fn waiting_for(&self, upstream: Upstream, applied: Applied) -> Option<Publisher> {
+        match self.views.iter().find(|open| Upstream::View(open.view) == upstream) {
+            Some(open) => open.waiting_for(applied),
+            None => (self.awaits_catalog || !self.registry.has_more(NO_LIMIT)).then_some(Publisher::Registry),
+        }
+    }
+
+    /// Whether [`InputStreams::ingest`] may find more.
+    pub(crate) fn has_more(&self, applied: Applied) -> bool {
+        !self.awaits_catalog && self.registry.has_more(NO_LIMIT) || self.views.iter().any(|open| open.has_more(applied))
+    }
+
+    /// Follows a view from a cut on, unless it is followed already, or has been.
+    pub(crate) fn open(
+        &mut self,
+        io: &mut dyn Io,
+        view: ViewId,
+        cut: Cut,
+        applied: Applied,
+    ) -> Result<Option<Ingested>, Fatal> {
+        let Some(Origin { epoch, .. }) = self.origin.filter(|_| !applied.backlog.views.contains_key(&view)) else {
+            return Ok(None);
+        };
+        let opened = self.views.push_mut(ViewStream::open(io, &self.reader, applied.revisions, view, (epoch, cut))?);
+        Ok(Some(Ingested::ViewOpened { view, is_public: opened.is_public() }))
+    }
+
+    /// Ceases to follow a view. It can be opened again.
+    pub(crate) fn close(&mut self, io: &mut dyn Io, view: ViewId) {
+        self.views.extract_if(.., |open| open.view == view).for_each(|open| open.close(io));
+        self.served.clear();
+    }
+
+    /// Takes an event on a link of `Service::Stream`.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event, applied: Applied) -> Result<(), Fatal> {
+        if self.registry.inlet.owns(link) {
+            return self.registry.handle(io, link, event);
+        }
+        let served = self.served.entry(link.peer).or_default();
+        let mut indexes = served.iter().copied().chain(0..self.views.len());
+        let Some(index) = indexes.find(|&index| self.views[index].owns(link)) else { return Ok(()) };
+        if !served.contains(&index) {
+            served.push(index);
+        }
+        self.views[index].handle(io, &self.reader, applied.revisions, link, event)
+    }
+
+    /// The next events of a round, in which each stream has one turn. `None` ends the round, and the next call begins another.
+    pub(crate) fn ingest(&mut self, io: &mut dyn Io, applied: Applied) -> Result<Option<Vec<Ingested>>, Fatal> {
+        let mut events = Vec::new();
+        while events.is_empty() {
+            self.step = match self.step {
+                Step::Release if self.awaits_catalog => Step::View(0),
+                Step::Release => {
+                    self.held.extend(self.registry.release_round(NO_LIMIT, ROUND_BYTES));
+                    Step::Registry
+                }
+                Step::Registry => match self.origin {
+                    None => self.begin(&mut events)?,
+                    Some(origin) => self.ingest_registry(origin, &mut events)?,
+                },
+                Step::Follow(cut) => {
+                    self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, applied.revisions))?;
+                    events = self.open_views(io, cut, applied)?;
+                    Step::Registry
+                }
+                Step::View(index) if let Some(view) = self.views.get_mut(index) => {
+                    events = view.ingest(io, &self.reader, &self.registry.inlet, applied)?;
+                    Step::View(index + 1)
+                }
+                Step::View(_) => {
+                    for over in self.views.extract_if(.., |view| view.is_over()) {
+                        events.push(Ingested::ViewEnded(over.view));
+                        self.served.clear();
+                    }
+                    Step::End
+                }
+                Step::End => {
+                    self.step = Step::Release;
+                    return Ok(None);
+                }
+            };
+        }
+        Ok(Some(events))
+    }
+
+    /// Keeps the subscriptions going.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io) -> Instant {
+        let deadline = self.registry.poll(io);
+        self.views.iter_mut().map(|view| view.poll(io)).fold(deadline, Instant::min)
+    }
+
+    /// Takes the registry's next delta, unless there is none or it waits for the catalog.
+    fn ingest_registry(&mut self, origin: Origin, events: &mut Vec<Ingested>) -> Result<Step, Fatal> {
+        let Some(delta @ &Delta { cut, .. }) = self.held.front() else { return Ok(Step::View(0)) };
+        let (revision, next) = match registry::revision_in(delta).filter(|_| cut > origin.cut) {
+            None => (None, Step::Registry),
+            Some(id) => {
+                let Some(revision) = self.revision(id)? else { return Ok(Step::View(0)) };
+                tracing::info!(revision = revision.number, %cut, "a revision comes into force");
+                (Some(revision), Step::Follow(cut))
+            }
+        };
+        events.push(Ingested::Registry(origin, self.held.pop_front().expect("just seen"), revision));
+        Ok(next)
+    }
+
+    /// Finds the origin, once it is known which revision is in force there.
+    fn begin(&mut self, events: &mut Vec<Ingested>) -> Result<Step, Fatal> {
+        let Some(first) = self.held.front() else { return Ok(Step::View(0)) };
+        // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
+        let mut cut = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
+        if self.registry.cut() < Some(cut) {
+            return Ok(Step::View(0));
+        }
+        let mut last = self.held.iter().filter(|delta| delta.cut <= cut).filter_map(registry::revision_in).next_back();
+        if last.is_none() && self.was_revised_in_another_epoch() {
+            let resumed = self.held.iter().find_map(|delta| Some((delta.cut, Some(registry::revision_in(delta)?))));
+            let Some(resumed) = resumed else { return Ok(Step::View(0)) };
+            (cut, last) = resumed;
+        }
+        let Some(revision) = self.revision(last.unwrap_or(RevisionId::FIRST))? else { return Ok(Step::View(0)) };
+        tracing::info!(%cut, revision = revision.number, "starts");
+        events.push(Ingested::Start(cut, revision));
+        let inlet = &self.registry.inlet;
+        let has_risen = cut <= inlet.floor() && inlet.lineage().branch_at(cut).is_some();
+        let basis = if has_risen { Basis::Passed } else { Basis::Merged };
+        self.origin = Some(Origin { epoch: inlet.epoch().expect("known by the first release"), cut, basis });
+        Ok(Step::Follow(cut))
+    }
+
+    /// Whether the first revision had been replaced before this epoch, going by the catalog.
+    fn was_revised_in_another_epoch(&self) -> bool {
+        let later = self.reader.catalog.all_revisions().filter(|revision| revision.id != RevisionId::FIRST);
+        later.filter_map(|revision| revision.in_force_at).any(|(epoch, _)| Some(epoch) != self.registry.inlet.epoch())
+    }
+
+    /// A revision that the registry has named, unless the catalog has yet to come.
+    fn revision(&mut self, id: RevisionId) -> Result<Option<Revision>, Fatal> {
+        let found = self.reader.catalog.revision(id).cloned();
+        self.awaits_catalog = found.is_none();
+        if found.is_none() && id.0 <= self.reader.catalog.version { Err(revision_is_gone()) } else { Ok(found) }
+    }
+
+    /// Opens the new views of the latest revision. The operator's evaluator opens only those that its queries read, or it
+    /// would hold every row there is.
+    fn open_views(&mut self, io: &mut dyn Io, cut: Cut, applied: Applied) -> Result<Vec<Ingested>, Fatal> {
+        let mut events = Vec::new();
+        for (&id, view) in &applied.revisions.network().views {
+            if !matches!(self.reader.owner(view.audience), Owner::Operator) {
+                events.extend(self.open(io, id, cut, applied)?);
+            }
+        }
+        Ok(events)
+    }
+}

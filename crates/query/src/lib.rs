@@ -1,0 +1,272 @@
+//! The query evaluator: keeps the answers of one shard of tenants up to date, and serves them to gateways.
+//!
+//! ```text
+//!   registry ─┐
+//!   view ─────┼─▶ ingest ─▶ schedule ─▶ history ─▶ subscribe ══▶ gateways
+//!   view ─────┘               │  ▲         │
+//!                             ▼  │         └─▶ registry_client ◀═▶ the registry: failures and saved answers
+//!                            tenant
+//! ```
+//!
+//! - [`ingest`] follows the streams, and returns what they bring. The [`backlog`] queues each row for the tenant that owns it.
+//! - [`schedule`] picks the tenants that can advance, and runs a task for each, inline or in a worker pool.
+//! - [`tenant`] is the state of one tenant: its queries, its frontier, and the task that applies its next cuts.
+//! - [`history`] keeps every query's diffs since the floor, and [`subscribe`] sends them to the watches.
+//! - [`spool`] holds the queued rows and the diffs, and spills them to disk.
+//!
+//! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only the
+//! tenants that it concerns. If a view lags for long, a *fork* of each of those goes on with the queries that do not read
+//! it. The diffs are a function of the logs alone, so the copies of an evaluator are interchangeable.
+//!
+//! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
+//! and its data, so every copy reaches the same verdict, and a rebuild at a cut that has been passed reaches none.
+//! Limits that depend on a copy's speed or disk end no query: see
+//! [`LagLimit`] and [`history`].
+//!
+//! The disk only holds what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
+
+mod backlog;
+mod events;
+mod history;
+mod ingest;
+mod registry_client;
+mod revisions;
+mod schedule;
+mod spool;
+mod subscribe;
+mod tenant;
+mod tenant_id;
+
+use std::sync::Arc;
+
+use cutwater_log_client::Reporter;
+use cutwater_protocol::{
+    Cut,
+    report::{Progress, Report},
+    watch::{HEARTBEAT, Heartbeat},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
+use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
+
+use self::{
+    events::{ReadResult, Requester, TenantEvent},
+    ingest::{InputStreams, NO_LIMIT},
+    registry_client::RegistryClient,
+    schedule::{LagLimit, Tenants},
+    subscribe::Watches,
+};
+use crate::backlog::Upstream;
+
+/// A report truncates a tenant's name to this length. A name that comes from rows can be as long as any symbol.
+const REPORTED_NAME_BYTES: usize = 256;
+
+/// One copy of a query evaluator.
+pub struct QueryEvaluator {
+    inputs: InputStreams,
+    tenants: Tenants,
+    watches: Watches,
+    registry_client: RegistryClient,
+    reporter: Reporter,
+    /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
+    reported: (RevisionId, Option<RevisionId>),
+    is_standby: bool,
+    deferral: Deferral,
+    lag: LagLimit,
+    /// Whether it has said that it is ready while a tenant was loading. It does not take that back at the load's next task.
+    has_long_load: bool,
+    next_heartbeat: Instant,
+    next_report: Instant,
+}
+
+impl QueryEvaluator {
+    /// The evaluator that the layout says `me` is.
+    pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
+        let layout = catalog.layout.clone();
+        let NodeKind::Query { shard, .. } = layout.node(me).kind else {
+            return Err(Fatal::config("this is no query evaluator"));
+        };
+        spool::clear(&*io.disk())?;
+        let cores = own_cores(io.cores(), &layout, me);
+        let mut tenants = Tenants::new(io, &catalog, cores);
+        tenants.backlog.is_operators = shard == Shard::Operator;
+        Ok(QueryEvaluator {
+            reported: Default::default(),
+            is_standby: layout.node(me).kind.is_standby(),
+            deferral: Deferral::default(),
+            lag: LagLimit::new(catalog.network().limits.tenant_lag),
+            has_long_load: false,
+            tenants,
+            watches: Watches::default(),
+            registry_client: RegistryClient::new(io, &catalog),
+            reporter: Reporter::new(&catalog),
+            inputs: InputStreams::new(catalog, me, shard),
+            next_heartbeat: Instant::START,
+            next_report: Instant::START,
+        })
+    }
+
+    /// The same evaluator, which saves even a small answer in this many pieces, as it would a large one.
+    pub fn saving_in(mut self, pieces: usize) -> Self {
+        self.registry_client.pieces = pieces;
+        self
+    }
+
+    /// Where it holds the floor until the logs have room for a gap's answers, if no other answer and no revision holds it.
+    /// Its report does not tell that from the other holds, which the simulation must.
+    pub fn hold_for_room(&self) -> Option<Cut> {
+        self.tenants.hold_for_room().filter(|_| self.inputs.floor_limit(self.tenants.applied()) == NO_LIMIT)
+    }
+
+    /// Dispatches the tenants' events. This runs before any watch is served, so no progress is sent for a query that
+    /// has ended.
+    fn dispatch_events(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let QueryEvaluator { inputs, tenants, watches, registry_client, .. } = self;
+        for event in std::mem::take(&mut tenants.events) {
+            match event {
+                TenantEvent::Changed(query) => watches.changed(query),
+                TenantEvent::Ended(query) => {
+                    watches.ended(io, query, tenants);
+                    registry_client.forget(query);
+                }
+                TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
+                TenantEvent::RecordWork(tenant, query, work) => registry_client.record_work(tenant, query, work),
+                TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
+                TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
+                TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts),
+                TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
+                TenantEvent::OpenView(view, cut) => {
+                    inputs.open(io, view, cut, tenants.applied())?.into_iter().for_each(|event| tenants.apply(event));
+                }
+                TenantEvent::CloseView(tenant, view) => {
+                    tenants.drop_fork(tenant);
+                    inputs.close(io, view);
+                    tenants.backlog.remove_view((tenant, view));
+                }
+                TenantEvent::CutReached(key) => watches.complete_read(io.now(), key, None),
+                TenantEvent::ReadSuspended(key) => watches.suspend_read(io, key, tenants),
+                TenantEvent::ReadCompleted(result @ ReadResult { requester: Requester::Watch(key), .. }) => {
+                    watches.complete_read(io.now(), key, Some(result));
+                }
+                TenantEvent::ReadCompleted(ReadResult { requester: Requester::Save(query, requested), cut, parts }) => {
+                    registry_client.save(query, requested, cut, &parts);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn heartbeat(&mut self, now: Instant) -> Heartbeat {
+        let Some(origin) = self.inputs.origin() else { return Heartbeat::default() };
+        let busy = self.tenants.slowest_busy();
+        // The evaluator is of no use to a gateway until its tenants have applied the snapshots.
+        if self.tenants.is_busy_before(now, origin.cut) && !self.has_long_load {
+            return Heartbeat::default();
+        }
+        let backlog = &self.tenants.backlog;
+        // With no streams it trails a copy that has loaded all of its tenants.
+        self.has_long_load = self.tenants.is_loading_before(origin.cut);
+        if self.has_long_load {
+            return Heartbeat { epoch: Some(origin.epoch), ..Heartbeat::default() };
+        }
+        let views = self.tenants.revisions.network().views.keys().map(|&view| backlog.upper(view));
+        let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
+        Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
+    }
+
+    /// The evaluator's lag is that of its streams. One busy tenant holds the floor for a while, but must not have writes refused.
+    fn report(&mut self, io: &mut dyn Io) -> Result<Report, Fatal> {
+        let stats = self.tenants.stats(io);
+        let gap = self.tenants.review_gap_answers()?;
+        let floor_limit = gap.into_iter().fold(self.inputs.floor_limit(self.tenants.applied()), Cut::min);
+        let (ingested, stream) = self.tenants.backlog.slowest();
+        let oldest = self.lag.oldest(io.now(), ingested.unwrap_or_default());
+        self.tenants.backlog.released = oldest;
+        self.registry_client.review_awaited(io.now(), self.lag.limit, oldest, &mut self.tenants);
+        let slowest = stats.slowest.map(|(cut, name)| (cut.max(oldest), name)).filter(|&(cut, _)| Some(cut) < ingested);
+        let progress = self.inputs.origin().zip(ingested).map(|(origin, cut)| Progress {
+            epoch: origin.epoch,
+            cut,
+            needs: slowest.as_ref().map_or(cut, |&(needs, _)| needs).min(floor_limit),
+        });
+        let own = [("watches", self.watches.len() as u64), ("failed_queries_total", self.registry_client.given_up)];
+        let counters = stats.counters.into_iter().chain(own);
+        let counters = counters.map(|(name, value)| (name.to_owned(), value)).collect();
+        let slowest_tenant = slowest.map(|(_, name)| name[..name.floor_char_boundary(REPORTED_NAME_BYTES)].to_owned());
+        let waiting_for = self.inputs.waiting_for(stream, self.tenants.applied());
+        let (in_force, prepared) =
+            (self.inputs.origin().map(|_| self.tenants.revisions.latest()), self.inputs.prepared());
+        Ok(Report { progress, waiting_for, in_force, prepared, slowest_tenant, counters, ..Report::default() })
+    }
+}
+
+impl Reconfigure for QueryEvaluator {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.reporter.reconfigure(catalog);
+        self.tenants.reconfigure(catalog);
+        self.inputs.reconfigure(io, catalog.clone(), self.tenants.applied())
+    }
+}
+
+impl Role for QueryEvaluator {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        match link.service {
+            Service::Stream if link.dialed => self.inputs.handle(io, link, event, self.tenants.applied())?,
+            Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
+            Service::Report if link.dialed => self.reporter.handle(link, &event),
+            Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,
+            _ => io.close(link),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
+        if self.tenants.is_between_rounds() {
+            while let Some(events) = self.inputs.ingest(io, self.tenants.applied())? {
+                events.into_iter().for_each(|event| self.tenants.apply(event));
+            }
+            self.tenants.raise_floor(self.inputs.floor(), || self.watches.unsent());
+        }
+        let collection = self.tenants.poll(io, &mut self.deferral)?;
+        self.dispatch_events(io)?;
+        let mut deadline = self.inputs.poll(io).min(collection);
+        if let Some(origin) = self.inputs.origin() {
+            deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants));
+            deadline = deadline.min(self.watches.poll(io, origin, self.inputs.lineage(), &mut self.tenants)?);
+        }
+        if io.now() >= self.next_heartbeat {
+            self.next_heartbeat = io.now() + HEARTBEAT;
+            let heartbeat = self.heartbeat(io.now());
+            self.watches.send_heartbeat(io, heartbeat);
+            let is_awaited =
+                |tenants: &Tenants, view| self.inputs.waiting_for(Upstream::View(view), tenants.applied()).is_some();
+            self.tenants.review_forks(io.now(), self.watches.queries(), is_awaited);
+        }
+        let is_due = io.now() >= self.next_report;
+        if is_due {
+            self.tenants.maintain()?;
+        }
+        let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
+        if std::mem::replace(&mut self.reported, revisions) != revisions || is_due {
+            self.reporter.expedite();
+            let report = self.report(io)?;
+            self.next_report = self.reporter.poll(io, || report);
+        }
+        let is_spilling = self.tenants.spill()?;
+        let has_more = is_spilling || self.tenants.has_more() || self.inputs.has_more(self.tenants.applied());
+        Ok(if has_more { Instant::START } else { deadline.min(self.next_heartbeat).min(self.next_report) })
+    }
+}
+
+/// An evaluator's share of its host's cores, which is at least two. Standby copies get what the first ones leave, and do not count.
+fn own_cores(cores: usize, layout: &Layout, me: NodeId) -> usize {
+    let is_first = |kind: &NodeKind| matches!(kind, NodeKind::Query { shard: Shard::Tenants { .. }, copy: 0 });
+    let sharers =
+        layout.nodes.values().filter(|node| node.host == layout.node(me).host && is_first(&node.kind)).count();
+    (cores / sharers.max(1)).max(2)
+}
+
+/// The earlier of two cuts, or whichever there is.
+fn earliest(one: Option<Cut>, other: Option<Cut>) -> Option<Cut> {
+    one.into_iter().chain(other).min()
+}

@@ -1,0 +1,430 @@
+//! An evaluator's client of the registry. It logs the queries that have failed and the work of dear ones, saves the answers that are to outlast their
+//! diffs, and fetches one back when a watch resumes there. It also has a query sealed before its history is trimmed.
+//! At the start it asks the cut log for the latest cut, up to which the evaluator replays.
+//!
+//! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
+//! `Limits::tenant_lag`, the answer is postponed: the floor goes on, and the tenant saves the answer when it gets there.
+//!
+//! A tenant that has come to the cut reads the answer between two turns of its task. While one of those lasts, it is *stalled*: its
+//! reads take no slot from others, and are postponed by the same rule. Its gap answers are given up instead.
+//!
+//! Every copy writes the same, and the commands are idempotent. So nothing is remembered across a restart, and each
+//! command is retried until it succeeds or is no longer needed. The registry says at which offset of an answer to go
+//! on. A copy whose piece arrives second backs off, which leaves the work to the other.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cutwater_log_client::Client;
+use cutwater_protocol::{
+    Cut, Epoch, QueryId,
+    log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request},
+};
+use cutwater_rows::Changes;
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
+use cutwater_topology::Catalog;
+
+use crate::{
+    events::{ReadRequest, Reason, Requester, SavedAnswer, SignedRows},
+    schedule::Tenants,
+    tenant::{Query, Tenant},
+    tenant_id::TenantId,
+};
+
+/// How many answers are being saved at once, each a piece at a time.
+const MAX_SAVES: usize = 16;
+/// How many of one tenant's are being fetched at once.
+const MAX_FETCHES: usize = 16;
+/// A tenant is stalled once a read has waited so long for its turn to end.
+const STALL: Duration = Duration::from_secs(1);
+/// How long a request may go unanswered.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait before a request is sent again.
+const RETRY: Duration = Duration::from_millis(200);
+/// The same for a postponement.
+const POSTPONE_RETRY: Duration = Duration::from_secs(10);
+
+pub(crate) struct RegistryClient {
+    client: Client<PendingRequest>,
+    /// The requests to be sent, in the order of their due times.
+    queue: VecDeque<(Instant, PendingRequest)>,
+    /// The work that is to be recorded.
+    unrecorded: BTreeMap<QueryId, (TenantId, u64)>,
+    /// The answers that wait to be saved.
+    unsaved: BTreeSet<(Reason, SavedAnswer)>,
+    /// The acknowledged ones whose tenants have yet to reach their cuts, and since when those have been working towards them.
+    awaited: BTreeMap<SavedAnswer, Instant>,
+    /// Those that are being read from their tenants.
+    reading: BTreeMap<(QueryId, Cut), Reading>,
+    /// The tenants that were stalled at the last review, each with the time of its oldest read.
+    stalled: BTreeMap<TenantId, Instant>,
+    /// Those that are being sent.
+    sending: BTreeSet<(Reason, SavedAnswer)>,
+    /// The tenants whose queries are being sealed, and the gap answers that are being dropped.
+    sealing: BTreeSet<TenantId>,
+    dropping: BTreeSet<(TenantId, Cut)>,
+    /// The answers that are being fetched, or wait for that.
+    fetches: BTreeMap<TenantId, Fetches>,
+    /// An answer is saved in about so many pieces, or in more if they would be larger than a page.
+    pub(crate) pieces: usize,
+    /// How many queries this evaluator has given up.
+    pub(crate) given_up: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    reason: Reason,
+    tenant: TenantId,
+    since: Instant,
+}
+
+#[derive(Default)]
+struct Fetches {
+    running: BTreeSet<SavedAnswer>,
+    waiting: BTreeSet<SavedAnswer>,
+}
+
+/// A request to the registry that has not been completed.
+enum PendingRequest {
+    Tip,
+    Fail(Command),
+    RecordWork(TenantId, QueryId, u64),
+    /// Sends the piece of these bytes at an offset, or without one, asks where to go on.
+    Save(Reason, SavedAnswer, Bytes, Option<u64>),
+    /// Lets the floor pass an acknowledged answer that this copy can never work out.
+    Expire(SavedAnswer),
+    /// Lets it pass one whose tenant is too slow.
+    Postpone(SavedAnswer),
+    /// Asks the same for a gap answer. If that is granted, those that its tenant owes are given up.
+    Forgo(SavedAnswer),
+    /// Asks for the piece after these bytes.
+    Fetch(SavedAnswer, Vec<u8>),
+    /// Seals some queries, until the answers that are acknowledged below those cuts have been saved.
+    Seal(TenantId, Vec<(QueryId, Cut)>),
+    DropGapAnswers(TenantId, Cut),
+}
+
+impl RegistryClient {
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Catalog) -> Self {
+        let client = Client::new(io, catalog.layout.clone());
+        RegistryClient {
+            client,
+            queue: [(Instant::START, PendingRequest::Tip)].into(),
+            unrecorded: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            awaited: BTreeMap::new(),
+            reading: BTreeMap::new(),
+            stalled: BTreeMap::new(),
+            sending: BTreeSet::new(),
+            sealing: BTreeSet::new(),
+            dropping: BTreeSet::new(),
+            fetches: BTreeMap::new(),
+            pieces: 1,
+            given_up: 0,
+        }
+    }
+
+    /// Takes an event on a link of `Service::Log`.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.client.handle(io, link, event)
+    }
+
+    /// Logs that a query was given up.
+    pub(crate) fn fail(&mut self, tenant: &str, query: QueryId, reason: String) {
+        tracing::info!(tenant, query = query.0, reason, "gives up a query");
+        self.given_up += 1;
+        let command = Command::Fail { tenant: tenant.to_owned(), id: query, reason };
+        self.queue.push_front((Instant::START, PendingRequest::Fail(command)));
+    }
+
+    /// Logs the work with which a query has grown.
+    pub(crate) fn record_work(&mut self, tenant: TenantId, query: QueryId, work: u64) {
+        self.unrecorded.insert(query, (tenant, work));
+    }
+
+    /// Queues these answers to be saved.
+    pub(crate) fn queue_saves(&mut self, reason: Reason, answers: impl IntoIterator<Item = SavedAnswer>) {
+        self.unsaved.extend(answers.into_iter().map(|answer| (reason, answer)));
+    }
+
+    /// Has the registry drop a tenant's gap answers at a cut.
+    pub(crate) fn drop_gap_answers(&mut self, tenant: TenantId, cut: Cut) {
+        if self.dropping.insert((tenant, cut)) {
+            self.schedule(Instant::START, PendingRequest::DropGapAnswers(tenant, cut));
+        }
+    }
+
+    /// Drops some queries' diffs up to these cuts, once no acknowledged cursor depends on them.
+    pub(crate) fn trim(&mut self, tenant: TenantId, cuts: Vec<(QueryId, Cut)>) {
+        if self.sealing.insert(tenant) {
+            self.schedule(Instant::START, PendingRequest::Seal(tenant, cuts));
+        }
+    }
+
+    /// A query has ended, so its answer will not come.
+    pub(crate) fn forget(&mut self, query: QueryId) {
+        self.reading.retain(|&(reading, _), _| reading != query);
+        self.unrecorded.remove(&query);
+    }
+
+    /// Saves the answer that was requested at `cut`, and has been read as of `as_of`.
+    pub(crate) fn save(&mut self, query: QueryId, cut: Cut, as_of: Cut, parts: &[SignedRows]) {
+        let Some(Reading { reason, tenant, .. }) = self.reading.remove(&(query, cut)) else { return };
+        self.stalled.remove(&tenant);
+        let answer = SavedAnswer { tenant, query, cut };
+        let pending = if as_of == cut {
+            let bytes = parts.first().map(|part| Changes::clone(&part.rows).into_bytes()).unwrap_or_default();
+            PendingRequest::Save(reason, answer, bytes, None)
+        } else if reason == Reason::Acked {
+            PendingRequest::Expire(answer)
+        } else {
+            return;
+        };
+        self.sending.insert((reason, answer));
+        self.schedule(Instant::START, pending);
+    }
+
+    /// Queues the answers whose tenants have come to their cuts, and asks to postpone those that a tenant has owed for `limit`. The
+    /// streams were at `ingested` that long ago, so an answer up to there has waited only for its tenant, and the other copy has
+    /// had as long to save it.
+    pub(crate) fn review_awaited(&mut self, now: Instant, limit: Duration, ingested: Cut, tenants: &mut Tenants) {
+        self.review_stalled(now, limit, tenants);
+        for (answer, mut since) in std::mem::take(&mut self.awaited) {
+            let Some(query) = tenants.query(answer.tenant, answer.query) else { continue };
+            let (is_postponed, is_stalled) = (query.is_postponed, self.stalled.contains_key(&answer.tenant));
+            if query.unsaved() != Some(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= answer.cut {
+                self.unsaved.insert((Reason::Acked, answer));
+                continue;
+            }
+            if !is_stalled && !tenants.is_working_towards(answer.tenant, answer.cut) {
+                since = now;
+            } else if answer.cut <= ingested && now - since >= limit && !is_postponed {
+                self.schedule(now, PendingRequest::Postpone(answer));
+                since = since + POSTPONE_RETRY;
+            }
+            self.awaited.insert(answer, since);
+        }
+    }
+
+    /// Finds the stalled tenants, and has their acknowledged answers awaited. One that has been for `limit` may forgo its gap answers.
+    fn review_stalled(&mut self, now: Instant, limit: Duration, tenants: &Tenants) {
+        self.stalled.clear();
+        for (&(query, cut), &Reading { reason, tenant, since }) in &self.reading {
+            if now - since >= STALL && tenants.get(tenant).is_some_and(Tenant::owes_an_answer) {
+                self.stalled.entry(tenant).and_modify(|oldest| *oldest = since.min(*oldest)).or_insert(since);
+                if reason == Reason::Acked {
+                    self.awaited.entry(SavedAnswer { tenant, query, cut }).or_insert(since);
+                }
+            }
+        }
+        let overdue = self.stalled.iter().filter(|&(_, &since)| now - since >= limit);
+        let first_due = |(&tenant, _)| {
+            let &(cut, query) = tenants.get(tenant)?.gap_answers.due.keys().next()?;
+            Some(SavedAnswer { tenant, query, cut })
+        };
+        for answer in Vec::from_iter(overdue.filter_map(first_due)) {
+            self.schedule(now, PendingRequest::Forgo(answer));
+        }
+    }
+
+    /// Starts or queues the fetch of a query's saved answer.
+    pub(crate) fn fetch(&mut self, answer: SavedAnswer) {
+        let fetches = self.fetches.entry(answer.tenant).or_default();
+        if fetches.running.len() < MAX_FETCHES && fetches.running.insert(answer) {
+            self.schedule(Instant::START, PendingRequest::Fetch(answer, Vec::new()));
+        } else if !fetches.running.contains(&answer) {
+            fetches.waiting.insert(answer);
+        }
+    }
+
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, epoch: Epoch, tenants: &mut Tenants) -> Instant {
+        while let Some((query, (tenant, work))) = self.unrecorded.pop_first() {
+            self.schedule(io.now(), PendingRequest::RecordWork(tenant, query, work));
+        }
+        while let Some((_, pending)) = self.queue.pop_front_if(|(due, _)| *due <= io.now()) {
+            match self.message(&pending, epoch, tenants) {
+                Some(request) => self.client.submit(io, pending, request, TIMEOUT),
+                None => self.complete(&pending),
+            }
+        }
+        let deadline = self.client.poll(io);
+        while let Some((pending, reply)) = self.client.take_reply() {
+            self.handle_reply(io.now(), pending, reply, tenants);
+        }
+        self.request_reads(io.now(), tenants);
+        deadline.min(self.queue.front().map_or(Instant::NEVER, |&(due, _)| due))
+    }
+
+    /// Asks the tenants for the next answers to be saved.
+    fn request_reads(&mut self, now: Instant, tenants: &mut Tenants) {
+        let mut later = Vec::new();
+        let without_slots = self.reading.values().filter(|read| self.stalled.contains_key(&read.tenant)).count();
+        while self.reading.len() + self.sending.len() < MAX_SAVES + without_slots
+            && let Some((reason, answer @ SavedAnswer { tenant, query, cut })) = self.unsaved.pop_first()
+        {
+            let reading = self.reading.get(&(query, cut)).map(|reading| reading.reason);
+            let is_needed = match reason {
+                Reason::Acked => is_still_needed(answer, tenants, |query| query.savable().or(query.unsavable())),
+                Reason::Gap => gap_answer_since(answer, tenants).is_some(),
+            };
+            if !is_needed || reading == Some(reason) || self.sending.contains(&(reason, answer)) {
+                continue;
+            }
+            if self.stalled.contains_key(&tenant) {
+                // Each review queues the gap answers again.
+                if reason == Reason::Acked {
+                    self.awaited.entry(answer).or_insert(now);
+                }
+            } else if reading.is_some() {
+                later.push((reason, answer));
+            } else if tenants.cut(tenant) < cut {
+                self.awaited.entry(answer).or_insert(now);
+            } else {
+                self.reading.insert((query, cut), Reading { reason, tenant, since: now });
+                let request = ReadRequest::AsOf([query].into(), Vec::new());
+                tenants.request_read(tenant, cut, Requester::Save(query, cut), request);
+            }
+        }
+        self.unsaved.extend(later);
+    }
+
+    /// The message for a pending request; `None` if it is no longer needed.
+    fn message(&self, pending: &PendingRequest, epoch: Epoch, tenants: &Tenants) -> Option<Request> {
+        let name = |tenant| Some(tenants.get(tenant)?.name.to_string());
+        let id = |SavedAnswer { tenant, query, cut }| Some(AnswerId { tenant: name(tenant)?, query, epoch, cut });
+        let acked = |answer, wanted| id(answer).filter(|_| is_still_needed(answer, tenants, wanted));
+        let piece = |bytes: &Bytes, offset: u64| {
+            let end = offset as usize + bytes.len().div_ceil(self.pieces).min(PAGE_BYTES);
+            bytes.slice(offset as usize..end.min(bytes.len()))
+        };
+        Some(Request::Change(match *pending {
+            PendingRequest::Tip => return Some(Request::Tip),
+            PendingRequest::Fail(ref command) => command.clone(),
+            PendingRequest::RecordWork(tenant, id, work) => {
+                tenants.query(tenant, id).filter(|query| query.recorded_work < work)?;
+                Command::RecordWork { tenant: name(tenant)?, id, work }
+            }
+            PendingRequest::Save(Reason::Acked, answer, ref bytes, None) => {
+                return Some(Request::BeginSaving { answer: acked(answer, Query::unsaved)?, size: bytes.len() as u64 });
+            }
+            PendingRequest::Save(Reason::Acked, answer, ref bytes, Some(offset)) => {
+                Command::Save { answer: acked(answer, Query::unsaved)?, offset, piece: piece(bytes, offset) }
+            }
+            PendingRequest::Save(Reason::Gap, answer, ref bytes, offset) => {
+                let (since, size, offset) =
+                    (gap_answer_since(answer, tenants)?, bytes.len() as u64, offset.unwrap_or(0));
+                let (answer, bytes) = (id(answer)?, piece(bytes, offset));
+                Command::SaveGapAnswer(GapAnswerPiece { answer, since, size, offset, bytes, quota: 0, capacity: 0 })
+            }
+            // A history that is short for another reason is a fault of this copy alone, which must not expire a cursor.
+            PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::unsavable)?),
+            PendingRequest::Postpone(answer) => Command::Postpone(acked(answer, Query::unsaved)?),
+            PendingRequest::Forgo(answer) => Command::Postpone(id(answer)?),
+            PendingRequest::Fetch(answer, ref bytes) => {
+                tenants.query(answer.tenant, answer.query)?.unfetched(answer.cut)?;
+                return Some(Request::Fetch { answer: id(answer)?, offset: bytes.len() as u64 });
+            }
+            PendingRequest::Seal(tenant, ref cuts) => {
+                Command::SealQueries { tenant: name(tenant)?, epoch, cuts: cuts.clone() }
+            }
+            PendingRequest::DropGapAnswers(tenant, cut) => Command::DropGapAnswers { tenant: name(tenant)?, cut },
+        }))
+    }
+
+    fn handle_reply(&mut self, now: Instant, pending: PendingRequest, reply: Reply, tenants: &mut Tenants) {
+        match (pending, reply) {
+            (
+                pending @ (PendingRequest::Save(_, answer, ..)
+                | PendingRequest::Expire(answer)
+                | PendingRequest::Postpone(answer)),
+                reply @ (Reply::QuotaExceeded(_) | Reply::Gone),
+            ) => {
+                let tenant = tenants.get(answer.tenant).map(|tenant| &*tenant.name);
+                let reason = match (&pending, &reply) {
+                    (_, Reply::QuotaExceeded(quota)) => &quota.to_string(),
+                    (PendingRequest::Expire(_), _) => "its diffs were beyond the tenant's quota `history`",
+                    (PendingRequest::Postpone(_), _) => "its tenant was further behind than the limit `tenant_lag`",
+                    _ => "the logs have no room",
+                };
+                if let PendingRequest::Save(Reason::Gap, ..) = pending {
+                    tracing::info!(tenant, query = answer.query.0, reason, "the answer before a gap is not saved");
+                    tenants.give_up_gap_answer(answer, reply == Reply::Gone);
+                } else {
+                    tracing::info!(tenant, query = answer.query.0, reason, "an acknowledged cursor expires");
+                }
+                self.complete(&pending);
+            }
+            (PendingRequest::Tip, Reply::Tip(tip)) => tenants.backlog.replayed = tip.cut,
+            (PendingRequest::Forgo(answer), Reply::Done) => tenants.give_up_gap_answers(answer.tenant),
+            (PendingRequest::Forgo(_), _) => {}
+            (pending, Reply::Done | Reply::Gone) | (pending @ PendingRequest::Postpone(_), _) => {
+                self.complete(&pending)
+            }
+            (PendingRequest::Save(reason, answer, bytes, _), Reply::Saving(offset)) => {
+                self.schedule(Instant::START, PendingRequest::Save(reason, answer, bytes, Some(offset)));
+            }
+            (PendingRequest::Save(reason, answer, bytes, _), _) => {
+                self.schedule(now + RETRY, PendingRequest::Save(reason, answer, bytes, None))
+            }
+            (PendingRequest::Fetch(answer, mut bytes), Reply::Fetched(piece)) => {
+                tenants.append_fetched(answer, &mut bytes, &piece);
+                self.schedule(Instant::START, PendingRequest::Fetch(answer, bytes));
+            }
+            (PendingRequest::Seal(tenant, cuts), Reply::Sealed { settled }) => {
+                let unsaved = |&(query, seal): &(QueryId, Cut)| {
+                    let cut = tenants.query(tenant, query)?.unsaved().filter(|&acked| acked < seal)?;
+                    Some(SavedAnswer { tenant, query, cut })
+                };
+                if settled {
+                    tenants.trim(tenant, &cuts);
+                    self.complete(&PendingRequest::Seal(tenant, cuts));
+                } else {
+                    self.queue_saves(Reason::Acked, cuts.iter().filter_map(unsaved));
+                    self.schedule(now + RETRY, PendingRequest::Seal(tenant, cuts));
+                }
+            }
+            (pending, _) => self.schedule(now + RETRY, pending),
+        }
+    }
+
+    fn schedule(&mut self, due: Instant, pending: PendingRequest) {
+        self.queue.insert(self.queue.partition_point(|&(other, _)| other < due), (due, pending));
+    }
+
+    /// A request is complete, which frees its slot.
+    fn complete(&mut self, pending: &PendingRequest) {
+        match pending {
+            PendingRequest::Tip
+            | PendingRequest::Fail(_)
+            | PendingRequest::RecordWork(..)
+            | PendingRequest::Postpone(_)
+            | PendingRequest::Forgo(_) => {}
+            &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
+            &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
+            PendingRequest::Seal(tenant, _) => _ = self.sealing.remove(tenant),
+            &PendingRequest::DropGapAnswers(tenant, cut) => _ = self.dropping.remove(&(tenant, cut)),
+            PendingRequest::Fetch(answer, _) => {
+                let fetches = self.fetches.get_mut(&answer.tenant).expect("a fetch that is running");
+                fetches.running.remove(answer);
+                if let Some(next) = fetches.waiting.pop_first() {
+                    self.fetch(next);
+                } else if fetches.running.is_empty() {
+                    self.fetches.remove(&answer.tenant);
+                }
+            }
+        }
+    }
+}
+
+/// From which cut on a query has had a gap answer, if the registry is still to get that.
+fn gap_answer_since(SavedAnswer { tenant, query, cut }: SavedAnswer, tenants: &Tenants) -> Option<Cut> {
+    tenants.get(tenant).filter(|tenant| tenant.live(query).is_some())?.gap_answers.due.get(&(cut, query)).copied()
+}
+
+/// Whether an answer is the acknowledged one that its query has yet to have saved.
+fn is_still_needed(answer: SavedAnswer, tenants: &Tenants, wanted: fn(&Query) -> Option<Cut>) -> bool {
+    tenants.query(answer.tenant, answer.query).and_then(wanted) == Some(answer.cut)
+}

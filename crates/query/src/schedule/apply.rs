@@ -1,0 +1,210 @@
+//! Applies what ingestion has brought: queues rows, registers and ends queries, and schedules the tenants that are concerned.
+
+use cutwater_engine::Patience;
+use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
+use cutwater_protocol::{Cut, Gaps, QueryId};
+use cutwater_rows::Sign;
+use cutwater_store::parallel::Parallelism;
+use cutwater_stream::Delta;
+use cutwater_tenant::Published;
+use cutwater_topology::{Shard, ViewId};
+
+use super::Tenants;
+use crate::{
+    backlog::Upstream,
+    events::{Reason, SavedAnswer, TenantEvent},
+    ingest::{Applied, Ingested, Origin, ViewUpdate},
+    revisions::Revisions,
+    tenant::{QueryText, Tenant},
+    tenant_id::TenantId,
+};
+
+impl Tenants {
+    pub(crate) fn applied(&self) -> Applied<'_> {
+        Applied { revisions: &self.revisions, backlog: &self.backlog, history: &self.history }
+    }
+
+    pub(crate) fn apply(&mut self, event: Ingested) {
+        match event {
+            Ingested::Start(cut, revision) => self.revisions = Revisions::new(cut, revision),
+            Ingested::Registry(origin, delta, None) => self.ingest_registry(origin, delta),
+            Ingested::Registry(origin, delta, Some(revision)) => {
+                self.revisions.push(delta.cut, revision);
+                self.ingest_registry(origin, delta);
+                self.fail_broken();
+            }
+            Ingested::ViewOpened { view, is_public } => self.backlog.add_view(view, is_public),
+            Ingested::View(view, cut, update) => self.ingest_view(view, cut, update),
+            Ingested::Gap { view, cut, is_in_gap } => self.mark_view(view, cut, is_in_gap),
+            Ingested::ViewEnded(view) => self.end_view(view),
+        }
+    }
+
+    fn ingest_view(&mut self, view: ViewId, cut: Cut, update: ViewUpdate) {
+        match update {
+            ViewUpdate::Partitioned(partitions) => {
+                for partition in partitions {
+                    let owner = self.find_or_create(&partition.tenant);
+                    if let Some(fork) = self.forks.of(owner).filter(|fork| !fork.without.contains(&view)) {
+                        fork.tenant.receive(view, cut, partition.clone(), &mut self.backlog);
+                        self.schedule(owner.fork());
+                    }
+                    let tenant = self.tenants.get_mut(&owner).expect("just found or created");
+                    let is_large = tenant.receive(view, cut, partition, &mut self.backlog);
+                    // Rows at or beyond the cut that it waits for do not unblock it, but large ones can be staged ahead.
+                    if is_large || tenant.waits_for.is_none_or(|(_, awaited)| cut < awaited) {
+                        self.schedule(owner);
+                    }
+                }
+            }
+            ViewUpdate::Published(Published { keys, flips }) => {
+                self.backlog.publish(view, cut, flips);
+                let readers = match keys {
+                    Some(keys) => self.backlog.interests.readers(view, &keys),
+                    None => self.readers(view).collect(),
+                };
+                for id in readers {
+                    self.schedule(id)
+                        .expect("a tenant loses its interests before it is removed")
+                        .note_public_change(cut);
+                }
+            }
+        }
+        self.backlog.views.insert(view, Some(cut));
+        self.wake(Upstream::View(view), cut);
+    }
+
+    fn mark_view(&mut self, view: ViewId, cut: Cut, is_in_gap: bool) {
+        if self.backlog.gaps.get(&view).is_some_and(Gaps::is_open) != is_in_gap {
+            self.backlog.gaps.entry(view).or_default().set(cut, is_in_gap);
+            for id in Vec::from_iter(self.readers(view)) {
+                self.schedule(id);
+            }
+        }
+    }
+
+    fn end_view(&mut self, view: ViewId) {
+        self.backlog.views.insert(view, Some(Cut(u64::MAX)));
+        self.wake(Upstream::View(view), Cut(u64::MAX));
+    }
+
+    fn ingest_registry(&mut self, origin: Origin, Delta { cut, mut changes }: Delta) {
+        // In the order of the relations, a query's registration precedes its other attributes, and the seal is last.
+        changes.sort_by_key(|&(relation, _)| relation);
+        for wanted in [Sign::Delete, Sign::Insert] {
+            for (relation, changes) in &changes {
+                for (sign, row) in changes.iter().filter(|&(sign, _)| sign == wanted) {
+                    match (sign, RegistryRow::decode(*relation, row)) {
+                        (Sign::Insert, RegistryRow::Seal(seal)) => self.seal(seal, cut),
+                        (Sign::Delete, RegistryRow::Seal(_)) | (_, RegistryRow::Revision(_)) => {}
+                        (
+                            _,
+                            RegistryRow::Query {
+                                about: QueryAttribute::Acked(epoch, _) | QueryAttribute::GapAnswer { epoch, .. },
+                                ..
+                            },
+                        ) if epoch != origin.epoch => {}
+                        (_, RegistryRow::Query { tenant, id, about }) => {
+                            self.ingest_attribute(tenant, id, cut, origin, sign, about);
+                        }
+                    }
+                }
+            }
+        }
+        self.backlog.registry = cut;
+        self.wake(Upstream::Registry, cut);
+    }
+
+    /// Fails the queries that the latest revision has broken, if the registry has not.
+    fn fail_broken(&mut self) {
+        for id in Vec::from_iter(self.tenants.keys().copied()) {
+            let earlier_events = self.events.len();
+            self.tenants[&id].fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
+            if self.events.len() > earlier_events {
+                self.reconcile_fork(id, earlier_events);
+                self.schedule(id);
+            }
+        }
+    }
+
+    /// Applies one row of the registry about a query.
+    fn ingest_attribute(
+        &mut self,
+        name: &str,
+        id: QueryId,
+        cut: Cut,
+        origin: Origin,
+        sign: Sign,
+        about: QueryAttribute<'_>,
+    ) {
+        let owner = self.find_or_create(name.as_bytes());
+        self.schedule(owner);
+        self.schedule(owner.fork());
+        let tenant = self.tenants.get_mut(&owner).expect("just found or created");
+        let ended = match (sign, about, tenant.queries.get_mut(&id)) {
+            (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
+                let network = self.revisions.network().clone();
+                let is_operator = name == Shard::OPERATOR;
+                let (restored, patience) = ((cut <= origin.cut).then_some(origin.basis), Patience::new(1));
+                let text = QueryText { rules: text.into(), network, is_operator, restored, patience };
+                if let Some(fork) = self.forks.of(owner) {
+                    fork.tenant.register(
+                        id,
+                        cut.max(origin.cut),
+                        QueryText { patience: Patience::new(1), ..text.clone() },
+                    );
+                }
+                tenant.register(id, cut.max(origin.cut), text);
+                false
+            }
+            (Sign::Delete, QueryAttribute::Registered { .. }, _) => tenant.end(id, None, &mut self.history),
+            (Sign::Insert, QueryAttribute::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
+            (_, _, Some(query)) => {
+                query.apply_attribute(sign, about);
+                tenant.gap_answers.are_saved |= matches!(about, QueryAttribute::GapAnswer { .. });
+                false
+            }
+            (_, _, None) => false,
+        };
+        if ended {
+            self.events.push(TenantEvent::Ended(id));
+            self.reconcile_fork(owner, self.events.len() - 1);
+        }
+    }
+
+    /// The floor is to rise to `seal`, once the answers that are acknowledged below it have been saved. The registry says so at `cut`.
+    fn seal(&mut self, seal: Cut, cut: Cut) {
+        // Only the seal of an earlier epoch can lie ahead.
+        if seal <= cut {
+            self.backlog.sealed = seal;
+        }
+        let mut unsaved = Vec::new();
+        for (&id, tenant) in &self.tenants {
+            for (&query, state) in &tenant.queries {
+                if let Some(cut) = state.unsaved().filter(|&acked| acked < seal) {
+                    unsaved.push(SavedAnswer { tenant: id, query, cut });
+                }
+            }
+        }
+        self.events.push(TenantEvent::SaveAnswers(Reason::Acked, unsaved));
+    }
+
+    /// Finds or makes a tenant.
+    fn find_or_create(&mut self, name: &[u8]) -> TenantId {
+        if let Some(&id) = self.ids.get(name) {
+            return id;
+        }
+        let id = TenantId(self.next_id);
+        let text = str::from_utf8(name).expect("a symbol is text");
+        let tenant = Tenant::new(
+            id,
+            text.into(),
+            self.revisions.highest_quotas(text, self.former_quotas.as_ref()),
+            Parallelism::new(self.limits.large_step_work),
+        );
+        self.next_id += 1;
+        self.ids.insert(name.into(), id);
+        self.tenants.insert(id, tenant);
+        id
+    }
+}

@@ -1,0 +1,441 @@
+//! The scheduler: holds all tenants of an evaluator, and decides which run next.
+//!
+//! A tenant is examined only when it is scheduled: by new rows, by the registry, by a read request, or because the
+//! stream that it waits for has advanced. So a cut costs nothing for the tenants that it does not concern.
+//!
+//! Scheduling is round-robin: each tenant in the run queue gets one task in a round, and the streams are ingested only
+//! between rounds. An evaluator that is overloaded thus falls behind its streams, which its reports show, while a
+//! single busy tenant falls behind alone.
+//!
+//! Light tasks run inline on the role's thread. A long round sends its first ones to the worker pool, as far as that
+//! has room.
+//!
+//! A task can make diffs faster than the disk takes them. So a tenant that has made many is *throttled*: it gets no
+//! further task until the history has spilled what it should.
+
+mod apply;
+mod forks;
+mod lag;
+mod pool;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use cutwater_protocol::{Cut, QueryId};
+use cutwater_rows::Changes;
+use cutwater_runtime::{Instant, Io, deferral::Deferral};
+use cutwater_topology::{Catalog, Limits, QuotaTable, ViewId};
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
+
+use self::{forks::Forks, pool::WorkerPool};
+use crate::{
+    backlog::{Backlog, Upstream},
+    earliest,
+    events::{ReadRequest, Requester, SavedAnswer, TenantEvent},
+    history::History,
+    revisions::Revisions,
+    spool::SPILL_BYTES,
+    tenant::{Query, Step, Task, Tenant},
+    tenant_id::TenantId,
+};
+
+pub(crate) use self::lag::LagLimit;
+
+/// How many tenants are examined before the node attends to anything else.
+const STEPS_PER_POLL: usize = 128;
+
+pub(crate) struct Tenants {
+    limits: Limits,
+    pub(crate) revisions: Revisions,
+    /// The highest quotas of the revisions that have been replaced. A tenant starts with those, which its engine remembers.
+    former_quotas: Option<QuotaTable>,
+    pub(crate) backlog: Backlog,
+    pub(crate) history: History,
+    /// The events that have yet to be dispatched.
+    pub(crate) events: Vec<TenantEvent>,
+    ids: HashMap<Box<[u8]>, TenantId>,
+    tenants: IndexMap<TenantId, Tenant, RandomState>,
+    forks: Forks,
+    next_id: u64,
+    run_queue: VecDeque<TenantId>,
+    /// How many of them belong to the present round.
+    round: usize,
+    /// The tenants that wait for a stream to reach a cut.
+    waiting: BTreeSet<(Upstream, Cut, TenantId)>,
+    throttled: BTreeSet<TenantId>,
+    pool: WorkerPool,
+    /// The count of undefined expressions of tenants that have been removed.
+    undefined: u64,
+}
+
+/// What the evaluator reports of its tenants.
+pub(crate) struct Stats {
+    /// The cut and the name of the slowest tenant, if there is any.
+    pub(crate) slowest: Option<(Cut, Arc<str>)>,
+    pub(crate) counters: Vec<(&'static str, u64)>,
+}
+
+impl Tenants {
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Catalog, cores: usize) -> Self {
+        let limits = catalog.network().limits;
+        Tenants {
+            backlog: Backlog::new(io.disk(), limits),
+            history: History::new(io.disk(), limits),
+            pool: WorkerPool::new(cores, limits.evaluator_threads),
+            limits,
+            revisions: Revisions::new(Cut(0), catalog.present().clone()),
+            former_quotas: catalog.former_quotas().cloned(),
+            events: Vec::new(),
+            ids: HashMap::default(),
+            tenants: IndexMap::default(),
+            forks: Forks::new(),
+            next_id: 0,
+            run_queue: VecDeque::new(),
+            round: 0,
+            waiting: BTreeSet::new(),
+            throttled: BTreeSet::new(),
+            undefined: 0,
+        }
+    }
+
+    /// Takes a later catalog.
+    pub(crate) fn reconfigure(&mut self, catalog: &Catalog) {
+        self.former_quotas = catalog.former_quotas().cloned();
+    }
+
+    /// The tenant of this name, if it has any rows or queries.
+    pub(crate) fn find(&self, name: &str) -> Option<TenantId> {
+        self.ids.get(name.as_bytes()).copied()
+    }
+
+    /// A tenant, unless it has been removed.
+    pub(crate) fn get(&self, id: TenantId) -> Option<&Tenant> {
+        self.tenants.get(&id)
+    }
+
+    /// A query, unless it has been deleted.
+    pub(crate) fn query(&self, tenant: TenantId, query: QueryId) -> Option<&Query> {
+        self.get(tenant)?.queries.get(&query)
+    }
+
+    /// The cut of a tenant that has a query.
+    pub(crate) fn cut(&mut self, id: TenantId) -> Cut {
+        let tenant = self.tenants.get_mut(&id).expect("a tenant with a query");
+        tenant.catch_up(&self.backlog);
+        tenant.cut
+    }
+
+    /// The cut that some of its queries have all reached, there or in its fork.
+    pub(crate) fn cut_of(&mut self, id: TenantId, queries: &[QueryId]) -> Cut {
+        let fork = self.forks.of(id).map(|fork| &mut fork.tenant);
+        self.tenants.get_mut(&id).into_iter().chain(fork).for_each(|tenant| _ = tenant.catch_up(&self.backlog));
+        self.foremost(id, queries).cut
+    }
+
+    /// Requests a read, to be served once a tenant has reached a cut.
+    pub(crate) fn request_read(&mut self, id: TenantId, cut: Cut, requester: Requester, request: ReadRequest) {
+        let id = if matches!(requester, Requester::Save(..)) { id } else { self.route(id, cut, &request) };
+        if let Some(tenant) = self.schedule(id) {
+            tenant.reads_of(requester).insert((cut, requester), request);
+        }
+    }
+
+    /// Cancels a read, unless it has been served.
+    pub(crate) fn cancel_read(&mut self, id: TenantId, cut: Cut, requester: Requester) {
+        for id in [id, id.fork()] {
+            if let Some(tenant) = self.schedule(id) {
+                tenant.reads_of(requester).remove(&(cut, requester));
+                tenant.suspensions.reads.remove(&(cut, requester));
+            }
+        }
+    }
+
+    /// The saved answers of some queries at a cut. Any that is not in memory is fetched from the registry.
+    pub(crate) fn saved(&mut self, tenant: TenantId, ids: &[QueryId], cut: Cut) -> Option<Vec<Changes>> {
+        let queries = &self.tenants.get(&tenant)?.queries;
+        let wanted = |&query: &QueryId| {
+            let cut = queries[&query].saved_at(cut).filter(|saved| saved.rows.is_none())?.cut;
+            Some(TenantEvent::FetchAnswer(SavedAnswer { tenant, query, cut }))
+        };
+        self.events.extend(ids.iter().filter_map(wanted));
+        // The quota may have trimmed only some of them. Nothing else would have the rest saved before the floor comes.
+        if ids.iter().any(|id| cut < queries[id].sealed) {
+            let unsaved = ids.iter().filter(|id| queries[id].unsaved() == Some(cut));
+            let cuts = Vec::from_iter(unsaved.map(|&id| (id, cut.next())));
+            self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant, cuts)));
+        }
+        ids.iter().map(|id| queries[id].saved_at(cut)?.rows.clone()).collect()
+    }
+
+    /// Appends a piece to a saved answer that is being fetched. Once complete, it is kept for as long as the registry has it.
+    pub(crate) fn append_fetched(&mut self, answer: SavedAnswer, bytes: &mut Vec<u8>, piece: &[u8]) {
+        let query = self.tenants.get_mut(&answer.tenant).and_then(|tenant| tenant.queries.get_mut(&answer.query));
+        if let Some(query) = query
+            && let Some(size) = query.unfetched(answer.cut).map(|saved| saved.size)
+        {
+            bytes.reserve_exact(size - bytes.len());
+            bytes.extend_from_slice(piece);
+            if bytes.len() == size {
+                query.set_fetched(answer.cut, &Changes::from_bytes(std::mem::take(bytes).into()));
+            }
+        }
+    }
+
+    /// The registry has refused a gap answer: for the tenant's quota, or because the logs have no room.
+    pub(crate) fn give_up_gap_answer(&mut self, SavedAnswer { tenant, query, cut }: SavedAnswer, lacks_room: bool) {
+        if let Some(tenant) = self.tenants.get_mut(&tenant) {
+            tenant.gap_answers.without_room.extend(lacks_room.then_some(cut));
+            tenant.gap_answers.refused.insert((cut, query));
+        }
+    }
+
+    /// The floor can wait no longer for those that a tenant owes.
+    pub(crate) fn give_up_gap_answers(&mut self, id: TenantId) {
+        if let Some(Tenant { name, gap_answers, .. }) = self.tenants.get_mut(&id) {
+            tracing::info!(
+                tenant = &**name,
+                "the answers before a gap are not saved, as a task has outlasted `tenant_lag`"
+            );
+            gap_answers.refused.extend(gap_answers.due.keys());
+        }
+    }
+
+    /// Whether the last round is over.
+    pub(crate) fn is_between_rounds(&self) -> bool {
+        self.round == 0
+    }
+
+    /// Whether there are tenants to run or events to dispatch.
+    pub(crate) fn has_more(&self) -> bool {
+        !self.run_queue.is_empty() || !self.events.is_empty()
+    }
+
+    /// The least cut of the tenants that have a task in the pool.
+    pub(crate) fn slowest_busy(&self) -> Option<Cut> {
+        self.pool.tenants().filter_map(|id| self.get(id)).map(|tenant| tenant.cut).min()
+    }
+
+    /// Whether any of those has yet to reach a cut, and has no long task. No other tenant waits for one that has.
+    pub(crate) fn is_busy_before(&self, now: Instant, cut: Cut) -> bool {
+        let busy = self.pool.tenants().filter(|&id| !self.pool.is_long(id));
+        busy.filter_map(|id| self.get(id)).filter(|tenant| tenant.cut < cut).count() > self.pool.long_turns(now)
+    }
+
+    /// Whether any has yet to reach a cut, and is not in a long rebuild, which may have no end.
+    pub(crate) fn is_loading_before(&self, cut: Cut) -> bool {
+        let busy = self.pool.tenants().filter(|&id| !self.pool.is_rebuilding(id));
+        busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
+    }
+
+    /// Whether a tenant has yet to reach a cut and waits for no thread, or else is in a long rebuild.
+    pub(crate) fn is_working_towards(&self, id: TenantId, cut: Cut) -> bool {
+        self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id) || self.pool.is_rebuilding(id)
+    }
+
+    /// Drops the history up to the floor. `unsent` gives, by query, the earliest cut after which a watch needs the diffs.
+    pub(crate) fn raise_floor(&mut self, floor: Cut, unsent: impl FnOnce() -> BTreeMap<QueryId, Cut>) {
+        if floor > std::mem::replace(&mut self.history.floor, floor) {
+            let unsent = unsent();
+            self.tenants.values_mut().for_each(|tenant| tenant.raise_floor(&unsent, &mut self.history));
+        }
+        self.history.review_reserve(|| self.backlog.slowest().0);
+    }
+
+    /// Drops some queries' diffs up to these cuts, ahead of the floor. The registry has sealed those.
+    pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)]) {
+        if let Some(tenant) = self.tenants.get_mut(&id) {
+            cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, &mut self.history));
+        }
+    }
+
+    /// Has gap answers saved and dropped. Returns the cut at which the floor must wait for one, if any.
+    pub(crate) fn review_gap_answers(&mut self) -> io::Result<Option<Cut>> {
+        let mut first = None;
+        for tenant in self.tenants.values_mut() {
+            first = earliest(first, tenant.review_gap_answers(self.backlog.registry, &self.history, &mut self.events)?);
+        }
+        Ok(first)
+    }
+
+    /// The first cut whose gap answers wait for room, unless any others are being saved.
+    pub(crate) fn hold_for_room(&self) -> Option<Cut> {
+        let all = || self.tenants.values().map(|tenant| &tenant.gap_answers);
+        all().filter_map(|it| it.first_without_room()).min().filter(|_| all().all(|it| it.due.is_empty()))
+    }
+
+    /// Goes on with the round, or begins the next. Returns by when to look for finished tasks.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> io::Result<Instant> {
+        for task in self.pool.collect(io.now())? {
+            self.finish(task)?;
+        }
+        if self.round == 0 {
+            self.round = self.run_queue.len();
+        }
+        for _ in 0..self.round.min(STEPS_PER_POLL) {
+            let id = self.run_queue.pop_front().expect("the round's tenants come first");
+            self.round -= 1;
+            self.step(id)?;
+        }
+        Ok(self.pool.start(io, deferral))
+    }
+
+    /// Moves to the disk some of what does not fit in memory. Returns whether there is more to do at once.
+    pub(crate) fn spill(&mut self) -> io::Result<bool> {
+        let has_more_diffs = self.history.spill()?;
+        if !has_more_diffs {
+            std::mem::take(&mut self.throttled).into_iter().for_each(|id| _ = self.schedule(id));
+        }
+        Ok(self.backlog.spool.spill()? | has_more_diffs)
+    }
+
+    /// Lets the spools age, and holds each tenant's history to its quota. This is due once a second.
+    pub(crate) fn maintain(&mut self) -> io::Result<()> {
+        self.backlog.spool.age();
+        self.history.diffs.age();
+        // What is kept for slow readers, and for those that wait for a gap to end, must not hold anybody else back.
+        if self.history.lacks_room()? {
+            self.tenants.values_mut().for_each(|tenant| tenant.make_room(&mut self.history));
+        }
+        for tenant in self.tenants.values().filter(|tenant| self.history.diffs.size() as u64 > tenant.quotas.history) {
+            let cuts = tenant.excess_history(&self.history);
+            self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant.id, cuts)));
+        }
+        self.history.compact()
+    }
+
+    /// Gathers the statistics, and compacts each public view by its readers. Once a second is enough.
+    pub(crate) fn stats(&mut self, io: &mut dyn Io) -> Stats {
+        let mut passed = self.backlog.registry;
+        for tenant in self.tenants.values_mut().chain(self.forks.all.values_mut().map(|fork| &mut fork.tenant)) {
+            let pending = tenant.catch_up(&self.backlog).pending;
+            passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
+        }
+        let with_forks = || self.tenants.values().chain(self.forks.tenants());
+        self.backlog.compact(io, passed, |view| with_forks().flat_map(|tenant| tenant.needs(view)).collect());
+        let ingested = self.backlog.slowest().0.unwrap_or_default();
+        self.revisions.forget_before(passed.min(ingested).min(self.history.floor));
+        let sum = |count: fn(&Tenant) -> u64| self.tenants.values().map(count).sum::<u64>();
+        let counters = vec![
+            ("tenants", self.tenants.len() as u64),
+            ("busy_tenants", self.pool.tenants().count() as u64),
+            ("queued_tenants", self.pool.waiting() as u64),
+            ("forked_tenants", self.forks.all.len() as u64),
+            ("forks_total", self.forks.made),
+            ("history_bytes", self.history.diffs.size() as u64),
+            ("history_is_full", self.history.is_full().into()),
+            ("queries", sum(|tenant| tenant.queries.len() as u64)),
+            ("suspended_queries", sum(|tenant| tenant.suspensions.len() as u64)),
+            ("view_rows", sum(|tenant| tenant.usage.view_rows)),
+            ("public_rows", self.backlog.public_views.values().map(|public| public.rows.held() as u64).sum()),
+            ("derived_rows", sum(|tenant| tenant.usage.rows)),
+            ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),
+        ];
+        let slowest = self.tenants.values().min_by_key(|tenant| tenant.cut);
+        Stats { slowest: slowest.map(|tenant| (tenant.cut, tenant.name.clone())), counters }
+    }
+
+    fn step(&mut self, id: TenantId) -> io::Result<()> {
+        if id.is_fork() {
+            self.prepare_fork(id.parent());
+        }
+        let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is removed only in its own step");
+        tenant.is_scheduled = false;
+        if let Some((stream, cut)) = tenant.waits_for.take() {
+            self.waiting.remove(&(stream, cut, id));
+        }
+        if self.throttled.contains(&id) {
+            return Ok(());
+        }
+        tenant.follow_quotas(&self.revisions, self.former_quotas.as_ref(), &self.backlog);
+        if tenant.owes_an_answer()
+            && let Some(task) = self.pool.withdraw(id)
+        {
+            return self.finish(task);
+        }
+        match tenant.step(&self.backlog, &self.history, &mut self.events) {
+            Step::Task(mut task) => {
+                let prefers_pool = self.round >= self.limits.evaluator_inline_tasks && self.pool.has_room();
+                if !prefers_pool && task.try_inline()? {
+                    self.finish(*task)?;
+                } else {
+                    self.pool.push(*task);
+                }
+            }
+            Step::Wait(stream, cut) => {
+                tenant.waits_for = Some((stream, cut));
+                self.waiting.insert((stream, cut, id));
+            }
+            Step::Idle => {}
+            Step::Remove if id.is_fork() => {
+                if self.forks.of(id.parent()).is_none() {
+                    self.forks.all.remove(&id);
+                }
+            }
+            Step::Remove => {
+                self.undefined += tenant.usage.undefined;
+                self.ids.remove(tenant.name.as_bytes());
+                self.tenants.swap_remove(&id);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, mut task: Task) -> io::Result<()> {
+        let (id, forked) = (task.tenant, task.output.fork.take());
+        let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");
+        let (before, earlier_events) = (self.history.diffs.resident(), self.events.len());
+        let has_compiled = !task.output.compiled.is_empty();
+        tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
+        if has_compiled {
+            tenant.fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
+        }
+        if let Some(fork) = forked.map(|forked| tenant.fork(forked, &mut self.backlog)) {
+            self.forks.all.insert(id.fork(), fork);
+            self.forks.made += 1;
+            self.route_reads(id);
+        }
+        self.reconcile_fork(id, earlier_events);
+        if self.history.diffs.resident() > before + SPILL_BYTES && self.history.diffs.should_spill() {
+            self.throttled.insert(id);
+        }
+        self.schedule(id);
+        Ok(())
+    }
+
+    /// The tenants and the forks that read a view.
+    fn readers(&self, view: ViewId) -> impl Iterator<Item = TenantId> {
+        let all = self.tenants.values().chain(self.forks.tenants());
+        all.filter(move |tenant| tenant.reads(view)).map(|tenant| tenant.id)
+    }
+
+    /// Puts a tenant or a fork in the run queue for the next round, unless it has been removed.
+    fn schedule(&mut self, id: TenantId) -> Option<&mut Tenant> {
+        let tenant = find(&mut self.tenants, &mut self.forks, id)?;
+        if !tenant.is_scheduled {
+            tenant.is_scheduled = true;
+            self.run_queue.push_back(id);
+        }
+        Some(tenant)
+    }
+
+    /// Schedules the tenants that waited for a stream to reach this cut.
+    fn wake(&mut self, stream: Upstream, cut: Cut) {
+        let due = (stream, Cut(0), TenantId(0))..=(stream, cut, TenantId(u64::MAX));
+        for (_, _, id) in self.waiting.extract_if(due, |_| true).collect::<Vec<_>>() {
+            self.schedule(id);
+        }
+    }
+}
+
+/// A tenant, or a fork.
+fn find<'t>(
+    tenants: &'t mut IndexMap<TenantId, Tenant, RandomState>,
+    forks: &'t mut Forks,
+    id: TenantId,
+) -> Option<&'t mut Tenant> {
+    if id.is_fork() { forks.all.get_mut(&id).map(|fork| &mut fork.tenant) } else { tenants.get_mut(&id) }
+}

@@ -1,0 +1,303 @@
+//! The worker pool: threads that run the tasks which are too heavy for the role's own thread, from one queue.
+//!
+//! A storm that reaches every tenant queues thousands of tasks at once. Workers take them in the order of self-clocked
+//! fair queueing (Golestani, 1994), with each tenant as a flow and an estimate as the cost, so small tasks go first and
+//! no large one starves.
+//!
+//! A task that is half a worker's share of the queue is *critical*: it might end long after all others. It starts at
+//! once, as in LPT scheduling (Graham, 1969), on an extra worker.
+//!
+//! There is a worker for each of the evaluator's cores. But a runaway query keeps its worker for many seconds, and must
+//! not keep others waiting. So a worker with a long-running task no longer counts among those, only towards
+//! `Limits::evaluator_threads`.
+//!
+//! A long task returns to the role after each *turn*, and is queued again. One that reads an answer to be saved does
+//! nothing else in that turn, and has workers of its own: the floor waits for it, so it must wait for no runaway.
+//!
+//! A rebuild can take far longer than any runaway. Its attempts after the first have workers of their own too, in a
+//! *lane* for each order of magnitude. So an attempt waits only for others that are about as short.
+//!
+//! A tenant has at most one task here. The order changes no diff and no verdict of a quota.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    sync::{Arc, Mutex, MutexGuard, mpsc},
+    time::Duration,
+};
+
+use cutwater_runtime::{Instant, Io, Job, deferral::Deferral};
+
+use crate::{tenant::Task, tenant_id::TenantId};
+
+/// After this long, a task counts as long-running.
+const LONG_RUNNING: Duration = Duration::from_millis(250);
+/// After this long in one turn, a task no longer keeps its evaluator from being ready.
+const LONG_TURN: Duration = Duration::from_secs(2);
+/// A worker wakes the role only when it finds the queue empty. Until then, finished tasks are collected this often.
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(1);
+/// Waking a worker costs more than a light task does. So there is one active worker for each this much of queued cost.
+const WORKER_COST: u64 = cutwater_runtime::kib(16) as u64;
+/// A queue of this cost is large work, which a standby copy may defer.
+const DEFERRABLE_COST: u64 = cutwater_runtime::mib(1) as u64;
+/// With this many tasks queued, the role's thread runs all light ones inline.
+const MAX_QUEUED: usize = 512;
+/// How many workers read answers to be saved, beyond `Limits::evaluator_threads`.
+const SAVERS: usize = 2;
+/// How many go on with long rebuilds in each lane, likewise.
+const REBUILDERS: usize = 4;
+/// The attempts in one lane have this many times the work of those in the one before.
+const LANE_FACTOR: u64 = 8;
+
+pub(crate) struct WorkerPool {
+    /// The tasks of this poll, which no worker may take before the critical ones are known.
+    arrivals: Vec<Task>,
+    queue: Arc<Mutex<Queue>>,
+    sender: mpsc::Sender<Finished>,
+    receiver: mpsc::Receiver<Finished>,
+    /// The tenants whose tasks are queued, running or not yet collected.
+    tenants: BTreeSet<TenantId>,
+    /// By their serials.
+    workers: BTreeMap<u64, Worker>,
+    /// The tasks that read answers to be saved.
+    saves: Lane,
+    /// The long rebuilds, by the logarithm of their next attempt's work.
+    rebuilds: BTreeMap<u32, Lane>,
+    /// The tenants whose tasks have had such a turn.
+    rebuilding: BTreeSet<TenantId>,
+    /// Those whose tasks have had any turn, and are not done.
+    paused: BTreeSet<TenantId>,
+    next_serial: u64,
+    /// The most workers: `cores` not counting those with long-running tasks, and `threads` in all.
+    cores: usize,
+    threads: usize,
+    /// Whether a worker may finish a task and take another without waking the role.
+    needs_collection: bool,
+}
+
+/// Tasks with workers of their own, which take them in order.
+#[derive(Default)]
+struct Lane {
+    waiting: VecDeque<Task>,
+    workers: Vec<Job<()>>,
+}
+
+struct Worker {
+    /// About when its present task began.
+    since: Instant,
+    is_critical: bool,
+    job: Job<()>,
+}
+
+struct Finished {
+    worker: Option<u64>,
+    task: io::Result<Task>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By their finish tags: the virtual time of their arrival plus their cost.
+    tasks: BTreeMap<Tag, Box<Task>>,
+    costs: BTreeSet<(u64, Tag)>,
+    tags: BTreeMap<TenantId, Tag>,
+    total_cost: u64,
+    /// The tag of the last task that started in its order.
+    virtual_time: u64,
+    /// Whether workers are to take no further task.
+    is_deferred: bool,
+}
+
+type Tag = (u64, TenantId);
+
+impl WorkerPool {
+    pub(crate) fn new(cores: usize, threads: usize) -> WorkerPool {
+        let (sender, receiver) = mpsc::channel();
+        let (arrivals, queue, tenants, workers, saves, rebuilds, rebuilding, paused) = Default::default();
+        WorkerPool {
+            arrivals,
+            queue,
+            sender,
+            receiver,
+            tenants,
+            workers,
+            saves,
+            rebuilds,
+            rebuilding,
+            paused,
+            next_serial: 0,
+            cores,
+            threads,
+            needs_collection: false,
+        }
+    }
+
+    /// The tenants that have a task here.
+    pub(crate) fn tenants(&self) -> impl Iterator<Item = TenantId> {
+        self.tenants.iter().copied()
+    }
+
+    /// How many of them wait for a worker.
+    pub(crate) fn waiting(&self) -> usize {
+        self.arrivals.len() + lock(&self.queue).tasks.len()
+    }
+
+    /// Whether a light task would soon be taken.
+    pub(crate) fn has_room(&self) -> bool {
+        self.workers.len() < self.threads && self.waiting() < MAX_QUEUED
+    }
+
+    pub(crate) fn push(&mut self, mut task: Task) {
+        let attempt = task.engine.long_rebuild();
+        task.has_long_rebuild |= attempt.is_some();
+        self.tenants.insert(task.tenant);
+        self.rebuilding.extend(task.has_long_rebuild.then_some(task.tenant));
+        self.paused.extend(task.is_paused.then_some(task.tenant));
+        if task.saves() {
+            self.saves.waiting.push_back(task)
+        } else if let Some(work) = attempt {
+            self.rebuilds.entry(work.ilog(LANE_FACTOR)).or_default().waiting.push_back(task)
+        } else {
+            self.arrivals.push(task)
+        }
+        self.needs_collection = true;
+    }
+
+    /// Whether a tenant's task has come to a long rebuild. Its other queries' turns may follow that.
+    pub(crate) fn is_rebuilding(&self, tenant: TenantId) -> bool {
+        self.rebuilding.contains(&tenant)
+    }
+
+    /// Whether a tenant's task takes more than one turn.
+    pub(crate) fn is_long(&self, tenant: TenantId) -> bool {
+        self.paused.contains(&tenant) || self.is_rebuilding(tenant)
+    }
+
+    /// How many tasks are in a turn that has gone on for long. One ends only between two queries.
+    pub(crate) fn long_turns(&self, now: Instant) -> usize {
+        self.workers.values().filter(|worker| now - worker.since >= LONG_TURN).count()
+    }
+
+    /// Whether a tenant's task waits for a worker.
+    pub(crate) fn is_queued(&self, tenant: TenantId) -> bool {
+        lock(&self.queue).tags.contains_key(&tenant)
+    }
+
+    /// If so, takes it back as a paused one.
+    pub(crate) fn withdraw(&mut self, tenant: TenantId) -> Option<Task> {
+        let mut queue = lock(&self.queue);
+        let tag = *queue.tags.get(&tenant)?;
+        self.tenants.remove(&tenant);
+        self.rebuilding.remove(&tenant);
+        self.paused.remove(&tenant);
+        let mut task = queue.remove(tag)?;
+        task.is_paused = true;
+        Some(task)
+    }
+
+    /// The tasks that have finished.
+    pub(crate) fn collect(&mut self, now: Instant) -> io::Result<Vec<Task>> {
+        // In this order, no task is missed: a worker sends its result before it takes the next task, or exits.
+        self.needs_collection = self.waiting() > 0;
+        self.workers.retain(|_, worker| worker.job.finished().is_none());
+        for lane in self.rebuilds.values_mut().chain([&mut self.saves]) {
+            lane.workers.retain_mut(|worker| worker.finished().is_none());
+        }
+        let collect = |Finished { worker, task }| {
+            if let Some(worker) = worker.and_then(|serial| self.workers.get_mut(&serial)) {
+                worker.since = now;
+            }
+            let sets = [&mut self.tenants, &mut self.rebuilding, &mut self.paused];
+            task.inspect(|task| sets.into_iter().for_each(|set| _ = set.remove(&task.tenant)))
+        };
+        self.receiver.try_iter().map(collect).collect()
+    }
+
+    /// Starts as many workers as the queue needs and the limits allow. Returns by when to collect.
+    pub(crate) fn start(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> Instant {
+        let rebuilds = self.rebuilds.values_mut().map(|lane| (lane, REBUILDERS));
+        for (Lane { waiting, workers }, most) in [(&mut self.saves, SAVERS)].into_iter().chain(rebuilds) {
+            while let Some(task) = waiting.pop_front_if(|_| workers.len() < most) {
+                let sender = self.sender.clone();
+                workers.push(Job::start(io, move || run(task, None, &sender)));
+            }
+        }
+        let (now, shared) = (io.now(), self.queue.clone());
+        let mut queue = lock(&shared);
+        self.arrivals.drain(..).for_each(|task| queue.push(task));
+        let deferred = if queue.total_cost >= DEFERRABLE_COST { deferral.defer(io) } else { None };
+        queue.is_deferred = deferred.is_some();
+        if let Some(deadline) = deferred {
+            return deadline;
+        }
+        let count = |is_critical, age| {
+            self.workers.values().filter(|it| it.is_critical == is_critical && now - it.since < age).count()
+        };
+        let critical = (self.cores / 2).saturating_sub(count(true, LONG_RUNNING));
+        let critical = std::iter::from_fn(|| queue.pop_critical(self.cores)).take(critical).map(|task| (true, task));
+        let mut firsts = Vec::from_iter(critical.take(self.threads - self.workers.len()));
+
+        let wanted =
+            (queue.total_cost.div_ceil(WORKER_COST) as usize).saturating_sub(count(false, COLLECTION_INTERVAL));
+        let room =
+            self.cores.saturating_sub(count(false, LONG_RUNNING)).min(self.threads - self.workers.len() - firsts.len());
+        firsts.extend(std::iter::from_fn(|| queue.pop()).take(wanted.min(room)).map(|task| (false, task)));
+        drop(queue);
+
+        firsts.into_iter().for_each(|(is_critical, first)| self.start_worker(io, is_critical, first));
+        if self.needs_collection { now + COLLECTION_INTERVAL } else { Instant::NEVER }
+    }
+
+    /// A critical task's worker takes no other. Any other goes on until the queue is empty.
+    fn start_worker(&mut self, io: &mut dyn Io, is_critical: bool, first: Task) {
+        let (worker, queue, sender) = (self.next_serial, self.queue.clone(), self.sender.clone());
+        let work = move || {
+            let others = std::iter::from_fn(|| if is_critical { None } else { lock(&queue).pop() });
+            std::iter::once(first).chain(others).for_each(|task| run(task, Some(worker), &sender));
+        };
+        let job = Job::start(io, work);
+        self.workers.insert(worker, Worker { since: io.now(), is_critical, job });
+        self.next_serial += 1;
+    }
+}
+
+impl Queue {
+    fn push(&mut self, task: Task) {
+        let cost = task.cost();
+        let tag = (self.virtual_time + cost, task.tenant);
+        self.tasks.insert(tag, Box::new(task));
+        self.costs.insert((cost, tag));
+        self.tags.insert(tag.1, tag);
+        self.total_cost += cost;
+    }
+
+    fn pop(&mut self) -> Option<Task> {
+        let &tag = self.tasks.keys().next().filter(|_| !self.is_deferred)?;
+        self.virtual_time = tag.0;
+        self.remove(tag)
+    }
+
+    /// The largest task, if it is critical for so many workers.
+    fn pop_critical(&mut self, workers: usize) -> Option<Task> {
+        let least = WORKER_COST.max(self.total_cost / (2 * workers as u64));
+        let &(_, tag) = self.costs.last().filter(|&&(cost, _)| cost >= least)?;
+        self.remove(tag)
+    }
+
+    fn remove(&mut self, tag: Tag) -> Option<Task> {
+        let task = *self.tasks.remove(&tag)?;
+        self.costs.remove(&(task.cost(), tag));
+        self.tags.remove(&task.tenant);
+        self.total_cost -= task.cost();
+        Some(task)
+    }
+}
+
+fn run(mut task: Task, worker: Option<u64>, sender: &mpsc::Sender<Finished>) {
+    let task = task.run_in_pool().map(|()| task);
+    // The role may have stopped, and then wants no result.
+    _ = sender.send(Finished { worker, task });
+}
+
+fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {
+    queue.lock().expect("a panic ends the process")
+}

@@ -1,0 +1,114 @@
+//! A tenant's fork: a second evaluation of those of its queries that read no lagging view, which goes on ahead of it.
+//!
+//! A tenant has one cut, so a view that lags holds back all its queries. A fork is a [`Tenant`] too. It starts at its
+//! tenant's cut with a copy of the rows of the other views, and evaluates their queries from scratch there. Diffs are a
+//! function of the logs, so it makes those that its tenant will. Whichever comes to a cut first adds them to the history.
+//!
+//! The tenant stays the authority: it alone fails queries, saves answers and drops history. A query that is too much for
+//! the fork only leaves it. So nothing has to be merged when the tenant has caught up, and a fork can be dropped at any time.
+
+use std::collections::BTreeSet;
+
+use cutwater_engine::Patience;
+use cutwater_protocol::QueryId;
+use cutwater_tenant::{Basis, Tenant as Engine};
+use cutwater_topology::ViewId;
+
+use super::{QueryText, Tenant, ViewState, mode::ForkInput};
+use crate::{backlog::Backlog, history::History};
+
+/// To compile and start a query takes about as long as to derive so many rows.
+const QUERY_ROWS: u64 = 256;
+
+pub(crate) struct Fork {
+    pub(crate) tenant: Tenant,
+    /// The views that lagged. It has neither their rows nor their readers.
+    pub(crate) without: BTreeSet<ViewId>,
+    /// Whether it only waits for its engine to be emptied.
+    pub(crate) is_dropped: bool,
+}
+
+impl Tenant {
+    /// Whether a query reads any of these views, as far as it has been compiled.
+    pub(crate) fn query_reads(&self, id: QueryId, views: &BTreeSet<ViewId>) -> bool {
+        let Some(query) = self.queries.get(&id) else { return false };
+        let mut states = views.iter().filter_map(|view| self.views.get(view));
+        states.any(|state| state.readers.contains(&(query.registered, id)))
+    }
+
+    /// At most about how many rows a fork without these views has to copy and to derive.
+    pub(crate) fn rows_to_fork(&self, without: &BTreeSet<ViewId>) -> u64 {
+        let copied = self.views.iter().filter(|(view, _)| !without.contains(view));
+        let copied = copied.map(|(_, state)| state.rows.unsigned_abs()).sum::<u64>();
+        copied + self.usage.rows + self.usage.reads + QUERY_ROWS * self.queries.len() as u64
+    }
+
+    pub(super) fn fork_input(&self, without: BTreeSet<ViewId>, backlog: &Backlog) -> ForkInput {
+        let staged = |state: &ViewState| {
+            let pending = state.pending.filter(|&pending| pending < state.unstaged);
+            pending.map(|from| backlog.spool.reader(state.queue, from, state.unstaged.previous())).unwrap_or_default()
+        };
+        let copied = self.views.iter().filter(|(view, _)| !without.contains(view));
+        ForkInput { views: copied.map(|(&view, state)| (view, staged(state))).collect(), without }
+    }
+
+    /// Its fork, given an engine with the rows that it has applied.
+    pub(crate) fn fork(&self, (engine, without): (Box<Engine>, BTreeSet<ViewId>), backlog: &mut Backlog) -> Fork {
+        let mut fork = Tenant::with_engine(self.id.fork(), self.name.clone(), self.quotas, engine);
+        fork.cut = self.cut.previous();
+        for (&view, state) in self.views.iter().filter(|(view, _)| !without.contains(view)) {
+            let copy = fork.view_state(view);
+            (copy.rows, copy.pending) = (state.rows, state.pending);
+            backlog.spool.copy(state.queue, copy.queue);
+        }
+        for (&id, query) in self.queries.iter().filter(|&(&id, _)| !self.query_reads(id, &without)) {
+            let Some(text) = query.text.clone() else { continue };
+            let start = query.registered.max(self.cut);
+            let restored = (query.registered <= self.cut).then_some(Basis::Passed).or(text.restored);
+            // A query that leaves the fork goes on in its tenant.
+            fork.register(id, start, QueryText { restored, patience: Patience::new(1), ..text });
+            fork.queries.entry(id).and_modify(|copy| copy.recorded_work = query.recorded_work);
+            // One that is suspended is compiled when it resumes.
+            if fork.suspensions.copy(id, &self.suspensions) {
+                fork.uncompiled.remove(&(start, id));
+                fork.queries.entry(id).and_modify(|copy| copy.answer_bytes = query.answer_bytes);
+                for (&view, _) in self.views.iter().filter(|(_, it)| it.readers.contains(&(query.registered, id))) {
+                    fork.view_state(view).readers.insert((start, id));
+                }
+            }
+        }
+        Fork { tenant: fork, without, is_dropped: false }
+    }
+}
+
+impl Fork {
+    /// Whether it evaluates all of these queries.
+    pub(crate) fn has(&self, queries: &[QueryId]) -> bool {
+        queries.iter().all(|query| self.tenant.queries.contains_key(query))
+    }
+
+    /// Lets go of the queries that have failed here, or have turned out to read a view that it lacks.
+    pub(crate) fn shed_queries(&mut self, history: &mut History) {
+        let Fork { tenant, without, .. } = self;
+        let is_shed = |&id: &QueryId| tenant.live(id).is_none() || tenant.query_reads(id, without);
+        for id in Vec::from_iter(tenant.queries.keys().copied().filter(is_shed)) {
+            tenant.end(id, None, history);
+        }
+    }
+
+    /// Takes note of how far back its tenant still has each query's history.
+    pub(crate) fn follow_history(&mut self, parent: &Tenant) {
+        for (id, query) in &mut self.tenant.queries {
+            query.since = parent.queries.get(id).map_or(query.since, |original| original.since);
+        }
+    }
+
+    /// Ends all its queries and drops its backlog. Its last task then frees the rest.
+    pub(crate) fn drop_all(&mut self, backlog: &mut Backlog, history: &mut History) {
+        for id in Vec::from_iter(self.tenant.queries.keys().copied()) {
+            self.tenant.end(id, None, history);
+        }
+        std::mem::take(&mut self.tenant.views).into_values().for_each(|state| backlog.spool.remove(state.queue));
+        self.is_dropped = true;
+    }
+}

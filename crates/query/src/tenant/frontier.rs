@@ -1,0 +1,337 @@
+//! A tenant's frontier: how far it may advance, and the task that takes it there.
+//!
+//! A tenant's cut is the least of the registry's and those of the views that its queries read, and nothing is applied
+//! for it beyond that. This is what keeps a diff free of glitches. So a query registered at cut n holds its tenant at
+//! n - 1 until each of its views has reached n, and starts with all of them at exactly n. The cut is computed only on
+//! demand, so an idle tenant costs nothing.
+//!
+//! The views of a storm come one after the other. While a tenant waits for the last, it *stages ahead* the large ones
+//! that have come: their rows go into its tables, but no query runs. It then makes no commit before that cut's.
+
+use std::collections::BTreeSet;
+
+use cutwater_protocol::Cut;
+use cutwater_tenant::Basis;
+
+use super::{
+    Tenant, ViewState,
+    mode::Mode,
+    state::State,
+    task::{AsOfRead, QueryStart, Task, TaskInput, TaskOutput},
+};
+use crate::{
+    backlog::{Backlog, Upstream},
+    earliest,
+    events::{ReadRequest, ReadResult, Requester, TenantEvent},
+    history::History,
+    spool::SpoolReader,
+};
+
+/// A task takes the cuts of each view until they reach this size.
+const TASK_BYTES: usize = cutwater_runtime::mib(1);
+/// A task takes reads until the answers that it has to build reach this size, or its tenant's quota of memory.
+const READ_BYTES: usize = cutwater_runtime::mib(64);
+
+/// How far a tenant may advance, and whether it has anything to apply.
+pub(crate) struct Frontier {
+    /// The first cut that changes something for it.
+    pub(crate) pending: Option<Cut>,
+    /// The last cut that may be applied.
+    limit: Cut,
+    /// The stream that sets the limit.
+    slowest: Upstream,
+}
+
+/// What a tenant's last skip has cost. The floor rises during a skip, so one that always skipped again might never catch up.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Skip {
+    /// It has been above the floor since.
+    #[default]
+    None,
+    /// It goes to this cut.
+    Running(Cut),
+    /// The floor has risen by so many cuts meanwhile. The tenant goes on cut by cut, unless it falls twice as far below.
+    Lost(u64),
+}
+
+impl Skip {
+    /// The floor for a tenant whose next cut is `pending`, less what it may trail that by.
+    fn excuse(&mut self, pending: Option<Cut>, floor: Cut) -> Cut {
+        let lost = match *self {
+            Skip::Running(cut) if pending.is_some_and(|it| it < floor) => floor.0.saturating_sub(cut.0),
+            Skip::Lost(cuts) if pending.is_some_and(|it| it < floor) => cuts,
+            _ => 0,
+        };
+        *self = if lost > 0 { Skip::Lost(lost) } else { Skip::None };
+        Cut(floor.0.saturating_sub(2 * lost))
+    }
+}
+
+/// What a tenant can do next.
+pub(crate) enum Step {
+    /// Run this task.
+    Task(Box<Task>),
+    /// Wait until a stream has reached a cut.
+    Wait(Upstream, Cut),
+    /// Nothing, until it is scheduled again.
+    Idle,
+    /// Be removed: it has no rows and no queries.
+    Remove,
+}
+
+impl Tenant {
+    /// Advances the cut over all cuts that changed nothing for this tenant.
+    pub(crate) fn catch_up(&mut self, backlog: &Backlog) -> Frontier {
+        let own = [
+            self.unstarted.keys().next().map(|&(cut, _)| cut),
+            self.public_cuts.map(|(first, _)| first),
+            self.next_switch(backlog),
+        ];
+        let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
+        let (limit, slowest) = self.limit(backlog);
+        self.cut = self.cut.max(pending.map_or(limit, |pending| pending.previous().min(limit)));
+        Frontier { pending, limit, slowest }
+    }
+
+    /// Decides what to do next, and completes the reads that only waited for a cut.
+    pub(crate) fn step(&mut self, backlog: &Backlog, history: &History, events: &mut Vec<TenantEvent>) -> Step {
+        match self.state {
+            State::Idle(_) => self.begin_task(backlog, history, events),
+            State::Running => Step::Idle,
+            State::Paused(_) => {
+                let mut task = self.state.resume();
+                task.forget(&self.removed);
+                self.take_reads(true, history, &mut task.input, &mut task.output, events);
+                Step::Task(task)
+            }
+        }
+    }
+
+    fn begin_task(&mut self, backlog: &Backlog, history: &History, events: &mut Vec<TenantEvent>) -> Step {
+        let Frontier { pending, limit, slowest } = self.catch_up(backlog);
+        let mut input = TaskInput { cut: self.cut, through: self.cut, ..TaskInput::default() };
+        let mut output = TaskOutput::default();
+        self.take_reads(true, history, &mut input, &mut output, events);
+        if !input.reads.is_empty() {
+            return self.lend_engine(backlog, input, output);
+        }
+        if let Some(without) = self.to_fork.take() {
+            input.mode = Mode::Fork(Box::new(self.fork_input(without, backlog)));
+            return self.lend_engine(backlog, input, output);
+        }
+        self.take_reads(false, history, &mut input, &mut output, events);
+        input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
+        (input.plan_bytes, input.plan_quota) = (self.plan_bytes, self.quotas.memory as usize);
+        let has_other_work = input.reads.len() + input.sums.len() + input.texts.len() > 0;
+        let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
+        let commits = wants_commit && self.staged_ahead <= Some(limit);
+        if commits {
+            // The floor may be waiting for an answer of a tenant that is too slow to hold it otherwise.
+            let floor = history.floor.max(backlog.sealed.min(backlog.released));
+            // A fork makes every diff, as it cannot let cursors expire.
+            let floor = if self.id.is_fork() { Cut(0) } else { floor.min(limit) };
+            self.choose_cuts(pending, limit, floor, backlog, &mut input);
+            self.close_unread_views(backlog, &mut input, events);
+            self.take_cuts(backlog, &mut input);
+        }
+        if commits || self.take_ahead(backlog, &mut input) || has_other_work {
+            return self.lend_engine(backlog, input, output);
+        }
+        let requested =
+            [&self.pending_reads, &self.saves].into_iter().filter_map(|reads| Some(reads.keys().next()?.0)).min();
+        match self.staged_ahead.or(earliest(pending, requested)) {
+            Some(cut) => Step::Wait(slowest, cut),
+            None if self.views.values().all(|state| state.rows == 0) && self.queries.is_empty() => Step::Remove,
+            None => Step::Idle,
+        }
+    }
+
+    fn lend_engine(&mut self, backlog: &Backlog, mut input: TaskInput, output: TaskOutput) -> Step {
+        input.replayed = backlog.replayed;
+        let engine = self.state.start();
+        Step::Task(Box::new(Task::new(self.id, engine, backlog.interests.clone(), input, output)))
+    }
+
+    /// The last cut that may be applied, and the stream that sets it.
+    fn limit(&self, backlog: &Backlog) -> (Cut, Upstream) {
+        let mut limit = backlog.registry;
+        let mut slowest = Upstream::Registry;
+        if let Some((start, _)) = self.uncompiled.keys().next() {
+            limit = limit.min(start.previous());
+        }
+        for (&view, state) in &self.views {
+            let upper = backlog.upper(view).unwrap_or_default();
+            // A view holds nothing back before its first reader starts.
+            if upper < limit
+                && let Some((start, _)) = state.readers.first()
+                && start.previous() < limit
+            {
+                limit = upper.max(start.previous());
+                slowest = Upstream::View(view);
+            }
+        }
+        (limit, slowest)
+    }
+
+    /// Decides how far a task goes, and whether it does so in one commit.
+    fn choose_cuts(&mut self, pending: Option<Cut>, limit: Cut, floor: Cut, backlog: &Backlog, input: &mut TaskInput) {
+        let pending = pending.map(|pending| pending.max(self.cut.next()));
+        let is_below = |floor| pending.is_some_and(|pending| pending < floor);
+        let (excused, saved) =
+            (self.skip.excuse(pending, floor), if is_below(floor) { self.skip_limit(floor) } else { floor });
+        // The floor may be waiting for an answer that is to be saved.
+        let skips = is_below(saved) && (is_below(excused) || saved < floor);
+        input.through = if skips { saved } else { self.batch_end(backlog, limit) };
+        input.through = input.through.max(self.staged_ahead.unwrap_or_default());
+        let switch = self.next_switch(backlog).filter(|&switch| switch <= input.through);
+        if skips {
+            self.skip = Skip::Running(saved);
+            input.through = switch.map_or(input.through, |_| saved);
+            // Unless the tenant was too slow to hold the floor, only another copy's verdicts can have let that pass.
+            let basis = if self.cut < backlog.released { Basis::Merged } else { Basis::Passed };
+            input.mode = Mode::Skip(basis, switch.map(|_| Box::new(self.switch_at(saved, backlog))));
+        } else if let Some(switch) = switch.filter(|&switch| switch == self.cut.next()) {
+            (input.through, input.mode) = (switch, Mode::Switch(Box::new(self.switch_at(switch, backlog))));
+        } else if let Some(switch) = switch {
+            input.through = switch.previous();
+        }
+    }
+
+    /// The last of the cuts up to `limit` that fit in one task.
+    fn batch_end(&self, backlog: &Backlog, limit: Cut) -> Cut {
+        let end = |state: &ViewState| backlog.spool.cut_at_size(state.queue, state.pending?, TASK_BYTES);
+        let public_end = |(&view, state): (_, &ViewState)| {
+            backlog.public_cut_at_size(view, state.read_from(self.cut)?.next(), TASK_BYTES)
+        };
+        self.views.values().filter_map(end).chain(self.views.iter().filter_map(public_end)).fold(limit, Cut::min)
+    }
+
+    /// Gives a task the large views that have reached the next cut, to stage ahead. Returns whether there are any.
+    fn take_ahead(&mut self, backlog: &Backlog, input: &mut TaskInput) -> bool {
+        let next = self.cut.next();
+        for (&view, state) in self.views.iter_mut().filter(|(_, it)| [it.pending, it.large] == [Some(next); 2]) {
+            (state.large, state.unstaged) = (None, next.next());
+            let rows = backlog.spool.reader(state.queue, next, next);
+            self.staged_bytes += rows.size();
+            input.changes.push((view, rows));
+            (input.mode, self.staged_ahead) = (Mode::Stage(next), Some(next));
+        }
+        matches!(input.mode, Mode::Stage(_))
+    }
+
+    /// The operator follows a view only while one of its queries reads that, or it would come to hold every row there is.
+    /// The task that removes the last of them forgets the view's rows.
+    fn close_unread_views(&mut self, backlog: &Backlog, input: &mut TaskInput, events: &mut Vec<TenantEvent>) {
+        if backlog.is_operators && !self.id.is_fork() && !self.removed.is_empty() {
+            input.closed.extend(self.views.extract_if(.., |_, state| state.readers.is_empty()).map(|(view, _)| view));
+            events.extend(input.closed.iter().map(|&view| TenantEvent::CloseView(self.id, view)));
+        }
+    }
+
+    /// Gives a task the queries to start and remove, and the cuts to apply.
+    fn take_cuts(&mut self, backlog: &Backlog, input: &mut TaskInput) {
+        (input.first_commit, input.staged_bytes) = (self.staged_ahead, std::mem::take(&mut self.staged_bytes));
+        input.removed = std::mem::take(&mut self.removed);
+        let starts = self.unstarted.iter().take_while(|((cut, _), _)| *cut <= input.through);
+        let starts = starts.filter(|((_, query), _)| input.mode.switch().is_none_or(|it| !it.suspends(*query)));
+        input.starts.extend(starts.map(|(&(cut, query), compiled)| QueryStart {
+            cut,
+            query,
+            compiled: compiled.clone(),
+            recorded_work: self.queries[&query].recorded_work,
+        }));
+        for (&view, state) in &mut self.views {
+            state.taken = backlog.upper(view).map(|upper| upper.min(input.through));
+            if let Some(public) = backlog.public_views.get(&view) {
+                let Some(from) = state.read_from(self.cut).filter(|&from| from <= input.through) else { continue };
+                input.public_views.push((view, public.rows.clone()));
+                input.replays.push(backlog.replay(view, from, input.through));
+                // Any of these cuts may matter, as the ones before it may change which keys are read.
+                for (cut, size) in public.changes(from.next()..=input.through) {
+                    *input.public_cuts.entry(cut).or_default() += size;
+                }
+            } else if let (Some(pending), Some(taken)) = (state.pending, state.taken)
+                && pending <= taken
+            {
+                input.changes.push((view, backlog.spool.reader(state.queue, pending.max(state.unstaged), taken)));
+            }
+        }
+    }
+
+    /// Gives a task the reads whose cut has been reached, as many as fit: those of saves, or else those of watches.
+    fn take_reads(
+        &mut self,
+        of_saves: bool,
+        history: &History,
+        input: &mut TaskInput,
+        output: &mut TaskOutput,
+        events: &mut Vec<TenantEvent>,
+    ) {
+        let mut counted = BTreeSet::new();
+        let enough = input.read_bytes + READ_BYTES.min(self.quotas.memory.max(1) as usize);
+        while input.read_bytes < enough {
+            let reads = if of_saves { &mut self.saves } else { &mut self.pending_reads };
+            let Some(due) = reads.first_entry().filter(|due| due.key().0 <= self.cut) else { return };
+            let ((requested, requester), request) = due.remove_entry();
+            let (ids, not_before, less) = match &request {
+                ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
+                ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
+                ReadRequest::Sum(ids, after)
+                    if ids.iter().all(|&id| self.live(id).is_some_and(|it| it.since <= *after)) =>
+                {
+                    let diffs = Vec::from_iter(ids.iter().map(|&id| history.diffs.reader(id, after.next(), requested)));
+                    input.read_bytes += diffs.iter().map(SpoolReader::size).sum::<usize>();
+                    input.sums.push((requester, requested, diffs));
+                    continue;
+                }
+                ReadRequest::Progress(_) | ReadRequest::Sum(..) => {
+                    if let Requester::Watch(key) = requester {
+                        events.push(TenantEvent::CutReached(key));
+                    }
+                    continue;
+                }
+            };
+            let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
+            let first = queries.iter().map(|query| query.since).fold(requested, Cut::max);
+            let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
+            let cut = match (&request, requester) {
+                (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),
+                // Only an evaluator that has missed a gap can have served such a cursor. It expires as if trimmed.
+                (_, Requester::Save(id, _)) if gaps.contains(requested) => {
+                    self.queries.entry(id).and_modify(|query| query.trimmed = query.trimmed.max(requested.next()));
+                    events.push(TenantEvent::ReadCompleted(ReadResult {
+                        requester,
+                        cut: cut.next(),
+                        parts: Vec::new(),
+                    }));
+                    continue;
+                }
+                (_, Requester::Save(..)) => Some(cut),
+                (_, Requester::Watch(_)) => gaps.first_outside(cut),
+            };
+            let Some(cut) = cut else {
+                if let Requester::Watch(key) = requester {
+                    events.push(TenantEvent::ReadSuspended(key));
+                }
+                self.suspensions.reads.insert((requested, requester), request);
+                continue;
+            };
+            let mut read = AsOfRead { requester, cut, queries: Vec::with_capacity(ids.len()) };
+            for (index, (&id, query)) in ids.iter().zip(queries).enumerate() {
+                let since = history.diffs.reader(id, cut.next(), self.cut);
+                let earlier = less.get(index).cloned().unwrap_or_default();
+                if let Some(answer) = self.suspensions.answers.get(&id).cloned().or_else(|| query.answer.upgrade()) {
+                    output.answers.insert(id, answer);
+                }
+                // The present answer is built once, however many read it.
+                let is_present = since.size() + earlier.size() == 0;
+                let is_made = is_present && (output.answers.contains_key(&id) || !counted.insert(id));
+                if !is_made {
+                    input.read_bytes += query.answer_bytes + since.size() + earlier.size();
+                }
+                read.queries.push((id, since, earlier));
+            }
+            input.reads.push(read);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Publishes the results of a tenant's task: its diffs, its completed reads and its failures.
+//!
+//! All of it happens in one call on the role's thread, together with the advance of the tenant's cut. So no watch sees
+//! a cut with only some of its diffs.
+
+use std::{
+    io,
+    sync::{Arc, Weak},
+};
+
+use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
+use cutwater_tenant::Tenant as Engine;
+use cutwater_topology::{Network, QuotaExceeded};
+
+use super::{
+    Tenant,
+    compiled::{CompiledQuery, Failure},
+    diff::Diff,
+    mode::Mode,
+    task::{Task, TaskOutput},
+};
+use crate::{backlog::Backlog, events::TenantEvent, history::History};
+
+impl Tenant {
+    /// Takes the engine back, and publishes all results of a task atomically. Of a paused one, those are only its
+    /// failures and its reads.
+    pub(crate) fn finish(
+        &mut self,
+        mut task: Task,
+        backlog: &mut Backlog,
+        history: &mut History,
+        events: &mut Vec<TenantEvent>,
+    ) -> io::Result<()> {
+        for (query, failure) in std::mem::take(&mut task.output.failures) {
+            self.fail_query(query, failure, history, events);
+        }
+        events.extend(task.output.read_results.drain(..).map(TenantEvent::ReadCompleted));
+        for (id, answer) in task.output.answers.extract_if(.., |_, _| task.input.reads.is_empty()) {
+            if let Some(query) = self.queries.get_mut(&id) {
+                query.answer = Arc::downgrade(&answer);
+            }
+        }
+        if task.is_paused {
+            self.state.pause(task);
+            return Ok(());
+        }
+        let Task { engine, input, output, .. } = task;
+        self.advance_public_cuts(&output, backlog);
+        self.usage = engine.usage();
+        self.review_work(&engine, events);
+        self.state.end(engine);
+        self.record(output.diffs, history, events);
+        let has_skipped = matches!(input.mode, Mode::Skip(..));
+        if let Mode::Skip(_, Some(switch)) | Mode::Switch(switch) = input.mode {
+            self.finish_switch(output.reached, *switch, events);
+        }
+        if has_skipped {
+            tracing::warn!(tenant = &*self.name, from = %self.cut, to = %output.reached, "a slow tenant skips to the floor");
+            for (&id, query) in &mut self.queries {
+                query.since = query.since.max(output.reached);
+                events.push(TenantEvent::Changed(id));
+            }
+        }
+        self.drop_applied(output.reached, backlog)?;
+        self.cut = self.cut.max(output.reached);
+        self.staged_ahead.take_if(|cut| *cut <= output.reached);
+        for (query, compiled) in output.compiled {
+            self.add_compiled(query, compiled, events);
+        }
+        Ok(())
+    }
+
+    /// After each quota of work, has the registry told of the queries that have grown with more than it knows.
+    fn review_work(&mut self, engine: &Engine, events: &mut Vec<TenantEvent>) {
+        if self.id.is_fork() || self.usage.work - self.reviewed_work < self.quotas.work {
+            return;
+        }
+        self.reviewed_work = self.usage.work;
+        for (id, work) in engine.work_to_record() {
+            if let Some(query) = self.queries.get_mut(&id).filter(|it| it.told_work.max(it.recorded_work) < work) {
+                query.told_work = work;
+                events.push(TenantEvent::RecordWork(self.id, id, work));
+            }
+        }
+    }
+
+    /// Adds a task's diffs to the history, except those of queries that have ended meanwhile.
+    fn record(&mut self, diffs: Vec<Diff>, history: &mut History, events: &mut Vec<TenantEvent>) {
+        for diff in diffs {
+            let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
+                continue;
+            };
+            query.answer = Weak::new();
+            query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+            // A tenant and its fork make the same diffs.
+            if history.diffs.end(diff.query) < Some(diff.cut) {
+                diff.entries.into_iter().for_each(|entry| history.diffs.push_split(diff.query, diff.cut, entry));
+            }
+            events.push(TenantEvent::Changed(diff.query));
+        }
+    }
+
+    /// Drops the rows that a task has applied from the backlog, and marks the queries that it has started.
+    fn drop_applied(&mut self, reached: Cut, backlog: &mut Backlog) -> io::Result<()> {
+        for state in self.views.values_mut() {
+            let Some(applied) = state.taken.take().map(|taken| taken.min(reached)) else { continue };
+            if state.pending.is_some_and(|pending| pending <= applied) {
+                backlog.spool.drop_through(state.queue, applied);
+                state.pending = backlog.spool.next_cut(state.queue, applied.next())?;
+            }
+        }
+        while let Some(started) = self.unstarted.first_entry().filter(|start| start.key().0 <= reached) {
+            started.remove();
+        }
+        Ok(())
+    }
+
+    /// Fails the queries that name a view which a network lacks, and do not read it. The registry does that itself,
+    /// unless a build before 0.4.0 has registered them.
+    pub(crate) fn fail_broken(&mut self, network: &Network, history: &mut History, events: &mut Vec<TenantEvent>) {
+        let broken = self.unread_views.iter().filter(|(_, view)| !network.views.contains_key(view));
+        for query in Vec::from_iter(broken.map(|&(query, _)| query)) {
+            self.fail_query(query, Failure::Other(BrokenQueries::REASON.to_owned()), history, events);
+        }
+    }
+
+    /// Fails a query that is still live, and emits the events that tell the registry and its watches why.
+    fn fail_query(&mut self, query: QueryId, failure: Failure, history: &mut History, events: &mut Vec<TenantEvent>) {
+        let reason = match failure {
+            Failure::Quota(quota) => QuotaExceeded { quota, limit: self.quotas.get(quota) }.to_string(),
+            Failure::Other(reason) => reason,
+        };
+        if self.live(query).is_some() && self.end(query, Some(&reason), history) {
+            events
+                .extend([TenantEvent::Ended(query), TenantEvent::Failed { tenant: self.name.clone(), query, reason }]);
+        }
+    }
+
+    /// Updates `public_cuts` after a task. Later cuts that were ingested before a new interest began were not matched
+    /// against it, so all of them count as relevant.
+    fn advance_public_cuts(
+        &mut self,
+        &TaskOutput { reached, ref views_with_new_keys, .. }: &TaskOutput,
+        backlog: &Backlog,
+    ) {
+        let noted = self.public_cuts.take();
+        for (view, public) in &backlog.public_views {
+            let relevant = if views_with_new_keys.contains(view) { Some((reached, Cut(u64::MAX))) } else { noted };
+            let Some((first, last)) = relevant.filter(|_| self.views.contains_key(view)) else { continue };
+            let mut later = public.changes(first.max(reached.next())..=last).map(|(cut, _)| cut);
+            [later.next(), later.next_back()].into_iter().flatten().for_each(|cut| self.note_public_change(cut));
+        }
+    }
+
+    /// A query has been compiled, so the views that it waits for are known.
+    fn add_compiled(&mut self, id: QueryId, compiled: CompiledQuery, events: &mut Vec<TenantEvent>) {
+        let Some(query) = self.queries.get_mut(&id).filter(|query| query.failure.is_none()) else { return };
+        let cut = query.registered;
+        query.plan_bytes = compiled.plan_bytes;
+        self.plan_bytes += compiled.plan_bytes;
+        for &view in &compiled.views {
+            self.view_state(view).readers.insert((cut, id));
+            events.push(TenantEvent::OpenView(view, cut));
+        }
+        self.unread_views.extend(compiled.unread_views.iter().map(|&view| (id, view)));
+        self.uncompiled.remove(&(cut, id));
+        self.unstarted.insert((cut, id), Arc::new(compiled));
+    }
+}

@@ -1,0 +1,68 @@
+//! The commit at which queries are suspended for a gap, or come back from one. See `suspension`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cutwater_protocol::{Cut, QueryId};
+use cutwater_rows::{Changes, Sign, Tally};
+use cutwater_tenant::{Basis, Tenant as Engine};
+
+use super::{
+    compiled::{Failure, QueryText},
+    diff::{Diff, rows_of_sign},
+};
+
+/// The queries that leave the engine at one cut, and those that come back. Its task applies that cut alone.
+#[derive(Default)]
+pub(crate) struct Switch {
+    /// Each with its last answer, which the task fills in.
+    pub(super) suspended: BTreeMap<QueryId, Arc<Changes>>,
+    /// Each with its rules, its recorded work, and its last answer.
+    pub(super) resumed: BTreeMap<QueryId, (QueryText, u64, Arc<Changes>)>,
+}
+
+impl Switch {
+    pub(super) fn suspends(&self, query: QueryId) -> bool {
+        self.suspended.contains_key(&query)
+    }
+
+    /// Stages it for the engine's next commit.
+    pub(super) fn stage(&mut self, engine: &mut Engine, failures: &mut Vec<(QueryId, Failure)>) {
+        for (&query, answer) in &mut self.suspended {
+            *answer = Arc::new(engine.answer(query));
+            engine.suspend(query);
+        }
+        for (&query, (text, recorded_work, _)) in &self.resumed {
+            // Its plan has been counted all along.
+            match text.compile(usize::MAX) {
+                Ok(compiled) => compiled.start(engine, query, Some(Basis::Merged)),
+                Err(failure) => failures.push((query, failure)),
+            }
+            engine.credit(query, *recorded_work);
+        }
+    }
+
+    /// The last answer of a query that it has taken out of the engine.
+    pub(super) fn last_answer(&self, query: QueryId) -> Option<&Arc<Changes>> {
+        self.suspended.get(&query)
+    }
+
+    /// A query has ended, and must not come back.
+    pub(super) fn forget(&mut self, query: QueryId) {
+        self.resumed.remove(&query);
+    }
+
+    pub(super) fn resumes(&self, query: QueryId) -> bool {
+        self.resumed.contains_key(&query)
+    }
+
+    /// After that commit, the diffs of the queries that have come back.
+    pub(super) fn diffs(&self, engine: &Engine, cut: Cut) -> impl Iterator<Item = Diff> {
+        self.resumed.iter().map(move |(&query, (.., last))| {
+            let mut net = Tally::default();
+            net.add_all(&engine.answer(query));
+            net.subtract_all(last);
+            let entries = [Sign::Delete, Sign::Insert].map(|sign| rows_of_sign(&net, sign));
+            Diff::new(query, cut, entries.into_iter().filter(|rows| !rows.is_empty()).collect())
+        })
+    }
+}

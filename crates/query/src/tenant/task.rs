@@ -1,0 +1,470 @@
+//! A task: a tenant's engine together with a batch of work for it, which can run on any thread.
+//!
+//! Most tasks take microseconds, and run inline on the role's thread. One that is known to be heavy, or that runs out
+//! of fuel, moves to the worker pool, so that no tenant waits for another. It changes only its own tenant's state.
+//!
+//! A task compiles new queries, then serves reads at the tenant's cut, then applies cuts. Each cut is one commit, so
+//! the diffs are the same however the cuts are batched into tasks.
+//!
+//! One commit can run thousands of queries, each with the whole quota of work. So a task in the pool *pauses* between two
+//! of them after each turn. That gives its thread to others, and lets it hear of deletions and read answers to be saved.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use cutwater_protocol::{Cut, QueryId};
+use cutwater_rows::{Changes, Sign, Tally};
+use cutwater_tenant::{Outcome, Pin, PublicView, Tenant as Engine};
+use cutwater_topology::ViewId;
+
+use super::{
+    compiled::{CompiledQuery, Failure, QueryText},
+    diff::{Diff, rows_of_sign},
+    mode::Mode,
+};
+use crate::{
+    backlog::Interests,
+    earliest,
+    events::{ReadResult, Requester, SignedRows},
+    spool::SpoolReader,
+    tenant_id::TenantId,
+};
+
+/// A task is light if it reads no more than this many bytes, for a tenant of no more than `LIGHT_ROWS` rows and
+/// keys and `LIGHT_MEMORY`. A query that runs out of fuel starts again from scratch, and to free what one had is not
+/// metered. Only a small tenant can afford either.
+const LIGHT_BYTES: usize = cutwater_runtime::kib(8);
+const LIGHT_ROWS: u64 = 50_000;
+const LIGHT_MEMORY: u64 = cutwater_runtime::mib(64) as u64;
+/// How many queries a light task may add and remove, and the size of the plans that it adds. Neither is metered.
+const LIGHT_QUERIES: usize = 16;
+const LIGHT_PLAN_BYTES: usize = cutwater_runtime::kib(256);
+/// The work that a light task may do: a millisecond or two.
+const LIGHT_FUEL: u64 = 50_000;
+/// A task in the pool applies no further cut once it has done this much work, or made this many bytes of diffs.
+const POOL_WORK: u64 = 2_000_000;
+const DIFF_BYTES: usize = cutwater_runtime::mib(1);
+/// A turn ends with the query that takes its commit to this much work, or with this many texts compiled.
+const TURN_WORK: u64 = 20_000_000;
+const TURN_TEXTS: usize = 256;
+/// The cost of each further turn, as a number of bytes to read.
+const TURN_BYTES: usize = cutwater_runtime::kib(256);
+/// The fixed cost of a task, and that of compiling, starting or removing a query, each as a number of bytes to read.
+const OPERATION_BYTES: usize = 1 << 10;
+/// How many entries of the backlog the engine is given at a time: enough to share among threads.
+const STAGED_ENTRIES: usize = 180;
+
+pub(crate) struct Task {
+    pub(crate) tenant: TenantId,
+    pub(crate) engine: Box<Engine>,
+    interests: Interests,
+    pub(crate) input: TaskInput,
+    pub(crate) output: TaskOutput,
+    /// The cut whose commit has been staged.
+    staged: Option<Cut>,
+    /// The queries that start with that commit.
+    starting: BTreeSet<QueryId>,
+    /// Whether any of its turns has been part of a long rebuild.
+    pub(crate) has_long_rebuild: bool,
+    /// Whether a turn has ended before it was done.
+    pub(crate) is_paused: bool,
+}
+
+/// What a task is to do.
+#[derive(Default)]
+pub(crate) struct TaskInput {
+    pub(crate) mode: Mode,
+    /// The tenant's cut.
+    pub(crate) cut: Cut,
+    /// The last cut to apply.
+    pub(crate) through: Cut,
+    /// The last cut that may have been applied before the evaluator started.
+    pub(crate) replayed: Cut,
+    /// If earlier tasks have staged rows, their cut. No commit comes before it.
+    pub(crate) first_commit: Option<Cut>,
+    pub(crate) texts: Vec<(QueryId, QueryText)>,
+    /// How many bytes the texts and plans of all its queries may take, unless these are restored.
+    pub(crate) plan_quota: usize,
+    /// The size of those that it has.
+    pub(crate) plan_bytes: usize,
+    pub(crate) reads: Vec<AsOfRead>,
+    /// The reads of a sum of diffs, each with its cut.
+    pub(crate) sums: Vec<(Requester, Cut, Vec<SpoolReader>)>,
+    pub(crate) removed: Vec<QueryId>,
+    /// The views whose rows are to be forgotten.
+    pub(crate) closed: Vec<ViewId>,
+    pub(crate) public_views: Vec<(ViewId, PublicView)>,
+    /// For each of those, a version from which on it can be read, and its later flips.
+    pub(crate) replays: Vec<(Pin, SpoolReader)>,
+    /// The cuts that change any of those, each with the size of its changes.
+    pub(crate) public_cuts: BTreeMap<Cut, usize>,
+    pub(crate) changes: Vec<(ViewId, SpoolReader)>,
+    /// In the order of their cuts.
+    pub(crate) starts: VecDeque<QueryStart>,
+    /// About how many bytes the reads go through.
+    pub(crate) read_bytes: usize,
+    /// The size of the rows that were staged ahead, whose queries have yet to run.
+    pub(crate) staged_bytes: usize,
+}
+
+/// What a task has done.
+#[derive(Default)]
+pub(crate) struct TaskOutput {
+    /// The last cut applied.
+    pub(crate) reached: Cut,
+    pub(crate) compiled: Vec<(QueryId, CompiledQuery)>,
+    /// Whole answers at the tenant's cut before the task. Those that are known already may be put here beforehand.
+    pub(crate) answers: BTreeMap<QueryId, Arc<Changes>>,
+    pub(crate) read_results: Vec<ReadResult>,
+    /// In the order of their cuts.
+    pub(crate) diffs: Vec<Diff>,
+    pub(crate) failures: Vec<(QueryId, Failure)>,
+    /// The public views of which the tenant has begun to read further keys.
+    pub(crate) views_with_new_keys: BTreeSet<ViewId>,
+    /// The engine of a fork, and the views that it is without.
+    pub(crate) fork: Option<(Box<Engine>, BTreeSet<ViewId>)>,
+    diff_bytes: usize,
+}
+
+/// A query, and the cut at which it starts.
+pub(crate) struct QueryStart {
+    pub(crate) cut: Cut,
+    pub(crate) query: QueryId,
+    pub(crate) compiled: Arc<CompiledQuery>,
+    pub(crate) recorded_work: u64,
+}
+
+/// A read of some answers as of one cut. They are computed by undoing the later diffs on the present answers.
+pub(crate) struct AsOfRead {
+    pub(crate) requester: Requester,
+    pub(crate) cut: Cut,
+    /// Each query, its diffs since that cut, and an earlier answer to subtract from the result.
+    pub(crate) queries: Vec<(QueryId, SpoolReader, Changes)>,
+}
+
+impl Task {
+    pub(crate) fn new(
+        tenant: TenantId,
+        engine: Box<Engine>,
+        interests: Interests,
+        input: TaskInput,
+        output: TaskOutput,
+    ) -> Self {
+        input.assert_fits_mode();
+        let (staged, starting, has_long_rebuild, is_paused) = Default::default();
+        Task { tenant, engine, interests, input, output, staged, starting, has_long_rebuild, is_paused }
+    }
+
+    /// Runs the task if it is light. Returns whether it has finished.
+    pub(crate) fn try_inline(&mut self) -> io::Result<bool> {
+        if self.is_light() { self.run(LIGHT_FUEL, LIGHT_FUEL / 2) } else { Ok(false) }
+    }
+
+    /// Runs a turn of the task. If a paused one has been given answers to save, that is all of the turn.
+    pub(crate) fn run_in_pool(&mut self) -> io::Result<()> {
+        if self.is_paused && self.saves() {
+            return self.read_all();
+        }
+        self.is_paused = !self.run(u64::MAX, POOL_WORK)?;
+        Ok(())
+    }
+
+    /// Whether its next turn only reads answers to be saved.
+    pub(crate) fn saves(&self) -> bool {
+        self.input.reads.last().is_some_and(|read| matches!(read.requester, Requester::Save(..)))
+    }
+
+    /// Takes some queries that have ended out of what it has yet to do.
+    pub(super) fn forget(&mut self, ended: &[QueryId]) {
+        let queries = BTreeSet::from_iter(ended.iter().copied());
+        self.input.texts.retain(|(query, _)| !queries.contains(query));
+        self.input.starts.retain(|start| !queries.contains(&start.query));
+        for query in queries {
+            self.input.mode.switch_mut().into_iter().for_each(|switch| switch.forget(query));
+            self.engine.remove(query);
+        }
+    }
+
+    /// Whether all that it does without a meter takes little time.
+    fn is_light(&self) -> bool {
+        let TaskInput { texts, starts, removed, public_views, replays, .. } = &self.input;
+        let has_few_operations = texts.is_empty() && starts.len() + removed.len() <= LIGHT_QUERIES;
+        let builds_no_large_index = |(_, rows): &(_, PublicView)| {
+            rows.held() as u64 <= LIGHT_ROWS || starts.is_empty() && rows.has_complete_indexes()
+        };
+        has_few_operations
+            && !self.is_paused
+            && matches!(self.input.mode, Mode::Advance | Mode::Stage(_))
+            && self.own_bytes() + self.public_bytes() <= LIGHT_BYTES
+            && starts.iter().map(|start| start.compiled.plan_bytes).sum::<usize>() <= LIGHT_PLAN_BYTES
+            && self.rows() <= LIGHT_ROWS
+            && self.engine.usage().bytes <= LIGHT_MEMORY
+            && replays.iter().all(|(pin, _)| pin.is_recent())
+            && public_views.iter().all(builds_no_large_index)
+    }
+
+    /// An estimate of its running time, as a number of bytes to read.
+    pub(crate) fn cost(&self) -> u64 {
+        if self.is_paused {
+            return TURN_BYTES as u64;
+        }
+        let TaskInput { texts, starts, removed, .. } = &self.input;
+        let operations = 1 + texts.len() + starts.len() + removed.len();
+        // The engine goes through the changes of public views or through the tenant's rows, whichever is less.
+        (self.own_bytes() + OPERATION_BYTES * operations) as u64 + self.rows().min(self.public_bytes() as u64)
+    }
+
+    /// How many rows the tenant has, and keys that it has read.
+    fn rows(&self) -> u64 {
+        let usage = self.engine.usage();
+        usage.rows + usage.view_rows + usage.reads
+    }
+
+    /// How many bytes of the tenant's own rows the task goes through.
+    fn own_bytes(&self) -> usize {
+        let TaskInput { changes, read_bytes, staged_bytes, .. } = &self.input;
+        changes.iter().map(|(_, rows)| rows.size()).sum::<usize>() + read_bytes + staged_bytes
+    }
+
+    /// By how many bytes public views change in it.
+    fn public_bytes(&self) -> usize {
+        self.input.public_cuts.values().sum()
+    }
+
+    /// Returns false if a commit needed more than `fuel`, or the turn is over. Applies no further cut after `enough` work.
+    fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
+        let texts = &mut self.input.texts;
+        for (query, text) in Vec::from_iter(texts.drain(..texts.len().min(TURN_TEXTS))) {
+            let limit = text.restored.map_or(self.input.plan_quota, |basis| self.engine.rebuild_bytes(basis));
+            match text.compile(limit.saturating_sub(self.input.plan_bytes)) {
+                Ok(compiled) => {
+                    self.input.plan_bytes += compiled.plan_bytes;
+                    self.output.compiled.push((query, compiled));
+                }
+                Err(reason) => self.output.failures.push((query, reason)),
+            }
+        }
+        self.read_all()?;
+        for (requester, cut, diffs) in std::mem::take(&mut self.input.sums) {
+            let mut parts = Vec::new();
+            for (index, diffs) in diffs.into_iter().enumerate() {
+                let mut net = Tally::default();
+                diffs.drain(|diff| net.add_all(diff))?;
+                parts.extend(signed_rows(index, &net));
+            }
+            self.output.read_results.push(ReadResult { requester, cut, parts });
+        }
+        if !self.input.texts.is_empty() {
+            return Ok(false);
+        }
+        match self.input.mode {
+            Mode::Fork(ref fork) => self.output.fork = Some((fork.copy_engine(&self.engine)?, fork.without.clone())),
+            Mode::Stage(cut) => {
+                self.engine.set_replaying(cut <= self.input.replayed);
+                self.stage_rows(cut)?;
+                self.take_failures();
+            }
+            Mode::Advance | Mode::Skip(..) | Mode::Switch(_) => {}
+        }
+        let before = self.engine.usage().work;
+        while let Some(cut) = self.stage()? {
+            let Some(outcomes) = self.engine.commit_in_turns(fuel, TURN_WORK) else {
+                self.take_failures();
+                return Ok(false);
+            };
+            self.record(cut, outcomes);
+            // A task that has paused has done enough in its earlier turns.
+            if self.is_paused || self.engine.usage().work - before >= enough || self.output.diff_bytes >= DIFF_BYTES {
+                return Ok(true);
+            }
+        }
+        self.output.reached = self.input.through;
+        Ok(true)
+    }
+
+    /// A query that has failed has no answer in the engine, so it must end before the next read, commit or no commit.
+    fn take_failures(&mut self) {
+        let failures = self.engine.take_failures().into_iter();
+        self.output.failures.extend(failures.map(|(query, reason)| (query, reason.into())));
+    }
+
+    fn read_all(&mut self) -> io::Result<()> {
+        std::mem::take(&mut self.input.reads).into_iter().try_for_each(|read| self.read(read))
+    }
+
+    fn read(&mut self, AsOfRead { requester, cut, queries }: AsOfRead) -> io::Result<()> {
+        let mut parts = Vec::new();
+        for (index, (query, since, earlier)) in queries.into_iter().enumerate() {
+            let present = &self.output.answers.get(&query).cloned().unwrap_or_else(|| self.answer_before(query));
+            self.output.answers.insert(query, present.clone());
+            if since.size() == 0 && earlier.is_empty() {
+                parts.push(SignedRows { query: index, sign: Sign::Insert, rows: present.clone() });
+                continue;
+            }
+            let mut net = Tally::default();
+            net.add_all(present);
+            net.subtract_all(&earlier);
+            since.drain(|diff| net.subtract_all(diff))?;
+            parts.extend(signed_rows(index, &net));
+        }
+        parts.retain(|part| !part.rows.is_empty());
+        if let (Requester::Save(..), Some(SignedRows { rows, .. })) = (requester, parts.first_mut()) {
+            // One copy may go on saving where another has stopped, so the bytes must depend on the rows alone.
+            let mut sorted = Vec::from_iter(rows.iter());
+            sorted.sort_unstable_by_key(|&(_, row)| row);
+            *rows = Arc::new(sorted.into_iter().collect());
+        }
+        self.output.read_results.push(ReadResult { requester, cut, parts });
+        Ok(())
+    }
+
+    /// A query's answer at the tenant's cut, whatever the task has done since.
+    fn answer_before(&self, query: QueryId) -> Arc<Changes> {
+        let switch = self.input.mode.switch().filter(|_| self.staged.is_some());
+        if let Some(answer) = switch.and_then(|switch| switch.last_answer(query)) {
+            return answer.clone();
+        }
+        let diffs = self.output.diffs.iter().filter(|diff| diff.query == query).flat_map(|diff| &diff.entries);
+        let mut later = diffs.chain(self.engine.unfinished_changes(query)).peekable();
+        if later.peek().is_none() {
+            return Arc::new(self.engine.answer(query));
+        }
+        let mut net = Tally::default();
+        net.add_all(&self.engine.answer(query));
+        later.for_each(|diff| net.subtract_all(diff));
+        Arc::new(rows_of_sign(&net, Sign::Insert))
+    }
+
+    /// The next cut that has anything for the engine.
+    fn next_cut(&mut self) -> io::Result<Option<Cut>> {
+        let input = &mut self.input;
+        if let Some(cut) = input.first_commit.take() {
+            return Ok(Some(if input.mode.is_one_commit() { input.through } else { cut }));
+        }
+        let mut next = if input.removed.is_empty() { input.public_cuts.keys().next().copied() } else { Some(Cut(0)) };
+        for (_, changes) in &mut input.changes {
+            next = earliest(next, changes.peek()?);
+        }
+        next = earliest(next, input.starts.front().map(|start| start.cut));
+        // Rows up to the tenant's cut belong to views that no query reads yet, so one commit applies them all.
+        let first = if input.mode.is_one_commit() { input.through } else { input.cut.min(input.through) };
+        next = next.or((input.mode.switch().is_some() && self.output.reached < input.through).then_some(first));
+        Ok(next.map(|next| next.max(first)))
+    }
+
+    /// Stages all changes of the next cut that has any, unless an interrupted commit has staged them already.
+    fn stage(&mut self) -> io::Result<Option<Cut>> {
+        if self.staged.is_some() {
+            return Ok(self.staged);
+        }
+        let Some(cut) = self.next_cut()? else { return Ok(None) };
+        let Task { engine, input, .. } = self;
+        let skip = if let Mode::Skip(basis, _) = input.mode { Some(basis) } else { None };
+        skip.into_iter().for_each(|basis| engine.rebuild(basis));
+        engine.set_replaying(cut <= input.replayed);
+        for query in input.removed.drain(..) {
+            engine.remove(query);
+        }
+        input.closed.drain(..).for_each(|view| engine.clear(view.0));
+        for (view, rows) in input.public_views.drain(..) {
+            engine.share(view.0, &rows);
+        }
+        input.public_cuts.extract_if(..=cut, |_, _| true).for_each(drop);
+        for (pin, flips) in &mut input.replays {
+            pin.advance(cut.0, |after, take| {
+                flips.drain_through(Cut(after), |_| {})?;
+                flips.drain_through(cut, take)
+            })?;
+        }
+        engine.advance_public(cut.0);
+        self.stage_rows(cut)?;
+        let Task { engine, input, output, .. } = self;
+        while let Some(QueryStart { query, compiled, recorded_work, .. }) =
+            input.starts.pop_front_if(|start| start.cut <= cut)
+        {
+            compiled.start(engine, query, skip.or(compiled.restored));
+            engine.credit(query, recorded_work);
+            self.starting.insert(query);
+        }
+        if let Some(switch) = input.mode.switch_mut() {
+            switch.stage(engine, &mut output.failures);
+        }
+        self.staged = Some(cut);
+        Ok(self.staged)
+    }
+
+    /// Stages the changes of the tenant's own views up to a cut.
+    fn stage_rows(&mut self, cut: Cut) -> io::Result<()> {
+        for (view, changes) in &mut self.input.changes {
+            let mut lists = Vec::new();
+            changes.drain_through(cut, |changes| {
+                lists.push(changes.clone());
+                if lists.len() == STAGED_ENTRIES {
+                    self.engine.change_all(view.0, &std::mem::take(&mut lists));
+                }
+            })?;
+            self.engine.change_all(view.0, &lists);
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, cut: Cut, outcomes: Vec<(QueryId, Outcome)>) {
+        for (query, outcome) in outcomes {
+            let diff = match outcome {
+                Outcome::Failed(reason) => {
+                    self.output.failures.push((query, reason.into()));
+                    continue;
+                }
+                Outcome::Changed(_) if self.input.mode.switch().is_some_and(|switch| switch.resumes(query)) => {
+                    continue;
+                }
+                Outcome::Changed(answer) if self.starting.contains(&query) => {
+                    Diff { entries: Vec::new(), ..Diff::new(query, cut, answer) }
+                }
+                Outcome::Changed(entries) => {
+                    self.output.diff_bytes += entries.iter().map(Changes::size).sum::<usize>();
+                    Diff::new(query, cut, entries)
+                }
+            };
+            self.output.diffs.push(diff);
+        }
+        if let Some(switch) = self.input.mode.switch() {
+            self.output.diffs.extend(switch.diffs(&self.engine, cut));
+        }
+        self.output.views_with_new_keys.extend(self.interests.update(self.tenant, self.engine.take_interests()));
+        self.starting.clear();
+        self.output.reached = cut;
+        self.staged = None;
+    }
+}
+
+impl TaskInput {
+    fn assert_fits_mode(&self) {
+        let TaskInput { cut, through, first_commit, starts, removed, changes, public_views, .. } = self;
+        let commits_nothing = through == cut
+            && first_commit.is_none()
+            && starts.is_empty()
+            && removed.is_empty()
+            && public_views.is_empty();
+        match self.mode {
+            Mode::Advance => {
+                assert!(first_commit.is_none_or(|first| first <= *through), "a task commits what has been staged")
+            }
+            Mode::Stage(staged) => {
+                assert!(commits_nothing && staged == cut.next(), "only the next cut is staged ahead")
+            }
+            Mode::Skip(..) => assert!(through > cut, "a skip goes forward"),
+            Mode::Switch(_) => assert!(*through == cut.next(), "a switch has a cut of its own"),
+            Mode::Fork(_) => assert!(commits_nothing && changes.is_empty(), "a fork begins at its tenant's cut"),
+        }
+    }
+}
+
+/// The difference of two answers of one query, the inserts first.
+fn signed_rows(query: usize, net: &Tally) -> impl Iterator<Item = SignedRows> {
+    let part = move |sign| SignedRows { query, sign, rows: Arc::new(rows_of_sign(net, sign)) };
+    [Sign::Insert, Sign::Delete].map(part).into_iter().filter(|part| !part.rows.is_empty())
+}
