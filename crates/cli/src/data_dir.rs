@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! up.lock        held by the one `up` that may use the folder
-//! cluster.json   the format of the data, and the network and layout with which the cluster was started
-//! catalog        the latest catalog that the registry has sent, once the cluster has been changed
+//! permit-TIME    from `init`, until the cluster has been founded
+//! cluster.json   the format of the data, and the network and layout with which this host first started
+//! catalog        the latest catalog that this host has had, with its cluster's id
 //! cluster.bin    the catalog, checked and packed, in which commands find the gateways
 //! restoring      a mark and a backup, from `restore`, until the first `up` has made the logs from it
-//! restored       the catalog with which that `up` began the cluster
-//! sightings      when this host has heard the whole registry, since when it has had a replica that has moved, and the terms
+//! restored       before 0.6.0, the catalog with which that `up` began the cluster
 //! secret         unless --secret-file names another
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores; a log server's has a `label`, with copies of cluster.json and the catalog
@@ -19,22 +19,23 @@
 use std::{
     collections::BTreeSet,
     fs,
-    fs::{DirEntry, File},
+    fs::{DirEntry, File, TryLockError},
     io,
     io::{ErrorKind, Read},
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::{Build, process::FileDisk};
+use cutwater_runtime::process::FileDisk;
 use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FORMAT, PackedCatalog};
 use reqwest::Url;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
-use crate::Listing;
+use crate::{Listing, private};
 
 const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
@@ -44,6 +45,7 @@ const RESTORING: &str = "restoring";
 /// Where the `restore` of version 0.2.0 left its backup, with no mark.
 const UNMARKED_BACKUP: &str = "backup";
 const RESTORED: &str = "restored";
+/// Versions before 0.6.0 have left it.
 const SIGHTINGS: &str = "sightings";
 const NODES: &str = "nodes";
 const SECRET: &str = "secret";
@@ -59,8 +61,9 @@ const MAX_SECRET_BYTES: usize = 4096;
 /// How much randomness goes into a new secret.
 const NEW_SECRET_BYTES: usize = 32;
 
-const PRIVATE: u32 = 0o600;
-const READABLE: u32 = 0o644;
+/// How long the processes of an `up` that was just killed may take to let go of its lock and its ports.
+const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A data folder.
 #[derive(Clone, Debug)]
@@ -84,20 +87,16 @@ pub struct ClusterRecord {
     /// The cluster's, if this host has joined.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,
-    /// Left out for a cluster that began on one host.
+    /// That by which the cluster's nodes know one another. Before 0.6.0 only a host that was restored or had joined recorded it.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "unplanned")]
+    pub digest: Option<[u8; 32]>,
+    /// Where the other hosts of a cluster of several recorded it then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
-    /// The cluster's digest, if the network and the layout above do not give its ids: it was restored, or this host has joined.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unplanned: Option<[u8; 32]>,
 }
 
-/// What a later build could not work out again of a cluster's first catalog.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    /// The build that made the layout.
-    pub planner: Build,
-    /// The digest by which the nodes know one another.
     pub cluster: [u8; 32],
 }
 
@@ -119,12 +118,14 @@ impl ClusterRecord {
 }
 
 impl DataDir {
-    /// Opens a folder, and makes it if there is none. Its name is then durable.
+    /// Opens a folder, and makes it if there is none. Its name is then durable, and it is [private].
     pub fn make(path: &Path) -> Result<DataDir> {
         let made = fs::create_dir_all(path).and_then(|()| path.canonicalize());
         let made = made.and_then(|path| sync_parents(&path).map(|()| path));
         let path = made.with_context(|| format!("cannot use {} as a data folder", path.display()))?;
         ensure!(path.to_str().is_some(), "the path {} is not UTF-8; choose another --data", path.display());
+        let names = [LOCK, RECORD, CATALOG, PACKED, RESTORING, RESTORED, SIGHTINGS, NODES, SECRET, LISTINGS];
+        private::close_folder(&path, names.into_iter().flat_map(|name| [name.to_owned(), draft_of(name)]));
         Ok(DataDir(path))
     }
 
@@ -142,9 +143,17 @@ impl DataDir {
         BTreeSet::from_iter(locks).into_iter().filter_map(|lock| Some(DataDir(lock.parent()?.to_owned()))).collect()
     }
 
-    /// The file on which `up` holds a lock.
-    pub fn lock_file(&self) -> Result<File> {
-        File::create(self.0.join(LOCK)).with_context(|| format!("cannot write in {}", self.0.display()))
+    /// The lock lasts as long as the file stays open, and so never outlasts this process.
+    pub fn lock(&self) -> Result<File> {
+        let folder = self.0.display();
+        let file = File::create(self.0.join(LOCK)).with_context(|| format!("cannot write in {folder}"))?;
+        match retry_briefly(|| file.try_lock()) {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => {
+                bail!("another `cutwater up` is using {folder}: stop it, or choose another --data")
+            }
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {folder}")),
+        }
     }
 
     /// Where a node stores what it stores.
@@ -218,27 +227,22 @@ impl DataDir {
     }
 
     pub fn save_record(&self, record: &ClusterRecord) -> Result<()> {
-        self.replace(RECORD, &serde_json::to_vec(record)?[..], READABLE, File::sync_all)
+        self.replace(RECORD, &serde_json::to_vec(record)?[..], File::sync_all)
     }
 
     /// Saves the record of a start. If the disk takes none, the last will do, unless it differs in more than the network that was given,
-    /// the retention that a gateway has told, and a plan that does not give the cluster's ids.
+    /// and the retention that a gateway has told.
     pub fn renew_record(&self, mut record: ClusterRecord) -> Result<()> {
         let Err(error) = self.save_record(&record) else { return Ok(()) };
         let Some(mut last) = self.record()? else { return Err(error) };
         (last.given, record.given) = (None, None);
         last.retention = last.retention.and(record.retention);
-        if record.unplanned.is_some() {
-            (last.plan, record.plan) = (None, None);
-            // The host has run without it since the catalog first changed.
-            last.unplanned = last.unplanned.or(record.unplanned);
-        }
         ensure!(last == record, error);
         tracing::warn!("{error:#}");
         Ok(())
     }
 
-    /// The latest catalog that this host has had from the registry. If there has been none, that with which the cluster began.
+    /// The latest catalog that this host has had. It has no bytes if there has been none.
     pub fn catalog(&self) -> Result<StoredCatalog> {
         let Some(path) = [CATALOG, RESTORED].into_iter().map(|name| self.0.join(name)).find(|path| path.exists())
         else {
@@ -251,28 +255,19 @@ impl DataDir {
         })
     }
 
-    /// Whether the registry has ever sent this host a catalog, and its file is still there.
+    /// Whether this host has ever had a catalog, and its file is still there.
     pub fn has_catalog(&self) -> bool {
         self.0.join(CATALOG).exists()
     }
 
     /// It is durable before any node hears of it, or else the node is told that it [is unsaved](Catalog::is_unsaved).
     pub fn save_catalog(&self, stored: &StoredCatalog) -> Result<()> {
-        self.replace(CATALOG, &stored.to_file()[..], READABLE, File::sync_all)
-    }
-
-    /// What `up` has last saved of the registry's places, unless that is gone or damaged.
-    pub fn sightings<T: DeserializeOwned>(&self) -> Option<T> {
-        serde_json::from_slice(&fs::read(self.0.join(SIGHTINGS)).ok()?).ok()
-    }
-
-    pub fn save_sightings(&self, seen: &impl Serialize) -> Result<()> {
-        self.replace(SIGHTINGS, &serde_json::to_vec(seen)?[..], READABLE, File::sync_all)
+        self.replace(CATALOG, &stored.to_file()[..], File::sync_all)
     }
 
     /// Each `up` makes it anew, so it need not outlast a loss of power.
     pub fn save_packed(&self, packed: &PackedCatalog) -> Result<()> {
-        self.replace(PACKED, &packed.0[..], READABLE, |_| Ok(()))
+        self.replace(PACKED, &packed.0[..], |_| Ok(()))
     }
 
     /// The catalog that `up` has packed last, unless that is gone or damaged.
@@ -286,7 +281,7 @@ impl DataDir {
 
     /// It tells of processes, so it need not outlast a loss of power.
     pub fn save_listings<'a>(&self, listings: impl IntoIterator<Item = &'a Listing>) -> Result<()> {
-        self.replace(LISTINGS, Listing::to_json(listings).as_bytes(), READABLE, |_| Ok(()))
+        self.replace(LISTINGS, Listing::to_json(listings).as_bytes(), |_| Ok(()))
     }
 
     /// Where a backup is between `restore` and `up`.
@@ -295,7 +290,7 @@ impl DataDir {
     }
 
     pub fn save_backup(&self, backup: File) -> Result<()> {
-        self.replace(RESTORING, RESTORING_MARK.chain(backup), PRIVATE, File::sync_all)
+        self.replace(RESTORING, RESTORING_MARK.chain(backup), File::sync_all)
     }
 
     /// The backup that `restore` has left, past its mark. Nothing is ever restored over what a node has stored.
@@ -343,10 +338,8 @@ impl DataDir {
         Ok(has_started || nodes.exists() && has_stored().with_context(|| format!("cannot read {}", nodes.display()))?)
     }
 
-    /// Replaces the backup with the catalog of the logs that have been made from it. It must be gone for good before a node
-    /// starts, or a later `up` would go back to it.
-    pub fn finish_restoring(&self, first: &StoredCatalog) -> Result<()> {
-        self.replace(RESTORED, &postcard::to_stdvec(first)?[..], READABLE, File::sync_all)?;
+    /// Removes the backup. It must be gone for good before a node starts, or a later `up` would go back to it.
+    pub fn finish_restoring(&self) -> Result<()> {
         let (nodes, backup) = (self.0.join(NODES), self.backup_file());
         let finish = || {
             fs::create_dir_all(&nodes)?;
@@ -366,21 +359,36 @@ impl DataDir {
         let mut random = [0; NEW_SECRET_BYTES];
         getrandom::fill(&mut random).map_err(anyhow::Error::msg).context("cannot make a secret")?;
         let text = random.map(|byte| format!("{byte:02x}")).concat() + "\n";
-        self.replace(SECRET, text.as_bytes(), PRIVATE, File::sync_all)
+        self.replace(SECRET, text.as_bytes(), File::sync_all)
     }
 
     /// Only the holder of the lock writes, so a draft has a fixed name, and a crash leaves no more than that one.
-    fn replace(&self, name: &str, mut contents: impl Read, mode: u32, sync: fn(&File) -> io::Result<()>) -> Result<()> {
+    fn replace(&self, name: &str, mut contents: impl Read, sync: fn(&File) -> io::Result<()>) -> Result<()> {
         let path = self.0.join(name);
-        let draft = self.0.join(format!(".{name}.draft"));
+        let draft = self.0.join(draft_of(name));
         let mut write = || {
-            let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+            let mut file = File::create(&draft)?;
             io::copy(&mut contents, &mut file)?;
             sync(&file)?;
             fs::rename(&draft, &path)?;
             sync(&File::open(&self.0)?)
         };
         write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn draft_of(name: &str) -> String {
+    format!(".{name}.draft")
+}
+
+/// Tries until it succeeds, or the processes of an `up` that was just killed must have ended.
+pub fn retry_briefly<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < PREDECESSOR_EXIT_TIMEOUT => thread::sleep(RETRY_INTERVAL),
+            outcome => return outcome,
+        }
     }
 }
 

@@ -69,6 +69,13 @@ impl Permit<'_> {
         self.files().is_ok_and(|files| files.iter().any(|file| file.ends_with(name_for(file))))
     }
 
+    /// Durably, with any copy or draft.
+    pub fn withdraw(&self) -> Result<()> {
+        let remove = |file: &PathBuf| fs::remove_file(file).and_then(|()| File::open(&self.0.0)?.sync_all());
+        let removed = self.files().and_then(|files| files.iter().try_for_each(remove));
+        removed.with_context(|| format!("cannot remove the permit to found a cluster from {}", self.0.0.display()))
+    }
+
     fn files(&self) -> io::Result<Vec<PathBuf>> {
         let mut entries = fs::read_dir(&self.0.0)?.collect::<io::Result<Vec<_>>>()?;
         entries.retain(|entry| entry.file_name().as_encoded_bytes().starts_with(PERMIT.as_bytes()));

@@ -59,7 +59,7 @@ impl Label {
         let write = || -> Result<()> {
             // In this order, as the record has a format before the catalog does.
             let (stored, record) = (data.catalog()?, data.started()?);
-            ensure!(stored.tag.version > 0 || catalog.version == 0, "the host's catalog is gone");
+            ensure!(!stored.bytes.is_empty(), "the host's catalog is gone");
             let (label, mut bytes) =
                 (Label { node: node.to_owned(), cluster: catalog.cluster, record, catalog: stored }, Vec::new());
             record::put(&mut bytes, &serde_json::to_vec(&label)?);
@@ -74,8 +74,8 @@ impl Label {
         write().context("cannot renew the label of its folder").unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }
 
-    /// Refuses a folder that has been found under the name `node` at a `host`, and was not written there. Until a cluster is
-    /// changed, a host may take another name, and keep its log servers.
+    /// Refuses a folder that has been found under the name `node` at a `host`, and was not written there. Until a cluster on one host is
+    /// changed, that may take another name, and keep its log servers.
     pub fn check_place(&self, data: &DataDir, node: &str, host: &str, catalog: &Catalog) -> Result<()> {
         let is_renamed = || {
             let keeps = |layout: &Layout| layout.nodes.values().any(|it| it.name == node && it.host == host);

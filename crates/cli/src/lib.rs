@@ -15,6 +15,7 @@ mod listing;
 mod logging;
 mod node;
 mod plan;
+mod private;
 mod remote;
 mod restore;
 mod saver;
@@ -75,6 +76,10 @@ enum Command {
 impl Cli {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
+        // The files of `eval` are its output, and no part of a cluster.
+        if !matches!(self.command, Command::Eval(_)) {
+            private::make_new_files_private();
+        }
         if self.command.only_prints() { unless_unread(self.command.run()) } else { self.command.run() }
     }
 }

@@ -32,7 +32,7 @@ use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_sign
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Allocator, data_dir::DataDir, gateway::GatewayFlags, label::Label, logging::Logging, saver::Saver,
+    Allocator, data_dir::DataDir, gateway::GatewayFlags, init::Permit, label::Label, logging::Logging, saver::Saver,
     shared_catalog::SharedCatalog,
 };
 
@@ -84,9 +84,9 @@ impl Settings {
         HostReport { build: self.build(), ends_holds: self.max_format >= Some(FORMAT), ..HostReport::default() }
     }
 
-    fn for_logs(&self) -> cutwater_log::Settings {
+    fn for_logs(&self, may_found: bool) -> cutwater_log::Settings {
         let retention = self.retention.unwrap_or(cutwater_log::Settings::default().retention);
-        cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after }
+        cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after, may_found }
     }
 }
 
@@ -168,10 +168,12 @@ impl RunNode {
         });
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
-            NodeKind::Log { .. } => match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs()) {
-                Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
-                server => Box::new(server?),
-            },
+            NodeKind::Log { .. } => {
+                match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs(Permit(&data).is_granted())) {
+                    Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
+                    server => Box::new(server?),
+                }
+            }
             NodeKind::Program { program, .. } => {
                 discard_other_rules(&*process.disk(), catalog.rules_digest(program))?;
                 process.pin_among(programs_beside(layout, me));
@@ -185,7 +187,7 @@ impl RunNode {
                     secrets,
                     tls: flags.tls(),
                     identity_provider: flags.identity_provider(),
-                    retention: settings.for_logs().retention,
+                    retention: settings.for_logs(false).retention,
                     audit_file: flags.audit_file(),
                     dir: data.node_dir(&self.name),
                 };

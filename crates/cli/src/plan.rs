@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, io::Write, path::PathBuf, thread, time::Dur
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use cutwater_topology::{Catalog, Host, Layout, Machine, Network, NodeKind, Placement, Shard};
+use cutwater_topology::{Catalog, Host, Layout, Machine, Network, NodeKind, Placement, SLACK_ROUND_TRIPS, Shard};
 use rustix::process::{Resource, getrlimit};
 
 use crate::Listing;
@@ -86,36 +86,28 @@ impl PlacementFlags {
         };
         let least = if placement.hosts.len() == 1 { &by_flags } else { earlier };
         let is_gateway = |kind: &NodeKind| *kind == NodeKind::Gateway;
-        let log_servers =
-            *placement.log_servers.get_or_insert(count(earlier, |kind| matches!(kind, NodeKind::Log { .. })));
-        let shards = *placement.shards.get_or_insert(earlier.shards.max(least.shards) as usize);
-        let gateways = *placement.gateways.get_or_insert(count(earlier, is_gateway).max(count(least, is_gateway)));
-        let layout = Layout::plan(network, &placement)?;
-        if layout != by_flags {
-            tracing::info!(
-                "the cluster keeps its layout; a host with an empty folder needs --log-servers {log_servers} \
-                 --shards {shards} --gateways {gateways}"
-            );
-        }
-        Ok(layout)
+        placement.log_servers.get_or_insert(count(earlier, |kind| matches!(kind, NodeKind::Log { .. })));
+        placement.shards.get_or_insert(earlier.shards.max(least.shards) as usize);
+        placement.gateways.get_or_insert(count(earlier, is_gateway).max(count(least, is_gateway)));
+        Ok(Layout::plan(network, &placement)?)
     }
 
-    /// Refuses flags that a cluster which has been changed cannot follow: its layout is then in its catalog.
-    pub fn check_against(&self, first: &Catalog, layout: &Layout) -> Result<()> {
+    /// Refuses flags that a cluster cannot follow, as its layout is in its catalog. This host began with the `first`.
+    pub fn check_against(&self, first: &Layout, layout: &Layout) -> Result<()> {
         let host = self.this_host()?;
         let hosts = || Vec::from_iter(layout.hosts.iter().map(|member| &*member.host.name)).join(", ");
         let member = layout.hosts.iter().find(|member| member.host.name == host);
         let member = member.with_context(|| format!("{host} is none of the cluster's hosts, which are {}", hosts()))?;
-        ensure!(
-            member.port == self.port(),
-            "the cluster has been changed, and so keeps its ports: give --port {}",
-            member.port
-        );
+        ensure!(member.port == self.port(), "the cluster keeps its ports: give --port {}", member.port);
+        if !self.round_trip.is_zero() && self.round_trip * SLACK_ROUND_TRIPS != layout.slack {
+            let has = layout.slack / SLACK_ROUND_TRIPS;
+            tracing::warn!("the cluster keeps --round-trip {has:?}; for another, restore a backup into a new cluster");
+        }
         self.check_numbers(first, layout)
     }
 
     /// Refuses a number of nodes that the cluster neither began with nor has. After a `reshard`, it may have had any number of shards.
-    fn check_numbers(&self, first: &Catalog, layout: &Layout) -> Result<()> {
+    fn check_numbers(&self, first: &Layout, layout: &Layout) -> Result<()> {
         let numbers = |layout: &Layout| {
             let count = |wanted: fn(&NodeKind) -> bool| layout.nodes.values().filter(|it| wanted(&it.kind)).count();
             let (logs, gateways) =
@@ -126,16 +118,19 @@ impl PlacementFlags {
         let [log_servers, gateways, shards] =
             [self.log_servers, self.gateways, self.shards].map(|it| it.map(usize::from));
         let flags = [("replicas", replicas), ("log-servers", log_servers), ("gateways", gateways), ("shards", shards)];
-        for (((flag, given), began), has) in flags.into_iter().zip(numbers(&first.layout)).zip(numbers(layout)) {
+        for (((flag, given), began), has) in flags.into_iter().zip(numbers(first)).zip(numbers(layout)) {
             let Some(given) = given.filter(|given| ![began, has].contains(given)) else { continue };
             let way = if flag == "shards" { "run `cutwater reshard`" } else { "restore a backup into a new cluster" };
-            let refusal = format!(
-                "the cluster has been changed, and so keeps --{flag} {has}: give that; for {given}, then {way}"
-            );
+            let refusal = format!("the cluster keeps --{flag} {has}: give that; for {given}, then {way}");
             ensure!(flag == "shards" && layout.wanted_shards.is_some(), refusal);
             tracing::warn!("{refusal}");
         }
         Ok(())
+    }
+
+    /// Whether the cluster is to be on this machine alone, on its loopback address.
+    pub fn is_local(&self) -> bool {
+        self.hosts.is_empty()
     }
 
     /// The name of this machine among the hosts.

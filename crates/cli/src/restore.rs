@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use cutwater_log::{Backup, Summary};
-use cutwater_protocol::catalog::StoredCatalog;
+use cutwater_membership::Origin;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind};
 
@@ -43,7 +43,9 @@ impl Restore {
         let mut file = File::open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
         let summary = verify(&file).with_context(|| format!("{} cannot be restored", self.file.display()))?;
         file.rewind()?;
-        DataDir::make(&self.data)?.save_backup(file)?;
+        let data = DataDir::make(&self.data)?;
+        let _lock = data.lock()?;
+        data.save_backup(file)?;
         print_json(&summary)
     }
 }
@@ -53,16 +55,16 @@ pub fn verify(file: &File) -> Result<Summary> {
     Ok(Backup::open(BufReader::new(file))?.verify()?)
 }
 
-/// A folder counts as empty with a secret in it, as a mount point, or after a `restore` that was interrupted.
+/// A folder counts as empty with a secret in it, as a mount point, after an `up` that has only waited, or after a `restore` that
+/// was interrupted.
 fn is_no_data(entry: fs::DirEntry) -> bool {
-    ["secret", "lost+found", ".restoring.draft"].iter().any(|name| entry.file_name() == *name)
+    ["secret", "up.lock", "lost+found", ".restoring.draft"].iter().any(|name| entry.file_name() == *name)
         || entry.file_name().as_encoded_bytes().starts_with(PERMIT.as_bytes())
 }
 
 /// A backup in a data folder, of which `up` has yet to make the logs.
 pub struct Restoring {
-    /// `None` once it has been set aside.
-    backup: Option<Backup<BufReader<File>>>,
+    backup: Backup<BufReader<File>>,
     /// The new cluster's first.
     pub catalog: Arc<Catalog>,
 }
@@ -75,19 +77,17 @@ impl Restoring {
         let Backup { header, catalog, .. } = &backup;
         let checked = Network::check(&catalog.network().definition)?;
         let catalog = catalog.restore(&checked, placement.layout(&checked, None)?, header.id, header.at).into();
-        Ok(Some(Restoring { backup: Some(backup), catalog }))
-    }
-
-    /// Has the logs begin empty, as the cluster that began with this backup is running, and will fill them.
-    pub fn set_aside(&mut self) {
-        self.backup = None;
-    }
-
-    /// Makes the disks of this host's log servers, and removes the backup.
-    pub fn finish(self, data: &DataDir, host: &str) -> Result<()> {
+        // An `up` that was interrupted may have made some of the logs.
         data.remove_node_dirs()?;
-        let first = StoredCatalog::new(&self.catalog);
-        let Some(backup) = self.backup else { return data.finish_restoring(&first) };
+        Ok(Some(Restoring { backup, catalog }))
+    }
+
+    /// Makes the disks of this host's log servers, unless the cluster that began with this backup is running and will fill them.
+    /// Then removes the backup.
+    pub fn finish(self, data: &DataDir, host: &str, origin: Origin) -> Result<()> {
+        if origin == Origin::Cluster {
+            return data.finish_restoring();
+        }
         let mut servers = Vec::new();
         for node in self.catalog.layout.nodes.values().filter(|node| node.host == host) {
             if let NodeKind::Log { logs } = &node.kind {
@@ -97,8 +97,8 @@ impl Restoring {
         }
         let disks_of =
             |log| servers.iter().filter(|(logs, _)| logs.contains(&log)).map(|(_, disk)| disk.clone()).collect();
-        backup.restore(&self.catalog, disks_of).with_context(|| unusable(&data.backup_file()))?;
-        data.finish_restoring(&first)
+        self.backup.restore(&self.catalog, disks_of).with_context(|| unusable(&data.backup_file()))?;
+        data.finish_restoring()
     }
 }
 

@@ -16,7 +16,7 @@ use std::{
 
 use cutwater_runtime::record;
 use cutwater_topology::{Catalog, PackedCatalog};
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, fchmod, memfd_create};
 
 const REREAD_INTERVAL: Duration = Duration::from_millis(10);
 const DIGEST_BYTES: usize = 8;
@@ -27,7 +27,9 @@ pub struct SharedCatalog(File);
 impl SharedCatalog {
     /// An empty one, which this process's children inherit.
     pub fn new() -> io::Result<SharedCatalog> {
-        Ok(SharedCatalog(memfd_create("catalog", MemfdFlags::empty())?.into()))
+        let file = memfd_create("catalog", MemfdFlags::empty())?;
+        fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+        Ok(SharedCatalog(file.into()))
     }
 
     /// The number by which a child opens it.

@@ -2,16 +2,13 @@
 //!
 //! A [`Client`] sends requests to the logs' leaders, a [`CutFollower`] follows the cut log, a [`Reporter`] says how far its
 //! node has come, a [`Pinger`] finds out which gateways are healthy, and [`registry`] reads the rows of the registry's stream.
-//! A [`CatalogFollower`] is the one role of a host's supervisor.
 
-mod catalog_follower;
 mod client;
 pub mod cut_follower;
 mod pinger;
 pub mod registry;
 mod reporter;
 
-pub use catalog_follower::{CatalogFollower, HostLogs, PASSING_OVER};
 pub use client::Client;
 pub use cut_follower::{CutFollower, CutVector};
 pub use pinger::Pinger;

@@ -61,11 +61,18 @@ pub struct Settings {
     pub pace: Option<Duration>,
     /// For how long a host may be silent before its programs and evaluators move.
     pub move_after: Duration,
+    /// Whether it may found a cluster of blank servers. `up` lets it only while its host has a permit.
+    pub may_found: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { retention: Duration::from_secs(600), pace: None, move_after: Duration::from_secs(30) }
+        Settings {
+            retention: Duration::from_secs(600),
+            pace: None,
+            move_after: Duration::from_secs(30),
+            may_found: true,
+        }
     }
 }
 
@@ -120,7 +127,8 @@ impl LogServer {
         let (identity, is_trusted) = (Identity::recover(io)?, startup::is_trusted(&*io.disk())?);
         let (replicas, wal) = startup::recover(io, &catalog, me, is_trusted, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
-        let peers = Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted })?;
+        let peers =
+            Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted, may_found: settings.may_found })?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         let mut server = LogServer {
@@ -484,7 +492,11 @@ impl Role for LogServer {
             self.supervisors.name_cluster(io, self.peers.cluster());
             let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
             self.cutter.iter_mut().for_each(|cutter| cutter.set_registry_digest(digest));
-            self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, self.peers.moved(), ticked);
+            // Only the founder's word makes a cluster of blank servers.
+            let has_entries = self.replicas[registry].group.store().end().index > 0;
+            if self.peers.cluster().is_some() || has_entries || self.settings.may_found {
+                self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, ticked);
+            }
         }
         self.compact(io, ticked)?;
         if self.checkpoint(io.now())? {

@@ -2,16 +2,16 @@
 //!
 //! A supervisor tells each replica of the registry which catalog it [has](Follow). A replica sends a
 //! [`Reply::Catalog`](crate::log::Reply::Catalog) once it has applied a later one, and needs no majority for that, as whatever
-//! it has applied is committed. Only a leader sends one that is not later, after a linearizable read: the logs have then been
-//! restored. Each `Follow` gets at most one [`Notice`](crate::log::envelope::Notice).
+//! it has applied is committed. Version 0 is no entry: every host has stored it since the founding, and a replica sends its host's.
+//! Only a leader sends one that is not later, after a linearizable read, which shows the host that it has another history. Each
+//! `Follow` gets at most one [`Notice`](crate::log::envelope::Notice).
 //!
 //! A replica that has moved starts only once its new host has the catalog that says so, and the other two cannot recover from a
 //! restart without it. They may not have applied that catalog, though some supervisor has acted on it. So a replica that stays
 //! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on.
 //!
-//! No catalog goes from one cluster to another. With each `Follow`, a supervisor names the [`ClusterId`] of its
-//! catalog, or `None`, and only one of the replica's own cluster is asked for it. A replica tells such a supervisor its own id, ahead
-//! of any catalog.
+//! No catalog goes from one cluster to another. A supervisor names the [`ClusterId`] of its catalog, and only one of the replica's own
+//! cluster is asked for it. A replica tells each supervisor its own id, ahead of any catalog.
 
 use bytes::Bytes;
 use cutwater_runtime::{Build, Incarnation, NodeId};
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClusterId;
 
-/// Names a catalog without its contents. The default is that of version 0, which the registry does not have.
+/// Names a catalog without its contents. The default is that of a registry which has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogTag {
     /// Its version.
@@ -40,7 +40,7 @@ impl CatalogTag {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromSupervisor {
     /// It wants any other catalog than the one that it has.
-    Follow(Follow, Option<ClusterId>),
+    Follow(Follow),
     /// Its catalog, which was asked for.
     Catalog(StoredCatalog),
     /// Once a second, so that the cut log knows which hosts could start a node.
@@ -85,7 +85,7 @@ pub struct TakenPort {
 pub struct StoredCatalog {
     /// Which.
     pub tag: CatalogTag,
-    /// For [`Catalog::decode`]; none at version 0.
+    /// For [`Catalog::decode`]; none in a registry that is still at version 0.
     pub bytes: Bytes,
     /// At a host, the cluster whose registry it came from, if that is known.
     #[serde(skip)]
@@ -93,7 +93,7 @@ pub struct StoredCatalog {
 }
 
 impl StoredCatalog {
-    /// The stored form of a catalog of a version above 0.
+    /// The stored form of a catalog.
     pub fn new(catalog: &Catalog) -> StoredCatalog {
         let bytes = Bytes::from(catalog.encode());
         StoredCatalog { tag: CatalogTag::of(catalog.version, &bytes), bytes, cluster: None }
@@ -182,10 +182,12 @@ impl std::fmt::Display for BrokenQueries {
 }
 
 /// From a supervisor.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Follow {
     /// The number that the answer is to have.
     pub id: u64,
-    /// The catalog that it has.
-    pub has: CatalogTag,
+    /// The catalog that it has, or `None` if it wants any.
+    pub has: Option<CatalogTag>,
+    /// The cluster that its catalog is of, if that has an id.
+    pub cluster: Option<ClusterId>,
 }

@@ -133,6 +133,9 @@ pub trait Io {
     /// incarnations then close, after the events that have already come, and none opens again while this process lives.
     fn set_address(&mut self, node: NodeId, address: &Address);
 
+    /// Forgets where nodes are, so that any address can be set. It is for a supervisor, which may have dialed on a wrong word. Links stay.
+    fn forget_addresses(&mut self);
+
     /// Says in which format this node sends. Links with peers that do not speak it close, and none opens.
     fn set_format(&mut self, _format: u32) {}
 

@@ -21,6 +21,11 @@ impl ReconnectingLink {
         ReconnectingLink { peer, service, link: None, next_attempt: Instant::START }
     }
 
+    /// The node that it dials.
+    pub fn peer(&self) -> NodeId {
+        self.peer
+    }
+
     /// The link, unless it is known to have closed.
     pub fn link(&self) -> Option<Link> {
         self.link

@@ -17,6 +17,7 @@ use std::{
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Gateway;
 use cutwater_log::{LogServer, Settings};
+use cutwater_membership::Known;
 use cutwater_program::ProgramNode;
 use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{IS_CRAMPED, Io, NodeId, Secrets, mib, simulated::World};
@@ -100,13 +101,13 @@ impl Cluster {
         network.limits = limits();
         let network = Arc::new(network);
         let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));
-        let (spec, catalog) = (Rc::new(spec), Catalog::first(network.clone(), layout.clone()));
+        let (spec, first) = (Rc::new(spec), Known::new(Catalog::first(network.clone(), layout.clone())));
         let history = Rc::new(RefCell::new(History { revisions: Revisions::new(spec.clone()), ..History::default() }));
         let hosts = if spec.has_hosts { hosts::HOSTS.max(placement.hosts.len()) } else { HOSTS };
         let cluster = Cluster {
             started: RefCell::new(Layout::clone(&layout)),
             removed: RefCell::default(),
-            hosts: (0..hosts).map(|_| Rc::new(RefCell::new(Host::new(catalog.clone())))).collect(),
+            hosts: (0..hosts).map(|_| Rc::new(RefCell::new(Host::new(first.clone())))).collect(),
             retention,
             replies: Rc::default(),
             closing: Cell::new(false),

@@ -23,8 +23,11 @@ mod failures;
 #[cfg(test)]
 mod forks;
 #[cfg(test)]
+mod founding;
+#[cfg(test)]
 mod freshness;
 mod history;
+mod host_machine;
 mod hosts;
 mod impostors;
 mod machines;

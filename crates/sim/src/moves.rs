@@ -2,27 +2,24 @@
 //!
 //! Most take the place of a run's faults, so they too have its writers, its subscribers and its checkers.
 
-use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
-use cutwater_log::{LogServer, trust_disk};
+use cutwater_log::LogServer;
 use cutwater_protocol::{
     log::Transaction,
     watch::{Piece, PieceKind},
 };
 use cutwater_rows::Sign;
-use cutwater_runtime::{
-    Incarnation, NodeId,
-    simulated::{Image, World},
-};
+use cutwater_runtime::{Incarnation, NodeId, simulated::World};
 use cutwater_topology::{
     Cut, Epoch, HostChange, Node, NodeKind, Outcome, Placement, Publisher, SourceId, StageOptions,
 };
 use fastrand::Rng;
 
 use crate::{
-    cluster::{Cluster, RECORDER, alongside},
+    cluster::{Cluster, alongside},
     hosts::{host, index_of, joining, record, settle},
     nemesis::Nemesis,
     operator::Operator,
@@ -210,108 +207,6 @@ fn a_replica_waits_for_the_other_host_of_its_zone_rather_than_share_a_zone() {
         settle(cluster).await;
         assert_eq!(cluster.catalog().layout.node(leaving).zone, zone);
     });
-}
-
-/// The hosts would otherwise stop the replica that counts, and start one that the fence shuts out.
-#[test]
-fn a_move_that_the_registry_has_lost_is_put_back_into_its_catalog() {
-    // The newcomer's host does not know version 0, and one of the three leads the registry.
-    let stories = [(false, false, 0), (false, true, 0), (false, true, 1), (false, true, 2), (true, true, 0)];
-    for (has_catalog, is_revised, seat) in stories {
-        let cluster = &start(6, RandomNetwork { sources: 1, is_revised, ..RandomNetwork::default() }, 3);
-        fail_on_timeout(cluster, "the registry stays down");
-        let story = async {
-            let mut replicas = cluster.replicas(Publisher::Registry);
-            replicas.rotate_left(seat);
-            let (rng, [leaving, stayers @ ..]) = (&mut Rng::with_seed(0), replicas);
-            if has_catalog {
-                record(cluster, rng, &joining(4)).await;
-            }
-            cluster.sleep(LONG).await;
-            let disks = stayers.map(|stayer| (stayer, cluster.world().disk(stayer).image()));
-            if is_revised {
-                let add_view =
-                    |network: &mut RandomNetwork| network.views.push(View { from: vec![(0, 0)], public: true });
-                Operator { cluster, rng: rng.fork() }.apply(add_view).await;
-            }
-            record(cluster, rng, &joining(3)).await;
-            record(cluster, rng, &HostChange::Drain(cluster.node(leaving).host)).await;
-            settle(cluster).await;
-            cluster.sleep(LONG).await;
-
-            let newcomer = cluster.replicas(Publisher::Registry)[seat];
-            let moved = cluster.catalog().layout.node(leaving).address();
-            cluster.history().restores += 1;
-            cluster.world().kill(RECORDER);
-            for (server, disk) in disks.into_iter().chain([(newcomer, Image::new())]) {
-                cluster.world().kill(server);
-                cluster.world().disk(server).restore(disk);
-            }
-            cluster.replicas(Publisher::Registry).into_iter().for_each(|server| cluster.start(server));
-            let gone_back = || cluster.catalogs().iter().position(|it| it.layout.node(leaving).address() != moved);
-            assert_eq!(cluster.wait(cluster.now() + LONG, gone_back).await, None, "a host has undone the move");
-            assert!(cluster.catalogs().iter().all(|it| it.present().number == 1), "a host has kept the revision");
-            write(cluster, Sign::Insert).await;
-        };
-        cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
-    }
-}
-
-/// Applies a revision and replaces all the first hosts. The registry's disks are then lost and one is trusted, or else they are put back
-/// from copies of version 0. Says whether a query is answered after that.
-fn is_served_without_first_hosts(is_trusted: bool) -> bool {
-    let spec = RandomNetwork { sources: 1, is_revised: true, has_hosts: true, ..RandomNetwork::default() };
-    let placement = Placement { hosts: (0..3).map(host).collect(), log_servers: Some(6), ..Placement::default() };
-    let cluster = &Cluster::new(World::new(6), spec, &placement, 5 * SECOND);
-    fail_on_timeout(cluster, "the story does not end");
-    let is_served = Cell::new(false);
-    let story = async {
-        let rng = &mut Rng::with_seed(0);
-        write(cluster, Sign::Insert).await;
-        let copies = cluster.replicas(Publisher::Registry).map(|server| cluster.world().disk(server).image());
-        let add_view = |network: &mut RandomNetwork| network.views.push(View { from: vec![(0, 0)], public: true });
-        Operator { cluster, rng: rng.fork() }.apply(add_view).await;
-        for index in 0..3 {
-            record(cluster, rng, &joining(index + 3)).await;
-            record(cluster, rng, &HostChange::Drain(host(index).name)).await;
-            settle(cluster).await;
-        }
-        cluster.sleep(LONG).await;
-
-        cluster.history().restores += 1;
-        (0..3).map(supervisor_of).chain([RECORDER]).for_each(|machine| cluster.world().kill(machine));
-        let (servers, last) = (cluster.replicas(Publisher::Registry), cluster.catalog().version);
-        for (server, copy) in servers.into_iter().zip(copies) {
-            cluster.world().kill(server);
-            cluster.world().disk(server).restore(if is_trusted { Image::new() } else { copy });
-        }
-        if is_trusted {
-            trust_disk(cluster.world().disk(servers[0])).unwrap();
-        }
-        servers.into_iter().for_each(|server| cluster.start(server));
-        cluster.sleep(2 * LONG).await;
-        if cluster.catalog().version != last {
-            let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
-            let network = cluster.catalog().network().clone();
-            ask(cluster, Request::register(&network, "ada".into(), "q".into(), text).unwrap()).await;
-            let request = watch("ada", WatchStart::Snapshot { at_least: Vec::new() });
-            first_piece(&Exchange::at(cluster, cluster.gateways()[0], request)).await;
-            is_served.set(true);
-        }
-    };
-    cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
-    is_served.get()
-}
-
-#[test]
-fn evaluators_start_where_a_registry_that_was_lost_has_resumed_its_catalog() {
-    assert!(is_served_without_first_hosts(true));
-}
-
-#[test]
-#[should_panic(expected = "bug 148")]
-fn known_issue_a_registry_that_is_put_back_to_version_0_needs_no_first_host() {
-    assert!(is_served_without_first_hosts(false), "bug 148: the registry stays without a catalog");
 }
 
 /// Drains the host of the registry's first replica, and returns the three as it moves. All other hosts' supervisors are then down.

@@ -1,6 +1,6 @@
 //! The hosts' supervisors, in runs whose catalog changes: each follows the catalog, and starts, stops and tells its host's nodes.
 //!
-//! The following is the real protocol. A host keeps its catalog through every fault, as `up` syncs it before any node hears
+//! Each runs the real [role](cutwater_membership::Host). A host keeps its catalog through every fault, as `up` syncs it before any node hears
 //! of it. Each node hears at a time of its own, or when it next starts, so that no order among them can be relied on.
 
 use std::{
@@ -13,23 +13,21 @@ use std::{
 
 use cutwater_examiner::Examiner;
 use cutwater_log::LogServer;
-use cutwater_log_client::CatalogFollower;
+use cutwater_membership::{Known, State, places_of};
 use cutwater_program::ProgramNode;
-use cutwater_protocol::{
-    ClusterId,
-    catalog::{CatalogTag, HostReport, StoredCatalog},
-};
+use cutwater_protocol::catalog::HostReport;
 use cutwater_query::QueryEvaluator;
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
+use cutwater_runtime::{AddressBook, Io, NodeId, simulated::World};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, Reconfigure};
 use fastrand::Rng;
 
 use crate::{
     cluster::{Cluster, RECORDER, alongside},
     cut_recorder::CutRecorder,
+    host_machine::{Hooks, HostFolder, HostMachine},
     hosts,
     scenario::random_duration,
-    transport::{Replies, SimulatedGateway},
+    transport::SimulatedGateway,
 };
 
 /// Among how many supervisors the nodes of a layout with one host are shared out.
@@ -41,15 +39,13 @@ const MAX_ABSENCE: Duration = Duration::from_secs(20);
 /// How often the operator looks for hosts that cannot find the registry.
 const REJOIN_INTERVAL: Duration = Duration::from_secs(5);
 
-/// What a host's data folder holds.
+/// One host, as the operator and its nodes see it.
 pub(crate) struct Host {
     /// That by which its nodes start.
     pub(crate) catalog: Arc<Catalog>,
-    tag: CatalogTag,
-    /// That of the registry which sent it.
-    cluster: Option<ClusterId>,
-    /// A later one, which has yet to be acted on.
-    news: Option<(Arc<Catalog>, StoredCatalog)>,
+    pub(crate) folder: Rc<RefCell<HostFolder>>,
+    /// Where a gateway has said that the registry is, for its next start.
+    told: Option<AddressBook>,
     /// Whether it is gone for good.
     pub(crate) is_lost: bool,
     /// Whether its nodes are told that each new catalog is unsaved.
@@ -59,47 +55,15 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub(crate) fn new(first: Arc<Catalog>) -> Host {
-        Host {
-            catalog: first,
-            tag: CatalogTag::default(),
-            cluster: None,
-            news: None,
-            is_lost: false,
-            is_full: false,
-            free_bytes: None,
-        }
+    pub(crate) fn new(first: Known) -> Host {
+        let (catalog, folder) = (first.catalog.clone(), HostFolder::new(first.into()));
+        Host { catalog, folder, told: None, is_lost: false, is_full: false, free_bytes: None }
     }
 
     /// Tells a process that starts where the nodes are, and gives it its catalog.
     pub(crate) fn start(&self, io: &mut dyn Io) -> Arc<Catalog> {
         self.catalog.layout.iter().for_each(|(id, node)| io.set_address(id, &node.address()));
         self.catalog.clone()
-    }
-}
-
-struct Supervisor {
-    /// That of its host, if the layout has it or may come to.
-    name: Option<String>,
-    follower: CatalogFollower,
-    host: Rc<RefCell<Host>>,
-    replies: Rc<RefCell<Replies>>,
-}
-
-impl Role for Supervisor {
-    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        self.follower.handle(io, link, event)
-    }
-
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        if let Some((catalog, stored)) = self.follower.take_news() {
-            self.host.borrow_mut().news = Some((catalog, stored));
-            self.replies.borrow_mut().has_new = true;
-        }
-        let deadline = self.follower.poll(io)?;
-        let (is_disk_failing, free_bytes) = (self.host.borrow().catalog.is_unsaved, self.host.borrow().free_bytes);
-        let report = HostReport { build: io.build(), is_disk_failing, free_bytes, ..HostReport::default() };
-        Ok(self.name.as_ref().map_or(deadline, |name| deadline.min(self.follower.heartbeat(io, name, 0, &report))))
     }
 }
 
@@ -110,14 +74,24 @@ pub(crate) fn supervisor_of(host: usize) -> NodeId {
 /// Runs the supervisors, for good.
 pub(crate) async fn supervise(cluster: &Cluster, rng: Rng) {
     for (index, host) in cluster.hosts.iter().enumerate() {
-        let (first, host, replies) = (host.borrow().catalog.clone(), host.clone(), cluster.replies.clone());
-        let name = cluster.spec.has_hosts.then(|| hosts::host(index).name);
-        let has_joined = name.as_ref().is_some_and(|name| cluster.layout.host_index(name).is_none());
+        let (host, replies, has_hosts) = (host.clone(), cluster.replies.clone(), cluster.spec.has_hosts);
+        let name = if has_hosts { hosts::host(index).name } else { cluster.layout.hosts[0].host.name.clone() };
         cluster.world().add_at(supervisor_of(index), &format!("supervisor-{index}"), move |io| {
-            let follower =
-                CatalogFollower::new(first.clone(), host.borrow().start(io), host.borrow().tag, host.borrow().cluster);
-            let follower = if has_joined { follower.without_first() } else { follower };
-            Ok(Supervisor { name: name.clone(), follower, host: host.clone(), replies: replies.clone() })
+            let told = host.borrow_mut().told.take();
+            let folder = host.borrow().folder.clone();
+            let (host, replies, build) = (host.clone(), replies.clone(), io.build());
+            // Several supervisors share the name of a lone host, and none speaks for it.
+            let report = move || {
+                let (is_disk_failing, free_bytes) = (host.borrow().catalog.is_unsaved, host.borrow().free_bytes);
+                has_hosts.then(|| HostReport {
+                    build: build.clone(),
+                    is_disk_failing,
+                    free_bytes,
+                    ..Default::default()
+                })
+            };
+            let on_news = Box::new(move || replies.borrow_mut().has_new = true);
+            Ok(HostMachine::new(io, &name, &folder, told, Hooks { on_news, report: Box::new(report) }))
         });
     }
     alongside(act_on_catalogs(cluster, rng), rejoin_stranded_hosts(cluster)).await;
@@ -127,12 +101,12 @@ async fn act_on_catalogs(cluster: &Cluster, mut rng: Rng) {
     // When each node is to start, or to hear of its host's catalog.
     let mut due = BTreeMap::new();
     loop {
-        let news =
-            || (0..cluster.hosts.len()).find_map(|host| Some((host, cluster.hosts[host].borrow_mut().news.take()?)));
+        let news_of = |host: usize| Some((host, cluster.hosts[host].borrow().folder.borrow_mut().news.take()?.0));
+        let news = || (0..cluster.hosts.len()).find_map(news_of);
         let next = due.values().copied().min().unwrap_or(Duration::MAX);
-        if let Some((host, (catalog, stored))) = cluster.wait(next, news).await {
+        if let Some((host, known)) = cluster.wait(next, news).await {
             let longest = if rng.u8(..4) == 0 { MAX_DELAY } else { MAX_DELAY / 100 };
-            for node in take_catalog(cluster, host, catalog, stored) {
+            for node in take_catalog(cluster, host, known) {
                 due.entry((node, host)).or_insert(cluster.now() + random_duration(&mut rng, longest));
             }
         }
@@ -145,31 +119,21 @@ async fn act_on_catalogs(cluster: &Cluster, mut rng: Rng) {
 }
 
 /// Has a host go by a new catalog, and stops the nodes that it lacks. Gives those that it concerns.
-fn take_catalog(cluster: &Cluster, host: usize, mut catalog: Arc<Catalog>, stored: StoredCatalog) -> BTreeSet<NodeId> {
-    let (tag, is_full) = (stored.tag, cluster.hosts[host].borrow().is_full);
-    let free_bytes = cluster.hosts[host].borrow().free_bytes;
+fn take_catalog(cluster: &Cluster, host: usize, known: Known) -> BTreeSet<NodeId> {
+    let (folder, mut catalog) = (cluster.hosts[host].borrow().folder.clone(), known.catalog.clone());
+    let had = std::mem::replace(&mut folder.borrow_mut().state, known.into()).known().map(|had| had.catalog.version);
+    if had == Some(catalog.version) {
+        return BTreeSet::new();
+    }
+    let is_full = cluster.hosts[host].borrow().is_full;
     if is_full {
         Arc::make_mut(&mut catalog).is_unsaved = true;
     }
-    tracing::info!(
-        "{:?} host {host} has catalog {}, at revision {}",
-        cluster.now(),
-        tag.version,
-        catalog.present().number
-    );
-    let earlier = cluster.hosts[host]
-        .replace(Host {
-            catalog: catalog.clone(),
-            tag,
-            cluster: stored.cluster,
-            news: None,
-            is_lost: false,
-            is_full,
-            free_bytes,
-        })
-        .catalog;
-    let continues = catalog.continues(&earlier);
-    assert!(continues || cluster.history().restores > 0, "catalog {} follows {}", catalog.version, earlier.version);
+    let (version, revision) = (catalog.version, catalog.present().number);
+    tracing::info!("{:?} host {host} has catalog {version}, at revision {revision}", cluster.now());
+    let earlier = std::mem::replace(&mut cluster.hosts[host].borrow_mut().catalog, catalog.clone());
+    let continues = had.is_some();
+    assert!(!continues || catalog.continues(&earlier), "catalog {version} follows {}", earlier.version);
     let epoch = cluster.history().epoch;
     cluster.history().revisions.note(&catalog, epoch);
     if !cluster.world().is_down(RECORDER) {
@@ -187,7 +151,8 @@ fn take_catalog(cluster: &Cluster, host: usize, mut catalog: Arc<Catalog>, store
 /// Says whether that is done, which it is not for a node that is paused.
 fn start_or_tell(cluster: &Cluster, host: usize, id: NodeId) -> bool {
     let (catalog, is_lost) = (cluster.hosts[host].borrow().catalog.clone(), cluster.hosts[host].borrow().is_lost);
-    let is_here = |node: &&Node| cluster.host_of(id, &node.host) == host && !is_lost;
+    let is_empty = cluster.hosts[host].borrow().folder.borrow().state.known().is_none();
+    let is_here = |node: &&Node| cluster.host_of(id, &node.host) == host && !is_lost && !is_empty;
     let Some(described) = catalog.layout.nodes.get(&id).filter(is_here) else { return true };
     let node = World::machine(id, described.incarnation);
     if !cluster.nodes().contains(&node) {
@@ -215,23 +180,28 @@ fn tell<R: Reconfigure + 'static>(world: &mut World, node: NodeId, catalog: &Arc
     }
 }
 
-/// Starts an empty machine under the name of a host that is down.
+/// Starts an empty machine under the name of a host that is down: by its own command if it is one of the first, or else with `--join`.
 pub(crate) async fn replace_host(cluster: &Cluster, host: usize) {
-    cluster.machines_on(host).into_iter().for_each(|machine| cluster.world().disk(machine).wipe());
-    join(cluster, host).await;
-    cluster.machines_on(host).into_iter().for_each(|machine| cluster.start(machine));
+    let (supervisor, folder) = (supervisor_of(host), cluster.hosts[host].borrow().folder.clone());
+    for machine in cluster.machines_on(host).into_iter().filter(|&machine| machine != supervisor) {
+        cluster.remove_node(machine);
+        cluster.world().disk(machine).wipe();
+    }
+    folder.borrow_mut().news = None;
+    folder.borrow_mut().state = match cluster.layout.host_index(&hosts::host(host).name) {
+        Some(_) => State::Empty(Catalog::first(cluster.network.clone(), cluster.layout.clone())),
+        None => State::Joining(cluster.catalog()),
+    };
+    cluster.start(supervisor);
+    while folder.borrow().state.known().is_none() {
+        cluster.sleep(MAX_DELAY / 10).await;
+    }
+    // Its nodes start within that time.
+    cluster.sleep(MAX_DELAY).await;
 }
 
-/// Gives a host whose supervisor is down the latest catalog, as `up --join` has it from a gateway.
-async fn join(cluster: &Cluster, host: usize) {
-    let (latest, host) = (cluster.catalog(), &cluster.hosts[host]);
-    let is_news = latest.version > host.borrow().catalog.version;
-    host.borrow_mut().news = is_news.then(|| (latest.clone(), StoredCatalog::new(&latest)));
-    cluster.replies.borrow_mut().has_new = true;
-    cluster.wait(Duration::MAX, || host.borrow().news.is_none().then_some(())).await;
-}
-
-/// A host that has missed the moves of all the registry's replicas is started again with `--join`, as the operator must.
+/// Nobody calls a host that is drained, or has yet to join. If it has missed the moves of all the registry's replicas, it is started
+/// again with `--join`, as the operator must.
 async fn rejoin_stranded_hosts(cluster: &Cluster) {
     if !cluster.spec.has_hosts {
         return;
@@ -241,9 +211,11 @@ async fn rejoin_stranded_hosts(cluster: &Cluster) {
         for (index, host) in cluster.hosts.iter().enumerate() {
             let (latest, own) = (cluster.catalog(), host.borrow().catalog.clone());
             let has_moved = |&id: &NodeId| own.layout.node(id).incarnation != latest.layout.node(id).incarnation;
-            if latest.layout.copies(Publisher::Registry).iter().all(has_moved) && !host.borrow().is_lost {
+            let member = latest.layout.host_index(&hosts::host(index).name).map(|at| &latest.layout.hosts[at]);
+            let is_uncalled = member.is_none_or(|member| latest.layout.is_drained(member)) && !host.borrow().is_lost;
+            if is_uncalled && latest.layout.copies(Publisher::Registry).iter().all(has_moved) {
                 cluster.world().kill(supervisor_of(index));
-                join(cluster, index).await;
+                host.borrow_mut().told = Some(places_of(&latest.layout));
                 cluster.start(supervisor_of(index));
             }
         }

@@ -38,7 +38,7 @@ pub use layout::{Family, Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
 pub use packed::PackedCatalog;
-pub use placement::{Host, Machine, Placement, PlacementError};
+pub use placement::{Host, Machine, Placement, PlacementError, SLACK_ROUND_TRIPS};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};
 pub use relation_table::{Declaration, RelationTable, TableDigest};
 pub use size::ByteSize;

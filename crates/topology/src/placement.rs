@@ -50,7 +50,7 @@ pub(crate) const EVALUATOR_WEIGHT: usize = 200;
 /// The most that a colocated group of programs may weigh. Larger ones would save few more packets, and load the hosts unevenly.
 const MAX_GROUP_WEIGHT: usize = 32;
 /// A node is waited for this many round trips longer: an election takes two, and so does the first message on a new link.
-const SLACK_ROUND_TRIPS: u32 = 3;
+pub const SLACK_ROUND_TRIPS: u32 = 3;
 
 /// The choices that decide a [`Layout`].
 #[derive(Clone, Debug, PartialEq, Eq)]

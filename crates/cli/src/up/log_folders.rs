@@ -6,11 +6,12 @@
 use std::{collections::BTreeSet, fs, io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use cutwater_membership::Known;
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind, Publisher};
 
-use super::{following::Known, preflight};
+use super::{folder, preflight};
 use crate::{data_dir::DataDir, label::Label, plan::PlacementFlags};
 
 /// The folders, in one data folder, in which a log server has run.
@@ -45,7 +46,7 @@ impl<'a> LogFolders<'a> {
     pub fn recover_files(&self, host: &str, network: Option<&Network>, placement: &PlacementFlags) -> Result<()> {
         let (data, record) = (self.data, self.data.record()?);
         let Some((name, latest)) = self.labels().max_by_key(|(_, label)| label.catalog.tag.version) else {
-            let is_in_doubt = record.is_none() && !self.folders.is_empty() && data.catalog()?.tag.version == 0;
+            let is_in_doubt = record.is_none() && !self.folders.is_empty() && data.catalog()?.bytes.is_empty();
             return network.filter(|_| is_in_doubt).map_or(Ok(()), |it| self.recover_unlabelled(host, it, placement));
         };
         let is_of_this_record = record.as_ref().is_none_or(|record| {
@@ -54,7 +55,9 @@ impl<'a> LogFolders<'a> {
         if record.is_none() {
             let is_renamed = |network| {
                 let layout = placement.layout(network, Some(&latest.record.layout));
-                layout.is_ok_and(|layout| preflight::logs_stay(&latest.record, &layout, host, data).is_ok())
+                layout.is_ok_and(|layout| {
+                    preflight::logs_stay((&latest.record.layout, &latest.record.host), (&layout, host), data).is_ok()
+                })
             };
             let is_own =
                 latest.record.host == host || latest.catalog.tag.version == 0 && network.is_some_and(is_renamed);
@@ -62,7 +65,7 @@ impl<'a> LogFolders<'a> {
             tracing::warn!("{} lacks its cluster.json, which is taken from the folder of {name}", data.0.display());
             data.save_record(&latest.record)?;
         }
-        if is_of_this_record && !data.has_catalog() && latest.catalog.tag.version > data.catalog()?.tag.version {
+        if is_of_this_record && !data.has_catalog() && !latest.catalog.bytes.is_empty() {
             tracing::warn!("{} lacks its catalog, which is taken from the folder of {name}", data.0.display());
             data.raise_format(latest.record.format)?;
             data.save_catalog(&latest.catalog)?;
@@ -70,15 +73,32 @@ impl<'a> LogFolders<'a> {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.folders.is_empty()
+    }
+
+    /// Refuses to start by a folder's own catalog if the logs are another's, or are all gone with no host to refill them.
+    pub fn suffice_for(&self, Known { catalog, stored }: &Known, host: &str) -> Result<()> {
+        ensure!(
+            !self.is_empty() || stored.cluster.is_none() || catalog.layout.hosts.len() > 1,
+            "the cluster of {} has lost all its logs. Put the log servers' folders back into `nodes` there, or `cutwater restore` a \
+             backup into an empty folder. For an empty cluster, choose another --data",
+            self.data.0.display()
+        );
+        self.belong_to(catalog, host)
+    }
+
     /// Refuses the folders unless they are this host's, in the cluster that it is about to start.
-    pub fn belong_to(&self, Known { first, catalog, .. }: &Known, host: &str) -> Result<()> {
+    pub fn belong_to(&self, catalog: &Catalog, host: &str) -> Result<()> {
         for (name, label) in self.labels() {
             label.check_place(self.data, name, host, catalog)?;
-            // Until a cluster is changed, its digest follows the flags and the build.
+            // The digest of version 0 follows the flags on one host, and before 0.6.0 a replaced host guessed it.
             let is_planned_alike = || {
-                let recorded = preflight::check_recorded(&label.record, self.data);
-                recorded.is_ok_and(|network| first.present().is_like(&network))
-                    && preflight::logs_stay(&label.record, &first.layout, host, self.data).is_ok()
+                let (record, next) = (&label.record, (&*catalog.layout, host));
+                folder::recorded_network(record, self.data)
+                    .is_ok_and(|it| catalog.has_had(&it) || catalog.present().is_like(&it))
+                    && (catalog.version > 0
+                        || preflight::logs_stay((&record.layout, &record.host), next, self.data).is_ok())
             };
             let is_unchanged = label.catalog.tag.version == 0 && !catalog.is_restored();
             ensure!(
@@ -113,7 +133,8 @@ impl<'a> LogFolders<'a> {
         self.folders.iter().filter_map(|folder| Some((&*folder.name, folder.label.as_ref()?)))
     }
 
-    /// With no label, only the registry knows which source has which id. If it has no catalog, the cluster was never changed.
+    /// With no label, only the registry knows which source has which id. If it has no catalog, the cluster was never changed,
+    /// and the flags give version 0.
     fn recover_unlabelled(&self, host: &str, network: &Network, placement: &PlacementFlags) -> Result<()> {
         let stored = self.read_registries(cutwater_log::registry_catalog)?;
         ensure!(
@@ -133,7 +154,7 @@ impl<'a> LogFolders<'a> {
              their cluster, and each host its own folder",
             self.data.0.display()
         );
-        stored.map_or(Ok(()), |stored| self.data.save_catalog(&stored))
+        self.data.save_catalog(&stored.unwrap_or_else(|| StoredCatalog::new(&catalog)))
     }
 }
 

@@ -1,36 +1,44 @@
 //! `cutwater up`: runs this host's nodes until it is told to stop.
 //!
-//! Whatever can be refused is refused in `preflight` and `network_file`, before any node starts or the record changes. Then `supervisor`
-//! keeps a process running for each node, `following` brings it each new catalog, and `readiness` tells the operator when the cluster can be used.
+//! `folder` or `joining` says in which [`State`] the host starts, and `environment` runs its role from there. No node starts, and nothing is
+//! recorded, until that has a catalog and `preflight` and `network_file` have refused whatever can be refused. Then `supervisor` keeps
+//! a process running for each node, and `readiness` tells the operator when the cluster can be used.
 
-mod calls;
-mod following;
+mod environment;
+mod folder;
 mod joining;
 mod log_folders;
 mod network_file;
 mod preflight;
 mod readiness;
-mod sightings;
+mod supervised;
 mod supervisor;
 mod upgrade;
+mod wakeups;
 
 use std::{
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
-use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::Secrets;
-use cutwater_topology::{Catalog, Definition, Layout, Network, Node, NodeKind};
+use cutwater_membership::{Known, Origin, State};
+use cutwater_runtime::{AddressBook, Secrets};
+use cutwater_topology::{Catalog, Definition, Layout, Network, Node};
 use reqwest::Url;
 
-use self::{following::Known, joining::Newcomer, log_folders::LogFolders, supervisor::Supervisor};
+use self::{
+    joining::Newcomer,
+    log_folders::LogFolders,
+    supervisor::Supervisor,
+    wakeups::{Interrupted, Wakeups},
+};
 use crate::{
-    data_dir::{ClusterRecord, DataDir, Plan, read_optional_secret, read_secret},
+    data_dir::{ClusterRecord, DataDir, read_optional_secret, read_secret},
+    init::Permit,
     node::{NodeConfig, Settings},
     plan::PlacementFlags,
     remote::read_certificate,
@@ -38,12 +46,10 @@ use crate::{
     shared_catalog::SharedCatalog,
 };
 
-/// For how long the other hosts are asked for their catalog, before a network that this one has never had is refused.
-const ASKING_TIME: Duration = Duration::from_secs(3);
-/// For how long they are asked, if this host has lost its catalog and cannot start without. They may be starting too.
-const FETCHING_TIME: Duration = Duration::from_secs(20);
-
 /// Run a network's cluster, or this machine's part of it, in the foreground
+///
+/// Without --hosts, an empty folder founds a cluster on this machine. With --hosts it joins the cluster that runs there, or waits:
+/// see `cutwater init`.
 #[derive(clap::Args)]
 pub struct Up {
     /// The network file
@@ -73,212 +79,182 @@ pub struct Up {
     placement: PlacementFlags,
 }
 
+/// What a host has found before its role starts.
+struct Found {
+    state: State,
+    /// Where the registry is, if a gateway has said so.
+    told: Option<AddressBook>,
+    /// The cluster's, if this host has joined.
+    retention: Option<Duration>,
+    /// Whether the folder's catalog has just been [laid out anew](Up::replan).
+    is_replanned: bool,
+}
+
+impl From<State> for Found {
+    fn from(state: State) -> Found {
+        Found { state, told: None, retention: None, is_replanned: false }
+    }
+}
+
 impl Up {
     pub fn run(self) -> Result<()> {
         self.run_and(|| ())
     }
 
     /// Runs the cluster, and `once_ready` on another thread when it is ready.
-    pub fn run_and(mut self, once_ready: impl FnOnce() + Send + 'static) -> Result<()> {
+    pub fn run_and(self, once_ready: impl FnOnce() + Send + 'static) -> Result<()> {
         let began = Instant::now();
         self.settings.logging.start();
         let network = self.network.as_deref().map(Network::load).transpose()?;
-        let joining = self.placement.host.clone().filter(|_| network.is_none());
-        let host = joining.as_ref().map_or_else(|| self.placement.this_host(), |host| Ok(host.name.clone()))?;
-        let tls = self.settings.gateway.tls().is_some();
+        let joining = self.placement.host.as_ref().filter(|_| network.is_none());
+        let host = joining.map_or_else(|| self.placement.this_host(), |host| Ok(host.name.clone()))?;
         self.settings.gateway.check()?;
-
+        preflight::is_this_machine(&host)?;
         let data = DataDir::make(&self.data)?;
-        let _lock = preflight::lock(&data)?;
-        let mut restoring = Restoring::find(&data, &self.placement)?;
-        if let Some(network) = network.as_ref().filter(|_| restoring.is_none()) {
-            preflight::admit(network, &data)?;
-        }
-        let log_folders = LogFolders::find(&data)?;
-        log_folders.recover_files(&host, network.as_ref().filter(|_| restoring.is_none()), &self.placement)?;
-        let given = network.as_ref().map(|network| Definition::clone(&network.definition));
-        let (mut known, retention) = match (network, &restoring) {
-            (Some(network), Some(Restoring { catalog, .. })) => {
-                network_file::announce(&network, catalog)?;
-                (Known { first: catalog.clone(), catalog: catalog.clone(), tag: StoredCatalog::new(catalog).tag }, None)
-            }
-            (Some(network), None) => (self.know(&data, &log_folders, network, &host)?, None),
-            (None, Some(_)) => bail!("a restored folder starts a cluster, and cannot join one"),
-            (None, None) => {
-                let newcomer =
-                    Newcomer { host: joining.clone().expect("a required flag"), port: self.placement.port, tls };
-                joining::join(self.client(&data)?, &data, newcomer, &self.settings.build())?
-            }
+        let _lock = data.lock()?;
+        let ended = self.run_host(&data, &host, network.as_ref(), |layout, waiting, tls| {
+            readiness::announce(began, &host, layout, waiting, tls, once_ready)
+        });
+        ended.or_else(|error| if error.is::<Interrupted>() { Ok(()) } else { Err(error) })
+    }
+
+    /// `on_start` is given the layout, the nodes that wait for their ports, and whether the gateways have TLS.
+    fn run_host(
+        mut self,
+        data: &DataDir,
+        host: &str,
+        network: Option<&Network>,
+        on_start: impl FnOnce(&Layout, &[&Node], bool) -> Result<()>,
+    ) -> Result<()> {
+        let (restoring, log_folders) = (Restoring::find(data, &self.placement)?, LogFolders::find(data)?);
+        log_folders.recover_files(host, network.filter(|_| restoring.is_none()), &self.placement)?;
+        let record = data.record()?;
+        let Found { state, told, retention, is_replanned } = match (&restoring, network) {
+            (Some(_), None) => bail!("a restored folder starts a cluster, and cannot join one"),
+            (Some(restoring), _) => State::Restoring(restoring.catalog.clone()).into(),
+            (None, _) => self.find(data, host, network, record.as_ref())?,
         };
-        log_folders.belong_to(&known, &host)?;
-        // No running cluster has a secret that is yet to be made.
-        let has_secret = self.secret_file.is_some() || data.secret_file().exists();
-        let is_new = restoring.is_some() || joining.is_none() && calls::is_new(&data, &host, &known.catalog)?;
-        if has_secret && is_new {
-            let is_empty = restoring.is_none() && data.record()?.is_none();
-            let asking = (is_empty && known.catalog.layout.hosts.len() > 1).then(|| self.ask(&data, &host, &known));
-            let news = asking.transpose()?;
-            if calls::listen(&data, &host, self.secrets(&data, false)?.0, &mut known)? {
-                restoring.iter_mut().for_each(Restoring::set_aside);
-            } else if let Some(Ok((catalog, _))) = news.and_then(|news| news.try_recv().ok()) {
-                upgrade::keep_to(catalog.format, &mut known);
+        let held = state.known().cloned();
+        held.as_ref().map_or(Ok(()), |known| log_folders.suffice_for(known, host))?;
+        let (secrets, secret_file) = self.secrets(data, state.catalog().layout.hosts.len() == 1)?;
+        let wakeups = Wakeups::listen()?;
+        let heartbeat = environment::start(data, host, &secrets, state, told, self.placement.is_local(), &wakeups)?;
+
+        let (known, origin) = match (&held, network) {
+            (None, _) => wakeups.wait_for_catalog()?,
+            (Some(known), Some(network)) if !is_replanned => {
+                network_file::check(network, known, record.as_ref(), data, &log_folders, &wakeups)?
             }
+            (Some(known), _) => (known.clone(), known.origin()),
+        };
+        let (catalog, begins) = (&known.catalog, held.is_none() && origin == Origin::Own);
+        let is_unfounded = begins || self.placement.is_local() && network.is_some() && origin == Origin::Own;
+        let (is_planned, founds) =
+            (begins || is_replanned, is_unfounded && restoring.is_none() && log_folders.is_empty());
+        if let Some(network) = network {
+            held.as_ref().map_or_else(|| network_file::announce(network, catalog), |_| Ok(()))?;
+            (founds || held.is_some()).then(|| preflight::admit(network, data)).transpose()?;
+            let first = record.as_ref().map_or(&*catalog.layout, |record| &record.layout);
+            (!is_planned).then(|| self.placement.check_against(first, &catalog.layout)).transpose()?;
         }
-        self.settings.retention = self.settings.retention.or(retention);
-        let format = data.record()?.map_or(0, |record| record.format).max(known.catalog.format);
-        upgrade::check_meaning(data.record()?.as_ref(), &known.catalog)?;
+        log_folders.belong_to(catalog, host)?;
+        let format = record.as_ref().map_or(0, |record| record.format).max(catalog.format);
+        upgrade::check_meaning(record.as_ref(), catalog)?;
         upgrade::check_format(format, &self.settings.build())?;
-        let layout = known.catalog.layout.clone();
-        let (here, elsewhere): (Vec<&Node>, Vec<&Node>) = layout.nodes.values().partition(|node| node.host == host);
-        preflight::raise_open_file_limit(&layout)?;
-        let is_first_layout = data.record()?.is_none_or(|record| record.layout != *layout) && joining.is_none();
-        let can_choose_port =
-            restoring.is_some() || known.catalog.version == 0 && (is_first_layout || elsewhere.is_empty());
-        let waiting = preflight::check_ports(&here, can_choose_port)?;
-        preflight::make_room(&data, &here);
-        let (secrets, secret_file) = self.secrets(&data, elsewhere.is_empty())?;
-        let has_joined = joining.is_some() || data.record()?.is_some_and(|record| record.unplanned.is_some());
+        let here = Vec::from_iter(catalog.layout.nodes_on(host).map(|(_, node)| node));
+        preflight::raise_open_file_limit(&catalog.layout)?;
+        let waiting = preflight::check_ports(&here, is_planned)?;
+        preflight::make_room(data, &here);
+
+        if founds {
+            Permit(data).grant()?;
+            readiness::say(&format!("founding a new cluster in {}", data.0.display()));
+        }
+        folder::save_first_catalog(data, &known, origin)?;
+        let (definition, layout) = match record.filter(|_| !is_planned) {
+            Some(ClusterRecord { definition, layout, .. }) => (definition, layout),
+            None => (Definition::clone(&catalog.network().definition), Layout::clone(&catalog.layout)),
+        };
+        let given = network.map(|it| Definition::clone(&it.definition)).filter(|it| !it.has_texts_of(&definition));
+        let (tls, digest) = (self.settings.gateway.tls().is_some(), Some(catalog.cluster));
+        let host = host.to_owned();
         data.renew_record(ClusterRecord {
             format,
-            definition: Definition::clone(&known.first.network().definition),
-            given: given.filter(|given| !given.has_texts_of(&known.first.network().definition)),
-            layout: Layout::clone(&known.first.layout),
+            definition,
+            given,
+            layout,
             host: host.clone(),
             secret_file,
             tls,
             retention,
-            plan: known.first.planner.clone().map(|planner| Plan { planner, cluster: known.first.cluster }),
-            unplanned: (known.catalog.version > 0 && (known.catalog.is_restored() || has_joined))
-                .then_some(known.catalog.cluster),
+            digest,
+            plan: None,
         })?;
-        restoring.map_or(Ok(()), |restoring| restoring.finish(&data, &host))?;
-        let _sockets = preflight::make_sockets(&data, &here)?;
+        restoring.map_or(Ok(()), |restoring| restoring.finish(data, &host, origin))?;
+        let _sockets = preflight::make_sockets(data, &here)?;
 
+        self.settings.retention = self.settings.retention.or(retention);
         let shared = SharedCatalog::new().context("cannot share the catalog")?;
-        let node_config = NodeConfig::new(secrets.clone(), self.settings, &shared);
-        let supervisor =
-            Supervisor::start(data.clone(), host.clone(), tls, known.catalog.clone(), shared, &node_config)?;
-        following::follow(&data, &host, secrets, known, Some(supervisor.heartbeat()), supervisor.catalog_sender())?;
-        let gateways = |nodes: &[&Node]| -> Vec<String> {
-            nodes
-                .iter()
-                .filter(|node| node.kind == NodeKind::Gateway && !waiting.contains(node))
-                .map(|node| node.url(tls))
-                .collect()
-        };
-        readiness::announce(began, here.len() - waiting.len(), gateways(&here), gateways(&elsewhere), once_ready)?;
-        supervisor.run()
+        let node_config = NodeConfig::new(secrets, self.settings, &shared);
+        let supervisor = Supervisor::start(data.clone(), host, tls, catalog.clone(), shared, &node_config, heartbeat)?;
+        on_start(&catalog.layout, &waiting, tls)?;
+        supervisor.run(&wakeups)
     }
 
-    /// The catalog to start by. Until the cluster has been changed, that follows from the network and the flags.
-    fn know(&self, data: &DataDir, log_folders: &LogFolders, network: Network, host: &str) -> Result<Known> {
-        let (record, mut stored) = (data.record()?, data.catalog()?);
-        let recorded = record.as_ref().map(|record| preflight::check_recorded(record, data)).transpose()?;
-        let build = self.settings.build();
-        if let Some((record, recorded)) = record.as_ref().zip(recorded.clone())
-            && let Some(cluster) = record.unplanned.filter(|_| stored.tag.version == 0)
-        {
-            preflight::is_folder_of(host, record, data)?;
-            let mut guessed = Catalog::first(recorded, record.layout.clone());
-            Arc::make_mut(&mut guessed).cluster = cluster;
-            stored = self.fetch_catalog(data, host, guessed)?;
-        }
-        // The other hosts may have changed the cluster while this one was down, and an edited setting then cannot take effect.
-        if let Some((record, recorded)) = record.as_ref().zip(recorded.clone())
-            && stored.tag.version == 0
-            && record.host == host
-            && !network.changed_settings(&recorded).is_empty()
-        {
-            let first = upgrade::agree(Catalog::first(recorded, record.layout.clone()), Some(record), &build);
-            let mut known = Known { catalog: first.clone(), first, tag: stored.tag };
-            self.catch_up(data, host, &mut known, |catalog| catalog.version > 0)?;
-            stored = data.catalog()?;
-        }
-        let is_as_planned = stored.tag.version == 0 && upgrade::inherited(record.as_ref(), &build).is_none();
-        if is_as_planned && recorded.as_ref().is_none_or(|recorded| network.differences(recorded).is_empty()) {
-            let layout = self.placement.layout(&network, record.as_ref().map(|record| &record.layout))?;
-            record.as_ref().map_or(Ok(()), |record| preflight::logs_stay(record, &layout, host, data))?;
-            let first = upgrade::agree(Catalog::first(network, layout), record.as_ref(), &build);
-            return Ok(Known { catalog: first.clone(), first, tag: stored.tag });
-        }
-        record.as_ref().map_or(Ok(()), |record| preflight::is_folder_of(host, record, data))?;
-        let first = match recorded.zip(record.as_ref()) {
-            Some((recorded, record)) => Catalog::first(recorded, record.layout.clone()),
-            None => Catalog::first(network.clone(), self.placement.layout(&network, None)?),
-        };
-        let first = upgrade::agree(first, record.as_ref(), &build);
-        let catalog = upgrade::open_catalog(&stored, &first)?;
-        // The other hosts may have gone on to this network while this one was down.
-        let is_taken = |catalog: &Catalog| network_file::is_taken(&network, catalog, record.as_ref());
-        let mut known = Known { first, catalog, tag: stored.tag };
-        let mut latest = self.catch_up(data, host, &mut known, is_taken)?;
-        if !is_taken(&latest) {
-            // Or no host that is up could save its catalog. The supervisor gets that once the registry runs.
-            latest = log_folders.registry_catalog(&latest).filter(is_taken).map_or(latest, Arc::new);
-        }
-        network_file::check(&network, &latest, data)?;
-        self.placement.check_against(&known.first, &known.catalog.layout)?;
-        Ok(known)
-    }
-
-    /// Takes later catalogs from the other hosts, until one will do or no more comes, and gives the last. Those that can be saved
-    /// become `known`.
-    fn catch_up(
+    /// The state of a host that has no backup.
+    fn find(
         &self,
         data: &DataDir,
         host: &str,
-        known: &mut Known,
-        will_do: impl Fn(&Catalog) -> bool,
-    ) -> Result<Arc<Catalog>> {
-        let mut latest = known.catalog.clone();
-        if latest.layout.nodes.values().all(|node| node.host == host) || will_do(&latest) {
-            return Ok(latest);
+        network: Option<&Network>,
+        record: Option<&ClusterRecord>,
+    ) -> Result<Found> {
+        let state = folder::state(data, record)?;
+        if let Some((network, known)) = network.zip(state.as_ref().and_then(State::known))
+            && let Some(known) = self.replan(network, known, [record.map_or(host, |it| &it.host), host], data)?
+        {
+            return Ok(Found { is_replanned: true, ..State::from(known).into() });
         }
-        let news = self.ask(data, host, known)?;
-        while let Ok(news) = news.recv_timeout(ASKING_TIME) {
-            let (catalog, stored) = news?;
-            let raised = data.record()?.map_or(Ok(()), |_| data.raise_format(catalog.format));
-            match raised.and_then(|()| data.save_catalog(&stored)) {
-                Ok(()) => (known.catalog, known.tag) = (catalog.clone(), stored.tag),
-                Err(error) => tracing::warn!("{error:#}"),
-            }
-            latest = catalog;
-            if will_do(&latest) {
-                break;
-            }
+        record.map_or(Ok(()), |record| preflight::is_folder_of(host, record, data))?;
+        match (network, state) {
+            (None, state) => self.join(data, record, state),
+            (Some(_), Some(state)) => Ok(state.into()),
+            (Some(network), None) => Ok(State::Empty(self.plan(network, None)?).into()),
         }
-        Ok(latest)
     }
 
-    /// Has the other hosts send each catalog that is later than the `known` one.
-    fn ask(&self, data: &DataDir, host: &str, known: &Known) -> Result<mpsc::Receiver<following::News>> {
-        let (sender, news) = mpsc::channel();
-        following::follow(data, host, self.secrets(data, false)?.0, known.clone(), None, move |news| {
-            sender.send(news).is_ok()
-        })?;
-        Ok(news)
+    /// Version 0, by the network and the flags.
+    fn plan(&self, network: &Network, earlier: Option<&Layout>) -> Result<Arc<Catalog>> {
+        let mut first = Catalog::first(network.clone(), self.placement.layout(network, earlier)?);
+        Arc::make_mut(&mut first).format = self.settings.build().formats.max;
+        Ok(first)
     }
 
-    /// Gets the catalog from the other hosts, for one that has lost it and cannot work it out. The `guessed` one says where they are.
-    fn fetch_catalog(&self, data: &DataDir, host: &str, guessed: Arc<Catalog>) -> Result<StoredCatalog> {
-        let cluster = guessed.cluster;
-        let known = Known { first: guessed.clone(), catalog: guessed, tag: Default::default() };
-        let fetched = self.ask(data, host, &known)?.recv_timeout(FETCHING_TIME).ok().transpose()?;
-        let (_, stored) = fetched.filter(|(catalog, _)| catalog.cluster == cluster).with_context(|| {
-            format!(
-                "{} has lost its catalog, and no host of its cluster has sent one. Start the hosts of the log servers first; \
-                 or copy another host's `catalog` here, or its `restored` if it has none",
-                data.0.display()
-            )
-        })?;
-        data.save_catalog(&stored)?;
-        Ok(stored)
+    /// A cluster on one host that has never been changed follows the settings in its network file, and its flags: no other host has to
+    /// agree. So does one of format 3 or 4, once, as its layout lacks the hosts and some roles. The folder was last that of `earlier`.
+    fn replan(
+        &self,
+        network: &Network,
+        known: &Known,
+        [earlier, host]: [&str; 2],
+        data: &DataDir,
+    ) -> Result<Option<Known>> {
+        let Catalog { version, layout, .. } = &*known.catalog;
+        if *version > 0 || layout.hosts.len() > 1 || !known.catalog.present().is_like(network) {
+            return Ok(None);
+        }
+        let next = self.plan(network, Some(layout))?;
+        preflight::logs_stay((layout, earlier), (&next.layout, host), data)?;
+        Ok(Some(Known::new(next).of(known.stored.cluster)))
     }
 
-    /// The operator's client of the cluster to join.
-    fn client(&self, data: &DataDir) -> Result<Client> {
+    fn join(&self, data: &DataDir, record: Option<&ClusterRecord>, found: Option<State>) -> Result<Found> {
         let credential = Credential::Secret(self.secrets(data, false)?.0.current, Subject::Operator);
-        Ok(Client::new(self.join.clone(), credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
+        let certificate = self.ca_cert.as_deref().map(read_certificate).transpose()?;
+        let (host, tls) =
+            (self.placement.host.clone().expect("a required flag"), self.settings.gateway.tls().is_some());
+        let newcomer = Newcomer { host, port: self.placement.port, tls };
+        joining::join(Client::new(self.join.clone(), credential, certificate)?, data, record, found, newcomer)
     }
 
     /// The secrets, and the file of the current one. A secret is made only where all the nodes will get to see it.

@@ -1,33 +1,58 @@
-//! Which network files `up` takes, once the catalog and no longer the file says what the cluster runs.
+//! Which network files `up` takes. The catalog says what the cluster runs, and the file only where an empty host is to ask.
 //!
-//! It takes one that the cluster has had, one that this folder has been started with, and any after `restore`. Settings count, and
-//! comments do not. It changes nothing by them, and does not let the operator believe that it has.
+//! It takes one that the cluster has had, one that this folder has been started with, and any on an empty or a restored folder. Settings
+//! count, and comments do not. It changes nothing by them, and does not let the operator believe that it has.
 
-use anyhow::{Result, bail};
-use cutwater_topology::{Catalog, Network, RevisionId};
+use std::time::Duration;
 
+use anyhow::{Result, anyhow};
+use cutwater_membership::{Known, Origin};
+use cutwater_topology::{Catalog, Network};
+
+use super::{log_folders::LogFolders, wakeups::Wakeups};
 use crate::data_dir::{ClusterRecord, DataDir};
 
+/// For how long the other hosts are given to send a later catalog, before a network that this one has never had is refused.
+const ASKING_TIME: Duration = Duration::from_secs(3);
 /// How many differences between two networks are listed.
 const MAX_DIFFERENCES: usize = 50;
 
-pub fn is_taken(network: &Network, catalog: &Catalog, record: Option<&ClusterRecord>) -> bool {
+/// Gives the catalog to start by, and says what of the network is not in force; or refuses the network.
+pub fn check(
+    network: &Network,
+    held: &Known,
+    record: Option<&ClusterRecord>,
+    data: &DataDir,
+    log_folders: &LogFolders,
+    wakeups: &Wakeups,
+) -> Result<(Known, Origin)> {
     let mut own = record.into_iter().flat_map(|record| record.given.iter().chain([&record.definition]));
-    own.any(|definition| definition.describes(network)) || catalog.has_had(network)
+    let is_own = own.any(|definition| definition.describes(network));
+    let mut latest = (held.clone(), held.origin());
+    while !is_own && !latest.0.catalog.has_had(network) {
+        // The other hosts may have gone on to this network while this one was down.
+        let catalog = &latest.0.catalog;
+        let Some(later) = (catalog.layout.hosts.len() > 1).then(|| wakeups.wait(ASKING_TIME)).transpose()?.flatten()
+        else {
+            // Or no host that is up could save its catalog. The supervisor gets that once the registry runs.
+            let Some(unsaved) = log_folders.registry_catalog(catalog).filter(|it| it.has_had(network)) else {
+                return Err(refusal(network, catalog, data)?);
+            };
+            return announce(network, &unsaved).map(|()| latest);
+        };
+        latest = later;
+    }
+    announce(network, &latest.0.catalog).map(|()| latest)
 }
 
-/// Refuses a network that [is not taken](is_taken), and else says what of it is not in force.
-pub fn check(network: &Network, catalog: &Catalog, data: &DataDir) -> Result<()> {
-    if is_taken(network, catalog, data.record()?.as_ref()) {
-        return announce(network, catalog);
-    }
+fn refusal(network: &Network, catalog: &Catalog, data: &DataDir) -> Result<anyhow::Error> {
     let (present, folder) = (Network::check(&catalog.network().definition)?, data.0.display());
     let differences = list(network.all_differences(&present));
     if network.differences(&present).is_empty() {
-        bail!(
-            "the cluster of {folder} has been changed, so only `cutwater apply` changes its quotas and `memory`:{differences}\n\
+        return Ok(anyhow!(
+            "only `cutwater apply` changes the quotas and `memory` of the cluster of {folder}:{differences}\n\
              apply this file while the other hosts run; or start with the values that it had, and then apply it"
-        );
+        ));
     }
     let has_other_hosts = catalog.layout.hosts.len() > 1;
     let unheard = if has_other_hosts {
@@ -35,10 +60,10 @@ pub fn check(network: &Network, catalog: &Catalog, data: &DataDir) -> Result<()>
     } else {
         ""
     };
-    bail!(
+    Ok(anyhow!(
         "the data in {folder} belongs to another network:{differences}\nstart it with a network that it has had, and then \
          change it with `cutwater apply`{unheard}"
-    )
+    ))
 }
 
 /// Says how a network differs from the one in force, if it does.
@@ -47,13 +72,6 @@ pub fn announce(network: &Network, catalog: &Catalog) -> Result<()> {
         warn(network.all_differences(&Network::check(&catalog.network().definition)?), catalog);
     }
     Ok(())
-}
-
-/// The same for a host that has started by its own file, and now gets the catalog that was made from another host's.
-pub fn announce_replaced(own: &Catalog, next: &Catalog) {
-    if own.version == 0 && next.present().id == RevisionId::FIRST {
-        warn(own.network().changed_settings(next.network()), next);
-    }
 }
 
 fn warn(differences: Vec<String>, catalog: &Catalog) {

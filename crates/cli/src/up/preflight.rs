@@ -1,14 +1,8 @@
 //! What must hold before any node starts. Each refusal says what to do instead.
 
-use std::{
-    fs::{File, TryLockError},
-    io::ErrorKind,
-    net::TcpListener,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io::ErrorKind, net::TcpListener};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cutwater_runtime::{
     Secrets,
     process::{FileDisk, SocketFolder, listening_address},
@@ -16,11 +10,8 @@ use cutwater_runtime::{
 use cutwater_topology::{Layout, Network, Node, NodeKind};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES};
+use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES, retry_briefly};
 
-/// How long the processes of an `up` that was just killed may take to let go of its lock and its ports.
-const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A log server may have a link from every node for each of these purposes: a stream, and reports.
 const FILES_PER_NODE: u64 = 4;
 /// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
@@ -48,37 +39,15 @@ pub fn raise_open_file_limit(layout: &Layout) -> Result<()> {
     Ok(())
 }
 
-/// The lock lasts as long as the file stays open, and so never outlasts this process.
-pub fn lock(data: &DataDir) -> Result<File> {
-    let file = data.lock_file()?;
-    match retry_briefly(|| file.try_lock()) {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
-            bail!("another `cutwater up` is using {}: stop it, or choose another --data", data.0.display())
-        }
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", data.0.display())),
-    }
-}
-
 /// Refuses a network that is not [admitted](cutwater_topology::Definition::admit), unless the folder's cluster may have it already.
 pub fn admit(network: &Network, data: &DataDir) -> Result<()> {
     let Err(errors) = network.definition.admit() else { return Ok(()) };
-    ensure!(
-        data.has_run()? || data.record()?.is_some(),
-        "no new cluster is started with these rules; to replace a host of one that has them, use --join\n\n{errors}"
-    );
+    ensure!(data.has_run()? || data.record()?.is_some(), "no new cluster is started with these rules\n\n{errors}");
     tracing::warn!("these rules keep the meaning that they had, and the next `apply` must mend them\n\n{errors}");
     Ok(())
 }
 
-/// The network with which a folder's cluster was started.
-pub fn check_recorded(record: &ClusterRecord, data: &DataDir) -> Result<Network> {
-    let folder = data.0.display();
-    Network::check(&record.definition)
-        .map_err(|errors| anyhow!("this version does not take the network that {folder} belongs to\n\n{errors}"))
-}
-
-/// Once a cluster has been changed, its hosts keep their names. One that started on another's folder would have empty logs.
+/// A cluster's hosts keep their names. One that started on another's folder would have empty logs.
 pub fn is_folder_of(host: &str, record: &ClusterRecord, data: &DataDir) -> Result<()> {
     ensure!(
         record.host == host,
@@ -91,19 +60,19 @@ pub fn is_folder_of(host: &str, record: &ClusterRecord, data: &DataDir) -> Resul
 }
 
 /// A log server that started without its data would count as one whose disk was lost, and three such lose the log.
-pub fn logs_stay(earlier: &ClusterRecord, layout: &Layout, host: &str, data: &DataDir) -> Result<()> {
+pub fn logs_stay(earlier: (&Layout, &str), next: (&Layout, &str), data: &DataDir) -> Result<()> {
     /// What each log server holds, and whether it is on this host. Hosts may change their names.
-    fn servers<'a>(layout: &'a Layout, host: &str) -> Vec<(&'a NodeKind, bool)> {
+    fn servers<'a>((layout, host): (&'a Layout, &str)) -> Vec<(&'a NodeKind, bool)> {
         let logs = layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Log { .. }));
         logs.map(|node| (&node.kind, node.host == host)).collect()
     }
-    let before = servers(&earlier.layout, &earlier.host);
+    let before = servers(earlier);
     ensure!(
-        before == servers(layout, host),
+        before == servers(next),
         "these flags would move logs away from their data: {} belongs to --host {} of a cluster with --log-servers {}; \
          give those, and keep the order and the zones of --hosts",
         data.0.display(),
-        earlier.host,
+        earlier.1,
         before.len()
     );
     Ok(())
@@ -164,16 +133,6 @@ pub fn make_sockets(data: &DataDir, nodes: &[&Node]) -> Result<Option<SocketFold
             Ok(None)
         }
         made => made.map(Some).with_context(|| format!("cannot make {}", data.sockets().display())),
-    }
-}
-
-fn retry_briefly<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if began.elapsed() < PREDECESSOR_EXIT_TIMEOUT => thread::sleep(RETRY_INTERVAL),
-            outcome => return outcome,
-        }
     }
 }
 

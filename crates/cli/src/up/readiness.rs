@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
+use cutwater_topology::{Layout, Node, NodeKind};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::counted;
@@ -21,12 +22,18 @@ const SLOW_AFTER: Duration = Duration::from_secs(30);
 /// Prints a line that starts with `ready` once this host's gateways are, or, if it has none, once another host's is.
 pub fn announce(
     began: Instant,
-    nodes: usize,
-    here: Vec<String>,
-    elsewhere: Vec<String>,
+    host: &str,
+    layout: &Layout,
+    waiting: &[&Node],
+    tls: bool,
     then: impl FnOnce() + Send + 'static,
 ) -> Result<()> {
-    say(&format!("started {}", counted(nodes, "node")));
+    say(&format!("started {}", counted(layout.nodes_on(host).count() - waiting.len(), "node")));
+    let gateways = |is_here: bool| {
+        let all = layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway && !waiting.contains(node));
+        Vec::from_iter(all.filter(|node| (node.host == host) == is_here).map(|node| node.url(tls)))
+    };
+    let (here, elsewhere) = (gateways(true), gateways(false));
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
     spinner.set_message("waiting for the logs to elect their leaders");
     // Nothing secret is sent, and the certificate may well be for a name by which only clients know the gateways.
@@ -39,7 +46,7 @@ pub fn announce(
         let mut others = elsewhere.iter().cycle();
         while !if here.is_empty() { others.next().is_some_and(&is_ready) } else { here.iter().all(&is_ready) } {
             if began.elapsed() > SLOW_AFTER && !std::mem::replace(&mut warned, true) {
-                let needs = "all three replicas of each log must be up, with the same build, network, flags and secret";
+                let needs = "all three replicas of each log must be up, with the same version and secret";
                 spinner.suspend(|| tracing::warn!("not ready yet: {needs}"));
             }
             spinner.tick();
@@ -54,6 +61,6 @@ pub fn announce(
 }
 
 /// The cluster goes on even if nobody is listening.
-fn say(line: &str) {
+pub fn say(line: &str) {
     writeln!(io::stdout(), "{line}").ok();
 }

@@ -237,17 +237,11 @@ fn a_host_that_is_restored_among_those_of_the_old_cluster_stays_apart_from_them(
     wait_for("the warning", || said().contains("restore the same backup on every host").then_some(()));
     model.churn(&mut random, 10);
     subscriber.catch_up();
-    // The old cluster gets a later catalog of its own, if a host is silent for so long that its nodes move.
-    let cluster_in = |host: &Cluster, file| {
-        let stored = StoredCatalog::from_file(&fs::read(host.path(file)).ok()?).unwrap();
-        Some(Catalog::decode(&stored.bytes, None).unwrap().cluster)
-    };
-    let restored = cluster_in(&hosts[0], "data/restored").unwrap();
     assert!(!hosts[0].path("data/catalog").exists(), "the restored host has taken the old cluster's catalog");
-    assert!(
-        hosts.iter().all(|host| cluster_in(host, "data/catalog") != Some(restored)),
-        "a host has taken the restored one"
-    );
+    for host in &hosts[1..] {
+        let stored = StoredCatalog::from_file(&fs::read(host.path("data/catalog")).unwrap()).unwrap();
+        assert!(!Catalog::decode(&stored.bytes, None).unwrap().is_restored(), "a host has taken the restored one");
+    }
 }
 
 #[test]

@@ -58,31 +58,6 @@ fn the_log_servers_folders_are_enough_after_a_source_was_added() {
 }
 
 #[test]
-fn log_folders_from_before_a_source_was_added_start_again() {
-    let mut cluster = Cluster::start();
-    let model = Model::new(&cluster);
-    model.write(&[], &[(1, 2)]);
-    cluster.stop(Signal::TERM);
-    SERVERS.iter().for_each(|server| copy(&cluster.path(&format!("data/nodes/{server}")), &cluster.path(server)));
-    let before = fs::read(cluster.path("network.toml")).unwrap();
-    cluster.up(&[]);
-    add_a_source(&cluster);
-    cluster.stop(Signal::TERM);
-    for server in SERVERS {
-        let folder = cluster.path(&format!("data/nodes/{server}"));
-        fs::remove_dir_all(&folder).unwrap();
-        copy(&cluster.path(server), &folder);
-    }
-    fs::write(cluster.path("network.toml"), before).unwrap();
-    cluster.up(&[]);
-    wait_for("the catalog to go back", || {
-        cluster.nodes().iter().all(|node| !format!("{node:?}").contains("board")).then_some(())
-    });
-    model.write(&[], &[(2, 3)]);
-    model.subscribe().catch_up();
-}
-
-#[test]
 fn a_restored_cluster_does_without_the_catalog_that_it_began_with() {
     let mut cluster = Cluster::start();
     add_a_source(&cluster);
@@ -94,10 +69,9 @@ fn a_restored_cluster_does_without_the_catalog_that_it_began_with() {
     cluster.up(&[]);
     let position = write_a_note(&cluster);
     cluster.stop(Signal::TERM);
-    fs::write(cluster.path("data/restored"), "damaged").unwrap();
-    fs::remove_file(cluster.path("data/catalog")).ok();
-    refused(&mut cluster.up_command(), "restored is damaged; delete it");
-    remove(&cluster, &["restored"]);
+    fs::write(cluster.path("data/catalog"), "damaged").unwrap();
+    refused(&mut cluster.up_command(), "catalog is damaged; delete it");
+    remove(&cluster, &["catalog"]);
     cluster.up(&[]);
     assert_eq!(write_a_note(&cluster), position + 1);
 }
@@ -108,7 +82,7 @@ fn the_folder_of_another_host_is_refused_after_a_change_too() {
     append(&hosts[0], "network.toml", "\n[quotas.default]\nqueries = 100");
     apply(&hosts[0]);
     for host in &mut hosts[..2] {
-        wait_for("the catalog", || host.path("data/catalog").exists().then_some(()));
+        wait_for("the catalog", || host.has_saved_a_change().then_some(()));
         host.stop(Signal::TERM);
     }
     let as_first = |host: &Cluster| {

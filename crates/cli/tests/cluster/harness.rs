@@ -14,6 +14,7 @@ use std::{
 
 use cutwater::Listing;
 use cutwater_client::{Client, Credential};
+use cutwater_protocol::catalog::StoredCatalog;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -113,6 +114,11 @@ impl Cluster {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
+    }
+
+    /// Whether this host has saved a later catalog than the first.
+    pub fn has_saved_a_change(&self) -> bool {
+        StoredCatalog::from_file(&fs::read(self.path("data/catalog")).unwrap()).unwrap().tag.version > 0
     }
 
     pub fn edit(&self, name: &str, old: &str, new: &str) {

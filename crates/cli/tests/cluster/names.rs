@@ -49,9 +49,11 @@ fn left_by(format: u32, name: &str) -> Cluster {
     let mut cluster = Cluster::start();
     cluster.stop(Signal::TERM);
     fs::remove_dir_all(cluster.path("data/nodes")).unwrap();
+    fs::remove_file(cluster.path("data/catalog")).unwrap();
     append(&cluster, "reach.dl", &rules_with(name));
     let mut record: Value = serde_json::from_slice(&fs::read(cluster.path("data/cluster.json")).unwrap()).unwrap();
     record["format"] = format.into();
+    record.as_object_mut().unwrap().remove("unplanned");
     record["definition"]["files"]["reach.dl"]["Ok"] = fs::read_to_string(cluster.path("reach.dl")).unwrap().into();
     fs::write(cluster.path("data/cluster.json"), record.to_string()).unwrap();
     cluster

@@ -161,7 +161,7 @@ fn the_nodes_of_a_host_that_cannot_save_a_catalog_go_by_it_and_start_again_witho
     printed(&mut cluster.command(&["apply", "network.toml", "--timeout", "2m"]));
     let write = |cluster: &Cluster, row| printed(&mut cluster.command(&["write", "more", "-i", row]));
     assert_eq!(write(&cluster, "r(1)"), "more:1\n");
-    assert!(!cluster.path("data/catalog").exists());
+    assert!(!cluster.has_saved_a_change());
 
     cluster.stop(Signal::KILL);
     drafts.iter().for_each(|draft| fs::remove_file(draft).unwrap());
@@ -184,7 +184,7 @@ fn a_revision_comes_into_force_though_the_writes_of_up_hang_and_its_catalog_is_s
         fs::rename(draft, cluster.path("pipe")).unwrap();
         fs::File::options().read(true).write(true).open(cluster.path("pipe")).unwrap()
     });
-    wait_for("the catalog", || cluster.path("data/catalog").exists().then_some(()));
+    wait_for("the catalog", || cluster.has_saved_a_change().then_some(()));
 }
 
 #[test]
@@ -209,21 +209,20 @@ fn a_setting_that_a_changed_cluster_would_ignore_is_refused_with_a_way_that_work
     printed(&mut cluster.command(&["reshard", "2"]));
     cluster.stop(Signal::TERM);
     // An `up` that took one of them would end too, and say something else.
-    let up = |cluster: &Cluster| {
-        let mut up = cluster.up_command();
-        up.args(["--secret-file", "lost"]);
-        up
-    };
-    refused(up(&cluster).args(["--gateways", "7"]), "keeps --gateways");
+    let taken = wait_for("a port", || {
+        cluster.nodes().iter().map(|node| TcpListener::bind(("127.0.0.1", node.port)).ok()).collect::<Option<Vec<_>>>()
+    });
+    refused(cluster.up_command().args(["--gateways", "7"]), "keeps --gateways");
     let edits = [
         ("[programs.far]\nmemory = '3GiB'", "program `far` has a `memory` of 3GiB, and not"),
         ("[quotas.default]\nqueries = 77\n[programs.far]", "[quotas.default] has `queries` at 77, and not 10000"),
     ];
     for (edited, said) in edits {
         cluster.edit("network.toml", "[programs.far]", edited);
-        refused(&mut up(&cluster), said);
+        refused(&mut cluster.up_command(), said);
         cluster.edit("network.toml", edited, "[programs.far]");
     }
+    drop(taken);
     cluster.up(&[]);
     cluster.edit("network.toml", "[programs.far]", edits[1].0);
     printed(&mut cluster.command(&["apply", "network.toml"]));

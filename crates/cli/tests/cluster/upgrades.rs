@@ -42,7 +42,7 @@ fn no_network_comes_into_force_that_a_host_of_an_earlier_version_may_not_take() 
         (host, name)
     });
     let staged = apply(&hosts[0], ADDRESSES[0]).stderr(Stdio::piped()).spawn().unwrap();
-    wait_for("the staging", || hosts[2].path("data/catalog").exists().then_some(()));
+    wait_for("the staging", || hosts[2].has_saved_a_change().then_some(()));
     assert!(hosts[2].stop(Signal::TERM));
     let arguments = ["up", "network.toml", "--data", "data", "--secret-file", "old", "--host", ADDRESSES[2]];
     let mut up = hosts[2].command_of(earlier, &arguments);

@@ -132,9 +132,13 @@ impl Identity {
         }
     }
 
-    /// Founds the cluster, if every log server is heard and none has one. Only one server may try.
-    pub(super) fn found(&mut self, disk: &dyn Disk, heard: &Heard) -> io::Result<()> {
+    /// Founds the cluster, if every log server is heard and none has one. Only one server may try. It needs a permit,
+    /// unless there are entries, which are from a backup or from before format 7.
+    pub(super) fn found(&mut self, disk: &dyn Disk, heard: &Heard, has_permit: bool) -> io::Result<()> {
         let all = heard.all.iter().copied().chain([Some(&*self)]);
+        if !has_permit && all.clone().flatten().all(|it| it.is_blank) {
+            return Ok(());
+        }
         let folders = all.map(|identity| identity.filter(|it| it.cluster.is_none()).map(|it| it.folder));
         let Some(founders) = folders.collect::<Option<BTreeSet<_>>>() else { return Ok(()) };
         self.join(disk, ClusterId(founders.iter().fold(0, |id, folder| id ^ folder.0)), founders)

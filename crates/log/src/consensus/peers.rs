@@ -159,6 +159,7 @@ pub(crate) struct Peers {
     started: Instant,
     /// Whether it is for this server to found the cluster.
     is_founder: bool,
+    may_found: bool,
     /// Whether the operator has said to trust this disk.
     is_trusted: bool,
     /// Whether the disk had any at the start.
@@ -200,6 +201,7 @@ pub(crate) struct Folder {
     pub(crate) identity: Identity,
     pub(crate) has_entries: bool,
     pub(crate) is_trusted: bool,
+    pub(crate) may_found: bool,
 }
 
 impl Peers {
@@ -223,7 +225,7 @@ impl Peers {
             };
             (id != me && (is_mate || holds_cuts || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
-        let Folder { identity, has_entries, is_trusted } = folder;
+        let Folder { identity, has_entries, is_trusted, may_found } = folder;
         let tenures = Tenures::recover(&*io.disk());
         let mut peers = Peers {
             peers: layout.nodes.keys().copied().filter_map(peer).collect(),
@@ -237,6 +239,7 @@ impl Peers {
             overheard: BTreeMap::new(),
             started: io.now(),
             is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
+            may_found,
             is_trusted,
             has_entries,
             is_confirmed: false,
@@ -272,14 +275,14 @@ impl Peers {
         std::mem::take(&mut self.newly_moved)
     }
 
-    /// The log servers that are known to have moved.
-    pub(crate) fn moved(&self) -> &AddressBook {
-        self.fence.moved()
-    }
-
     /// Takes an [`Envelope::Moved`].
     pub(crate) fn on_moved(&mut self, io: &mut dyn Io, moved: &AddressBook) -> io::Result<()> {
         self.learn(io, moved)
+    }
+
+    /// The log servers that are known to have moved.
+    pub(crate) fn moved(&self) -> &AddressBook {
+        self.fence.moved()
     }
 
     fn learn(&mut self, io: &mut dyn Io, addresses: &AddressBook) -> io::Result<()> {
@@ -474,7 +477,8 @@ mod tests {
             };
             let layout = Layout { nodes: Layout::number(vec![node; 3]), ..Layout::default() };
             world.add("log", move |io| {
-                let folder = Folder { identity: Identity::recover(io)?, has_entries: true, is_trusted: false };
+                let folder =
+                    Folder { identity: Identity::recover(io)?, has_entries: true, is_trusted: false, may_found: true };
                 Ok(Server(Peers::new(io, &layout, NodeId(me), folder)?, Vec::new()))
             })
         })

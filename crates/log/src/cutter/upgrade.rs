@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use cutwater_protocol::{catalog::HostReport, report::Report};
 use cutwater_runtime::{Build, Instant, NodeId};
-use cutwater_topology::{Catalog, FORMAT, Member, NodeKind, Staged, VERSION};
+use cutwater_topology::{Catalog, FORMAT, Member, Staged, VERSION};
 
 use super::hosts::FRESH;
 
@@ -90,15 +90,11 @@ pub(super) fn next_step<'a>(
     // No host is drained at version 0, which a cluster whose hosts are all held alike need not leave.
     let differ = known.values().any(|build| Some(build) != known.values().next());
     let noted = if differ || catalog.version > 0 && known.values().any(is_held) { known } else { BTreeMap::new() };
-    if noted != catalog.builds {
+    (noted != catalog.builds).then(|| {
         let mut next = catalog.next();
         next.builds = noted;
-        return Some(next);
-    }
-    // Another build may work out another version 0, so a host that lost its folder would not find its way back.
-    let planner = catalog.planner.as_ref().filter(|_| catalog.version == 0)?;
-    let log_servers = catalog.layout.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
-    log_servers.filter_map(|(id, _)| report(id)).any(|report| report.build != *planner).then(|| catalog.next())
+        next
+    })
 }
 
 #[cfg(test)]
@@ -126,7 +122,7 @@ mod tests {
         let network = Network::check(&definition).unwrap();
         let layout = Layout::plan(&network, &Placement::default()).unwrap();
         let mut first = Catalog::clone(&Catalog::first(network, layout));
-        (first.format, first.planner) = (8, Some(up_on(8).build));
+        first.format = 8;
         first
     }
 
@@ -209,11 +205,5 @@ mod tests {
             }
             assert_eq!(next_format(&catalog, (node, Some(up_on(9))), up_on(9)), Some(9));
         }
-    }
-
-    #[test]
-    fn the_first_catalog_goes_into_the_registry_once_a_log_server_runs_another_build() {
-        assert_eq!(next_format(&first(), (NodeId(0), None), up_on(8)), None);
-        assert_eq!(next_format(&first(), (NodeId(0), Some(up_on(9))), up_on(8)), Some(8));
     }
 }

@@ -3,7 +3,7 @@
 //! Queries and catalogs are entries of one log. So a query is registered either before a revision, which then finds it, or
 //! after, and is then checked against that revision's views, however stale the gateway that compiled it.
 
-use cutwater_protocol::catalog::{CatalogChange, CatalogTag, StoredCatalog};
+use cutwater_protocol::catalog::{CatalogChange, StoredCatalog};
 use cutwater_topology::{RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -18,17 +18,6 @@ pub(crate) struct CatalogState {
 impl CatalogState {
     pub(super) fn is_followed_by(&self, change: &CatalogChange) -> bool {
         change.catalog.tag.version == self.stored.tag.version + 1
-    }
-
-    /// The change to a next version with the same revision, which has these bytes. `first` is the views of version 0.
-    pub(crate) fn change_to(&self, bytes: Vec<u8>, first: impl FnOnce() -> Vec<ViewId>) -> CatalogChange {
-        let catalog = StoredCatalog {
-            tag: CatalogTag::of(self.stored.tag.version + 1, &bytes),
-            bytes: bytes.into(),
-            cluster: None,
-        };
-        let views = self.views.clone().unwrap_or_else(first);
-        CatalogChange { catalog, revision: self.revision, views, spares_queries_of: None }
     }
 
     pub(super) fn has_views(&self, read: &[ViewId]) -> bool {

@@ -9,7 +9,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use sha2::Sha256;
 
 use super::socket::{Dialer, listening_address};
-use crate::Secrets;
+use crate::{Secrets, decode, encode};
 
 const SIGNATURE_BYTES: usize = 32;
 const MAX_BYTES: usize = 2048;
@@ -25,7 +25,7 @@ pub struct Datagrams {
 
 impl Datagrams {
     /// For how long a name's address is kept. Nothing tells a sender that the machine has gone.
-    pub const DNS_TTL: Duration = Duration::from_secs(1);
+    const DNS_TTL: Duration = Duration::from_secs(1);
 
     /// Opens a port of this host, or any if it is 0.
     pub fn bind(host: &str, port: u16, secrets: Secrets) -> io::Result<Datagrams> {
@@ -37,30 +37,29 @@ impl Datagrams {
     /// Sends a message, unless the host's name has yet to be looked up.
     pub fn send(&mut self, host: &str, port: u16, message: &impl Serialize) {
         let Some(address) = self.names.resolve(host) else { return };
-        let body = postcard::to_stdvec(message).expect("every message can be encoded");
+        let body = encode(message);
         let signature = sign(&self.secrets.current, &body).finalize().into_bytes();
         self.socket.send_to(&[&signature[..], &body].concat(), (address, port)).ok();
     }
 
-    /// The authentic messages of this type that have come, each with what a later build has sent after it.
-    pub fn receive<T: DeserializeOwned, U: DeserializeOwned>(&self) -> Vec<(T, Option<U>)> {
+    /// The authentic messages of this type that have come.
+    pub fn receive<T: DeserializeOwned>(&self) -> Vec<T> {
         let mut buffer = [0; MAX_BYTES];
         let mut read = || self.socket.recv(&mut buffer).ok().map(|length| self.open(&buffer[..length]));
         (0..READS_AT_ONCE).map_while(|_| read()).flatten().collect()
     }
 
-    fn open<T: DeserializeOwned, U: DeserializeOwned>(&self, datagram: &[u8]) -> Option<(T, Option<U>)> {
+    fn open<T: DeserializeOwned>(&self, datagram: &[u8]) -> Option<T> {
         let (signature, body) = datagram.split_at_checked(SIGNATURE_BYTES)?;
         self.secrets.all().find(|secret| sign(secret, body).verify_slice(signature).is_ok())?;
-        let (message, rest) = postcard::take_from_bytes(body).ok()?;
-        Some((message, postcard::from_bytes(rest).ok()))
+        decode(body).ok()
     }
 }
 
 /// No token, cursor or link has a signature of a text that begins so.
 fn sign(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
     let mac = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
-    mac.chain_update(b"cutwater datagrams\0").chain_update(body)
+    mac.chain_update(b"cutwater calls\0").chain_update(body)
 }
 
 #[cfg(test)]
@@ -75,7 +74,7 @@ mod tests {
         receiver.socket.send_to(b"short", address).unwrap();
         bind("guess").send("127.0.0.1", address.port(), &1u8);
         bind("secret").send("127.0.0.1", address.port(), &2u8);
-        let received = std::iter::repeat_with(|| receiver.receive::<u8, u8>()).find(|received| !received.is_empty());
-        assert_eq!(received, Some(vec![(2, None)]));
+        let received = std::iter::repeat_with(|| receiver.receive::<u8>()).find(|received| !received.is_empty());
+        assert_eq!(received, Some(vec![2]));
     }
 }

@@ -45,7 +45,7 @@ const LISTENER: Token = Token(usize::MAX - 1);
 pub(super) struct Links {
     poll: Poll,
     readiness: Events,
-    addresses: AddressBook,
+    pub(super) addresses: AddressBook,
     credentials: Credentials,
     pub(super) catalog_check: Option<CatalogCheck>,
     /// The digest of the registry's catalog, at one of its replicas.

@@ -270,6 +270,10 @@ impl Io for Process {
         self.links.dial(peer, service)
     }
 
+    fn forget_addresses(&mut self) {
+        self.links.addresses = AddressBook::default();
+    }
+
     fn set_address(&mut self, node: NodeId, address: &Address) {
         self.links.set_address(node, address);
     }

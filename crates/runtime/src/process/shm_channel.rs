@@ -27,7 +27,7 @@ use std::{
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::{
     event::{EventfdFlags, eventfd},
-    fs::{MemfdFlags, ftruncate, memfd_create},
+    fs::{MemfdFlags, Mode, fchmod, ftruncate, memfd_create},
     net::{
         RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
         recvmsg, sendmsg,
@@ -93,6 +93,7 @@ pub(super) struct ShmSender {
 impl Page {
     fn create() -> io::Result<(Page, OwnedFd)> {
         let file = memfd_create("shm_channel", MemfdFlags::CLOEXEC)?;
+        fchmod(&file, Mode::RUSR | Mode::WUSR)?;
         ftruncate(&file, (PAGE_WORDS * WORD_BYTES) as u64)?;
         Ok((Page::map(&file)?, file))
     }

@@ -174,6 +174,10 @@ impl Io for SimulatedIo<'_> {
         self.links.connect(self.scheduler, self.machine.id, peer, service)
     }
 
+    fn forget_addresses(&mut self) {
+        self.machine.addresses = AddressBook::default();
+    }
+
     fn set_address(&mut self, node: NodeId, address: &Address) {
         if self.machine.addresses.learn(node, address) && address.incarnation > Incarnation(0) {
             for end in self.links.open_at(self.machine.id) {

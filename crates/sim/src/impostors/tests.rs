@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use cutwater_log_client::{CatalogFollower, HostLogs};
+use cutwater_membership::Known;
 use cutwater_protocol::{
     catalog::{FromSupervisor, StoredCatalog},
     log::{Reply, envelope::Notice},
 };
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, decode, simulated::SimulatedDisk};
 
 use super::*;
 use crate::{
     cluster::alongside,
+    host_machine::{Hooks, HostFolder, HostMachine},
     hosts::{joining, record},
     moves::{start, tell},
     random_network::RandomNetwork,
@@ -74,8 +75,8 @@ fn a_recovering_replica_passes_on_no_catalog_of_another_cluster() {
             cluster.world().restart(restarted);
             let mut later = cluster.catalog().next();
             later.cluster = digest.unwrap_or(later.cluster);
-            let (tag, later) = (StoredCatalog::new(&later).tag, Arc::new(later));
-            cluster.world().add("leftover", move |_| Ok(CatalogFollower::new(later.clone(), later.clone(), tag, id)));
+            let folder = HostFolder::new(Known::new(Arc::new(later)).of(id).into());
+            cluster.world().add("leftover", move |io| Ok(HostMachine::new(io, "h0", &folder, None, Hooks::default())));
             cluster.sleep(LONG).await;
             assert_eq!(cluster.catalog().version, 0);
         });
@@ -110,7 +111,7 @@ struct Offering(Vec<StoredCatalog>);
 impl Role for Offering {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         if let Event::Received(message) = event
-            && let FromSupervisor::Follow(follow, _) = decode(&message)?
+            && let FromSupervisor::Follow(follow) = decode(&message)?
             && !self.0.is_empty()
         {
             io.send(link, &Notice::Reply { id: follow.id, reply: Reply::Catalog(self.0.remove(0)) });
@@ -130,11 +131,16 @@ fn a_host_whose_logs_have_data_refuses_the_catalog_of_another_network_and_asks_t
     foreign.cluster = [7; 32];
     let offers = [&foreign, &own].map(StoredCatalog::new);
     world.add_at(first.layout.copies(Publisher::Registry)[0], "replica", move |_| Ok(Offering(offers.to_vec())));
-    let supervisor = world.add_at(NodeId(1000), "supervisor", move |_| {
-        let mut follower = CatalogFollower::new(first.clone(), first.clone(), Default::default(), None);
-        follower.set_logs(HostLogs { have_entries: true, ..HostLogs::default() });
-        Ok(follower)
-    });
-    world.run_until(|world| world.role::<CatalogFollower>(supervisor).catalog().version > 0);
-    assert_eq!(world.role::<CatalogFollower>(supervisor).catalog().cluster, own.cluster);
+    let (folder, cluster) = (HostFolder::new(Known::new(first.clone()).into()), small(1));
+    let replica = cluster.replicas(Publisher::Registry)[0];
+    cluster.block_on(cluster.sleep(LONG));
+    // Its logs are from before clusters had ids.
+    let disk = SimulatedDisk::new(1);
+    disk.restore(cluster.world().disk(replica).image());
+    disk.list().unwrap().iter().filter(|it| it.starts_with("cluster-")).for_each(|it| disk.remove(it).unwrap());
+    folder.borrow_mut().log_disks.insert(replica, Arc::new(disk));
+    let given = folder.clone();
+    world.add_at(NodeId(1000), "host", move |io| Ok(HostMachine::new(io, "h0", &given, None, Hooks::default())));
+    world.run_until(|_| folder.borrow().news.is_some());
+    assert_eq!(folder.borrow().news.as_ref().unwrap().0.stored, StoredCatalog::new(&own));
 }

@@ -5,10 +5,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cutwater_runtime::{Address, AddressBook, Incarnation, NodeId};
+use cutwater_runtime::{Incarnation, NodeId};
 
 use super::Catalog;
-use crate::{Host, Layout, Member, Node, NodeKind, PlacementError, Shard};
+use crate::{Layout, Member, Node, NodeKind, PlacementError, Shard};
 
 /// The most shards that tenants can be divided among.
 const MAX_SHARDS: u32 = 1024;
@@ -94,20 +94,6 @@ impl Catalog {
         self.past.drained.get(host).into_iter().flatten().filter_map(|id| self.layout.nodes.get(id))
     }
 
-    /// Whether some gateway has left its first place.
-    pub fn has_moved_gateway(&self) -> bool {
-        self.layout.gateways().any(|(_, address)| address.incarnation > Incarnation::default())
-    }
-
-    /// The same version, with its log servers and gateways where a `later` one has moved them. They never move back.
-    pub fn with_moves_of(&self, later: &Catalog) -> Catalog {
-        let servers = later.layout.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
-        let moved = AddressBook::from_iter(servers.map(|(id, node)| (id, node.address())));
-        let mut patched = self.clone();
-        let has_fitted = Arc::make_mut(&mut patched.layout).restore_moves(&moved, &later.layout).is_ok();
-        if has_fitted && self.cluster == later.cluster { patched } else { self.clone() }
-    }
-
     /// Adds evaluators that no watch uses yet: for each shard, a copy on each of some hosts.
     pub fn add_evaluators(&self, hosts: &[Vec<usize>]) -> Result<Catalog, PlacementError> {
         let (mut next, of) = (self.next(), hosts.len() as u32);
@@ -176,42 +162,6 @@ impl Layout {
         replicas
     }
 
-    fn gateways(&self) -> impl Iterator<Item = (NodeId, Address)> {
-        self.iter().filter(|(_, node)| node.kind == NodeKind::Gateway).map(|(id, node)| (id, node.address()))
-    }
-
-    /// Puts in the log servers that have `moved` without its knowing, and returns whether there are any. `later` may have hosts
-    /// that this one lacks. Its gateways count as moves too, and its drains come along: only a drain moves a gateway, and it needs one.
-    pub(super) fn restore_moves(&mut self, moved: &AddressBook, later: &Layout) -> Result<bool, PlacementError> {
-        let is_missed = |&(id, address): &(NodeId, &Address)| {
-            self.nodes.get(&id).is_some_and(|node| node.incarnation < address.incarnation)
-        };
-        let gateways = AddressBook::from_iter(later.gateways());
-        let missed = Vec::from_iter(moved.iter().chain(gateways.iter()).filter(is_missed));
-        for &(id, &Address { ref host, port, incarnation }) in &missed {
-            let index = self.host_index(host).unwrap_or_else(|| {
-                let unknown = Member { host: Host { name: host.clone(), zone: None }, port, is_draining: false };
-                self.hosts.push(later.host_index(host).map_or(unknown, |index| later.hosts[index].clone()));
-                self.hosts.len() - 1
-            });
-            let zone = self.hosts[index].host.zone.clone();
-            self.nodes.insert(id, Node { host: host.clone(), zone, port, incarnation, ..self.node(id).clone() });
-        }
-        // A node that had left one of those ports by then is back on it.
-        for &(id, Address { host, port, .. }) in &missed {
-            let may_yield = |node: &Node| node.port == *port && !matches!(node.kind, NodeKind::Log { .. });
-            let rival = self.nodes_on(host).find(|&(other, node)| other != id && may_yield(node));
-            if let Some((other, Node { name, kind, incarnation, .. })) = rival.map(|(id, node)| (id, node.clone())) {
-                let node = self.new_node(name, kind, self.host_index(host).expect("a host of the cluster"))?;
-                self.nodes.insert(other, Node { incarnation: Incarnation(incarnation.0 + 1), ..node });
-            }
-        }
-        for member in later.hosts.iter().filter(|member| !missed.is_empty() && later.is_drained(member)) {
-            self.host_index(&member.host.name).into_iter().for_each(|index| self.hosts[index].is_draining = true);
-        }
-        Ok(!missed.is_empty())
-    }
-
     fn join(&mut self, member: &Member) -> Result<(), HostError> {
         let name = &member.host.name;
         let Some(index) = self.host_index(name) else {
@@ -232,30 +182,5 @@ impl Layout {
         let mut ports = self.unused_ports(&host.name, *first).filter(|port| port != first || kind == NodeKind::Gateway);
         let port = ports.next().ok_or_else(|| PlacementError::OutOfPorts(host.name.clone()))?;
         Ok(Node { name, host: host.name.clone(), zone: host.zone.clone(), port, incarnation: Incarnation(0), kind })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Definition, Network, Placement};
-
-    #[test]
-    fn a_catalog_that_is_put_back_gets_the_moves_of_gateways_and_the_drains() {
-        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
-        let network = Network::check(&definition).unwrap();
-        let hosts = ["a", "b", "c", "d", "e", "f"].map(|name| name.parse().unwrap()).into();
-        let layout = Layout::plan(&network, &Placement { hosts, ..Placement::default() }).unwrap();
-        let (copy, none) = (Catalog::first(network, layout).next(), AddressBook::default());
-        let (gateway, Address { host, .. }) = copy.layout.gateways().last().unwrap();
-        let newcomer = Member { host: "g".parse().unwrap(), ..copy.layout.hosts[0].clone() };
-        let later = copy.change_hosts(&HostChange::Join(newcomer)).unwrap().unwrap();
-        let later = later.change_hosts(&HostChange::Drain(host.clone())).unwrap().unwrap();
-        let later = later.move_nodes(&Vec::from_iter(copy.layout.nodes_on(&host).map(|(id, _)| (id, 6)))).unwrap();
-
-        let restored = later.restore_moves(&copy.encode(), &none).expect("a move is missing");
-        assert_eq!(later.restore_moves(&restored, &none), None);
-        let layout = Catalog::decode(&restored, None).unwrap().layout;
-        assert_eq!((layout.node(gateway), &layout.hosts), (later.layout.node(gateway), &later.layout.hosts));
     }
 }

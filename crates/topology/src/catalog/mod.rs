@@ -55,13 +55,10 @@ impl RevisionId {
 /// It is stored by the names of its fields, so a new one needs `#[serde(default)]`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Catalog<N = Arc<Network>> {
-    /// Rises by one with each change. Every host works out version 0 for itself, and the registry does not have it.
+    /// Rises by one with each change. Version 0 is the founder's. Every host stores it, and the registry does not.
     pub version: u64,
     /// A digest of version 0, or of the one that a restore made, by which the nodes of one cluster know one another.
     pub cluster: [u8; 32],
-    /// The build that worked out version 0, if the cluster began on several hosts.
-    #[serde(default)]
-    pub planner: Option<Build>,
     /// The format in force: nodes store and send in it.
     pub format: u32,
     /// What each host ran when it was last heard, while hosts differ or one is held to an earlier format. Otherwise it is empty.
@@ -216,11 +213,10 @@ impl Catalog {
         };
         let cluster = packed::digest(&network, &layout);
         let first = Revision { id: RevisionId::FIRST, number: 1, network, staged_at: None, in_force_at: None };
-        let (planner, leaving, revisions) = (None, BTreeSet::new(), vec![first]);
+        let (leaving, revisions) = (BTreeSet::new(), vec![first]);
         Arc::new(Catalog {
             version: 0,
             cluster,
-            planner,
             format: FORMAT,
             builds: BTreeMap::new(),
             layout,
@@ -230,11 +226,6 @@ impl Catalog {
             is_unsaved: false,
             past,
         })
-    }
-
-    /// Whether it is the version 0 of the cluster that has this digest, and not just made from a later network or layout.
-    pub fn is_first_of(&self, cluster: [u8; 32]) -> bool {
-        self.version == 0 && packed::digest(self.network(), &self.layout) == cluster
     }
 
     /// The last revision that has been committed.
@@ -525,11 +516,10 @@ impl<N> Catalog<N> {
             None => None,
         };
         let Catalog { version, cluster, format, .. } = *self;
-        let (planner, layout, past) = (self.planner.clone(), self.layout.clone(), self.past.clone());
+        let (layout, past) = (self.layout.clone(), self.past.clone());
         Ok(Catalog {
             version,
             cluster,
-            planner,
             format,
             builds: self.builds.clone(),
             layout,

@@ -5,10 +5,10 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use cutwater_runtime::{AddressBook, Fatal};
+use cutwater_runtime::Fatal;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, RevisionId, numbering::Ids};
+use super::{Catalog, numbering::Ids};
 use crate::{Definition, Network, OLDEST_SPOKEN_FORMAT};
 
 const FORMATS_OF_0_2: std::ops::RangeInclusive<u32> = 4..=6;
@@ -38,25 +38,6 @@ impl Catalog {
         };
         let Ok(stored) = self.convert(store);
         stored.compress()
-    }
-
-    /// The stored form of the version after a `stored` one that lacks some move, with the log servers that have `moved` and the
-    /// gateways of this catalog, which is a host's. Nothing is compiled.
-    pub fn restore_moves(&self, stored: &[u8], moved: &AddressBook) -> Option<Vec<u8>> {
-        if stored.is_empty() {
-            // Version 0 is not stored, and has no move. This one will do in its place if it has no other revision. Otherwise
-            // the hosts that know version 0 first go back to that, and keep the moves.
-            if self.present().id != RevisionId::FIRST || self.staged.is_some() {
-                return None;
-            }
-            let mut next = Catalog { version: 1, leaving: Default::default(), ..self.clone() };
-            Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?;
-            return Some(next.encode());
-        }
-        let mut next = Catalog::decompress(stored).ok().filter(|stored| stored.cluster == self.cluster)?;
-        next.version += 1;
-        next.leaving.clear();
-        Arc::make_mut(&mut next.layout).restore_moves(moved, &self.layout).ok()?.then(|| next.compress())
     }
 
     /// The [digest](Catalog::cluster) in a stored form, which is read without compiling anything.

@@ -250,7 +250,7 @@ impl Peers {
         let lone_is_in_doubt = self.cut_servers().flatten().any(is_in_doubt);
         let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate, lone_is_in_doubt };
         if self.is_founder && self.peers.values().all(|peer| peer.greeted().is_some()) {
-            self.identity.found(&*io.disk(), &heard)?;
+            self.identity.found(&*io.disk(), &heard, self.may_found)?;
         }
         self.identity.settle(io, &heard, self.is_trusted)?;
         let against = self.cut_servers().filter(|it| !it.is_some_and(|it| it.is_with(&self.identity))).count();

@@ -1,0 +1,188 @@
+//! The role of a host's supervisor: it dials the registry, takes its catalogs, and begins a cluster if it was ordered to.
+
+mod founding;
+mod search;
+
+use std::time::Duration;
+
+use cutwater_protocol::{ClusterId, catalog::FromSupervisor, report};
+use cutwater_runtime::{AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, Role};
+
+use self::search::Search;
+use crate::{
+    Environment, HostLogs, Known, Origin, State,
+    calls::{Announcement, Calls, Word},
+    places_of,
+    registry::Registry,
+    verdict::{Judge, Verdict},
+};
+
+/// How often datagrams are read and sent.
+const TICK: Duration = Duration::from_millis(200);
+/// A host that waits says why after this long, and again whenever the reason has changed.
+const WARNING_INTERVAL: Duration = Duration::from_secs(2);
+
+/// One host, in some [`State`].
+pub struct Host<E> {
+    name: String,
+    state: State,
+    world: E,
+    /// As of the last look.
+    logs: HostLogs,
+    registry: Registry,
+    calls: Calls,
+    search: Search,
+    started: Instant,
+    ticks: u64,
+    next_tick: Instant,
+    next_heartbeat: Instant,
+    next_warning: Instant,
+    last_warning: Option<String>,
+}
+
+impl<E: Environment> Host<E> {
+    /// A host that starts in this state. It first dials the places that a gateway has `told`, if any.
+    pub fn new(io: &mut dyn Io, name: String, state: State, told: Option<AddressBook>, mut world: E) -> Host<E> {
+        let mut host = Host {
+            logs: world.logs(state.catalog()),
+            registry: Registry::default(),
+            calls: Calls::new(name.clone(), io.random()),
+            search: Search::default(),
+            started: io.now(),
+            ticks: 0,
+            next_tick: io.now(),
+            next_heartbeat: io.now(),
+            next_warning: io.now() + WARNING_INTERVAL,
+            last_warning: None,
+            name,
+            state,
+            world,
+        };
+        match told {
+            Some(places) => host.visit(io, places),
+            None => host.go_home(io),
+        }
+        host
+    }
+
+    /// What it has by now.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    fn change(&mut self, io: &mut dyn Io, known: Known, origin: Origin) {
+        self.state.change(known.clone(), origin, &self.logs);
+        self.world.go_by(known, origin);
+        self.go_home(io);
+        self.registry.follow(io, &self.state);
+    }
+
+    /// Takes the latest catalog that it may.
+    fn judge_offers(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let majority = self.registry.majority();
+        if let Some((ClusterId(found), ClusterId(expected))) = self.logs.cluster.zip(majority)
+            && found != expected
+        {
+            return Err(Fatal::OtherCluster { found, expected });
+        }
+        let mut order = Vec::from_iter(0..self.registry.replicas.len());
+        order.sort_by_key(|&at| self.registry.replicas[at].offer.as_ref().map(|offer| offer.stored.tag.version));
+        for at in order.into_iter().rev() {
+            let replica = &self.registry.replicas[at];
+            let Some(offer) = replica.offer.as_ref().filter(|_| self.has_heard_enough(io.now(), replica)) else {
+                continue;
+            };
+            let judge = Judge { host: &self.name, state: &self.state, logs: &self.logs, majority };
+            let (is_final, reason) = match judge.judge(replica, offer)? {
+                Verdict::Take(known) => {
+                    self.change(io, known, Origin::Cluster);
+                    break;
+                }
+                Verdict::Ignore => (true, None),
+                Verdict::Wait => (false, None),
+                Verdict::Doubt(reason) => (false, Some(reason)),
+                Verdict::Refuse(reason) => (true, Some(reason)),
+            };
+            let replica = &mut self.registry.replicas[at];
+            replica.offer.take_if(|_| is_final);
+            if let Some(reason) = reason.filter(|_| !std::mem::replace(&mut replica.is_reported, true)) {
+                tracing::warn!(host = replica.host, "{reason}");
+            }
+            self.search.has_refused |= is_final && reason.is_some();
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self, io: &mut dyn Io) {
+        let announcement = self.announcement();
+        if announcement.as_ref().is_none_or(|own| !own.has_majority) {
+            self.logs = self.world.logs(self.state.catalog());
+        }
+        if let (State::Founding(known), Some(_)) = (&self.state, self.logs.cluster) {
+            self.change(io, known.clone().of(self.logs.cluster), Origin::Cluster);
+        }
+        let (order, announcement) = (self.unfounded(), self.announcement());
+        let none = |nonce| order.map(|restoring| Word::NoCluster { nonce, restoring });
+        self.calls.receive(io.now(), &mut self.world, |nonce| {
+            announcement.clone().map(Word::Announcement).or_else(|| none(nonce))
+        });
+        if let Some(announcement) = announcement {
+            self.announce(announcement);
+        }
+        self.search(io);
+        let reason = self.try_founding(io);
+        if io.now() >= self.next_warning && reason != self.last_warning {
+            self.next_warning = io.now() + WARNING_INTERVAL;
+            reason.iter().for_each(|reason| tracing::warn!("{reason}"));
+            self.last_warning = reason;
+        }
+        self.ticks += 1;
+    }
+
+    /// What a member says of its cluster.
+    fn announcement(&self) -> Option<Announcement> {
+        let cluster = self.state.cluster()?;
+        let has_majority = self.registry.majority() == Some(cluster) && self.search.is_at_home();
+        Some(Announcement::new(self.state.catalog(), cluster, has_majority))
+    }
+
+    /// Tells the other hosts where the registry is, if that has moved and has a replica here.
+    fn announce(&mut self, announcement: Announcement) {
+        let (layout, replicas) = (&self.state.catalog().layout, || announcement.registry.iter().map(|(_, it)| it));
+        if replicas().any(|it| it.incarnation > Incarnation(0)) && replicas().any(|it| it.host == self.name) {
+            for member in layout.hosts.iter().filter(|it| it.host.name != self.name && !layout.is_drained(it)) {
+                let word = Word::Announcement(announcement.clone());
+                self.calls.send(&mut self.world, &member.host.name, member.port, word);
+            }
+        }
+    }
+
+    /// Where its catalog has the registry.
+    fn home(&self) -> AddressBook {
+        places_of(&self.state.catalog().layout)
+    }
+}
+
+impl<E: Environment> Role for Host<E> {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        if let Event::Received(_) = event {
+            self.logs = self.world.logs(self.state.catalog());
+        }
+        self.registry.handle(io, link, event, &self.state)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        if io.now() >= self.next_tick {
+            self.next_tick = io.now() + TICK;
+            self.tick(io);
+        }
+        self.judge_offers(io)?;
+        let deadline = self.registry.poll(io, &self.state).min(self.next_tick);
+        if io.now() >= self.next_heartbeat {
+            let Some((processes, report)) = self.world.heartbeat() else { return Ok(deadline) };
+            self.next_heartbeat = io.now() + report::INTERVAL;
+            self.registry.broadcast(io, &FromSupervisor::Heartbeat { host: self.name.clone(), processes, report });
+        }
+        Ok(deadline.min(self.next_heartbeat))
+    }
+}

@@ -1,0 +1,72 @@
+//! Which cluster a host belongs to, and which catalog it goes by. [`Host`] is the role of a host's supervisor.
+//!
+//! An empty folder looks the same at a first start as after the loss of a disk. So a host runs no node until it has a catalog, and
+//! it gets one in only two ways: a replica of the registry sends it, or the operator has ordered a new cluster, by `init` or
+//! `restore`, and every log host has answered that it has none. The network file and the flags only say where to ask.
+//!
+//! | module | what it knows |
+//! |---|---|
+//! | `state` | the [`State`]s of a host, and what holds at each change |
+//! | `registry` | the links to the registry's replicas, and what they offer |
+//! | `calls` | the datagrams by which hosts find a registry that has moved, and ask before they found |
+//! | `verdict` | whether a catalog may be taken |
+//! | `host` | the loop that drives them |
+//!
+//! There are no sockets, threads or clocks here. All goes through [`Io`](cutwater_runtime::Io) and an [`Environment`], so the
+//! simulation runs the same code as `up`.
+
+mod calls;
+mod host;
+mod registry;
+mod state;
+mod verdict;
+
+use cutwater_protocol::{ClusterId, catalog::HostReport};
+use cutwater_topology::Catalog;
+
+pub use self::{
+    calls::Call,
+    host::Host,
+    registry::places_of,
+    state::{Known, State},
+    verdict::PASSING_OVER,
+};
+
+/// What the folders of a host's log servers hold.
+#[derive(Clone, Debug, Default)]
+pub struct HostLogs {
+    /// The cluster that most of them name.
+    pub cluster: Option<ClusterId>,
+    /// Whether any has an entry.
+    pub have_entries: bool,
+}
+
+/// Where a catalog has come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The host's own order, with which it begins a cluster. Its permit lasts until the log servers have founded that.
+    Own,
+    /// The cluster. A permit is to be withdrawn before the catalog is saved, and a backup is of no use any more.
+    Cluster,
+}
+
+/// The world of a host, beyond its links.
+pub trait Environment {
+    /// Whether its folder has a permit to found a cluster.
+    fn has_permit(&mut self) -> bool;
+
+    /// Looks at the folders of the log servers that a catalog gives it.
+    fn logs(&mut self, catalog: &Catalog) -> HostLogs;
+
+    /// Sends a datagram, which may be lost, repeated or late.
+    fn send(&mut self, host: &str, port: u16, call: &Call);
+
+    /// The datagrams that have come.
+    fn receive(&mut self) -> Vec<Call>;
+
+    /// How many processes it has, and how it is; `None` until it has started its nodes.
+    fn heartbeat(&mut self) -> Option<(usize, HostReport)>;
+
+    /// Has the host save a catalog, and run its nodes by it.
+    fn go_by(&mut self, known: Known, origin: Origin);
+}

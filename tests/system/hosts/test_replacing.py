@@ -1,0 +1,103 @@
+"""First hosts that come back, on empty or old folders, after the log servers have left them."""
+
+import signal
+
+import pytest
+from harness import eventually
+from harness.hosts import Hosts
+
+NO_WRITE_FOR = 8
+"""Seconds. A second cluster used to take its first write within two."""
+
+
+def assert_takes_no_write(cluster, host):
+    status, answer = cluster.offer(99, host, patience=NO_WRITE_FOR)
+    assert status in (None, 503), f"a second cluster answers {answer}"
+
+
+@pytest.mark.bug(167)
+def test_replacements_of_all_first_hosts_wait_while_the_cluster_is_down_and_rejoin_it():
+    with Hosts() as cluster:
+        cluster.add()
+        cluster.join(4, 5, 6)
+        cluster.outlast(1, 2, 3)
+        cluster.empty(1, 2, 3)
+        cluster.launch(2)
+        cluster.assert_serves_all(2)
+        cluster.settle()
+        cluster.empty(2)
+
+        cluster.stop(4, 5, 6)
+        for host in 1, 2, 3:
+            cluster.launch(host)
+        cluster.await_warning(1, "waits for a cluster")
+        assert_takes_no_write(cluster, 1)
+        cluster.join(4, 5, 6)
+        cluster.add(1)
+        cluster.assert_serves_all(1, 2, 3)
+
+        # Even `init` founds nothing while the cluster calls.
+        cluster.empty(1, 2, 3)
+        assert cluster.init().returncode == 0
+        for host in 1, 2, 3:
+            cluster.launch(host)
+        cluster.add(1)
+        cluster.assert_serves_all(1, 2, 3)
+
+
+@pytest.mark.bug(177)
+def test_two_empty_hosts_make_no_cluster_with_one_that_was_left_and_rejoin_when_they_are_called():
+    with Hosts() as cluster:
+        cluster.add()
+        cluster.join(4, 5, 6)
+        cluster.outlast(1, 2, 3)
+        for host in 4, 5, 6:
+            cluster.ups[host].send_signal(signal.SIGSTOP)
+        cluster.empty(2, 3)
+        for host in 1, 2, 3:
+            cluster.launch(host)
+        assert_takes_no_write(cluster, 1)
+        for host in 4, 5, 6:
+            cluster.ups[host].send_signal(signal.SIGCONT)
+        cluster.add(2)
+        cluster.assert_serves_all(1, 2, 3)
+
+
+@pytest.mark.bug(249, 250)
+@pytest.mark.parametrize(("second", "later_hosts"), [("empty", "run on"), ("left", "run on"), ("left", "start too")])
+def test_an_old_disk_beside_hosts_that_were_left_catches_up(second, later_hosts):
+    with Hosts() as cluster:
+        cluster.add()
+        cluster.stop(3), cluster.copy(3), cluster.launch(3)
+        cluster.join(4, 5)
+        cluster.outlast(1, 2)
+        cluster.crash(*[3] if later_hosts == "run on" else [])
+        cluster.put_back(3)
+        if second == "empty":
+            cluster.empty(2)
+        for host in 1, 2, 3:
+            cluster.launch(host)
+        if later_hosts == "start too":
+            eventually(lambda: cluster.nodes(host=2))
+            cluster.join(4, 5)
+        cluster.add(3)
+        cluster.assert_serves_all(1, 2, 3)
+
+
+@pytest.mark.bug(248)
+def test_an_old_disk_catches_up_though_its_host_has_since_been_given_another_log_server():
+    with Hosts(hosts=4) as cluster:
+        cluster.add()
+        for host in 1, 2, 3:
+            cluster.outlast(host)
+            if host == 1:
+                cluster.copy(1)
+            if host < 3:
+                cluster.launch(host)
+                eventually(lambda host=host: not cluster.nodes("log", host))
+        cluster.crash()
+        cluster.put_back(1)
+        for host in 1, 2, 4:
+            cluster.launch(host)
+        cluster.add()
+        cluster.assert_serves_all(1)
