@@ -13,4 +13,5 @@ changed copy only within a gap from cut 32, and saved its answers at cut 31. To 
 
 **What is left,** by reading alone. If the registry refuses the answers of all the queries whose gaps differ, and takes one of another query of that tenant, the first copy still finds nobody waiting. The floor may then be held until the gap ends.
 
-**The test.** That seed, in `crates/sim/tests/seeds.rs`. A change of timing may take a seed off its point, so one in `tenant/suspension.rs` checks the rule itself.
+**The test.** One in `tenant/suspension.rs` checks the rule itself. The seed was a test too, until a change of timing took it off its point. A script that kept the cut log from
+hearing of served cuts, and then restarted one evaluator, did not reach the fault: both evaluators got the same gap.

@@ -10,4 +10,4 @@
 
 **The cost.** While a node of a move that was undone still runs and reports, and for a minute after, the failure of the true one is not heard, and it counts as silent.
 
-**The test.** That seed, in `crates/sim/tests/seeds.rs`, and `the_failure_of_a_copy_that_has_moved_…` in `cutter/gaps.rs`.
+**The test.** `a_copy_that_has_moved_begins_no_gap` in `crates/sim/src/edges.rs`, which scripts the faults, and `the_failure_of_a_copy_that_has_moved_…` in `cutter/gaps.rs`.

@@ -3,10 +3,14 @@
 use std::{cell::Cell, ops::Range, time::Duration};
 
 use cutwater_gateway::{Request, WatchStart};
-use cutwater_protocol::{Cut, Position, log::Transaction, report::Failure};
+use cutwater_protocol::{
+    Cut, Position,
+    log::{Status, Transaction},
+    report::Failure,
+};
 use cutwater_rows::Sign;
-use cutwater_runtime::{Disk, IS_CRAMPED, NodeId, simulated::World};
-use cutwater_topology::{Network, Placement, ProgramId, Publisher, SourceId};
+use cutwater_runtime::{Disk, IS_CRAMPED, Incarnation, NodeId, simulated::World};
+use cutwater_topology::{Network, Node, Placement, ProgramId, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -200,6 +204,13 @@ impl Story {
         assert_eq!(story.settle(), None);
         story.sleep(3 * RETENTION * u32::from(has_floor_followed));
         story
+    }
+
+    fn status(&self) -> Status {
+        let mut found = None;
+        fail_on_timeout(&self.cluster, "there is no status");
+        self.cluster.block_on(async { found = Some(status(&self.cluster).await) });
+        found.unwrap()
     }
 
     fn restart_logs(&self) {
@@ -579,4 +590,28 @@ fn known_issue_nor_if_it_does_so_just_after_serving_the_cut() {
 #[test]
 fn no_gap_begins_at_a_cut_that_was_served_just_before_a_ulimit_is_lowered() {
     lower_the_ulimit_again_and_again(Duration::ZERO);
+}
+
+/// Bug 246. A copy has a successor, which the cut log's catalog lacks, and which finishes a cut at which both known copies fail.
+#[test]
+fn a_copy_that_has_moved_begins_no_gap() {
+    let mut story = Story::start(RULES[1], 1, 0);
+    let copies = story.copies();
+    story.cluster.new_cut_memory.set(LOW_ULIMIT);
+    story.starve(&copies, u64::MAX);
+    story.cluster.new_cut_memory.set(u64::MAX);
+    story.write(0..1);
+    assert_eq!(story.settle(), None);
+    copies.iter().for_each(|&copy| story.cluster.world().pause(copy));
+    story.cluster.add_node(copies[0], &Node { incarnation: Incarnation(1), ..story.cluster.node(copies[0]) });
+    story.write(0..10 * STEP);
+    story.sleep(REPORTED);
+    let finished = story.status().cut;
+    story.sleep(REPORTED);
+    story.cluster.world().pause(World::machine(copies[0], Incarnation(1)));
+    copies.iter().for_each(|&copy| story.cluster.world().resume(copy));
+
+    story.sleep(3 * RETENTION);
+    let failures = story.status().failures;
+    assert!(failures.values().all(|(failure, _)| failure.cut > finished), "a gap at a finished cut: {failures:?}");
 }

@@ -37,18 +37,6 @@ fn seeds_with_starved_copies_have_exact_answers(part: u64) {
     (6 * (part - 1)..6 * part).for_each(|seed| _ = run_starved(seed));
 }
 
-/// Bug 244: one copy of an evaluator dropped the answers at cut 31, which was within its gap, as often as the other saved them.
-#[test]
-fn evaluators_whose_gaps_begin_at_different_cuts_let_the_floor_rise() {
-    run_starved(9_100_106);
-}
-
-/// Bug 246: the failure of a copy that had moved began a gap at a cut that its successor had served.
-#[test]
-fn a_copy_that_has_moved_begins_no_gap() {
-    run_with_hosts(11_032_901);
-}
-
 #[test_matrix(1..=3)]
 fn seeds_with_workers_keep_every_promise(part: u64) {
     ten(part).for_each(|seed| _ = run_with_workers(seed));
