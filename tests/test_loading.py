@@ -5,6 +5,7 @@ import os
 import select
 import subprocess
 import threading
+from unittest.mock import ANY
 
 import httpx
 import pytest
@@ -52,13 +53,19 @@ def test_keys_clear_and_continued(cluster):
     assert http.post("transactions", json={"insert": {"placed": [["a", 3], ["a", 4]]}}).status_code == 400
 
     part = {"producer": "p", "seq": 1, "checkpoint": "half", "continued": True, "clear": ["placed", "tag"]}
-    assert post(**part) == post(**part) == {"position": 3}
+    assert post(**part) == post(**part) == {"position": 3, "history": ANY}
     assert http.post("transactions", json=part | {"continued": False}).status_code == 409
     assert http.post("transactions", json=part | {"clear": ["tag"]}).status_code == 409
     post(insert={"tag": [["z"]]})
     wait_for(lambda: cluster.holders() == ["p"])
     assert "the source eu is held by a continued write of p" in cluster.run("status").stdout
-    assert http.get("producers/p").json() == {"seq": 1, "position": 3, "checkpoint": "half", "continued": True}
+    assert http.get("producers/p").json() == {
+        "seq": 1,
+        "position": 3,
+        "history": ANY,
+        "checkpoint": "half",
+        "continued": True,
+    }
     assert http.get("transactions", params={"after": 2, "limit": 1}).json() == part | {"position": 3}
 
     rest = [{"insert": {"placed": [["d", 1]]}}, {"clear": ["placed"]}, {"insert": {"placed": [["a", 2]]}}]

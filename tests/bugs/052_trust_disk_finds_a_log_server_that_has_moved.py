@@ -19,4 +19,4 @@ with Cluster(FILES, hosts=3) as c:
         if (trusted := c.cli("trust-disk", name, "--data", c.data(host), "--yes")).returncode:
             broken(trusted.stderr)
     written = c.call("source:s", "POST", "/v1/sources/s/transactions", {"producer": "p", "seq": 2}, patience=120)
-    holds("the log goes on") if written == (200, {"position": 2}) else broken(f"a write gets {written}")
+    holds("the log goes on") if written[0] == 200 and written[1]["position"] == 2 else broken(f"a write gets {written}")

@@ -35,4 +35,4 @@ with Cluster(FILES, "--move-after", "2s", "--shards", 1, "--gateways", 3, hosts=
         shutil.rmtree(c.data(host)), c.launch(host)
     written = c.call("source:s", "POST", "/v1/sources/s/transactions", {"insert": {"item": [[3]]}}, url=url(2), timeout=5, patience=60)
     print(places())
-    holds("the hosts rejoin") if written == (200, {"position": 3}) else broken(f"a write gets {written}")
+    holds("the hosts rejoin") if written[0] == 200 and written[1]["position"] == 3 else broken(f"a write gets {written}")

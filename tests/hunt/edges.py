@@ -19,6 +19,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from unittest.mock import ANY
 from urllib.parse import urlsplit
 
 from harness import wait_for
@@ -188,7 +189,7 @@ def write(dice):
         "insert": {name: [row] for name, row in come.items()},
     }
     outcome = cluster.call("source:s", "POST", "/v1/sources/s/transactions", body, timeout=3, patience=200)
-    expect("W1", outcome == (200, {"position": len(states) - 1}), outcome) or os._exit(1)
+    expect("W1", outcome == (200, {"position": len(states) - 1, "history": ANY}), outcome) or os._exit(1)
     time.sleep(0.02)
 
 

@@ -18,6 +18,7 @@ import sys
 import time
 from contextlib import suppress
 from datetime import datetime
+from unittest.mock import ANY
 
 from harness import events, wait_for
 from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, problems, verdict
@@ -125,7 +126,7 @@ def writer(source):
             changes | {"producer": "p", "seq": len(ids) + 1, "checkpoint": str(id), "consecutive": True},
         )
         if status == 200:
-            expect("W1", reply == {"position": len(ids) + 1}, (source, len(ids) + 1, reply))
+            expect("W1", reply == {"position": len(ids) + 1, "history": ANY}, (source, len(ids) + 1, reply))
             ids.append(id)
             counts["writes"] += 1
         elif status == 409:

@@ -16,6 +16,7 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import ANY
 
 from harness import Feed, Postgres, network, rows, wait_for
 from rig import SABOTAGE, Hosts, Loops, Subscriber, counts, expect, paused, verdict
@@ -51,7 +52,7 @@ class Counting:
         ):
             outcome[0] and counts.update([f"503 {outcome[1].get('limit')}"])
             time.sleep(0.1)
-        expect("W1", outcome == (200, {"position": n}), outcome) or os._exit(1)
+        expect("W1", outcome == (200, {"position": n, "history": ANY}), outcome) or os._exit(1)
         self.position = counts["writes"] = n
         time.sleep(self.pause)
 

@@ -102,7 +102,7 @@ def write(source, rng):
                 "insert": {"link": [[source, seq, id]]},
             },
         )
-        if (status, reply) != (200, {"position": seq}):
+        if status != 200 or reply["position"] != seq:
             return status in (None, 503) or complain("W1", f"{source}'s write {seq} answered {status} {reply}")
         era.acknowledged[source].append(parent := id)
         counts["writes"] += 1

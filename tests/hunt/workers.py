@@ -10,6 +10,7 @@ import os
 import sys
 import time
 from collections import Counter
+from unittest.mock import ANY
 
 from rig import SABOTAGE, Hosts, Loops, Subscriber, counts, expect, problems, verdict
 
@@ -81,7 +82,7 @@ def write(dice):
         "delete": {n: sorted(r) for n, r in gone.items()},
     }
     reply = cluster.call("source:s", "POST", "/v1/sources/s/transactions", transaction, patience=200, timeout=5)
-    expect("W1", reply == (200, {"position": len(states)}), reply)
+    expect("W1", reply == (200, {"position": len(states), "history": ANY}), reply)
     states.append({name: rows - gone[name] | come[name] for name, rows in before.items()})
 
 

@@ -3,6 +3,7 @@
 import { latestWrite } from "./delivery.js";
 import {
   type Answer,
+  type Cut,
   type Explanation,
   type LatestWrite,
   type Positions,
@@ -38,6 +39,8 @@ export interface CallOptions {
 export interface SnapshotOptions extends CallOptions {
   /** Waits for a cut that includes these positions. */
   atLeast?: Positions;
+  /** That of those positions, if they come from another process. One that a restore has undone is refused. */
+  history?: string | undefined;
   /** Takes the latest cut that is ready, though a later one may have been served before. */
   stale?: boolean;
 }
@@ -125,8 +128,18 @@ export class Client {
 
   /** A query's answer. It is no older than any that was served before. */
   async answer(name: string, options: SnapshotOptions = {}): Promise<Answer> {
-    const path = `queries/${segment(name)}/answer?${new URLSearchParams(snapshotParameters(options))}`;
-    return readAtCut(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
+    const path = `queries/${segment(name)}/answer?${new URLSearchParams(this.#snapshotParameters(options))}`;
+    try {
+      return this.#read(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
+    } catch (error) {
+      this.#gateways.sightings.noteFailure(options.atLeast ?? {}, error);
+      throw error;
+    }
+  }
+
+  /** The history of positions that this program has been given, to be stored with them or handed to another process. */
+  historyOf(positions: Positions): string {
+    return this.#gateways.sightings.historyOf(positions);
   }
 
   /** Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources. */
@@ -134,7 +147,7 @@ export class Client {
     const text = JSON.stringify({ row: [], ...options }).replace("[]", () => `[${row.map(stringifyValue).join()}]`);
     const body = { type: "application/json", text };
     const path = `queries/${segment(name)}/why`;
-    return readAtCut(await this.#gateways.send({ method: "POST", path, body, signal }));
+    return this.#read(await this.#gateways.send({ method: "POST", path, body, signal }));
   }
 
   /**
@@ -151,16 +164,16 @@ export class Client {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
-    const place = new Place(options.after);
+    const [snapshot, place] = [this.#snapshotParameters(options), new Place(options.after)];
     for (let resumes = false; ; resumes = true) {
       const { after } = place;
-      const path = `watch?${new URLSearchParams({ ...fixed, ...(after ? { after } : snapshotParameters(options)) })}`;
+      const path = `watch?${new URLSearchParams({ ...fixed, ...(after ? { after } : snapshot) })}`;
       const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes });
       try {
         for await (const { event, id, data } of readEvents(stream)) {
           options.signal?.throwIfAborted();
           if (event === "snapshot" || event === "diff" || event === "progress") {
-            const read = readEvent(event, id, data, names);
+            const read = this.#gateways.sightings.note(readEvent(event, id, data, names));
             if (place.advance(read)) yield read;
             if (names.every((name) => this.#acknowledged.get(name) === place.after)) place.fallback = place.after;
           } else if (event === "error") {
@@ -169,6 +182,7 @@ export class Client {
           }
         }
       } catch (error) {
+        this.#gateways.sightings.noteFailure(options.atLeast ?? {}, error);
         place.fallBack(error);
       }
     }
@@ -181,6 +195,19 @@ export class Client {
     const verdicts = [queries].flat().length > 1 ? [] : undefined;
     await this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts);
     for (const name of [queries].flat()) this.#acknowledged.set(name, cursor);
+  }
+
+  #read<Document extends Cut>(text: string): Document {
+    return this.#gateways.sightings.note(readAtCut<Document>(text));
+  }
+
+  #snapshotParameters({ atLeast = {}, history: given, stale }: SnapshotOptions): Record<string, string> {
+    const positions = Object.entries(atLeast).map(([source, position]) => `${source}:${position}`);
+    const history = given || this.historyOf(atLeast);
+    return {
+      ...(stale && { stale: "ok" }),
+      ...(positions.length > 0 && { at_least: positions.join(), ...(history && { history }) }),
+    };
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
@@ -223,9 +250,4 @@ class Place {
     if (!hasExpired || !this.fallback || this.fallback === this.after) throw error;
     [this.after, this.#refusal] = [this.fallback, error];
   }
-}
-
-function snapshotParameters({ atLeast = {}, stale }: SnapshotOptions): Record<string, string> {
-  const positions = Object.entries(atLeast).map(([source, position]) => `${source}:${position}`);
-  return { ...(stale && { stale: "ok" }), ...(positions.length > 0 && { at_least: positions.join() }) };
 }

@@ -30,7 +30,11 @@ export interface Writer {
   written: number;
   /** A transaction's `seq` less its number. There is none until the name's latest write has been read. */
   offset: number | undefined;
+  /** Another producer of that name may take the same `seq`. This keeps an equal write from passing for a retry. */
+  readonly instance: string | undefined;
 }
+
+type Written = Pick<LatestWrite, "position" | "history">;
 
 export type Outcome = number | Refused | InDoubt;
 
@@ -95,7 +99,10 @@ export class Delivery {
       // Ever smaller batches write all that precedes the bad one, and single it out.
       this.#transactions = batch.slice(0, batch.length >> 1);
     } else if (latest) {
-      this.#fence = [{ ...encode({}), checkpoint: JSON.stringify(latest.checkpoint) }, answer];
+      this.#fence = [
+        { ...encode({}, this.#gateways.sightings), checkpoint: JSON.stringify(latest.checkpoint) },
+        answer,
+      ];
     } else {
       return batch.map(() => answer);
     }
@@ -152,6 +159,7 @@ export class Delivery {
     const isOwn = this.#writer.isOnlyWriter && count > 0 && count <= this.#doubted;
     if (!isOwn) return this.#giveUp(`its retry was refused: ${refusal.message}`);
     this.#writer.written = latest.seq;
+    this.#gateways.sightings.note(latest, count);
     return positions(count, latest.position);
   }
 
@@ -164,14 +172,14 @@ export class Delivery {
 
   async #latest(): Promise<LatestWrite> {
     const latest = await latestWrite(this.#gateways, this.#source, this.#name, { timeoutMs: 0 });
-    return latest ?? { seq: 0, position: 0, checkpoint: null };
+    return latest ?? { seq: 0, position: 0, history: "", checkpoint: null };
   }
 
   async #post(batch: readonly Encoded[]): Promise<number | Refused> {
     const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
-    const producer = `"producer":${JSON.stringify(this.#name)},"seq":${this.#seq}`;
-    const condition = this.#isConsecutive() ? `"consecutive":true,` : "";
-    const header = `${producer},${condition}"follows":${first.follows},"checkpoint":${last.checkpoint}`;
+    const [{ name, instance }, consecutive] = [this.#writer, this.#isConsecutive() || undefined];
+    const key = JSON.stringify({ producer: name, seq: this.#seq, instance, consecutive }).slice(1, -1);
+    const header = `${key},${first.follows},"checkpoint":${last.checkpoint}`;
     const [endpoint, changes] =
       first === last
         ? ["transactions", first.changes]
@@ -181,10 +189,11 @@ export class Delivery {
     try {
       const answer = await this.#gateways.send({ method: "POST", path, body, timeoutMs: 0, doubt: this.#doubt });
       this.#doubt.attempts++;
-      const { position } = JSON.parse(answer) as { position: number };
+      const { position } = this.#gateways.sightings.note(JSON.parse(answer) as Written, batch.length);
       this.#writer.written = this.#seq + batch.length - 1;
       return position;
     } catch (error) {
+      this.#gateways.sightings.noteFailure(first.followed, error);
       if (error instanceof Refused) return error;
       throw error;
     } finally {
@@ -201,7 +210,7 @@ export async function latestWrite(
 ): Promise<LatestWrite | undefined> {
   const path = `sources/${segment(source)}/producers/${segment(producer)}`;
   const text = await gateways.send({ ...options, method: "GET", path }).catch(ignore("unknown_producer"));
-  return text === undefined ? undefined : (JSON.parse(text) as LatestWrite);
+  return text === undefined ? undefined : gateways.sightings.note(JSON.parse(text) as LatestWrite);
 }
 
 /** Whether it is of the token or of the moment, and says nothing of the batch. */

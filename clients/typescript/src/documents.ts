@@ -19,6 +19,8 @@ export interface Cut {
   readonly revision: number;
   readonly time: Date;
   readonly positions: Positions;
+  /** To be stored with the positions, or handed to another process. */
+  readonly history: string;
 }
 
 /** The whole answer of a query at one cut. */
@@ -64,6 +66,7 @@ export type Pattern = readonly (Value | null)[];
 export interface LatestWrite {
   readonly seq: number;
   readonly position: number;
+  readonly history: string;
   readonly checkpoint: string | null;
   /** Whether the producer has yet to end a transaction that it sends in parts. */
   readonly continued?: true;
@@ -82,7 +85,7 @@ export function readEvent<Query extends string>(
   text: string,
   queries: readonly Query[],
 ): WatchEvent<Query> {
-  const { cut, revision, time, positions, changes, merged = false } = parse(text) as AsSent<WatchEvent>;
+  const { cut, revision, time, positions, history, changes, merged = false } = parse(text) as AsSent<WatchEvent>;
   const changed = new Map(Object.entries(changes));
   const all = Object.fromEntries(queries.map((query) => [query, { insert: [], delete: [], ...changed.get(query) }]));
   return {
@@ -92,6 +95,7 @@ export function readEvent<Query extends string>(
     revision,
     time: new Date(time),
     positions,
+    history,
     changes: all as Record<Query, Change>,
     merged,
   };

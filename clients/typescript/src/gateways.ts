@@ -7,6 +7,7 @@
 
 import { CutwaterError, type Problem, Refused, Unavailable } from "./errors.js";
 import { FETCH_OPTIONS, type Gateway, Health, sleep } from "./health.js";
+import { Sightings } from "./history.js";
 
 /** A gateway may wait 30 s for positions before it answers. */
 const ANSWER_TIMEOUT_MS = 35_000;
@@ -84,6 +85,7 @@ export class Gateways {
   readonly #health: Health;
   readonly #token: Token;
   readonly timeoutMs: number;
+  readonly sightings: Sightings;
   readonly #fetch: typeof fetch;
   #isClosed = false;
 
@@ -93,9 +95,11 @@ export class Gateways {
     this.#health = new Health(urls, this.#fetch, () => this.#authorization());
     this.#token = token;
     this.timeoutMs = timeoutMs;
+    this.sightings = Sightings.open(urls);
   }
 
   close(): void {
+    if (!this.#isClosed) this.sightings.close();
     this.#isClosed = true;
     this.#health.close();
   }

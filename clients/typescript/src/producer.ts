@@ -94,9 +94,11 @@ export class Producer {
     options: ProducerOptions,
     written = 0,
   ) {
-    this.name = options.name ?? `typescript-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+    this.name = options.name ?? `typescript-${randomText()}`;
     const isOnlyWriter = options.name === undefined;
-    this.#writer = { name: this.name, isOnlyWriter, written, offset: options.seq ?? (isOnlyWriter ? 0 : undefined) };
+    const offset = options.seq ?? (isOnlyWriter ? 0 : undefined);
+    const instance = offset === undefined ? randomText() : undefined;
+    this.#writer = { name: this.name, isOnlyWriter, written, offset, instance };
     this.#gateways = gateways;
     this.#unfinished = unfinished;
     this.#source = source;
@@ -110,7 +112,7 @@ export class Producer {
 
   /** Queues a new transaction. It waits only while the buffer is full, and if it rejects, it has queued nothing. */
   async send(transaction: Transaction): Promise<Receipt> {
-    const entry = { ...encode(transaction), stopsProducer: true, number: 0, waiters: [] };
+    const entry = { ...encode(transaction, this.#gateways.sightings), stopsProducer: true, number: 0, waiters: [] };
     await this.#enqueue(entry, performance.now());
     return this.#receipt(entry);
   }
@@ -122,7 +124,12 @@ export class Producer {
    * its outcome, `write` and `send` reject with `Unresolved`.
    */
   async write(transaction: Transaction): Promise<number> {
-    const entry: Entry = { ...encode(transaction), stopsProducer: false, number: 0, waiters: [] };
+    const entry: Entry = {
+      ...encode(transaction, this.#gateways.sightings),
+      stopsProducer: false,
+      number: 0,
+      waiters: [],
+    };
     const began = performance.now();
     try {
       await this.#enqueue(entry, began);
@@ -318,6 +325,10 @@ function settle(entry: Entry, outcome: number | Error): void {
     if (typeof outcome === "number") waiter.resolve(outcome);
     else waiter.reject(outcome);
   }
+}
+
+function randomText(): string {
+  return crypto.getRandomValues(new BigUint64Array(2)).join("-");
 }
 
 function size(entry: Entry): number {

@@ -1,6 +1,7 @@
 /** What a caller writes, and how that is checked and encoded. */
 
 import type { Positions, Value } from "./documents.js";
+import type { Sightings } from "./history.js";
 import { stringifyValue } from "./json.js";
 
 /** Such as an array or a set. An iterator or a cursor is none, as it can be read only once. */
@@ -18,27 +19,34 @@ export interface Transaction {
   insert?: Rows;
   /** No cut holds the transaction without these positions of other sources. */
   follows?: Positions;
+  /** That of those positions, if they come from another process. The transaction is refused if a restore has undone one. */
+  history?: string | undefined;
   /** That of a producer's latest transaction is kept, for `Client.latestWrite`. */
   checkpoint?: string;
 }
 
 /** Plain JavaScript has no compiler to refuse others. */
-const MEMBERS = ["clear", "delete", "insert", "follows", "checkpoint"];
+const MEMBERS = ["clear", "delete", "insert", "follows", "history", "checkpoint"];
 
 /** A transaction as JSON. */
 export interface Encoded {
   /** The members that a transaction of a batch has. */
   readonly changes: string;
+  /** The members `follows` and `history`. */
   readonly follows: string;
+  readonly followed: Positions;
   readonly checkpoint: string;
 }
 
-export function encode(transaction: Transaction): Encoded {
+export function encode(transaction: Transaction, sightings: Sightings): Encoded {
   check(transaction);
+  const followed = { ...transaction.follows };
+  const history = transaction.history || sightings.historyOf(followed) || undefined;
   const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
   return {
     changes: `${clear}"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`,
-    follows: JSON.stringify(transaction.follows ?? {}),
+    follows: JSON.stringify({ follows: followed, history }).slice(1, -1),
+    followed,
     checkpoint: JSON.stringify(transaction.checkpoint ?? null),
   };
 }

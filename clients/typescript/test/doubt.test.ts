@@ -74,6 +74,8 @@ test("a name without a seq continues after its latest write", async (t) => {
   const producer = job();
   await Promise.all([2, 3].map((n) => producer.write({ insert: item(n) })));
   assert.deepEqual([producer.seq, await cluster.log()], [4, [1, 1, 2, 3]]);
+  await job().write({ insert: item(4) });
+  await assert.rejects(producer.write({ insert: item(4) }), { code: "seq_conflict" });
   await assert.rejects(cluster.client("source:other").producer("shop", { name: "job" }).write({}), { status: 403 });
 });
 

@@ -94,7 +94,7 @@ test("a program that starts again goes on where it left off, and closing finishe
   await cluster.client("source:other").producer("other").write({});
   await before.close();
   const latest = await after.latestWrite("shop", "in/gest");
-  assert.deepEqual(latest, { seq: 2, position: 2, checkpoint: "line 2" });
+  assert.deepEqual(latest, { seq: 2, position: 2, history: latest?.history, checkpoint: "line 2" });
   assert.equal(await after.producer("shop", { name: "in/gest", seq: latest?.seq }).write({ insert: item(3) }), 3);
 });
 

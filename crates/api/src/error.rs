@@ -74,6 +74,8 @@ pub enum ErrorCode {
     NotAcked,
     /// What follows the cursor cannot be served exactly.
     CursorGone,
+    /// A restore has undone a position in `at_least` or `follows`, as its `history` shows.
+    PositionGone,
     /// This part of the log is no longer kept.
     LogGone,
     /// The body, or a row in it, is too large.

@@ -4,6 +4,7 @@
 //! gateway parses writes and renders events by hand, in one pass; its tests hold that code to these types.
 
 mod error;
+pub mod history;
 mod hosts;
 mod inside;
 pub mod programs;

@@ -39,6 +39,10 @@ pub struct CutInfo {
     /// Of at least each source that the queries depend on.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub positions: Positions,
+    /// Opaque. Beside these positions in `at_least` or `follows`, it has one that a restore has undone refused.
+    #[serde(default)]
+    #[schema(required)]
+    pub history: String,
 }
 
 /// The whole answer of a query.

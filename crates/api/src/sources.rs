@@ -24,6 +24,12 @@ pub struct Transaction {
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, u64>)]
     pub follows: Positions,
+    /// What came with the positions in `follows`. It is refused if a restore has undone one of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub history: Option<String>,
+    /// Tells apart the writers that share a producer's name: a write is no retry of one with another `instance`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub instance: Option<String>,
     /// Is kept until the producer's next write.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<String>,
@@ -107,6 +113,12 @@ pub struct Batch {
     /// Refuses it unless its `seq` directly follows the producer's latest.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub consecutive: Option<bool>,
+    /// What came with the positions in `follows`. It is refused if a restore has undone one of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub history: Option<String>,
+    /// Tells apart the writers that share a producer's name: a write is no retry of one with another `instance`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub instance: Option<String>,
     /// In order.
     #[schema(min_items = 1)]
     pub transactions: Vec<Changes>,
@@ -130,6 +142,10 @@ pub struct Logged {
 pub struct Written {
     /// How many transactions the source has, up to and with this one.
     pub position: u64,
+    /// Opaque. Beside the position in `at_least` or `follows`, it has that refused if a restore has undone it.
+    #[serde(default)]
+    #[schema(required)]
+    pub history: String,
 }
 
 /// A batch is on disk at a majority of its log's replicas.
@@ -139,6 +155,10 @@ pub struct BatchWritten {
     pub first: u64,
     /// That of its last.
     pub position: u64,
+    /// Opaque. Beside one of its positions in `at_least` or `follows`, it has that refused if a restore has undone it.
+    #[serde(default)]
+    #[schema(required)]
+    pub history: String,
 }
 
 /// Where a producer left off.
@@ -149,6 +169,10 @@ pub struct ProducerState {
     pub seq: u64,
     /// The position of that transaction.
     pub position: u64,
+    /// Opaque. Beside the position in `at_least` or `follows`, it has that refused if a restore has undone it.
+    #[serde(default)]
+    #[schema(required)]
+    pub history: String,
     /// What came with its latest write, if anything did.
     pub checkpoint: Option<String>,
     /// Whether that write was `continued`, so that the producer holds the source. It is left out if not.

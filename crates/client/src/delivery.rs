@@ -12,7 +12,7 @@ use cutwater_api::{ErrorCode, ProducerState, StreamError, Written};
 use reqwest::{Method, header::CONTENT_TYPE};
 use serde::Serialize;
 
-use crate::{Client, Error, Positions, Problem, RESPONSE_TIMEOUT, Trail, Transaction, parse};
+use crate::{Client, Error, Positions, Problem, RESPONSE_TIMEOUT, Trail, Transaction, history::Sightings, parse};
 
 /// A transaction, ready to join a batch.
 pub(crate) struct Encoded {
@@ -29,22 +29,28 @@ struct Header {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     consecutive: bool,
     follows: Positions,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    instance: Option<String>,
     checkpoint: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     continued: bool,
 }
 
-impl From<Transaction> for Encoded {
-    fn from(transaction: Transaction) -> Encoded {
-        let Transaction { producer, seq, consecutive, follows, checkpoint, continued, clear, delete, insert } =
+impl Encoded {
+    /// The positions that it follows mean what they do now, however long it waits.
+    pub(crate) fn new(transaction: Transaction, sightings: &Sightings) -> Encoded {
+        let Transaction { producer, seq, consecutive, follows, history, instance, checkpoint, continued, .. } =
             transaction;
+        let Transaction { clear, delete, insert, .. } = transaction;
         let clear = if clear.is_empty() { Vec::new() } else { [&b"\"clear\":"[..], &to_json(&clear), b","].concat() };
         let changes = [&clear, &b"\"delete\":"[..], &to_json(&delete), b",\"insert\":", &to_json(&insert)].concat();
-        Encoded { header: Header { producer, seq, consecutive, follows, checkpoint, continued }, changes }
+        let history = history.or_else(|| sightings.history_of(&follows));
+        let header = Header { producer, seq, consecutive, follows, history, instance, checkpoint, continued };
+        Encoded { header, changes }
     }
-}
 
-impl Encoded {
     pub(crate) fn bytes(&self) -> usize {
         self.changes.len()
     }
@@ -54,8 +60,8 @@ impl Encoded {
         !self.has_own_idempotency_key() && !other.has_own_idempotency_key() && is_alike
     }
 
-    fn terms(&self) -> (&Positions, bool, bool) {
-        (&self.header.follows, self.header.continued, self.header.consecutive)
+    fn terms(&self) -> (&Positions, &Option<String>, bool, bool) {
+        (&self.header.follows, &self.header.history, self.header.continued, self.header.consecutive)
     }
 
     /// The `producer` and `seq` that its caller has given it, so that the caller can send it again.
@@ -197,7 +203,8 @@ impl<'a> Delivery<'a> {
             return Ok(None);
         }
         let Some(ProducerState { checkpoint, continued, .. }) = latest else { return Err(Error::Refused(refusal)) };
-        self.progress.fence = Some((Transaction { checkpoint, continued, ..Transaction::default() }.into(), refusal));
+        let fence = Transaction { checkpoint, continued, ..Transaction::default() };
+        self.progress.fence = Some((Encoded::new(fence, &self.client.sightings), refusal));
         Ok(None)
     }
 
@@ -275,6 +282,7 @@ impl<'a> Delivery<'a> {
             state => state?.unwrap_or_default(),
         };
         let beyond = self.progress.seq.and_then(|seq| state.seq.checked_sub(seq));
+        self.client.sightings.note(&state.history, beyond.unwrap_or(0) + 1);
         let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last: state.position });
         Ok((state, delivered))
     }
@@ -294,7 +302,11 @@ impl<'a> Delivery<'a> {
         header.consecutive |= self.is_consecutive(batch[0]);
         match self.progress.seq {
             Some(seq) => Header { producer: Some(self.client.producer.clone()), seq: Some(seq), ..header },
-            None => Header { seq: header.seq.or(self.progress.next_of_name), ..header },
+            // Another writer of that name may take the same `seq`, and its equal write is no retry of this one.
+            None if self.progress.next_of_name.is_some() => {
+                Header { seq: self.progress.next_of_name, instance: Some(self.client.producer.clone()), ..header }
+            }
+            None => header,
         }
     }
 
@@ -310,7 +322,10 @@ impl<'a> Delivery<'a> {
             self.client.call_within(RESPONSE_TIMEOUT, Method::POST, &path, &mut self.progress.trail, |request| {
                 request.header(CONTENT_TYPE, "application/json").body(body.clone())
             });
-        Ok(parse::<Written>(answer?)?.position)
+        let answer = answer.inspect_err(|error| self.client.sightings.note_failure(&batch[0].header.follows, error))?;
+        let Written { position, history } = parse(answer)?;
+        self.client.sightings.note(&history, batch.len() as u64);
+        Ok(position)
     }
 }
 

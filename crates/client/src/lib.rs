@@ -6,6 +6,7 @@
 
 mod delivery;
 mod gateways;
+mod history;
 mod producer;
 mod queries;
 mod revisions;
@@ -36,6 +37,7 @@ use tokio::{runtime, runtime::Runtime, time::timeout};
 
 use self::{
     gateways::{Attempt, Gateways, below},
+    history::Sightings,
     writes::Writes,
 };
 pub use self::{
@@ -139,6 +141,9 @@ pub struct Client {
     stale_ok: bool,
     /// The only subject whose token the gateways are to take, as its header has it.
     expected_subject: Option<String>,
+    /// That of the positions in `at_least`, if its caller has given it.
+    given_history: Option<String>,
+    sightings: Arc<Sightings>,
     http: reqwest::Client,
     /// Its one thread drives the connections and the health checks.
     runtime: Runtime,
@@ -168,6 +173,7 @@ impl Client {
         let runtime = runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.map_err(|error| Error::Unusable(error.to_string()))?;
         let (http, for_checks) = (http()?, http()?);
+        let sightings = Arc::new(Sightings::open(&gateways));
         let gateways = Arc::new(Gateways::new(gateways, credential.clone(), for_checks));
         runtime.spawn(gateways.clone().monitor());
         Ok(Client {
@@ -178,6 +184,8 @@ impl Client {
             timeout: TIMEOUT,
             stale_ok: false,
             expected_subject: None,
+            given_history: None,
+            sightings,
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
             writes: RefCell::default(),
@@ -195,6 +203,17 @@ impl Client {
         Client { stale_ok, ..self }
     }
 
+    /// Sets the history of the positions for which answers and snapshots wait, if those come from another process.
+    /// One that a restore has undone is refused.
+    pub fn with_history(self, history: Option<String>) -> Client {
+        Client { given_history: history, ..self }
+    }
+
+    /// The history of positions that this process has been given, to be stored with them or handed to another.
+    pub fn history_of(&self, positions: &Positions) -> Option<String> {
+        self.sightings.history_of(positions)
+    }
+
     /// Has the gateways refuse its token, unless that stands for this subject.
     pub fn acting_only_as(self, subject: &Subject) -> Client {
         Client { expected_subject: Some(subject.to_header()), ..self }
@@ -204,7 +223,7 @@ impl Client {
     pub fn producer_state(&self, source: &str, producer: &str) -> Result<Option<ProducerState>, Error> {
         match self.call(Method::GET, &["sources", source, "producers", producer], |request| request) {
             Err(Error::Refused(why)) if why.code == ErrorCode::UnknownProducer => Ok(None),
-            answer => parse(answer?),
+            answer => parse(answer?).inspect(|state: &ProducerState| self.sightings.note(&state.history, 1)).map(Some),
         }
     }
 
@@ -228,7 +247,10 @@ impl Client {
     /// A query's answer at some cut that includes `at_least`.
     pub fn answer(&self, name: &str, at_least: &Positions) -> Result<Answer, Error> {
         let path = ["queries", name, "answer"];
-        parse(self.call(Method::GET, &path, |request| request.query(&self.snapshot_parameters(at_least)))?)
+        let parameters = self.snapshot_parameters(at_least);
+        let answer = self.call(Method::GET, &path, |request| request.query(&parameters));
+        let answer = answer.inspect_err(|error| self.sightings.note_failure(at_least, error))?;
+        parse(answer).inspect(|answer: &Answer| self.sightings.note(&answer.cut_info.history, 1))
     }
 
     /// Watches queries. Nothing is sent until the first event is asked for.
@@ -255,11 +277,13 @@ impl Client {
     /// Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources.
     pub fn why(&self, query: &str, why: &Why) -> Result<Explanation, Error> {
         parse(self.call(Method::POST, &["queries", query, "why"], |request| request.json(why))?)
+            .inspect(|explanation: &Explanation| self.sightings.note(&explanation.cut_info.history, 1))
     }
 
     /// The rows of any relation of a source or a program, at a cursor or else at the latest cut. It is for the operator.
     pub fn relation_rows(&self, node: &str, relation: &str, cursor: Option<&str>) -> Result<RelationRows, Error> {
         parse(self.call(Method::GET, &["relations", node, relation], |request| request.query(&[("cursor", cursor)]))?)
+            .inspect(|rows: &RelationRows| self.sightings.note(&rows.cut_info.history, 1))
     }
 
     /// A program's rows, memory and time. It is for the operator.
@@ -422,8 +446,13 @@ impl Client {
     }
 
     fn snapshot_parameters(&self, at_least: &Positions) -> Vec<(&'static str, String)> {
-        let at_least = (!at_least.is_empty()).then(|| ("at_least", show_positions(at_least)));
-        at_least.into_iter().chain(self.stale_ok.then(|| ("stale", "ok".to_owned()))).collect()
+        let mut parameters = Vec::from_iter(self.stale_ok.then(|| ("stale", "ok".to_owned())));
+        if !at_least.is_empty() {
+            let history = self.given_history.clone().or_else(|| self.history_of(at_least));
+            parameters.push(("at_least", show_positions(at_least)));
+            parameters.extend(history.map(|history| ("history", history)));
+        }
+        parameters
     }
 
     /// Sends a request once. It is in doubt unless it found no gateway, or was redirected or refused.

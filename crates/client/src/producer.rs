@@ -17,6 +17,7 @@ use std::{
 use crate::{
     Client, Credential, Error, ErrorCode, RETRY_INTERVAL, Transaction,
     delivery::{Acknowledged, Delivered, Delivery, Encoded, Progress},
+    history::Sightings,
 };
 
 /// A batch is no larger, unless it is one transaction.
@@ -29,6 +30,7 @@ const TRANSACTION_BYTES: usize = 256;
 /// Writes to one source. Threads may share it. Dropping it is [closing](Producer::close) it, without the error.
 pub struct Producer {
     shared: Arc<Shared>,
+    sightings: Arc<Sightings>,
     buffer_bytes: usize,
     sender: Option<JoinHandle<Result<(), Error>>>,
 }
@@ -72,9 +74,9 @@ struct Pending {
 
 impl Producer {
     pub(crate) fn start(client: Client, source: String) -> Producer {
-        let shared = Arc::<Shared>::default();
+        let (shared, sightings) = (Arc::<Shared>::default(), client.sightings.clone());
         let sender = Sender { shared: shared.clone(), client, source };
-        Producer { shared, buffer_bytes: BUFFER_BYTES, sender: Some(thread::spawn(move || sender.run())) }
+        Producer { shared, sightings, buffer_bytes: BUFFER_BYTES, sender: Some(thread::spawn(move || sender.run())) }
     }
 
     /// Sets how much may be unacknowledged before [`Producer::send`] blocks.
@@ -90,7 +92,7 @@ impl Producer {
     /// So is one with a `producer` alone, which continues after that producer's latest write.
     pub fn send(&self, transaction: Transaction) -> Receipt {
         let receipt = Receipt { outcome: Arc::default(), news: self.shared.news.clone() };
-        let pending = Pending { transaction: transaction.into(), receipt: receipt.clone() };
+        let pending = Pending { transaction: Encoded::new(transaction, &self.sightings), receipt: receipt.clone() };
         let is_full = |queue: &mut Queue| {
             !queue.has_failed && queue.bytes > 0 && queue.bytes + pending.weight() > self.buffer_bytes
         };

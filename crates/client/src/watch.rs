@@ -81,6 +81,7 @@ impl<'a> Watch<'a> {
                 }
                 received => received?,
             };
+            self.client.sightings.note(&event.cut_info.history, 1);
             if let Some(refusal) = self.refusal.as_ref().filter(|_| event.cut_info.cut <= self.cut) {
                 if event.kind == EventKind::Progress {
                     continue;
@@ -146,7 +147,11 @@ impl<'a> Watch<'a> {
         let waits = matches!(&self.start, Start::Snapshot(at_least) if !at_least.is_empty() || !client.stale_ok);
         let within = if waits { RESPONSE_TIMEOUT } else { STREAM_IDLE_TIMEOUT };
         let mut trail = Trail { is_resuming: self.has_lost_stream, ..Trail::default() };
-        let (attempt, response) = client.retry(&["watch"], within, &mut trail, request, async |_, head| Ok(head))?;
+        let opened = client.retry(&["watch"], within, &mut trail, request, async |_, head| Ok(head));
+        if let (Err(error), Start::Snapshot(at_least)) = (&opened, &self.start) {
+            client.sightings.note_failure(at_least, error);
+        }
+        let (attempt, response) = opened?;
         Ok(Body { client, attempt, response, unread: Bytes::new() })
     }
 }
@@ -201,7 +206,7 @@ mod tests {
     use super::*;
 
     const DIFF: &str = ": idle\nevent: diff\nid: c7\ndata: {\"cut\": 7, \"revision\": 1, \"time\": \"t\", \"positions\": {\"eu\": 3},\n\
-                        : idle\ndata: \"changes\": {\"a\": {\"insert\": [[\"é\", 1]], \"delete\": []}}}\n\n";
+                        : idle\ndata: \"history\": \"\", \"changes\": {\"a\": {\"insert\": [[\"é\", 1]], \"delete\": []}}}\n\n";
 
     #[test]
     fn an_event_counts_only_with_its_blank_line() {

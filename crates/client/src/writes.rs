@@ -4,7 +4,7 @@
 //! ended without its outcome would write it twice. The client keeps that transaction, and takes no other for its source
 //! until [`Client::flush`] has settled it.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use cutwater_api::Written;
 use reqwest::Method;
@@ -33,7 +33,7 @@ impl Client {
     /// meanwhile further writes to the source are [`Error::Unresolved`]. A transaction that has its own `producer` and `seq`
     /// is written again instead. One with a `producer` alone continues after that producer's latest write.
     pub fn write(&self, source: &str, transaction: Transaction) -> Result<u64, Error> {
-        let (transaction, mut all) = (Encoded::from(transaction), self.writes.borrow_mut());
+        let (transaction, mut all) = (Encoded::new(transaction, &self.sightings), self.writes.borrow_mut());
         let writes = all.entry(source.to_owned()).or_default();
         if writes.unresolved.is_some() {
             return Err(Error::Unresolved);
@@ -90,7 +90,14 @@ impl Client {
             return self.write(source, transaction.clone());
         }
         let path = ["sources", source, "transactions"];
-        let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(transaction))?;
-        Ok(parse::<Written>(written)?.position)
+        let mut transaction = Cow::Borrowed(transaction);
+        if let (None, Some(history)) = (&transaction.history, self.history_of(&transaction.follows)) {
+            transaction.to_mut().history = Some(history);
+        }
+        let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(&transaction));
+        let written = written.inspect_err(|error| self.sightings.note_failure(&transaction.follows, error))?;
+        let Written { position, history } = parse(written)?;
+        self.sightings.note(&history, 1);
+        Ok(position)
     }
 }

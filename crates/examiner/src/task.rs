@@ -11,7 +11,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_api::CutInfo;
+use cutwater_api::{
+    CutInfo,
+    history::{self, Claim},
+};
 use cutwater_engine::Patience;
 use cutwater_protocol::{
     Cut,
@@ -182,10 +185,15 @@ impl Cluster {
 
     /// The cut, with the positions of these sources.
     pub fn describe_cut(&self, sources: impl IntoIterator<Item = SourceId>) -> CutInfo {
-        let ExaminedCut { cut, revision, time, positions, .. } = &self.at;
-        let position = |source: SourceId| (self.network.sources[source.0].name.clone(), positions[source.0].0);
-        let positions = sources.into_iter().map(position).collect();
-        CutInfo { cut: cut.0, revision: *revision, time: time.clone(), positions }
+        let ExaminedCut { epoch, cut, revision, time, positions, marks, .. } = &self.at;
+        let claims = Vec::from_iter(sources.into_iter().map(|SourceId(index)| Claim {
+            source: &self.network.sources[index].name,
+            position: positions[index].0,
+            mark: marks[index].0,
+        }));
+        let positions = claims.iter().map(|claim| (claim.source.to_owned(), claim.position)).collect();
+        let history = history::to_string(epoch.digest(), claims);
+        CutInfo { cut: cut.0, revision: *revision, time: time.clone(), positions, history }
     }
 
     async fn wait(&self, need: Need) -> Supply {

@@ -381,7 +381,8 @@ impl Writer {
         }
         if let Some(position) = retry(|| self.attempt(&transaction))? {
             let Transaction { checkpoint, continued, .. } = transaction;
-            self.latest = ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued };
+            self.latest =
+                ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued, ..Default::default() };
             return Ok(position);
         }
         let is_rewound = retry(|| self.state())?.seq <= self.latest.seq;
@@ -410,7 +411,9 @@ impl Writer {
     }
 
     fn state(&self) -> Result<ProducerState, Error> {
-        Ok(self.client.producer_state(&self.source, &self.producer)?.unwrap_or_default())
+        let state = self.client.producer_state(&self.source, &self.producer)?.unwrap_or_default();
+        // It is compared with what a write has left, of which only the position is known.
+        Ok(ProducerState { history: String::new(), ..state })
     }
 }
 

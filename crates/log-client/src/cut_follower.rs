@@ -1,6 +1,6 @@
 //! The cuts, as a node that follows the cut log knows them: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has three relations. `time(milliseconds)` has one row, and `head(slot, position, term, index)` one
+//! The cut log's stream has three relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
 //! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
 //! servers are to refuse writes.
 //!
@@ -8,7 +8,7 @@
 
 use std::{cell::Cell, io, sync::Arc};
 
-use cutwater_protocol::{Cut, Epoch, Lineage, Position};
+use cutwater_protocol::{Cut, Epoch, Lineage, Mark, Position};
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_runtime::{
     Disk, Event, Fatal, Instant, Io, Link, NodeId,
@@ -45,18 +45,23 @@ pub struct CutVector {
     /// When it was taken, in milliseconds since 1970.
     pub time: u64,
     /// By slot, up to the last log that has had an entry.
-    positions: Vec<Position>,
+    positions: Vec<(Position, Mark)>,
 }
 
 impl CutVector {
     /// A source's position.
     pub fn position(&self, source: SourceId) -> Position {
-        self.at(slot(Publisher::Source(source)))
+        self.at(slot(Publisher::Source(source))).0
+    }
+
+    /// The mark under which that was written.
+    pub fn mark(&self, source: SourceId) -> Mark {
+        self.at(slot(Publisher::Source(source))).1
     }
 
     /// The registry's position.
     pub fn registry(&self) -> Position {
-        self.at(slot(Publisher::Registry))
+        self.at(slot(Publisher::Registry)).0
     }
 
     /// Whether it includes all these positions.
@@ -64,7 +69,7 @@ impl CutVector {
         positions.iter().all(|&(source, position)| self.position(source) >= position)
     }
 
-    fn at(&self, slot: usize) -> Position {
+    fn at(&self, slot: usize) -> (Position, Mark) {
         self.positions.get(slot).copied().unwrap_or_default()
     }
 }
@@ -191,9 +196,9 @@ impl CutFollower {
                 if *relation == TIME {
                     [vector.time] = numbers(row);
                 } else if *relation == HEAD {
-                    let [slot, position] = numbers(row);
-                    vector.positions.resize(vector.positions.len().max(slot as usize + 1), Position(0));
-                    vector.positions[slot as usize] = Position(position);
+                    let [slot, position, mark] = numbers(row);
+                    vector.positions.resize(vector.positions.len().max(slot as usize + 1), Default::default());
+                    vector.positions[slot as usize] = (Position(position), Mark(mark as u32));
                 }
             }
         }

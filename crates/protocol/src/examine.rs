@@ -10,7 +10,7 @@ use cutwater_datalog::plan::Constant;
 use cutwater_topology::{Definition, QuotaExceeded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch, Lineage, Position};
+use crate::{Cut, Epoch, Lineage, Mark, Position};
 
 /// Until its first part, an examiner says this often that it is at work.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -58,6 +58,8 @@ pub struct ExaminedCut {
     pub registry: Position,
     /// Each source's.
     pub positions: Vec<Position>,
+    /// The mark of each of those.
+    pub marks: Vec<Mark>,
 }
 
 /// What can be asked.

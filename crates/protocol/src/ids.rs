@@ -1,4 +1,4 @@
-//! The ids of a log entry and of a cluster. Those of sources, programs and views come with the topology.
+//! The ids of a log entry, of a leader's writes and of a cluster. Those of sources, programs and views come with the topology.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,17 @@ pub struct EntryId {
     pub term: u64,
     /// Its index in the log, from 1.
     pub index: u64,
+}
+
+/// The random id of the transactions that one leader of a source has written in one term.
+///
+/// A log that is put back uses its positions and its terms again, but not its marks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark(pub u32);
+
+impl Mark {
+    /// That of the position 0, and of what was written before format 10.
+    pub const NONE: Mark = Mark(0);
 }
 
 /// The random id of a cluster's logs. Two clusters with one network, hosts and secret differ in it, as do two restores of a backup.

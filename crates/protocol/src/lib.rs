@@ -28,5 +28,5 @@ pub mod watch;
 pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{GapNotice, Gaps};
-pub use ids::{ClusterId, EntryId};
+pub use ids::{ClusterId, EntryId, Mark};
 pub use lineage::{BranchId, Lineage};

@@ -39,6 +39,7 @@ pub(crate) struct SimulatedGateway {
     replies: Rc<RefCell<Replies>>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost every write an allocation")]
 enum Command {
     Submit(Request),
     Credit(usize),

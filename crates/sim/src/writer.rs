@@ -126,26 +126,35 @@ impl Writer<'_> {
         }
         let request = Request::Write { source, batch: batch.finish(header.clone()) };
         let acknowledge = |reply| {
-            let Reply::Written(last) = reply else { panic!("write {index} is answered with {reply:?}") };
+            let Reply::Written(last, mark) = reply else { panic!("write {index} is answered with {reply:?}") };
             let now = cluster.now();
             for (write, position) in cluster.history().writes[index..].iter_mut().zip(last.0 + 1 - count..=last.0) {
                 write.acknowledged.push((Position(position), now));
             }
-            last
+            (last, mark)
         };
         if self.producer.is_none() {
-            return attempt(cluster, &mut self.rng, request).await.map(acknowledge);
+            return attempt(cluster, &mut self.rng, request).await.map(|reply| acknowledge(reply).0);
         }
-        let position = acknowledge(retry(cluster, &mut self.rng, request.clone()).await.0);
+        let (position, mark) = acknowledge(retry(cluster, &mut self.rng, request.clone()).await.0);
         match self.rng.u8(..16) {
-            0 | 1 => _ = attempt(cluster, &mut self.rng, request).await.map(acknowledge),
+            0 | 1 => {
+                let again = attempt(cluster, &mut self.rng, request).await.map(acknowledge);
+                assert!(again.is_none_or(|(_, same)| same == mark), "a retry is answered with another mark");
+            }
             2 | 3 => {
                 let used = self.rng.u64(seq - 1..seq + count);
                 self.reuse_seq(used).await;
             }
             4 => {
-                self.confirm(LatestWrite { seq: seq + count - 1, position, checkpoint: header.checkpoint, continued })
-                    .await
+                self.confirm(LatestWrite {
+                    seq: seq + count - 1,
+                    position,
+                    mark,
+                    checkpoint: header.checkpoint,
+                    continued,
+                })
+                .await
             }
             _ => {}
         }

@@ -49,3 +49,10 @@ pub struct Epoch {
     /// Tells it from the epochs of other clusters.
     pub nonce: u64,
 }
+
+impl Epoch {
+    /// A short name, by which a client's `history` tells it from others. It is never 0.
+    pub fn digest(self) -> u32 {
+        ((self.began ^ self.nonce) as u32).max(1)
+    }
+}

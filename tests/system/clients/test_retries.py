@@ -187,3 +187,14 @@ def test_a_name_without_a_seq_continues_after_its_latest_write_unless_that_was_a
     with pytest.raises(Refused, match="unfinished"):
         job(cluster, 4)
     assert log(cluster) == [1, -1, 1, 1, 2, 3]
+
+
+def test_an_equal_write_of_another_producer_of_the_same_name_is_not_taken_for_a_retry(cluster):
+    with connect(cluster) as client:
+        first = client.producer("db", "job")
+        first.write(insert=rule(1))
+        python_job(cluster, 2)
+        cluster.write("db", delete=rule(2))
+        with pytest.raises(Refused, match="this producer has sent"):
+            first.write(insert=rule(2))
+    assert log(cluster) == [1, 2, -2]

@@ -3,13 +3,23 @@
 import ssl
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import suppress
-from typing import Any, Final
+from typing import Any, Final, TypeVar
 
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
 from .delivery import Origin, latest_write
-from .documents import Answer, Event, Explanation, LatestWrite, Positions, read_answer, read_event, read_explanation
+from .documents import (
+    Answer,
+    Event,
+    Explanation,
+    LatestWrite,
+    Positions,
+    Stamp,
+    read_answer,
+    read_event,
+    read_explanation,
+)
 from .errors import Error, Refused
 from .gateways import VERDICTS, Gateways, segment
 from .producer import BUFFER_BYTES, Producer
@@ -21,6 +31,8 @@ LONGEST_SILENCE = 7.0
 """A live stream carries something at least every 5 s."""
 PASSING = {"unavailable", "token_expired"}
 """The codes of an `error` event after which another stream may do better."""
+
+_Stamped = TypeVar("_Stamped", bound=Stamp)
 
 
 class Client:
@@ -102,13 +114,18 @@ class Client:
             if refusal.code != "unknown_query":
                 raise
 
-    def answer(self, name: str, *, at_least: Positions | None = None, stale: bool = False) -> Answer:
+    def answer(
+        self, name: str, *, at_least: Positions | None = None, history: str | None = None, stale: bool = False
+    ) -> Answer:
         """A query's answer, at some cut that includes the positions `at_least`.
 
         It is no older than any that was served before. With `stale`, it is the latest that is ready.
+        A position that a restore has undone is refused. Give the `history` of those that come from another process.
         """
-        parameters = _snapshot(at_least, stale)
-        return read_answer(self._gateways.send("GET", f"{_query(name)}/answer", params=parameters).json())
+        parameters = self._snapshot(at_least, history, stale)
+        with self._gateways.sightings.checking(at_least or {}):
+            response = self._gateways.send("GET", f"{_query(name)}/answer", params=parameters)
+        return self._noted(read_answer(response.json()))
 
     def why(
         self,
@@ -128,13 +145,14 @@ class Client:
         """
         given = {"cursor": cursor, "tenant": tenant, "relation": relation, "program": program, "limit": limit}
         body = {"row": list(row)} | {key: value for key, value in given.items() if value is not None}
-        return read_explanation(self._gateways.send("POST", f"{_query(name)}/why", json=body).json())
+        return self._noted(read_explanation(self._gateways.send("POST", f"{_query(name)}/why", json=body).json()))
 
     def watch(
         self,
         *queries: str,
         after: str | None = None,
         at_least: Positions | None = None,
+        history: str | None = None,
         stale: bool = False,
         progress_ms: int = 1000,
     ) -> Generator[Event, None, None]:
@@ -145,18 +163,18 @@ class Client:
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
-        place, resumes = _Place(after), False
+        snapshot, place, resumes = self._snapshot(at_least, history, stale), _Place(after), False
         while True:
-            parameters = fixed | ({"after": place.after} if place.after else _snapshot(at_least, stale))
+            parameters = fixed | ({"after": place.after} if place.after else snapshot)
             waits = not place.after and (bool(at_least) or not stale)
             opening = self._gateways.stream(
                 "watch", params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
             )
             try:
-                with opening as stream:
+                with self._gateways.sightings.checking(at_least or {}), opening as stream:
                     resumes = True
                     for sent in _whole_events(stream):
-                        event = read_event(sent.event, sent.id, sent.json(), queries)
+                        event = self._noted(read_event(sent.event, sent.id, sent.json(), queries))
                         if place.advance(event):
                             yield event
                         if all(self._acknowledged.get(name) == place.after for name in queries):
@@ -170,6 +188,18 @@ class Client:
         verdicts = VERDICTS if len(queries) == 1 else ()
         self._gateways.change("POST", "acks", verdicts, json={"queries": queries, "cursor": cursor})
         self._acknowledged.update(dict.fromkeys(queries, cursor))
+
+    def _snapshot(self, at_least: Positions | None, history: str | None, stale: bool) -> dict[str, str]:
+        parameters = {"stale": "ok"} if stale else {}
+        if at_least:
+            parameters["at_least"] = ",".join(f"{source}:{n}" for source, n in at_least.items())
+            if history := history or self._gateways.sightings.history_of(at_least):
+                parameters["history"] = history
+        return parameters
+
+    def _noted(self, document: _Stamped) -> _Stamped:
+        self._gateways.sightings.note(document.history)
+        return document
 
     def _change_query(self, method: str, name: str, **parts: Any) -> None:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
@@ -222,10 +252,3 @@ def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:
 
 def _query(name: str) -> str:
     return f"queries/{segment(name)}"
-
-
-def _snapshot(at_least: Positions | None, stale: bool) -> dict[str, str]:
-    parameters = {"stale": "ok"} if stale else {}
-    if at_least:
-        parameters["at_least"] = ",".join(f"{source}:{n}" for source, n in at_least.items())
-    return parameters

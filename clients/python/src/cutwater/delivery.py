@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
-from .documents import LatestWrite, Positions
+from .documents import LatestWrite, Position, Positions
 from .errors import Error, InDoubt, Refused, Unavailable
 from .gateways import Doubt, Gateways, segment
 
@@ -40,17 +40,31 @@ class Transaction:
     changes: bytes
     """The members `clear`, `delete` and `insert`, as JSON."""
     follows: Positions
+    history: str
+    """That of the positions that it follows."""
     checkpoint: str | None
     continued: bool
     stops_producer: bool = False
     """Whether its caller may have sent more before it hears of a refusal."""
     number: int = 0
     """Its place among those of its producer, from 1, once it is queued."""
-    outcome: int | Error | None = None
+    outcome: Position | Error | None = None
+
+    @property
+    def terms(self) -> object:
+        """What it must have in common with the rest of its batch."""
+        return self.follows, self.history, self.continued
 
     def __post_init__(self) -> None:
         """What is no JSON raises here, and not in the sender, which would take it for an outage."""
-        _members({"follows": self.follows, "checkpoint": self.checkpoint, "continued": self.continued})
+        _members(
+            {
+                "follows": self.follows,
+                "history": self.history,
+                "checkpoint": self.checkpoint,
+                "continued": self.continued,
+            }
+        )
 
 
 class Delivery:
@@ -63,6 +77,8 @@ class Delivery:
         self._gateways, self._source = gateways, origin.source
         self.offset = origin.seq if origin.name else origin.seq or 0
         """A transaction's `seq` less its number. `None` until the name's latest write has been read."""
+        self._instance = uuid.uuid4().hex if self.offset is None else None
+        """Another producer of that name may take the same `seq`. This keeps an equal write from passing for a retry."""
         self._batch: list[Transaction] = []
         """What the next attempt has, while the one before has left no outcome."""
         self._doubt, self._doubted = Doubt(), 0
@@ -72,10 +88,10 @@ class Delivery:
         self._written = origin.written
         """The latest `seq` that it has seen written."""
 
-    def attempt(self, front: list[Transaction]) -> Sequence[int | Error]:
+    def attempt(self, front: list[Transaction]) -> Sequence[Position | Error]:
         """The outcomes of some transactions from the front of the queue. If it raises, call it again."""
         self._batch = self._batch or front
-        outcomes: Sequence[int | Error] = []
+        outcomes: Sequence[Position | Error] = []
         try:
             while not outcomes:
                 outcomes = self._fence_off(*self._fence) if self._fence else self._attempt_batch()
@@ -95,7 +111,7 @@ class Delivery:
         seqs = range(self._seq, self._seq + self._doubted)
         return [InDoubt(f"it may have been written, and {why}; {advice} with `seq` {seq}") for seq in seqs]
 
-    def _attempt_batch(self) -> Sequence[int | Error]:
+    def _attempt_batch(self) -> Sequence[Position | Error]:
         """Nothing, if something else is to be tried next."""
         batch = self._batch
         if self.offset is None and (refused := self._continue_after_latest()):
@@ -117,7 +133,7 @@ class Delivery:
             # Ever smaller batches write all that precedes the bad one, and single it out.
             self._batch = batch[: len(batch) // 2]
         elif latest:
-            empty = Transaction(encode(None, None, ()), {}, latest.checkpoint, latest.continued)
+            empty = Transaction(encode(None, None, ()), {}, "", latest.checkpoint, latest.continued)
             self._fence = empty, refusal
         else:
             return [refusal] * len(batch)
@@ -158,7 +174,7 @@ class Delivery:
             "make a new producer, and go on from what `latest_write` gives"
         )
 
-    def _fence_off(self, fence: Transaction, refusal: Refused) -> Sequence[int | Error]:
+    def _fence_off(self, fence: Transaction, refusal: Refused) -> Sequence[Position | Error]:
         """The refusal, unless an attempt that was in doubt has come first."""
         try:
             self._post([fence])
@@ -168,25 +184,31 @@ class Delivery:
             return self._written_up_to(self._latest(), refusal)
         return [refusal]
 
-    def _written_up_to(self, latest: LatestWrite, refusal: Refused) -> Sequence[int | Error]:
+    def _written_up_to(self, latest: LatestWrite, refusal: Refused) -> Sequence[Position | Error]:
         count = latest.seq + 1 - self._seq
         if self._is_only_writer and 0 < count <= self._doubted:
             self._written = latest.seq
             return _positions(count, latest.position)
         return self._give_up(f"its retry was refused: {refusal}")
 
-    def _without_verdict(self, refusal: Refused) -> Sequence[int | Error]:
+    def _without_verdict(self, refusal: Refused) -> Sequence[Position | Error]:
         """For a refusal that says nothing of the batch. One of the token or of the moment may pass."""
         if refusal.status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.TOO_MANY_REQUESTS):
             raise Unavailable(str(refusal)) from refusal
         return self._give_up(f"the cluster does not say: {refusal}")
 
     def _latest(self) -> LatestWrite:
-        return latest_write(self._gateways, self._source, self.name, patience=0) or LatestWrite(0, 0, None)
+        return latest_write(self._gateways, self._source, self.name, patience=0) or LatestWrite(
+            0, Position.of(0, ""), None
+        )
 
-    def _post(self, batch: list[Transaction]) -> int:
+    def _post(self, batch: list[Transaction]) -> Position:
         first, last = batch[0], batch[-1]
         header = {"producer": self.name, "seq": self._seq, "follows": first.follows, "checkpoint": last.checkpoint}
+        if first.history:
+            header["history"] = first.history
+        if self._instance:
+            header["instance"] = self._instance
         if last.continued:
             header["continued"] = True
         if self._is_consecutive():
@@ -198,11 +220,12 @@ class Delivery:
         body, headers = b"{%b,%b}" % (_members(header), changes), {"Content-Type": "application/json"}
         path = f"sources/{segment(self._source)}/{endpoint}"
         try:
-            written = self._gateways.send("POST", path, doubt=self._doubt, patience=0, content=body, headers=headers)
+            with self._gateways.sightings.checking(first.follows):
+                sent = self._gateways.send("POST", path, doubt=self._doubt, patience=0, content=body, headers=headers)
         finally:
             if self._doubt.attempts:
                 self._doubted = max(self._doubted, len(batch))
-        position, self._written = int(written.json()["position"]), self._seq + len(batch) - 1
+        position, self._written = _read_position(self._gateways, sent.json()), self._seq + len(batch) - 1
         return position
 
 
@@ -213,7 +236,8 @@ def latest_write(gateways: Gateways, source: str, producer: str, **options: Any)
         if refusal.code != "unknown_producer":
             raise
         return None
-    return LatestWrite(latest["seq"], latest["position"], latest["checkpoint"], latest.get("continued", False))
+    position = _read_position(gateways, latest)
+    return LatestWrite(latest["seq"], position, latest["checkpoint"], latest.get("continued", False))
 
 
 def encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
@@ -246,8 +270,15 @@ def _conflict(detail: str) -> Refused:
     return Refused({"code": "seq_conflict", "status": HTTPStatus.CONFLICT.value, "detail": detail})
 
 
-def _positions(count: int, last: int) -> range:
-    return range(last + 1 - count, last + 1)
+def _read_position(gateways: Gateways, document: Any) -> Position:
+    history = document.get("history", "")
+    gateways.sightings.note(history)
+    return Position.of(document["position"], history)
+
+
+def _positions(count: int, last: Position) -> list[Position]:
+    """Those of a batch, which stands or is undone as a whole."""
+    return [Position.of(number, last.history) for number in range(last + 1 - count, last + 1)]
 
 
 def _members(document: Mapping[str, object]) -> bytes:

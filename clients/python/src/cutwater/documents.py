@@ -12,6 +12,18 @@ Positions = Mapping[str, int]
 """How many transactions of each source are included."""
 
 
+class Position(int):
+    """A position that knows its `history`, so that any client can tell if a restore has undone it."""
+
+    history: str
+
+    @classmethod
+    def of(cls, number: int, history: str) -> "Position":
+        position = cls(number)
+        position.history = history
+        return position
+
+
 @dataclass(frozen=True)
 class Stamp:
     """A cut, and what it stands for."""
@@ -23,6 +35,8 @@ class Stamp:
     """The revision of the network that is in force at the cut."""
     time: datetime
     positions: Positions
+    history: str
+    """To be stored with the positions, or handed to another process."""
 
 
 @dataclass(frozen=True)
@@ -91,7 +105,7 @@ class LatestWrite:
     """The last transaction of a producer that its source has."""
 
     seq: int
-    position: int
+    position: Position
     checkpoint: str | None
     continued: bool = False
     """Whether the producer has yet to end a transaction that it sends in parts."""
@@ -120,9 +134,11 @@ def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) ->
     )
 
 
-def _cut(document: Any) -> tuple[int, int, datetime, Positions]:
+def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:
     time = datetime.fromisoformat(document["time"].replace("Z", "+00:00"))
-    return document["cut"], document["revision"], time, document["positions"]
+    history = document.get("history", "")
+    positions = {source: Position.of(number, history) for source, number in document["positions"].items()}
+    return document["cut"], document["revision"], time, positions, history
 
 
 def _rows(rows: Any) -> frozenset[Row]:

@@ -20,6 +20,7 @@ import httpx
 
 from .errors import Error, Refused, Unavailable
 from .health import Gateway, Health
+from .history import Sightings
 
 FIRST_CONNECT_WITHIN = 0.6
 """Nothing can end a connection before it is made, so the first attempts are short. Each has so much longer."""
@@ -54,6 +55,7 @@ class Gateways:
         self._urls, self._count = urls, len(urls)
         self._token = token
         self.patience = timeout
+        self.sightings = Sightings()
         self._tls = tls or httpx.create_ssl_context()
         self._connect(None)
 

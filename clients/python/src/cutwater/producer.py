@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from .delivery import Delivery, Origin, Rows, Transaction, encode
-from .documents import Positions
+from .documents import Position, Positions
 from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .gateways import AFTER_FORK, Gateways, pause
 
@@ -52,7 +52,7 @@ class Receipt:
         """Whether `result` would answer at once."""
         return self._transaction.outcome is not None
 
-    def result(self) -> int:
+    def result(self) -> Position:
         """Waits for its position. Raises `Refused`, `Aborted`, `InDoubt`, or `Unavailable`, after which wait again."""
         return self._producer._position(self._transaction, time.monotonic())
 
@@ -123,17 +123,19 @@ class Producer:
         delete: Rows | None = None,
         clear: Sequence[str] = (),
         follows: Positions | None = None,
+        history: str | None = None,
         checkpoint: str | None = None,
         continued: bool = False,
     ) -> Receipt:
         """Queues a new transaction. It blocks only while the buffer is full, and if it raises, it has queued nothing.
 
         The relations in `clear` are emptied first, and then the deletes apply. No cut holds it without the positions
-        that it `follows`. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
+        that it `follows`, and it is refused if a restore has undone one: give the `history` of those that come from
+        another process. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
         """
-        changes = encode(insert, delete, clear)
-        transaction = Transaction(changes, dict(follows or {}), checkpoint, continued, stops_producer=True)
+        transaction = self._transaction(encode(insert, delete, clear), follows, history, checkpoint, continued)
+        transaction.stops_producer = True
         self._enqueue(transaction, time.monotonic())
         return Receipt(self, transaction)
 
@@ -144,15 +146,16 @@ class Producer:
         delete: Rows | None = None,
         clear: Sequence[str] = (),
         follows: Positions | None = None,
+        history: str | None = None,
         checkpoint: str | None = None,
         continued: bool = False,
-    ) -> int:
+    ) -> Position:
         """Sends a new transaction, and waits for its position. If it is refused, the producer goes on without it.
 
         After `Unavailable` it is still being tried: wait for the error's `receipt`, or `flush`. Until one of those has
         given its outcome, `write` and `send` raise `Unresolved`.
         """
-        transaction = Transaction(encode(insert, delete, clear), dict(follows or {}), checkpoint, continued)
+        transaction = self._transaction(encode(insert, delete, clear), follows, history, checkpoint, continued)
         began = time.monotonic()
         with self._changed:
             try:
@@ -197,6 +200,13 @@ class Producer:
                 return failure
             return None
 
+    def _transaction(
+        self, changes: bytes, follows: Positions | None, history: str | None, checkpoint: str | None, continued: bool
+    ) -> Transaction:
+        follows = dict(follows or {})
+        history = (history or self._gateways.sightings.history_of(follows)) if follows else ""
+        return Transaction(changes, follows, history, checkpoint, continued)
+
     def _enqueue(self, transaction: Transaction, began: float) -> None:
         size = TRANSACTION_BYTES + len(transaction.changes)
         with self._changed:
@@ -215,7 +225,7 @@ class Producer:
             self._unfinished.add(self)
             self._start()
 
-    def _position(self, transaction: Transaction, began: float) -> int:
+    def _position(self, transaction: Transaction, began: float) -> Position:
         with self._changed:
             self._wait(lambda: transaction.outcome is not None, began)
             if transaction in self._unresolved:
@@ -243,7 +253,7 @@ class Producer:
             threading.Thread(target=self._run, name=f"cutwater {self.name}").start()
             self._is_sending = True
 
-    def _settle(self, outcomes: Iterable[int | Error]) -> None:
+    def _settle(self, outcomes: Iterable[Position | Error]) -> None:
         """Gives the transactions at the front of the queue their outcomes."""
         for outcome in outcomes:
             transaction = self._queue.popleft()
@@ -291,8 +301,7 @@ class Producer:
             size = 0
             for transaction in self._queue:
                 size += len(transaction.changes)
-                terms = transaction.follows, transaction.continued
-                if batch and (size > BATCH_BYTES or terms != (batch[0].follows, batch[0].continued)):
+                if batch and (size > BATCH_BYTES or transaction.terms != batch[0].terms):
                     break
                 batch.append(transaction)
             return batch

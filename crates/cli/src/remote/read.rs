@@ -35,6 +35,9 @@ struct ReadFlags {
     /// Wait until the answer includes these positions
     #[arg(long, value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
     at_least: Vec<(String, u64)>,
+    /// Refuse those if a restore has undone one. `--json` prints this beside positions
+    #[arg(long, value_delimiter = ',', requires = "at_least")]
+    history: Vec<String>,
     // Saves the wait for a view that is behind, of up to 30 s; the gain was not measured. Off, as the answer may be
     // older than one that was served before. Give it to look, and not to act. See
     // journal/cursors-name-their-history.md.
@@ -48,6 +51,13 @@ struct ReadFlags {
     owner: Owner,
 }
 
+impl ReadFlags {
+    fn client(&self) -> Result<Client> {
+        let history = (!self.history.is_empty()).then(|| self.history.join(","));
+        Ok(self.owner.client()?.allowing_stale(self.stale).with_history(history))
+    }
+}
+
 /// Print a query's answer
 #[derive(clap::Args)]
 pub struct Answer {
@@ -59,9 +69,8 @@ pub struct Answer {
 
 impl Answer {
     pub fn run(self) -> Result<()> {
-        let ReadFlags { at_least, stale, json, owner } = self.reading;
-        let answer = owner.client()?.allowing_stale(stale).answer(&self.query, &greatest(at_least))?;
-        if json {
+        let answer = self.reading.client()?.answer(&self.query, &greatest(self.reading.at_least))?;
+        if self.reading.json {
             return print_json(&answer);
         }
         let line = |row: &Row| row.iter().map(show_value).collect::<Vec<_>>().join("\t");
@@ -97,7 +106,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn run(self) -> Result<()> {
-        let client = self.reading.owner.client()?.allowing_stale(self.reading.stale);
+        let client = self.reading.client()?;
         let start = match self.after.as_deref() {
             None => Start::Snapshot(greatest(self.reading.at_least.clone())),
             Some("acked") => Start::Acked,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cutwater_client::{Error, Producer, Row, Transaction};
+use cutwater_client::{Client, Error, Producer, Row, Transaction};
 use serde::{
     Deserialize, Deserializer,
     de::{MapAccess, Visitor, value::MapAccessDeserializer},
@@ -49,6 +49,9 @@ pub struct WriteRows {
     /// Keep what is written out of every cut that lacks these positions
     #[arg(long, value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
     follows: Vec<(String, u64)>,
+    /// Refuse those if a restore has undone one. `--json` prints this beside positions
+    #[arg(long, value_delimiter = ',', requires = "follows")]
+    history: Vec<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -84,34 +87,38 @@ impl<'de> Visitor<'de> for ObjectVisitor {
 impl WriteRows {
     pub fn run(self) -> Result<()> {
         let connect = || self.access.client(format!("source:{}", self.source).parse()?);
+        // The clients of one process share the histories that they are given.
+        let witness = self.json.then(connect).transpose()?;
         if self.load.applies_to(&self.file) {
             ensure!(self.follows.is_empty(), "--follows is for transactions, and not for files of rows");
-            return self.print(self.load.run(connect, &self.source, &self.file)?);
+            return self.print(witness.as_ref(), self.load.run(connect, &self.source, &self.file)?);
         }
         let client = connect()?;
         if self.insert.is_empty() && self.delete.is_empty() {
-            return self.stream(client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
+            return self.stream(witness.as_ref(), client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
         }
-        let mut transaction = Transaction { follows: greatest(self.follows.clone()), ..Transaction::default() };
+        let mut transaction = Transaction::default();
+        follow(&mut transaction, &self.follows, &self.history);
         for (rows, by_relation) in [(&self.insert, &mut transaction.insert), (&self.delete, &mut transaction.delete)] {
             for (relation, row) in rows.iter().cloned() {
                 by_relation.entry(relation).or_default().push(row);
             }
         }
-        self.print(client.write(&self.source, transaction)?)
+        self.print(witness.as_ref(), client.write(&self.source, transaction)?)
     }
 
     /// Sends the transactions of the input. It is read on another thread, so that a pipe that is idle delays no position.
-    fn stream(&self, producer: Producer) -> Result<()> {
+    fn stream(&self, witness: Option<&Client>, producer: Producer) -> Result<()> {
         ensure!(self.file.len() <= 1, "give one file of transactions at a time");
         let text = input(
             self.file.first().map(PathBuf::as_path),
             "give rows with --insert or --delete, or transactions with --file",
         )?;
-        let (follows, (sent, receipts)) = (self.follows.clone(), mpsc::sync_channel(UNPRINTED_TRANSACTIONS));
+        let (follows, history) = (self.follows.clone(), self.history.clone());
+        let (sent, receipts) = mpsc::sync_channel(UNPRINTED_TRANSACTIONS);
         let reader = thread::spawn(move || {
             let send = |Object(mut transaction)| {
-                transaction.follows = greatest(transaction.follows.into_iter().chain(follows.clone()));
+                follow(&mut transaction, &follows, &history);
                 producer.send(transaction)
             };
             for transaction in serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter() {
@@ -132,18 +139,27 @@ impl WriteRows {
                 }
                 _ => error.context(format!("stopped at transaction {number}")),
             });
-            self.print(position?)
+            self.print(witness, position?)
                 .with_context(|| format!("stopped after transaction {number}, and some later ones may be written"))?;
         }
         reader.join().map_err(|_| anyhow!("the input was not read to its end"))
     }
 
-    /// The input is written whether or not its positions are read.
-    fn print(&self, position: u64) -> Result<()> {
-        let line =
-            if self.json { json!({ "position": position }).to_string() } else { format!("{}:{position}", self.source) };
+    /// The input is written whether or not its positions are read. With a `witness` they are printed as JSON.
+    fn print(&self, witness: Option<&Client>, position: u64) -> Result<()> {
+        let line = witness.map_or(format!("{}:{position}", self.source), |witness| {
+            let history = witness.history_of(&[(self.source.clone(), position)].into());
+            json!({ "position": position, "history": history }).to_string()
+        });
         unless_unread(
             writeln!(io::stdout(), "{line}").with_context(|| format!("cannot print {line}, which is written")),
         )
     }
+}
+
+/// Has a transaction follow the positions of the command line too.
+fn follow(transaction: &mut Transaction, positions: &[(String, u64)], history: &[String]) {
+    transaction.follows = greatest(std::mem::take(&mut transaction.follows).into_iter().chain(positions.to_vec()));
+    let items = Vec::from_iter(transaction.history.take().into_iter().chain(history.to_vec()));
+    transaction.history = (!items.is_empty()).then(|| items.join(","));
 }

@@ -53,7 +53,7 @@ fn a_tenant_gets_from_a_write_to_a_diff_by_commands_alone() {
 
     let transaction = json!({"delete": {"edge": [["acme", 2, 3]]}, "insert": {"edge": [["acme", 2, 4]]}});
     fs::write(cluster.path("more.jsonl"), transaction.to_string()).unwrap();
-    assert_eq!(json(&["write", "cloud", "--file", "more.jsonl", "--json"]), json!({"position": 2}));
+    assert_eq!(json(&["write", "cloud", "--file", "more.jsonl", "--json"])["position"], 2);
     let resume = ["watch", "hops", "--after", "acked", "--count", "1"];
     assert!(run(&resume).ends_with("cloud:2\n- hops(1, 3)\n+ hops(1, 4)\n"));
     assert_eq!(json(&[&resume[..], &["--json"]].concat())["changes"]["hops"]["insert"], json!([[1, 4]]));

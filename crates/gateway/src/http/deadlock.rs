@@ -56,7 +56,13 @@ mod tests {
         let awaited =
             |source: usize| Vec::from_iter(graph[source].iter().map(|&(id, at)| (SourceId(id), Position(at))));
         let call = |request| {
-            let latest = LatestWrite { seq: 1, position: Position(2), checkpoint: None, continued: is_holder };
+            let latest = LatestWrite {
+                seq: 1,
+                position: Position(2),
+                mark: Default::default(),
+                checkpoint: None,
+                continued: is_holder,
+            };
             ready(match request {
                 Request::Hold(source) => Reply::Hold(Hold { stable: Position(1), awaited: awaited(source.0) }),
                 _ => Reply::LatestWrite(Some(latest)),

@@ -18,6 +18,7 @@ mod encode;
 mod extract;
 mod fair_queue;
 mod heads;
+mod history;
 mod limits;
 mod listener;
 mod metrics;
@@ -33,7 +34,10 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU32, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -84,6 +88,8 @@ pub struct Options {
 struct AppState {
     /// The role's, as of its last change.
     catalog: watch::Receiver<Arc<Catalog>>,
+    /// The digest of the role's epoch, or 0.
+    epoch: Arc<AtomicU32>,
     /// See [`Options::retention`].
     retention: Duration,
     metrics: Arc<Metrics>,
@@ -103,6 +109,10 @@ impl AppState {
     /// That of the present revision.
     fn network(&self) -> Arc<Network> {
         self.catalog.borrow().network().clone()
+    }
+
+    fn epoch(&self) -> u32 {
+        self.epoch.load(Ordering::Relaxed)
     }
 
     fn layout(&self) -> Arc<Layout> {
@@ -135,6 +145,7 @@ pub fn serve(
         let (role, forwarder) = driver.new_handle(process.waker());
         let app = AppState {
             catalog: driver.catalog.subscribe(),
+            epoch: driver.epoch.clone(),
             retention: options.retention,
             metrics: metrics.clone(),
             accounts: accounts.clone(),

@@ -57,7 +57,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::RevisionConflict
         | ErrorCode::HostConflict
         | ErrorCode::BreaksQueries => StatusCode::CONFLICT,
-        ErrorCode::CursorGone | ErrorCode::LogGone => StatusCode::GONE,
+        ErrorCode::CursorGone | ErrorCode::PositionGone | ErrorCode::LogGone => StatusCode::GONE,
         ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         ErrorCode::TooManyQueries
         | ErrorCode::TooManyStreams

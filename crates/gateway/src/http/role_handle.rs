@@ -10,13 +10,14 @@ use std::{
     hash::BuildHasher,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU32, AtomicU64, Ordering},
         mpsc::{Receiver, Sender},
     },
     task::Poll,
 };
 
 use cutwater_api::ErrorCode;
+use cutwater_protocol::Epoch;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, process::Waker};
 use cutwater_topology::{Catalog, Reconfigure};
 use foldhash::{HashMap, fast::RandomState};
@@ -32,6 +33,7 @@ use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId};
 const CONTROL_WEIGHT: usize = 1 << 10;
 
 /// What a handler tells the role about a request.
+#[allow(clippy::large_enum_variant, reason = "a box would cost every write an allocation")]
 enum Command {
     Submit(Request),
     Credit(usize),
@@ -59,6 +61,8 @@ pub(crate) struct RoleDriver {
     /// The gateway's, as of its last poll.
     pub(crate) policy: watch::Sender<RedirectPolicy>,
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
+    /// The digest of its epoch, or 0.
+    pub(crate) epoch: Arc<AtomicU32>,
     accounts: Arc<Accounts>,
 }
 
@@ -80,7 +84,7 @@ impl RoleDriver {
     pub(crate) fn new(gateway: Gateway, accounts: Arc<Accounts>) -> Self {
         let (sender, commands) = std::sync::mpsc::channel();
         let (policy, catalog) = (watch::Sender::default(), watch::Sender::new(gateway.catalog().clone()));
-        RoleDriver { gateway, commands, sender, outboxes: Vec::new(), policy, catalog, accounts }
+        RoleDriver { gateway, commands, sender, outboxes: Vec::new(), policy, catalog, epoch: Arc::default(), accounts }
     }
 
     /// A handle for one more thread, and the forwarder to run there.
@@ -118,6 +122,10 @@ impl Role for RoleDriver {
             }
         }
         let deadline = self.gateway.poll(io)?;
+        let epoch = self.gateway.epoch().map_or(0, Epoch::digest);
+        if self.epoch.load(Ordering::Relaxed) != epoch {
+            self.epoch.store(epoch, Ordering::Relaxed);
+        }
         if *self.policy.borrow() != *self.gateway.redirect_policy() {
             self.policy.send_replace(self.gateway.redirect_policy().clone());
         }

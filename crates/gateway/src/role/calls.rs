@@ -47,7 +47,8 @@ pub(super) fn timeout(batch: &Batch) -> Duration {
 pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
     match reply {
         log::Reply::Done => Reply::Done,
-        log::Reply::Written(position) => Reply::Written(position),
+        log::Reply::Written(position, mark) => Reply::Written(position, mark),
+        log::Reply::Reach(position) => Reply::Reach(position),
         log::Reply::LatestWrite(write) => Reply::LatestWrite(write),
         log::Reply::Hold(hold) => Reply::Hold(hold),
         log::Reply::Page(page) => Reply::Page(page),

@@ -35,6 +35,8 @@ pub struct EventHeader {
     pub cursor: String,
     /// When it was taken, as in RFC 3339.
     pub time: String,
+    /// The [digest](Epoch::digest) of its epoch.
+    pub epoch: u32,
     /// Its positions.
     pub vector: Arc<CutVector>,
 }
@@ -131,8 +133,8 @@ impl Cuts {
         if self.headers[slot].as_ref().is_none_or(|event_header| event_header.cut != cut) {
             let vector = self.follower.at(cut)?;
             let cursor = self.key.name(self.epoch(), self.follower.lineage(), cut).to_string();
-            self.headers[slot] =
-                Some(Arc::new(EventHeader { cut, revision, cursor, time: format_time(vector.time), vector }));
+            let (time, epoch) = (format_time(vector.time), self.epoch().digest());
+            self.headers[slot] = Some(Arc::new(EventHeader { cut, revision, cursor, time, epoch, vector }));
         }
         self.headers[slot].clone()
     }

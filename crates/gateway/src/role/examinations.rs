@@ -264,6 +264,7 @@ impl Entry {
             positions: (0..shared.catalog.network().sources.len())
                 .map(|it| header.vector.position(SourceId(it)))
                 .collect(),
+            marks: (0..shared.catalog.network().sources.len()).map(|it| header.vector.mark(SourceId(it))).collect(),
         };
         let examiners = layout.examiners();
         let first = match Shard::of(asker.as_bytes(), examiners.len() as u32) {

@@ -24,7 +24,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{Client, CutFollower, Reporter};
 use cutwater_protocol::{
-    Cut, Position, log,
+    Cut, Epoch, Position, log,
     log::{Command, Tip},
     report::{Progress, Report},
 };
@@ -114,6 +114,11 @@ impl Gateway {
         &self.shared.catalog
     }
 
+    /// The epoch of its cuts, once it has heard one.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.shared.cuts.follower.epoch()
+    }
+
     /// Whether it can take writes and queries.
     pub fn is_ready(&self) -> bool {
         self.receives_cuts && self.has_discovered_all
@@ -165,6 +170,13 @@ impl Gateway {
             }
             Request::LatestWrite { source, producer } => {
                 shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, producer });
+            }
+            Request::Reach { source, mark, enough } => {
+                let latest = shared.cuts.follower.latest_vector().filter(|vector| vector.mark(source) == mark);
+                match latest.map(|vector| vector.position(source)).filter(|&at| enough.is_some_and(|it| at >= it)) {
+                    Some(position) => shared.replies.push((request_id, Reply::Reach(position))),
+                    None => shared.call(io, request_id, Purpose::Source, log::Request::Reach { source, mark }),
+                }
             }
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
             _ if !self.receives_cuts => return Err(no_cuts()),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_protocol::{
-    Position,
+    Mark, Position,
     catalog::CatalogChange,
     log::{
         Hold, LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
@@ -46,6 +46,15 @@ pub enum Request {
         source: SourceId,
         /// The producer's name.
         producer: String,
+    },
+    /// Asks up to which position a source's log is as it was under a mark: [`Reply::Reach`].
+    Reach {
+        /// The source.
+        source: SourceId,
+        /// The mark.
+        mark: Mark,
+        /// If the gateway's latest cut shows this much, its log is not asked. That cut may be of an undone history.
+        enough: Option<Position>,
     },
     /// Reads a source back: [`Reply::Page`].
     Read {
@@ -180,8 +189,10 @@ pub enum WatchStart {
 pub enum Reply {
     /// It is so, and durably if it was a change.
     Done,
-    /// The batch is durable, and its last transaction has this position.
-    Written(Position),
+    /// The batch is durable, and its last transaction has this position, under this mark.
+    Written(Position, Mark),
+    /// The log is as it was under the mark, at least up to here.
+    Reach(Position),
     /// A producer's latest write, if it has written.
     LatestWrite(Option<LatestWrite>),
     /// What the producers that hold a source wait for.

@@ -79,9 +79,12 @@ fn a_batch_is_written_once_and_read_back_as_transactions_and_its_producer_is_rem
     let transactions = [json!({"insert": items("bat", 0..2)}), json!({}), json!({"delete": items("bat", 0..1)})];
     let batch = json!({"producer": "feed/1", "seq": 7, "checkpoint": "é", "transactions": transactions});
     let (_, written) = post(&batch);
-    let first = written["first"].as_u64().unwrap();
-    assert_eq!(post(&batch), (200, json!({"first": first, "position": first + 2})));
-    assert_eq!(call("operator", PRODUCER, "").1, json!({"seq": 9, "position": first + 2, "checkpoint": "é"}));
+    let (first, history) = (written["first"].as_u64().unwrap(), &written["history"]);
+    assert_eq!(post(&batch), (200, json!({"first": first, "position": first + 2, "history": history})));
+    assert_eq!(
+        call("operator", PRODUCER, "").1,
+        json!({"seq": 9, "position": first + 2, "history": history, "checkpoint": "é"})
+    );
     assert_eq!(refusal("source:south", PRODUCER, ""), "403 forbidden");
 
     let (_, log) = call("source:north", &format!("GET /v1/sources/north/transactions?after={first}&limit=2"), "");

@@ -217,7 +217,7 @@ impl Cluster {
     }
 
     pub fn insert(&mut self, tenant: &str, items: Range<i64>) {
-        assert!(matches!(self.call(write(tenant, items)), Reply::Written(_)));
+        assert!(matches!(self.call(write(tenant, items)), Reply::Written(_, _)));
     }
 
     /// A watch of `q` that has had its snapshot.

@@ -409,7 +409,8 @@ mod tests {
     /// Another source has found out first that it was put back, and has asked for the epoch.
     #[test]
     fn only_an_epoch_takes_the_earlier_position_of_a_log_that_was_put_back() {
-        let head = |term, index| Head { end: EntryId { term, index }, position: Position(index - 1) };
+        let head =
+            |term, index| Head { end: EntryId { term, index }, position: Position(index - 1), ..Head::default() };
         let cuts = Cuts { heads: vec![head(5, 20)], ..Cuts::default() };
         let mut logs = [Observed::default()];
         observe(&mut logs, 0, 0, head(9, 15));

@@ -29,7 +29,9 @@ use cutwater_topology::{
 };
 
 use crate::{
-    machine::{Begins, CutEntry, Effects, Head, LogEntry, State, declaration, decode_entry, encode_entry, slices},
+    machine::{
+        Begins, CutEntry, Effects, Head, LogEntry, State, declaration, decode_entry, encode_entry, mark_entry, slices,
+    },
     storage::{Entry, EntryRange, LogFiles, LogStore, Snapshot, Vote, Wal},
 };
 
@@ -37,6 +39,7 @@ const LOGS: [(&str, Publisher); 3] =
     [("source", Publisher::Source(SourceId(0))), ("registry", Publisher::Registry), ("cuts", Publisher::Cuts)];
 const VOTE: Vote = Vote { term: 300, candidate: 2 };
 const EPOCH: Epoch = Epoch { began: 1_800_000_000_000, nonce: u64::MAX - 1 };
+const MARK_ENTRY: [u8; 5] = [5, 0x4d, 0x3c, 0x2b, 0x1a];
 const WAL: &str = "all.00000000000000000000.ahead";
 const ARCHIVE: &str = "log.00000000000000000001.entries";
 
@@ -100,16 +103,24 @@ fn keyed_part(seq: u64, continued: bool) -> Batch {
     part.finish(Header { idempotency_key, continued, ..Header::default() })
 }
 
+fn of_an_instance() -> Batch {
+    let mut batch = BatchBuilder::default();
+    batch.set_instance(0x0123_4567_89ab_cdef.try_into().unwrap());
+    batch.end_transaction();
+    let idempotency_key = Some(IdempotencyKey { producer: "job".into(), seq: 1 });
+    batch.finish(Header { idempotency_key, ..Header::default() })
+}
+
 /// The transactions, each in the form of format 3, and then the batches.
 fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
     let old = |each: Transaction| {
         postcard::to_stdvec(&(each.idempotency_key, each.follows, each.deletes, each.inserts)).unwrap().into()
     };
-    transactions()
-        .into_iter()
-        .map(old)
-        .chain(batches(format).into_iter().map(|batch| batch.into_parts().1))
-        .chain([declaration(&table())])
+    transactions().into_iter().map(old).chain(batches(format).into_iter().map(|batch| batch.into_parts().1)).chain([
+        declaration(&table()),
+        mark_entry(0x1a2b_3c4d),
+        of_an_instance().into_parts().1,
+    ])
 }
 
 fn table() -> RelationTable {
@@ -177,7 +188,7 @@ fn commands(format: u32) -> Vec<Command> {
 }
 
 fn cuts(format: u32) -> Vec<CutEntry> {
-    let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1) };
+    let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1), ..Head::default() };
     let heads = vec![(0, head(200)), (1, head(300))];
     let failure = Failure {
         epoch: EPOCH,
@@ -315,6 +326,8 @@ fn entries_of_every_format_decode_to_the_same_values() {
         for (number, entry) in entries_of(&stored, "source").enumerate() {
             match samples.get(number) {
                 Some(batch) => assert_same(Batch::decode(entry.clone()).unwrap().transactions(), batch.transactions()),
+                None if entry[0] == MARK_ENTRY[0] => assert_eq!(entry[..], MARK_ENTRY),
+                None if number > samples.len() => assert_eq!(Batch::decode(entry.clone()).unwrap(), of_an_instance()),
                 None => assert_eq!(RelationTable::decode(&entry[1..]).unwrap(), table()),
             }
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cutwater_log_client::cut_follower::{HEAD, LAGGING, TIME, numbers};
 use cutwater_protocol::{
-    BranchId, Cut, EntryId, Epoch, Gaps, Lineage, Position,
+    BranchId, Cut, EntryId, Epoch, Gaps, Lineage, Mark, Position,
     log::{Reply, Tip},
     report::Failure,
 };
@@ -186,17 +186,17 @@ impl Cuts {
     }
 
     fn emit_head(&self, effects: &mut Effects, sign: Sign, slot: usize) {
-        let Head { end, position } = self.heads[slot];
+        let Head { end, position, mark } = self.heads[slot];
         if end.index > 0 {
-            emit(effects, HEAD, sign, [slot as u64, position.0, end.term, end.index]);
+            emit(effects, HEAD, sign, [slot as u64, position.0, mark.0.into(), end.term, end.index]);
         }
     }
 }
 
 /// The slot and the head in a row of the relation `head`.
 pub(crate) fn head_of(row: Row<'_>) -> (usize, Head) {
-    let [slot, position, term, index] = numbers(row);
-    (slot as usize, Head { end: EntryId { term, index }, position: Position(position) })
+    let [slot, position, mark, term, index] = numbers(row);
+    (slot as usize, Head { end: EntryId { term, index }, position: Position(position), mark: Mark(mark as u32) })
 }
 
 fn emit<const N: usize>(effects: &mut Effects, relation: usize, sign: Sign, numbers: [u64; N]) {
@@ -209,7 +209,7 @@ mod tests {
 
     #[test]
     fn a_cut_is_the_maximum_of_what_was_observed_and_the_cut_before() {
-        let head = |index| Head { end: EntryId { term: 1, index }, position: Position(index) };
+        let head = |index| Head { end: EntryId { term: 1, index }, position: Position(index), mark: Mark::NONE };
         let mut cuts = Cuts::default();
         for entry in [
             CutEntry { begins: Begins::Epoch(7), time: 10, ..CutEntry::default() },

@@ -10,6 +10,7 @@ mod effects;
 mod format3_limits;
 mod gap_answers;
 mod keyed_rows;
+mod marks;
 mod positional;
 mod registry;
 mod relations;
@@ -20,12 +21,13 @@ mod versions;
 
 pub(crate) use cuts::{Begins, CutEntry, Cuts, head_of};
 use cutwater_protocol::{
-    EntryId, Position,
+    EntryId, Mark, Position,
     log::{Command, Reply},
 };
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 use cutwater_topology::{Publisher, RelationTable};
 pub(crate) use effects::Effects;
+pub(crate) use marks::mark_entry;
 pub(crate) use registry::Registry;
 pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,9 @@ const TAGGED_ENTRY: u8 = 0xfd;
 pub(crate) struct Head {
     pub(crate) end: EntryId,
     pub(crate) position: Position,
+    /// In a source, that under which the position was written.
+    #[serde(default)]
+    pub(crate) mark: Mark,
 }
 
 /// The state after a prefix of a log. A snapshot holds one, by the names of its fields.
@@ -100,7 +105,7 @@ impl State {
         };
         match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
-            StateMachine::Source(source) => source.apply(data, &mut self.head.position, effects),
+            StateMachine::Source(source) => source.apply(data, &mut self.head, effects),
             StateMachine::Registry(registry) => registry.apply(decode_entry(data), &mut self.head.position, effects),
             StateMachine::Cuts(cuts) => cuts.apply(decode_entry(data), end, effects),
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::{
-    BranchId, Cut, EntryId, Epoch, Gaps, Lineage, Position, QueryId,
+    BranchId, Cut, EntryId, Epoch, Gaps, Lineage, Mark, Position, QueryId,
     report::{self, Cause},
 };
 use cutwater_topology::ProgramId;
@@ -89,7 +89,7 @@ struct Head(EntryId, Position);
 
 impl From<Head> for super::Head {
     fn from(Head(end, position): Head) -> Self {
-        super::Head { end, position }
+        super::Head { end, position, mark: Mark::NONE }
     }
 }
 

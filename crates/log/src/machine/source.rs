@@ -13,7 +13,7 @@ use std::{
 };
 
 use cutwater_protocol::{
-    Position,
+    Mark, Position,
     log::{
         LatestWrite, Reply,
         batch::{Change, Header, Preamble},
@@ -26,7 +26,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use super::{Effects, keyed_rows::KeyedRows, relations, rows::RowSet};
+use super::{Effects, Head, keyed_rows::KeyedRows, marks, marks::Marks, relations, rows::RowSet};
 use crate::storage::unreadable;
 
 /// About what a producer takes of a snapshot, less its checkpoint.
@@ -39,6 +39,8 @@ pub(crate) struct Source {
     pub(super) checkpoints: Checkpoints,
     /// The relations that have a key. These are not among the others.
     pub(super) keyed_relations: BTreeMap<usize, KeyedRows>,
+    #[serde(default)]
+    pub(super) marks: Marks,
     /// A snapshot is made at a cut, so it has none.
     #[serde(skip)]
     pub(super) holders: Holders,
@@ -120,13 +122,17 @@ impl Checkpoints {
 }
 
 impl Source {
-    pub(super) fn apply(&mut self, entry: &[u8], position: &mut Position, effects: &mut Effects) -> Reply {
+    pub(super) fn apply(&mut self, entry: &[u8], head: &mut Head, effects: &mut Effects) -> Reply {
+        if let [marks::TAG, mark @ ..] = entry {
+            self.marks.begin(head.position, mark);
+            return Reply::Done;
+        }
         if let [relations::TAG, table @ ..] = entry {
             let table = RelationTable::decode(table);
             return self.declare(table.unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why))));
         }
         let batch = Preamble::decode(entry).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)));
-        let end = Position(position.0 + batch.count as u64);
+        let end = Position(head.position.0 + batch.count as u64);
         let is_behind = self.holders.keep_out(&batch.header);
         if let Some(idempotency_key) = &batch.header.idempotency_key {
             let producer = xxh3_128(idempotency_key.producer.as_bytes());
@@ -136,7 +142,11 @@ impl Source {
             let is_used = |last: &&LastWrite| idempotency_key.seq <= last.seq && !may_reuse_seq;
             if let Some(last) = self.producers.get(&producer).filter(is_used) {
                 let is_retry = write.seq == last.seq && write.digest == last.digest;
-                return if is_retry { Reply::Written(last.position) } else { Reply::Conflict };
+                return if is_retry {
+                    Reply::Written(last.position, self.marks.of(last.position))
+                } else {
+                    Reply::Conflict
+                };
             }
             if batch.is_consecutive && idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq)) {
                 return Reply::Conflict;
@@ -147,8 +157,8 @@ impl Source {
         }
         self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
         self.apply_changes(&batch, entry, effects);
-        *position = end;
-        Reply::Written(end)
+        (head.position, head.mark) = (end, self.marks.of(end));
+        Reply::Written(end, head.mark)
     }
 
     fn declare(&mut self, table: RelationTable) -> Reply {
@@ -186,7 +196,13 @@ impl Source {
     pub(crate) fn latest_write(&self, producer: &str) -> Option<LatestWrite> {
         let (continued, producer) = (self.holders.names.contains(producer), xxh3_128(producer.as_bytes()));
         let &LastWrite { seq, position, .. } = self.producers.get(&producer)?;
-        Some(LatestWrite { seq, position, checkpoint: self.checkpoints.texts.get(&producer).cloned(), continued })
+        let checkpoint = self.checkpoints.texts.get(&producer).cloned();
+        Some(LatestWrite { seq, position, mark: self.marks.of(position), checkpoint, continued })
+    }
+
+    /// Up to which position it is as it was under a mark, if it is at `head`.
+    pub(crate) fn reach(&self, mark: Mark, head: Position) -> Position {
+        self.marks.reach(mark, head)
     }
 
     fn relations_with_rows(&self) -> BTreeSet<usize> {
@@ -202,7 +218,7 @@ impl Source {
     /// The producers are not in the stream.
     pub(super) fn snapshot_bytes(&self) -> u64 {
         let producers = PRODUCER_BYTES * self.producers.len() as u64 + self.checkpoints.bytes;
-        2 * self.row_bytes() + producers
+        2 * self.row_bytes() + producers + self.marks.bytes()
     }
 
     pub(super) fn row_bytes(&self) -> u64 {
@@ -228,6 +244,7 @@ fn digest(batch: &Preamble, entry: &[u8]) -> u64 {
     if batch.header.continued {
         sum = sum.wrapping_add(xxh3_64_with_seed(b"continued", u64::MAX - 1));
     }
+    sum = sum.wrapping_add(batch.instance.map_or(0, u64::from));
     for &(number, relation) in &batch.clears {
         let clear = ((number as u64) << 32) + relation as u64;
         sum = sum.wrapping_add(xxh3_64_with_seed(&clear.to_le_bytes(), u64::MAX - 2));
@@ -247,13 +264,13 @@ mod tests {
 
     #[test]
     fn a_retry_is_known_after_any_number_of_other_producers() {
-        let (mut source, mut position) = (Source::default(), Position(0));
+        let (mut source, mut head) = (Source::default(), Head::default());
         let mut write = |producer: u64| {
             let idempotency_key = Some(IdempotencyKey { producer: producer.to_string(), seq: 1 });
             let (_, entry) = Batch::from(Transaction { idempotency_key, ..Default::default() }).into_parts();
-            source.apply(&entry, &mut position, &mut Effects::default())
+            source.apply(&entry, &mut head, &mut Effects::default())
         };
         (1..=300_000).for_each(|producer| drop(write(producer)));
-        assert_eq!(write(1), Reply::Written(Position(1)));
+        assert_eq!(write(1), Reply::Written(Position(1), Mark::NONE));
     }
 }

@@ -258,7 +258,7 @@ impl Replica {
     }
 
     /// Whether its log lacks an entry that a cut names. Terms are used again after a restore, so the position must agree too.
-    fn lacks(&self, Head { end, position }: Head) -> io::Result<bool> {
+    fn lacks(&self, Head { end, position, .. }: Head) -> io::Result<bool> {
         Ok(self.lacks_id(end) || self.positions.position_after(end.index)?.is_some_and(|own| own != position))
     }
 

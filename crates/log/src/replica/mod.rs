@@ -239,7 +239,7 @@ impl Replica {
             self.check_latest_cut()?;
         }
         let takes_writes = self.takes_writes();
-        self.requests.submit(io, &mut self.group, takes_writes);
+        self.requests.submit(io, &mut self.group, matches!(self.log, Publisher::Source(_)), takes_writes);
         Ok(())
     }
 
@@ -490,6 +490,9 @@ impl Replica {
                 }
                 (Request::LatestWrite { producer, .. }, Some(StateMachine::Source(source))) => {
                     Reply::LatestWrite(source.latest_write(&producer))
+                }
+                (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
+                    Reply::Reach(source.reach(mark, self.head().position))
                 }
                 (Request::Hold(_), _) => {
                     Reply::Hold(Hold { stable: self.last_stable.position, awaited: self.holds.awaited() })

@@ -22,7 +22,7 @@ use cutwater_topology::{SourceId, TableDigest};
 use super::declared::Declared;
 use crate::{
     consensus::{ConfirmedRead, Group},
-    machine::{slices, slices::SLICE_BYTES},
+    machine::{mark_entry, slices, slices::SLICE_BYTES},
 };
 
 /// A log refuses requests while it has this many bytes of them unanswered.
@@ -56,6 +56,8 @@ pub(super) struct Requests {
     /// The term for which requests are taken, if any.
     pub(super) term: Option<u64>,
     pub(super) declared: Declared,
+    /// Whether it has proposed a mark in that term.
+    is_marked: bool,
     bytes: usize,
     waiting: Vec<WaitingWrite>,
     queued: Vec<(ReplyTo, Bytes)>,
@@ -126,7 +128,12 @@ impl Requests {
     }
 
     pub(super) fn read(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request) {
-        if self.admit(io, reply_to, 0, matches!(request, Request::Hold(_) | Request::LatestWrite { .. })) {
+        if self.admit(
+            io,
+            reply_to,
+            0,
+            matches!(request, Request::Hold(_) | Request::LatestWrite { .. } | Request::Reach { .. }),
+        ) {
             self.reads.push_back(Read { round: self.round, reply_to, request });
         }
     }
@@ -150,13 +157,15 @@ impl Requests {
 
     /// Gives the group what is ready for it, or if it no longer leads in that term, refuses all of that. Writes wait
     /// unless it `takes_writes`.
-    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group, takes_writes: bool) {
+    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group, is_source: bool, takes_writes: bool) {
         if self.term != group.leads() {
-            self.term = group.leads();
+            (self.term, self.is_marked) = (group.leads(), false);
             self.step_down(io);
         }
         while takes_writes && !self.queued.is_empty() && group.takes_proposals() {
-            if !self.propose(group) {
+            if is_source && !std::mem::replace(&mut self.is_marked, true) {
+                group.propose([mark_entry(io.random())].into_iter());
+            } else if !self.propose(group) {
                 break;
             }
         }

@@ -46,7 +46,7 @@ fn fill(cluster: &mut Cluster, source: SourceId, sign: Sign) {
         let rows = if sign == Sign::Insert { &mut transaction.inserts } else { &mut transaction.deletes };
         rows.push((1, padding(number, PAGE_BYTES)));
         match cluster.ask(Request::Write { source, batch: transaction.into() }) {
-            Reply::Written(_) => has_paused = false,
+            Reply::Written(..) => has_paused = false,
             Reply::Overloaded(Overload::Disk) if has_paused => return,
             Reply::Overloaded(Overload::Disk) => {
                 cluster.world.run_for(3 * SECOND);
@@ -247,7 +247,7 @@ fn fill_and_clear(cluster: &mut Cluster, source: SourceId, after_step: impl Fn(&
         let (mut transaction, mut rows) = (cluster.transaction(), ChangesBuilder::default());
         rows.push_values(Sign::Insert, [Value::Number(pages), Value::Symbol(&[b'x'; PAGE_BYTES])]);
         transaction.inserts.push((1, rows.finish()));
-        let is_written = matches!(write(cluster, source, transaction), Reply::Written(_));
+        let is_written = matches!(write(cluster, source, transaction), Reply::Written(..));
         (refusals, pages) = if is_written { (0, pages + 1) } else { (refusals + 1, pages) };
         cluster.world.run_for(SECOND / 4);
         after_step(cluster);
@@ -255,7 +255,7 @@ fn fill_and_clear(cluster: &mut Cluster, source: SourceId, after_step: impl Fn(&
     }
     assert!(pages >= 8, "only {pages} pages were taken");
     let clear = Transaction { clears: vec![1], ..cluster.transaction() };
-    assert!(matches!(write(cluster, source, clear), Reply::Written(_)));
+    assert!(matches!(write(cluster, source, clear), Reply::Written(..)));
     for _ in 0..120 {
         cluster.world.run_for(SECOND / 4);
         after_step(cluster);
@@ -320,8 +320,8 @@ fn what_others_write_to_a_held_source_leaves_room_for_its_holder_and_for_other_s
     loaders_part(&mut cluster, 1, true);
     fill(&mut cluster, SOURCE, Sign::Delete);
     let request_id = cluster.send_write(SourceId(1), 4 * PAGE_BYTES);
-    assert!(matches!(cluster.reply(request_id), Reply::Written(_)));
-    assert!((2..6).all(|seq| matches!(loaders_part(&mut cluster, seq, seq < 5), Reply::Written(_))));
+    assert!(matches!(cluster.reply(request_id), Reply::Written(..)));
+    assert!((2..6).all(|seq| matches!(loaders_part(&mut cluster, seq, seq < 5), Reply::Written(..))));
     cluster.world.run_for(30 * SECOND);
     cluster.write(SOURCE);
     assert_eq!(cluster.world.fatal_errors(), []);
@@ -335,7 +335,7 @@ fn the_write_that_releases_a_source_is_taken_below_the_low_watermark() {
     fill(&mut cluster, SOURCE, Sign::Delete);
     leave_free(&mut cluster, 8 << 20);
     assert_eq!(loaders_part(&mut cluster, 2, true), Reply::Overloaded(Overload::Disk));
-    assert!(matches!(loaders_part(&mut cluster, 2, false), Reply::Written(_)));
+    assert!(matches!(loaders_part(&mut cluster, 2, false), Reply::Written(..)));
     cluster.world.run_for(30 * SECOND);
     cluster.write(SOURCE);
     assert_eq!(cluster.world.fatal_errors(), []);
@@ -353,7 +353,7 @@ fn a_tenant_that_registers_and_deletes_in_turn_leaves_room_for_the_sources_and_f
         cluster.world.run_for(SECOND / 2);
     }
     let request_id = cluster.send_write(SOURCE, 4 * PAGE_BYTES);
-    assert!(matches!(cluster.reply(request_id), Reply::Written(_)));
+    assert!(matches!(cluster.reply(request_id), Reply::Written(..)));
     let registration = Registration { tenant: "other".into(), name: "large".into(), text: text.clone(), views: vec![] };
     assert!(matches!(cluster.ask(Request::Change(Command::Register(registration))), Reply::Created(_)));
     cluster.world.run_for(200 * SECOND);

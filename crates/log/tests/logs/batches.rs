@@ -45,7 +45,7 @@ fn only_the_very_same_batch_is_a_retry_and_any_other_use_of_its_seqs_conflicts()
     let batch = |seq, transactions: &[&Transaction]| {
         batch_of(header(seq), &Vec::from_iter(transactions.iter().copied().cloned()))
     };
-    assert_eq!(write(&mut cluster, &batch(5, &[&a, &b, &c])), Reply::Written(Position(3)));
+    assert_eq!(write(&mut cluster, &batch(5, &[&a, &b, &c])), crate::written(3));
     restart_from_snapshots(&mut cluster);
     for other in [
         batch(4, &[&a, &b, &c]),
@@ -59,8 +59,8 @@ fn only_the_very_same_batch_is_a_retry_and_any_other_use_of_its_seqs_conflicts()
     ] {
         assert_eq!(write(&mut cluster, &other), Reply::Conflict);
     }
-    assert_eq!(write(&mut cluster, &batch(5, &[&a, &b, &c])), Reply::Written(Position(3)));
-    assert_eq!(write(&mut cluster, &batch(8, &[&d])), Reply::Written(Position(4)));
+    assert_eq!(write(&mut cluster, &batch(5, &[&a, &b, &c])), crate::written(3));
+    assert_eq!(write(&mut cluster, &batch(8, &[&d])), crate::written(4));
     cluster.settle();
 }
 
@@ -87,7 +87,7 @@ fn the_log_reads_back_from_and_to_any_position_within_batches_of_any_size() {
 fn a_batch_whose_ends_alone_fill_several_slices_reads_back_in_pages() {
     let mut cluster = Cluster::small();
     let batch = batch_of(header(1), &some(&mut cluster, 70_000, 0));
-    assert_eq!(write(&mut cluster, &batch), Reply::Written(Position(70_000)));
+    assert_eq!(write(&mut cluster, &batch), crate::written(70_000));
     let (mut from, mut read) = (PageToken::after(Position(30_000)), Vec::new());
     while from.position() < Position(70_000) {
         let request = Request::Read { source: SOURCE, from, limit: usize::MAX, bytes: 99_999 };
@@ -107,8 +107,8 @@ fn a_write_may_follow_a_position_within_a_batch() {
     cluster.world.run_for(3 * SECOND);
     assert!(!cluster.client().replies.contains_key(&waiting));
     let batch = batch_of(header(1), &some(&mut cluster, 3, 0));
-    assert_eq!(write(&mut cluster, &batch), Reply::Written(Position(3)));
-    assert_eq!(cluster.reply(waiting), Reply::Written(Position(1)));
+    assert_eq!(write(&mut cluster, &batch), crate::written(3));
+    assert_eq!(cluster.reply(waiting), crate::written(1));
     cluster.settle();
 }
 
@@ -123,10 +123,10 @@ fn a_consecutive_batch_is_applied_only_directly_after_its_producers_latest() {
     };
     let [early, first, skipping, second] = [2, 1, 3, 2].map(&mut consecutive);
     assert_eq!(write(&mut cluster, &early), Reply::Conflict);
-    assert_eq!(write(&mut cluster, &first), Reply::Written(Position(1)));
+    assert_eq!(write(&mut cluster, &first), crate::written(1));
     assert_eq!(write(&mut cluster, &skipping), Reply::Conflict);
-    assert_eq!(write(&mut cluster, &second.clone().without_precondition()), Reply::Written(Position(2)));
-    assert_eq!(write(&mut cluster, &second), Reply::Written(Position(2)));
+    assert_eq!(write(&mut cluster, &second.clone().without_precondition()), crate::written(2));
+    assert_eq!(write(&mut cluster, &second), crate::written(2));
 }
 
 #[test]
@@ -135,7 +135,13 @@ fn a_checkpoint_is_kept_until_its_producers_next_write() {
     let latest = |cluster: &mut Cluster| cluster.ask(Request::LatestWrite { source: SOURCE, producer: "p".into() });
     let left_off = |seq, position, checkpoint: Option<&str>| {
         let checkpoint = checkpoint.map(String::from);
-        Reply::LatestWrite(Some(LatestWrite { seq, position: Position(position), checkpoint, continued: false }))
+        Reply::LatestWrite(Some(LatestWrite {
+            seq,
+            position: Position(position),
+            mark: cutwater_protocol::Mark::NONE,
+            checkpoint,
+            continued: false,
+        }))
     };
     assert_eq!(latest(&mut cluster), Reply::LatestWrite(None));
     let batch = batch_of(Header { checkpoint: Some("0/16B3748".into()), ..header(5) }, &some(&mut cluster, 3, 0));

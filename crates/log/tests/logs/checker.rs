@@ -72,7 +72,9 @@ impl Checker {
     }
 
     pub fn answered(&mut self, request_id: u64, reply: &Reply) {
-        let (Some((source, marks)), Reply::Written(last)) = (self.pending.remove(&request_id), reply) else { return };
+        let (Some((source, marks)), Reply::Written(last, _)) = (self.pending.remove(&request_id), reply) else {
+            return;
+        };
         for (position, mark) in (last.0 + 1 - marks.len() as u64..).map(Position).zip(marks) {
             let first = self.acknowledged.entry((source, position)).or_insert(mark.clone());
             assert_eq!(*first, mark, "two writes were acknowledged at {position:?} of {source:?}");

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_log::{LogServer, Salvage, Settings};
 use cutwater_protocol::{
-    Position,
+    Mark, Position,
+    log::LatestWrite,
     log::{IdempotencyKey, Reply, Request, Status, Transaction, pages::PageToken},
 };
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
@@ -133,7 +134,12 @@ impl Cluster {
     #[track_caller]
     pub fn reply(&mut self, request_id: u64) -> Reply {
         self.until(|client| client.replies.contains_key(&request_id));
-        self.client().replies[&request_id].clone()
+        let mut reply = self.client().replies[&request_id].clone();
+        // A mark is random.
+        if let Reply::Written(_, mark) | Reply::LatestWrite(Some(LatestWrite { mark, .. })) = &mut reply {
+            *mark = Mark::NONE;
+        }
+        reply
     }
 
     #[track_caller]
@@ -155,7 +161,7 @@ impl Cluster {
     pub fn write(&mut self, source: SourceId) -> Position {
         let request_id = self.send_write(source, 0);
         match self.reply(request_id) {
-            Reply::Written(position) => position,
+            Reply::Written(position, _) => position,
             other => panic!("{other:?}"),
         }
     }

@@ -13,7 +13,7 @@ fn write(cluster: &mut Cluster, producer: &str, seq: u64, continued: bool, bytes
     let mut part = Transaction { idempotency_key: idempotency_key(producer, seq), continued, ..cluster.transaction() };
     part.inserts.push((1, padding(seq as i64, bytes)));
     let reply = cluster.ask(Request::Write { source: SOURCE, batch: part.into() });
-    assert!(matches!(reply, Reply::Written(_)), "{reply:?}");
+    assert!(matches!(reply, Reply::Written(..)), "{reply:?}");
 }
 
 fn part(cluster: &mut Cluster, producer: &str, seq: u64, continued: bool) -> Transaction {
@@ -24,7 +24,7 @@ fn part(cluster: &mut Cluster, producer: &str, seq: u64, continued: bool) -> Tra
 fn may_begin(cluster: &mut Cluster, producer: &str, seq: u64) -> bool {
     let batch = part(cluster, producer, seq, true).into();
     match cluster.ask(Request::Write { source: SOURCE, batch }) {
-        Reply::Written(_) => true,
+        Reply::Written(..) => true,
         Reply::Overloaded(Overload::Held) => false,
         other => panic!("{other:?}"),
     }
@@ -54,7 +54,13 @@ fn a_source_is_held_until_every_producer_has_ended_its_transaction() {
     let reports = cluster.status().nodes.into_values().flatten().map(|node| node.report);
     let held = reports.flat_map(|report| report.sources).filter(|(_, source)| !source.holders.is_empty());
     assert_eq!(Vec::from_iter(held.map(|(id, source)| (id, source.holders))), [(SOURCE, vec!["b".to_owned()])]);
-    let latest = LatestWrite { seq: 1, position: Position(4), checkpoint: None, continued: true };
+    let latest = LatestWrite {
+        seq: 1,
+        position: Position(4),
+        mark: cutwater_protocol::Mark::NONE,
+        checkpoint: None,
+        continued: true,
+    };
     let request = Request::LatestWrite { source: SOURCE, producer: "b".into() };
     assert_eq!(cluster.ask(request), Reply::LatestWrite(Some(latest)));
 
@@ -114,7 +120,7 @@ fn a_holder_may_follow_its_own_parts_and_its_leader_tells_what_else_it_waits_for
     };
     assert_eq!(last(&mut cluster, vec![(SOURCE, Position(1)), other]), Reply::TimedOut);
     assert_eq!(cluster.ask(Request::Hold(SOURCE)), Reply::Hold(Hold { stable: Position(0), awaited: vec![other] }));
-    assert_eq!(last(&mut cluster, vec![(SOURCE, Position(1))]), Reply::Written(Position(2)));
+    assert_eq!(last(&mut cluster, vec![(SOURCE, Position(1))]), crate::written(2));
     assert_eq!(cluster.ask(Request::Hold(SOURCE)), Reply::Hold(Hold { stable: Position(2), awaited: Vec::new() }));
 }
 
@@ -125,6 +131,6 @@ fn a_hold_at_the_highest_seq_is_ended_with_that_seq_once() {
     let [release, another] = [(); 2].map(|()| Batch::from(part(&mut cluster, "a", u64::MAX, false)).into_release());
     let replies =
         [release.clone(), release, another].map(|batch| cluster.ask(Request::Write { source: SOURCE, batch }));
-    assert_eq!(replies, [Reply::Written(Position(2)), Reply::Written(Position(2)), Reply::Conflict]);
+    assert_eq!(replies, [crate::written(2), crate::written(2), Reply::Conflict]);
     assert_eq!(position_in_cuts(&mut cluster), Position(2));
 }

@@ -118,6 +118,6 @@ fn a_write_follows_only_what_a_committed_cut_holds() {
     let request_id = cluster.send(opening);
     assert_eq!(cluster.write(routes), Position(1));
     (0..2).for_each(|server| cluster.world.resume(NodeId(server)));
-    assert_eq!(cluster.reply(request_id), Reply::Written(Position(2)));
+    assert_eq!(cluster.reply(request_id), crate::written(2));
     cluster.settle();
 }

@@ -1,10 +1,7 @@
 //! A source's log declares its relations, and takes only the writes that were encoded by those.
 
 use cutwater_log::Settings;
-use cutwater_protocol::{
-    Position,
-    log::{Overload, Reply, Request, batch::Batch},
-};
+use cutwater_protocol::log::{Overload, Reply, Request, batch::Batch};
 use cutwater_topology::{Catalog, Definition, Layout, Network, RelationTable};
 
 use crate::cluster::{Cluster, SECOND, SOURCE};
@@ -40,12 +37,12 @@ fn declare(cluster: &mut Cluster, table: RelationTable) -> Reply {
 #[test]
 fn a_write_is_taken_only_if_its_table_is_a_prefix_of_the_logs() {
     let mut cluster = cluster();
-    assert_eq!([write(&mut cluster, "a"), write(&mut cluster, "a, b")], [Reply::Written(Position(1)), UNDECLARED]);
+    assert_eq!([write(&mut cluster, "a"), write(&mut cluster, "a, b")], [crate::written(1), UNDECLARED]);
     let early = write_by(&mut cluster, "a, b");
     let early = cluster.send(early);
     assert_eq!(declare(&mut cluster, table("a, b")), Reply::Done);
-    assert_eq!(cluster.reply(early), Reply::Written(Position(2)));
-    assert_eq!([write(&mut cluster, "a, c"), write(&mut cluster, "a")], [UNDECLARED, Reply::Written(Position(3))]);
+    assert_eq!(cluster.reply(early), crate::written(2));
+    assert_eq!([write(&mut cluster, "a, c"), write(&mut cluster, "a")], [UNDECLARED, crate::written(3)]);
 }
 
 #[test]
@@ -69,5 +66,5 @@ fn an_index_is_not_given_again_though_every_replica_starts_from_a_snapshot() {
         cluster.settle();
     }
     assert!(matches!(declare(&mut cluster, table("a, c")), Reply::Contradicted(_)));
-    assert_eq!(write(&mut cluster, "a, b"), Reply::Written(Position(51)));
+    assert_eq!(write(&mut cluster, "a, b"), crate::written(51));
 }

@@ -24,3 +24,10 @@ mod restores;
 mod slowness;
 mod stories;
 mod writes;
+
+use cutwater_protocol::{Mark, Position, log::Reply};
+
+/// The reply to a write, as `Cluster::reply` gives it.
+fn written(position: u64) -> Reply {
+    Reply::Written(Position(position), Mark::NONE)
+}

@@ -144,7 +144,7 @@ fn run(seed: u64, with_moves: bool) -> u32 {
     for source in (0..SOURCES).map(SourceId) {
         let mut transaction = cluster.transaction();
         transaction.idempotency_key = idempotency_key("last", 1);
-        assert!(matches!(cluster.ask(Request::Write { source, batch: transaction.into() }), Reply::Written(_)));
+        assert!(matches!(cluster.ask(Request::Write { source, batch: transaction.into() }), Reply::Written(..)));
     }
     cluster.settle();
     let unexplained =

@@ -174,7 +174,7 @@ fn a_replica_learns_the_term_that_it_has_forgotten_from_an_answer_alone() {
         cluster.world.kill(successor);
         cluster.world.start(cluster.client);
         let request_id = cluster.send_write(SOURCE, 0);
-        assert_ne!(cluster.reply(request_id), Reply::Written(Position(1)), "after {steps} steps");
+        assert_ne!(cluster.reply(request_id), crate::written(1), "after {steps} steps");
     }
 }
 

@@ -83,7 +83,7 @@ fn a_source_that_is_put_back_takes_no_write_until_a_new_epoch_has_begun() {
         // Until then the cuts of the old epoch have another write at that position.
         let transaction = cluster.transaction();
         let sent = cluster.send(Request::Write { source: APART, batch: transaction.into() });
-        assert_eq!(cluster.reply(sent), Reply::Written(Position(2)));
+        assert_eq!(cluster.reply(sent), crate::written(2));
         assert!(cluster.status().epoch > epoch);
         assert_new_epoch(&mut cluster, epoch, 2);
     }
@@ -119,7 +119,7 @@ fn a_source_that_is_put_back_to_when_it_was_held_begins_an_epoch_too() {
     cluster.settle();
     let epoch = put_back(&mut cluster, copies);
     assert_new_epoch(&mut cluster, epoch, 1);
-    assert_eq!(write_part(&mut cluster, 2, false), Reply::Written(Position(3)));
+    assert_eq!(write_part(&mut cluster, 2, false), crate::written(3));
     assert_new_epoch(&mut cluster, epoch, 3);
 }
 
@@ -137,7 +137,7 @@ fn a_source_that_is_put_back_to_before_an_epoch_that_it_was_held_in_goes_on() {
         cluster.world.run_for(SECOND);
         put_back(&mut cluster, if lacks_a_cut { earlier } else { held });
         let writes = if lacks_a_cut { 2 } else { 4 };
-        assert_eq!(write_part(&mut cluster, 2, false), Reply::Written(Position(writes as u64)));
+        assert_eq!(write_part(&mut cluster, 2, false), crate::written(writes as u64));
         cluster.with_client(TestClient::read_afresh);
         assert_new_epoch(&mut cluster, first, writes);
     }
@@ -333,7 +333,7 @@ fn rows_whose_index_another_relation_has_taken_are_not_published() {
     assert!(
         cluster.world.fatal_errors().iter().any(|(_, error)| error.contains("`earlier` where the catalog has `later`"))
     );
-    assert!(!matches!(cluster.client().replies.get(&sent), Some(Reply::Written(_))));
+    assert!(!matches!(cluster.client().replies.get(&sent), Some(Reply::Written(..))));
     assert!(cluster.client().readers.iter().all(|reader| reader.log != LOG || reader.cut <= Some(published)));
 }
 

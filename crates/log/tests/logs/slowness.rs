@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use cutwater_log::LogServer;
 use cutwater_protocol::{
     Position,
-    log::{Reply, Request, Transaction},
+    log::{Request, Transaction},
 };
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::Publisher;
@@ -270,5 +270,5 @@ fn a_write_that_a_deposed_leader_gives_back_has_all_its_time_at_the_next() {
     cluster.world.resume(deposed);
     cluster.world.run_for(2 * SECOND);
     cluster.write(SOURCE);
-    assert_eq!(cluster.reply(request_id), Reply::Written(Position(2)));
+    assert_eq!(cluster.reply(request_id), crate::written(2));
 }

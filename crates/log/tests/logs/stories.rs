@@ -43,7 +43,7 @@ impl Story {
     fn write(&mut self) -> String {
         let batch = self.cluster.transaction().into();
         match self.cluster.ask(Request::Write { source: SOURCE, batch }) {
-            Reply::Written(position) => format!("written at position {}", position.0),
+            Reply::Written(position, _) => format!("written at position {}", position.0),
             Reply::Unknown => "the write times out".into(),
             other => format!("{other:?}"),
         }

@@ -29,7 +29,7 @@ fn deletes_apply_first_and_neither_kind_is_an_error_when_it_changes_nothing() {
         let mut transaction = cluster.transaction();
         transaction.deletes.push((1, rows(deletes)));
         transaction.inserts.push((1, rows(inserts)));
-        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(_)));
+        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(..)));
         cluster.settle();
     }
     let left: Vec<_> = cluster.client().readers[0].rows.of(1).flat_map(|row| row.values()).collect();
@@ -42,14 +42,14 @@ fn a_producers_latest_seq_answers_the_first_position_and_any_other_reuse_conflic
     let [first, mut second, other] =
         [1, 5, 5].map(|seq| Transaction { idempotency_key: idempotency_key("p", seq), ..cluster.transaction() });
     second.inserts.push((1, rows([1, 2])));
-    assert_eq!(write(&mut cluster, &first), Reply::Written(Position(1)));
-    assert_eq!(write(&mut cluster, &second), Reply::Written(Position(2)));
+    assert_eq!(write(&mut cluster, &first), crate::written(1));
+    assert_eq!(write(&mut cluster, &second), crate::written(2));
 
     // The producer outlives the retention, and a restart from the snapshot.
     cluster.world.run_for(10 * SECOND);
     cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
     second.inserts[1].1 = rows([2, 1]);
-    assert_eq!(write(&mut cluster, &second), Reply::Written(Position(2)));
+    assert_eq!(write(&mut cluster, &second), crate::written(2));
     assert_eq!(write(&mut cluster, &first), Reply::Conflict);
     assert_eq!(write(&mut cluster, &other), Reply::Conflict);
     assert_eq!(cluster.write(SOURCE), Position(3));
@@ -80,7 +80,7 @@ fn pages_have_the_size_that_is_asked_for_and_end_anywhere_in_transactions_of_any
     for (number, size) in [10, 700_000, 300_000, 20, 100_000, 30].into_iter().enumerate() {
         let mut transaction = cluster.transaction();
         transaction.deletes.push((1, padding(number as i64, size)));
-        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(_)));
+        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(..)));
         sent.extend(postcard::to_stdvec(&transaction).unwrap());
     }
     for bytes in [9_999, 128 << 10, 500_000] {
@@ -148,10 +148,7 @@ fn another_sources_write_waits_behind_only_a_little_of_a_large_one() {
     let behind = cluster.send_write(SOURCE, 0);
     cluster.write(SourceId(1));
     assert!(!cluster.client().replies.contains_key(&large));
-    assert_eq!(
-        [large, behind].map(|request_id| cluster.reply(request_id)),
-        [1, 2].map(|at| Reply::Written(Position(at)))
-    );
+    assert_eq!([large, behind].map(|request_id| cluster.reply(request_id)), [1, 2].map(crate::written));
     assert!(read(&mut cluster, 0, 1) == [transaction]);
     cluster.settle();
 }
@@ -163,7 +160,7 @@ fn a_large_write_whose_leader_fails_half_way_is_applied_once_and_whole() {
         let ([leader, follower, _], (large, _)) = (cluster.leader_first(LOG), begin_large_write(&mut cluster, 12));
         cluster.world.run_until(|world| world.disk(follower).used_bytes() > 4 << 20);
         fault(&mut cluster.world, leader);
-        assert_eq!(cluster.reply(large), Reply::Written(Position(1)));
+        assert_eq!(cluster.reply(large), crate::written(1));
 
         // The old leader catches up, and all start again from what the floor has left.
         cluster.world.heal();
@@ -181,7 +178,7 @@ fn no_snapshot_ends_within_a_large_write_however_long_that_takes() {
     let mut cluster = Cluster::keeping(SECOND);
     cluster.world.set_latencies(Latencies { job: SECOND / 2..SECOND * 3 / 5, ..Latencies::CALM });
     let ((large, _), began) = (begin_large_write(&mut cluster, 32), cluster.status().cut);
-    assert_eq!(cluster.reply(large), Reply::Written(Position(1)));
+    assert_eq!(cluster.reply(large), crate::written(1));
     assert!(cluster.status().floor > began);
     cluster.world.set_latencies(Latencies::CALM);
     cluster.servers.iter().for_each(|&server| cluster.world.restart(server));
@@ -224,7 +221,7 @@ fn leaders_are_spread_evenly_and_go_back_without_failing_a_write() {
     cluster.world.start(victim);
     while (0..3).any(|server| led(&cluster, server) != 4) {
         let transaction = cluster.transaction();
-        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(_)));
+        assert!(matches!(write(&mut cluster, &transaction), Reply::Written(..)));
         assert!(cluster.world.now() < 60 * SECOND);
     }
 }

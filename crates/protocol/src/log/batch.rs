@@ -15,7 +15,7 @@
 //! These bytes are stored. Whatever else a write comes to say is a new `Attribute`, which costs other writes nothing.
 //! An entry of format 3 is an idempotency key, what it follows, and one transaction. Its first byte is 0 or 1.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
@@ -60,6 +60,8 @@ enum Attribute {
     Consecutive,
     /// From format 8 on.
     Releases,
+    /// From format 10 on.
+    Instance(NonZeroU64),
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -82,6 +84,8 @@ pub struct Preamble {
     pub is_consecutive: bool,
     /// Whether it may use its producer's latest `seq` again, if that producer holds the source. This is not read back.
     pub is_release: bool,
+    /// A digest of the writer that has sent it, of those that share a producer's name. It is no retry of another's. This is not read back.
+    pub instance: Option<NonZeroU64>,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -113,6 +117,7 @@ impl Preamble {
                 Attribute::Keys(keys) => preamble.keys = keys,
                 Attribute::Consecutive => preamble.is_consecutive = true,
                 Attribute::Releases => preamble.is_release = true,
+                Attribute::Instance(instance) => preamble.instance = Some(instance),
             }
         }
         preamble
@@ -120,7 +125,7 @@ impl Preamble {
 
     /// All of an entry that comes before the ends.
     fn encode(self) -> Vec<u8> {
-        let Preamble { header, count, clears, keys, is_consecutive, is_release, ends: _ } = self;
+        let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, ends: _ } = self;
         let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         let attributes = [
@@ -132,6 +137,7 @@ impl Preamble {
             (!keys.is_empty()).then_some(Attribute::Keys(keys)),
             is_consecutive.then_some(Attribute::Consecutive),
             is_release.then_some(Attribute::Releases),
+            instance.map(Attribute::Instance),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -311,6 +317,7 @@ pub struct BatchBuilder {
     clears: Vec<(usize, usize)>,
     keys: BTreeMap<usize, Vec<usize>>,
     is_consecutive: bool,
+    instance: Option<NonZeroU64>,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
     lists: Vec<List>,
     rows: ChangesBuilder,
@@ -343,6 +350,11 @@ impl BatchBuilder {
     /// Has the batch apply only if its first `seq` directly follows its producer's latest.
     pub fn require_consecutive(&mut self) {
         self.is_consecutive = true;
+    }
+
+    /// Says which of the writers that share the producer's name sends the batch.
+    pub fn set_instance(&mut self, instance: NonZeroU64) {
+        self.instance = Some(instance);
     }
 
     /// Whether the open transaction has such a list.
@@ -394,7 +406,8 @@ impl BatchBuilder {
     pub fn finish(self, header: Header) -> Batch {
         assert!(self.count() > 0, "a batch has a transaction");
         let (count, clears, is_consecutive) = (self.count(), self.clears.into(), self.is_consecutive);
-        let front = Preamble { header, count, clears, keys: self.keys, is_consecutive, ..Preamble::default() }.encode();
+        let (keys, instance) = (self.keys, self.instance);
+        let front = Preamble { header, count, clears, keys, is_consecutive, instance, ..Preamble::default() }.encode();
         drop(self.rows);
         Batch::decode([front, self.ends, self.transactions].concat().into()).expect("what was just encoded")
     }

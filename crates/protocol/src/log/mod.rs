@@ -16,7 +16,7 @@ use cutwater_topology::{ProgramId, Publisher, QuotaExceeded, RelationTable, Sour
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cut, Epoch, Lineage, Position, QueryId,
+    Cut, Epoch, Lineage, Mark, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange, StoredCatalog},
     log::{
         backup::{Export, Exported},
@@ -121,6 +121,13 @@ pub enum Request {
     Hold(SourceId),
     /// From format 8: keeps the floor, for one retention, from passing the cut at which it is due now: [`Reply::FloorHeld`].
     HoldFloor,
+    /// Asks up to which position a source is as it was under a mark, with every write that was answered before: [`Reply::Reach`].
+    Reach {
+        /// The source.
+        source: SourceId,
+        /// The mark.
+        mark: Mark,
+    },
     /// Records a source's relations in its log: [`Reply::Done`] or [`Reply::Contradicted`].
     Declare {
         /// The source.
@@ -141,6 +148,7 @@ impl Request {
             | Request::Read { source, .. }
             | Request::LatestWrite { source, .. }
             | Request::Declare { source, .. }
+            | Request::Reach { source, .. }
             | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
@@ -217,6 +225,8 @@ pub struct LatestWrite {
     pub seq: u64,
     /// That transaction's position.
     pub position: Position,
+    /// The mark under which it was written.
+    pub mark: Mark,
     /// What came with it.
     pub checkpoint: Option<String>,
     /// Whether it was `continued`, so that the producer holds its source.
@@ -438,8 +448,10 @@ pub enum Command {
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The batch is durable, and its last transaction has this position.
-    Written(Position),
+    /// The batch is durable, and its last transaction has this position, under this mark.
+    Written(Position, Mark),
+    /// The last position that the log has as it was under the mark; 0 if it lacks the mark.
+    Reach(Position),
     /// Nothing changed: the `seq` is old or was used for other changes, the name is that of another text, or the
     /// piece is not the next.
     Conflict,

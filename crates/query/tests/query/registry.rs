@@ -104,7 +104,7 @@ impl Cluster {
         let transaction = Transaction { deletes, inserts, ..Transaction::default() };
         assert!(matches!(
             self.ask(Request::Write { source: SourceId(0), batch: transaction.into() }),
-            Reply::Written(_)
+            Reply::Written(..)
         ));
     }
 

@@ -3,7 +3,7 @@
 //! A body is read against its source's schema, straight into the encoding of its log's entry: there is no tree in between,
 //! and no nesting that the schema does not ask for. This is the only place where rows are checked, so the check is complete.
 
-use std::{collections::HashSet, fmt};
+use std::{collections::HashSet, fmt, num::NonZeroU64};
 
 use cutwater_api::ErrorCode;
 use cutwater_datalog::plan::{Column, Relation};
@@ -20,6 +20,7 @@ use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
 };
+use sha2::{Digest, Sha256};
 
 use crate::Refusal;
 
@@ -27,6 +28,8 @@ use crate::Refusal;
 const PRODUCER_BYTES: usize = 256;
 /// The longest checkpoint. The log remembers each producer's latest.
 const CHECKPOINT_BYTES: usize = 4 << 10;
+/// The longest history, which is as much as an address can hold.
+const HISTORY_BYTES: usize = 64 << 10;
 /// The most transactions in a batch. A body has room for more only if they have no rows, and their entry would outgrow it.
 const BATCH_TRANSACTIONS: usize = 4 << 20;
 /// The most relations that the transactions of a batch clear. Reading any of it back decodes the list of them all.
@@ -49,16 +52,24 @@ impl BodyKind {
     }
 }
 
-pub(crate) fn parse(network: &Network, source: SourceId, body_kind: BodyKind, body: &[u8]) -> Result<Batch, Refusal> {
+/// What a body says.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Write {
+    pub(crate) batch: Batch,
+    /// That of the positions that it follows. It is not logged.
+    pub(crate) history: Option<String>,
+}
+
+pub(crate) fn parse(network: &Network, source: SourceId, body_kind: BodyKind, body: &[u8]) -> Result<Write, Refusal> {
     let refuse = |error: &dyn fmt::Display| Refusal::new(ErrorCode::BadBody, error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
     let output = Output { source: &network.sources[source.0], batch: BatchBuilder::default(), row: Vec::new() };
-    let batch = Seed(Body { network, body_kind, output }).deserialize(&mut json);
-    let batch = batch.and_then(|batch| json.end().map(|()| batch)).map_err(|error| refuse(&error))?;
+    let write = Seed(Body { network, body_kind, output }).deserialize(&mut json);
+    let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
     if body.len() > network.limits.row_bytes {
-        check_row_sizes(&batch, network.limits.row_bytes)?;
+        check_row_sizes(&write.batch, network.limits.row_bytes)?;
     }
-    Ok(batch.with_table(network.sources[source.0].table_digest))
+    Ok(Write { batch: write.batch.with_table(network.sources[source.0].table_digest), ..write })
 }
 
 /// A longer row may be deleted, as an earlier build may have taken it.
@@ -103,6 +114,8 @@ enum Member {
     Continued,
     Consecutive,
     Follows,
+    History,
+    Instance,
     Transactions,
     Clear,
     Delete,
@@ -131,7 +144,7 @@ struct Body<'a> {
 }
 
 impl<'de> Visitor<'de> for Body<'_> {
-    type Value = Batch;
+    type Value = Write;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self.body_kind {
@@ -140,13 +153,15 @@ impl<'de> Visitor<'de> for Body<'_> {
         })
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Batch, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Write, A::Error> {
         let Body { network, body_kind, mut output } = self;
         let (mut header, mut producer, mut seq, mut seen) = (Header::default(), None, None, SeenMembers::default());
-        let mut is_consecutive = false;
+        let (mut is_consecutive, mut history, mut instance) = (false, None::<String>, None::<String>);
         while let Some(member) = seen.next(&mut members)? {
             match (member, body_kind) {
                 (Member::Producer, _) => producer = members.next_value()?,
+                (Member::History, _) => history = members.next_value()?,
+                (Member::Instance, _) => instance = members.next_value()?,
                 (Member::Seq, _) => seq = members.next_value()?,
                 (Member::Checkpoint, _) => header.checkpoint = members.next_value()?,
                 (Member::Continued, _) => header.continued = members.next_value::<Option<_>>()?.unwrap_or_default(),
@@ -180,8 +195,18 @@ impl<'de> Visitor<'de> for Body<'_> {
             }
             output.batch.require_consecutive();
         }
+        if let Some(instance) = instance {
+            if header.idempotency_key.is_none() {
+                return Err(Error::custom("an `instance` is one of a `producer`, and there is none"));
+            }
+            let digest = u64::from_le_bytes(*Sha256::digest(instance).first_chunk().expect("a digest is longer"));
+            output.batch.set_instance(NonZeroU64::MIN | digest);
+        }
+        if history.as_ref().is_some_and(|history| history.len() > HISTORY_BYTES) {
+            return Err(Error::custom(format!("a `history` may be {HISTORY_BYTES} bytes")));
+        }
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
-        Ok(output.batch.finish(header))
+        Ok(Write { batch: output.batch.finish(header), history })
     }
 }
 

@@ -17,7 +17,7 @@ fn network() -> Network {
 fn check(body: &str) -> String {
     let network = std::sync::Arc::new(network());
     let twice = match parse(&network, SourceId(0), BodyKind::Transaction, body.as_bytes()) {
-        Ok(batch) => postcard::to_stdvec(&[&batch.transactions()[0]; 2]).unwrap(),
+        Ok(Write { batch, .. }) => postcard::to_stdvec(&[&batch.transactions()[0]; 2]).unwrap(),
         Err(refusal) => return refusal.detail,
     };
     let read = |seed| {

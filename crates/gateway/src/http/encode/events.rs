@@ -5,7 +5,10 @@
 
 use std::{io::Write, sync::Arc, vec};
 
-use cutwater_api::StreamError;
+use cutwater_api::{
+    StreamError,
+    history::{self, Claim},
+};
 use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
 use cutwater_topology::{Catalog, SourceId};
@@ -18,7 +21,7 @@ const COMMENT: &[u8] = b": idle\n";
 /// A `data:` line ends with the row that takes it to this size, as many clients limit the length of a line.
 const LINE_BYTES: usize = 16 << 10;
 /// About what an event takes without its rows.
-const HEADER_BYTES: usize = 256;
+const HEADER_BYTES: usize = 384;
 
 /// Writes what an event or an answer says of its cut.
 #[derive(Default)]
@@ -33,7 +36,7 @@ impl HeaderEncoder {
         HeaderEncoder { sources: sources.into_iter().map(named).collect() }
     }
 
-    /// The members `cut`, `revision`, `time` and `positions`.
+    /// The members `cut`, `revision`, `time`, `positions` and `history`.
     fn put(&self, out: &mut Vec<u8>, header: &EventHeader) {
         out.extend_from_slice(b"\"cut\":");
         put_json(out, &header.cut);
@@ -46,7 +49,14 @@ impl HeaderEncoder {
             put_key(out, name);
             put_json(out, &header.vector.position(*source));
         });
-        out.push(b'}');
+        out.extend_from_slice(b"},\"history\":\"");
+        let claims = self.sources.iter().map(|&(id, ref source)| Claim {
+            source,
+            position: header.vector.position(id).0,
+            mark: header.vector.mark(id).0,
+        });
+        history::put(out, header.epoch, claims);
+        out.push(b'"');
     }
 }
 
@@ -264,6 +274,7 @@ mod tests {
             revision: 1,
             cursor: "c".into(),
             time: "t".into(),
+            epoch: 1,
             vector: Arc::<CutVector>::default(),
         });
         for mut rng in (0..300).map(Rng::with_seed) {

@@ -31,9 +31,10 @@ use crate::{
         AppState,
         deadlock::is_deadlocked,
         decode,
-        decode::BodyKind,
+        decode::{BodyKind, Write},
         encode::{LogEncoder, PagedResponse, Step},
         extract::{Caller, Expiry, PathParameter, QueryString},
+        history,
         limits::Account,
         problem::HttpError,
         redirects::{RedirectCheck, Redirected},
@@ -121,22 +122,26 @@ async fn write(
     } else {
         account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await
     };
-    let batch = match batch {
-        Ok(batch) => batch,
+    let Write { batch, history } = match batch {
+        Ok(write) => write,
         Err(refusal) => return Err(confirm_refusal((app, account), &seen, refusal).await),
     };
     check_producer_is_named(app, source, &batch).await?;
     let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
     let batch = if has_last_seq { batch.into_release() } else { batch };
+    if history.is_some() {
+        // Boxed, or every write would carry the room for this wait.
+        Box::pin(history::check(app, &batch.header().follows, history.as_deref(), false)).await?;
+    }
     let count = batch.count() as u64;
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
-    let position = match app.role.call(Request::Write { source, batch }).await {
-        Reply::Written(Position(position)) => position,
+    let (position, history) = match app.role.call(Request::Write { source, batch }).await {
+        Reply::Written(position, mark) => (position.0, history::of(app, source, position, mark)),
         other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
     };
     Ok(match body_kind {
-        BodyKind::Transaction => Json(Written { position }).into_response(),
-        BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position }).into_response(),
+        BodyKind::Transaction => Json(Written { position, history }).into_response(),
+        BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position, history }).into_response(),
     })
 }
 
@@ -183,8 +188,9 @@ pub(super) async fn read_producer(
 ) -> Result<Json<ProducerState>, HttpError> {
     let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
     match app.role.call(Request::LatestWrite { source, producer: producer.clone() }).await {
-        Reply::LatestWrite(Some(LatestWrite { seq, position: Position(position), checkpoint, continued })) => {
-            Ok(Json(ProducerState { seq, position, checkpoint, continued }))
+        Reply::LatestWrite(Some(LatestWrite { seq, position, mark, checkpoint, continued })) => {
+            let history = history::of(&app, source, position, mark);
+            Ok(Json(ProducerState { seq, position: position.0, history, checkpoint, continued }))
         }
         Reply::LatestWrite(None) => {
             Err(Refusal::new(ErrorCode::UnknownProducer, format!("`{producer}` has not written to `{name}`")).into())

@@ -21,6 +21,7 @@ use crate::{
         AppState,
         encode::{AnswerBody, EventBody},
         extract::{Owner, PathParameter, QueryString, query_name, query_names},
+        history,
         limits::Account,
         problem::HttpError,
     },
@@ -37,6 +38,9 @@ pub(super) struct AnswerParameters {
     /// Positions that the answer must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
     #[param(value_type = Option<Vec<String>>, explode = false)]
     at_least: Option<String>,
+    /// What came with those positions. One that a restore has undone is refused.
+    #[param(value_type = Option<Vec<String>>, explode = false)]
+    history: Option<String>,
     /// With `ok`, the answer is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
     #[param(inline)]
     stale: Option<Stale>,
@@ -61,8 +65,9 @@ pub(super) async fn read_answer(
     PathParameter(name): PathParameter,
     QueryString(parameters): QueryString<AnswerParameters>,
 ) -> Result<Response, HttpError> {
-    let begin =
-        WatchStart::Answer { at_least: confirmed_at_least(&app, &account, parameters.at_least.as_deref()).await? };
+    let at_least = confirmed_at_least(&app, &account, parameters.at_least.as_deref()).await?;
+    history::check(&app, &at_least, parameters.history.as_deref(), true).await?;
+    let begin = WatchStart::Answer { at_least };
     let window = account.read_window();
     let (queries, stale_ok) = (vec![query_name(&name)?], parameters.stale.is_some());
     let watch = Watch { tenant, queries, begin, stale_ok, progress: Duration::MAX, window: window.bytes };
@@ -82,6 +87,9 @@ pub(super) struct WatchParameters {
     /// Positions that the snapshot must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
     #[param(value_type = Option<Vec<String>>, explode = false)]
     at_least: Option<String>,
+    /// What came with those positions. One that a restore has undone is refused.
+    #[param(value_type = Option<Vec<String>>, explode = false)]
+    history: Option<String>,
     /// With `ok`, the snapshot is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
     #[param(inline)]
     stale: Option<Stale>,
@@ -124,7 +132,10 @@ pub(super) async fn watch_queries(
     let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
     let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
     let begin = match last_event.as_deref().or(parameters.after.as_deref()) {
-        None => WatchStart::Snapshot { at_least },
+        None => {
+            history::check(&app, &at_least, parameters.history.as_deref(), true).await?;
+            WatchStart::Snapshot { at_least }
+        }
         Some("acked") => WatchStart::Acked,
         Some(cursor) => WatchStart::After(cursor.parse()?),
     };
