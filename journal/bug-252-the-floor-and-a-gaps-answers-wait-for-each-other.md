@@ -7,8 +7,9 @@ But it stayed at 62 for the 120 s of the check. Nothing was lost, and no answer 
 
 **The cause,** of which the first half was traced and the second only read. The evaluator waits for the floor. The leader keeps a next floor that it has chosen until that is reached (`Floor::seal`), and had probably chosen one beyond cut 96 while that evaluator was down.
 
-**The fix.** None has been tried, and **the bug is open**. The leader could raise the floor as far as it is allowed to, short of the cut that it has sealed.
+**The fix.** At each step, a choice that a live copy does not allow is lowered to what it does. The lower cut counts as settled if the higher was, and is otherwise asked for. Holds still begin at the highest seal.
+To publish whatever is allowed at each cut would have been shorter, but the floor would then rise with every report, and not ten times in a retention. Nor would it help while the higher seal cannot settle.
 
 **The cost.** None.
 
-**The test.** There is none yet. One that expected that seed to fail passed as soon as the timing changed, and was removed. The fault has to be scripted.
+**The test.** `the_floor_rises_to_what_a_returning_copy_needs_though_a_later_cut_was_chosen` scripts the choice, with the higher seal settled and not. One that expected the seed to fail had passed as soon as the timing changed. So the half of the cause that was only read is what is tested: the whole fault has not been shown again.

@@ -39,8 +39,10 @@ pub(super) struct Floor {
     ages: Ages,
     next_sample: Instant,
     next_step: Instant,
-    /// The cut that is sealed, or about to be.
+    /// The next floor.
     candidate: Cut,
+    /// The highest cut that is sealed, or about to be.
+    sealed: Cut,
     asking: bool,
     /// The highest cut at which the registry is known to have settled.
     settled: Cut,
@@ -59,6 +61,7 @@ impl Floor {
             next_sample: Instant::START,
             next_step: Instant::START,
             candidate: Cut(0),
+            sealed: Cut(0),
             asking: false,
             settled: Cut(0),
             published: Cut(0),
@@ -72,7 +75,8 @@ impl Floor {
 
     /// The floor that the next cut may publish, if it is above the `current` one.
     pub(super) fn to_publish(&self, now: Instant, health: &Health, current: Cut) -> Cut {
-        if self.settled > current && health.allows(now, self.epoch, self.settled) { self.settled } else { current }
+        let next = self.settled.min(self.candidate);
+        if next > current && health.allows(now, self.epoch, next) { next } else { current }
     }
 
     /// Chooses no floor above a cut for so long, or for one retention if that is less.
@@ -93,7 +97,7 @@ impl Floor {
 
     /// At the leader: holds the floor where it is due, or where it has been sealed already, and returns that cut.
     pub(super) fn hold_where_due(&mut self, now: Instant, current: Cut) -> Cut {
-        let cut = self.due(now).unwrap_or_default().max(self.candidate).max(current);
+        let cut = self.due(now).unwrap_or_default().max(self.sealed).max(current);
         self.hold(now, cut, self.retention);
         cut
     }
@@ -140,20 +144,29 @@ impl Floor {
 
     /// At the leader: chooses the next floor if that is due, and asks the registry to seal it until it has settled.
     pub(super) fn seal(&mut self, io: &mut dyn Io, health: &Health, client: &mut Client<(Epoch, Cut)>, current: Cut) {
-        let (now, epoch) = (io.now(), self.epoch);
-        if self.candidate <= current
-            && now >= self.next_step
-            && let Some(highest) = self.highest(now, health)
-        {
-            // A replica that has been down for long may bring back a hold that the floor has passed.
-            let held = self.peer_holds.values().filter(|&&(cut, at)| cut >= current && now - at < PEER_HOLD);
-            self.candidate = held.map(|&(cut, _)| cut).fold(highest, Cut::min);
-            self.next_step = now + self.retention / FLOOR_STEPS;
-        }
-        let cut = self.candidate;
+        self.choose(io.now(), health, current);
+        let (epoch, cut) = (self.epoch, self.candidate);
         if cut > current.max(self.settled) && !self.asking {
             self.asking = true;
             client.submit(io, (epoch, cut), Request::Change(Command::SealAndExpire { epoch, cut }), SEAL_TIMEOUT);
+        }
+    }
+
+    /// A copy that was silent at the last choice may need less. It may also wait for the floor to rise that far, so the choice is lowered.
+    fn choose(&mut self, now: Instant, health: &Health, current: Cut) {
+        if now < self.next_step {
+            return;
+        }
+        let chosen = if self.candidate > current {
+            health.allowed(now, self.epoch, self.candidate).filter(|&cut| current < cut && cut < self.candidate)
+        } else {
+            // A replica that has been down for long may bring back a hold that the floor has passed.
+            let held = self.peer_holds.values().filter(|&&(cut, at)| cut >= current && now - at < PEER_HOLD);
+            self.highest(now, health).map(|highest| held.map(|&(cut, _)| cut).fold(highest, Cut::min))
+        };
+        if let Some(cut) = chosen {
+            (self.candidate, self.sealed) = (cut, self.sealed.max(cut));
+            self.next_step = now + self.retention / FLOOR_STEPS;
         }
     }
 }
@@ -162,7 +175,42 @@ impl Floor {
 mod tests {
     use cutwater_runtime::simulated::SimulatedDisk;
 
+    use cutwater_protocol::report::{Progress, Report};
+    use cutwater_topology::{Definition, Layout, Network, Placement};
+
     use super::*;
+
+    #[test]
+    fn the_floor_rises_to_what_a_returning_copy_needs_though_a_later_cut_was_chosen() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
+        let returning = layout.iter().find(|(_, node)| node.kind.shards().is_some()).unwrap().0;
+        let (epoch, retention, current) = (Epoch { began: 1, nonce: 1 }, Duration::from_secs(10), Cut(62));
+        let needing = |cut| Report { progress: Some(Progress { epoch, cut, needs: cut }), ..Report::default() };
+        for has_later_seal_settled in [false, true] {
+            let (disk, mut health, mut now) = (SimulatedDisk::new(0), Health::new(&layout), Instant::START);
+            let mut floor = Floor::new(&disk, now, retention, epoch);
+            for cut in (100..130).map(Cut) {
+                now = now + Duration::from_secs(1);
+                for &node in layout.nodes.keys().filter(|&&node| node != returning) {
+                    health.on_report(now, node, needing(cut), Duration::ZERO);
+                }
+                floor.sample(&disk, now, &health, &Cuts { cut, floor: current, ..Cuts::default() });
+                floor.choose(now, &health, current);
+            }
+            assert_eq!(floor.candidate, Cut(100));
+            floor.on_seal_reply((epoch, Cut(100)), &Reply::Sealed { settled: has_later_seal_settled });
+
+            health.on_report(now, returning, needing(Cut(96)), Duration::ZERO);
+            floor.choose(now, &health, current);
+            if !has_later_seal_settled {
+                assert_eq!((floor.candidate, floor.to_publish(now, &health, current)), (Cut(96), current));
+                floor.on_seal_reply((epoch, Cut(96)), &Reply::Sealed { settled: true });
+            }
+            assert_eq!(floor.to_publish(now, &health, current), Cut(96));
+            assert!(floor.hold_where_due(now, current) >= Cut(100), "no hold begins below the seal");
+        }
+    }
 
     #[test]
     fn a_hold_that_the_floor_has_passed_does_not_hide_a_later_one() {
