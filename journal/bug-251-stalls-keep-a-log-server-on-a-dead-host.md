@@ -6,8 +6,8 @@
 
 **The cause.** A leader that is new, or has not looked at the hosts for 3 s, begins their silence anew, as it may be the one that has been deaf (`look` in `log/src/cutter/hosts.rs`).
 
-**The fix.** None has been tried, and **the bug is open**. To leave out only the time without a look would mend it for stalls. For elections, every replica would have to keep that count. The way on is to drain the dead host.
+**The fix.** A stall is left out of the count, and does not begin it anew. For elections, the two followers keep the same count while cuts reach them, which shows that they are not deaf. Only the leader acts on it.
 
-**The cost.** None.
+**The cost.** A follower judges the hosts twice a second, as the leader does. One that alone has not heard a host for the whole timeout moves its nodes as soon as it leads, where it used to wait that long again.
 
-**The test.** `tests/bugs/open/251_*.py` is expected to fail.
+**The test.** `tests/system/hosts/test_dead_host.py` stalls both other servers, or each in turn. Both cases fail on 0.5.0.

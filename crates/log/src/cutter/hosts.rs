@@ -6,7 +6,8 @@
 //! One that stays silent for twice as long is *dead*, and its log servers leave it too, however many hosts are unwell. So does a
 //! log server that alone is silent, as on a failed disk, after twice as long again: it may be only slow to start.
 //!
-//! Time counts only while this replica leads and keeps looking, as one that was paused or cut off finds everybody silent. No
+//! Time counts only while this replica keeps looking, as one that was paused or cut off finds everybody silent. All three
+//! look while they get cuts, so a change of leader does not begin the count anew. No
 //! host becomes avoided while a quarter of them are unwell: then the network or the load is at fault, and to rebuild so many
 //! nodes would make it worse. Kubernetes stops evicting pods for the same reason.
 
@@ -182,33 +183,51 @@ impl Hosts {
         self.hosts.iter().map(|(name, record)| (name.clone(), status(record))).collect()
     }
 
-    /// Judges every host. The leader calls this about once a second.
-    pub(super) fn look(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
-        let has_kept_looking = now - std::mem::replace(&mut self.last_look, now) < FRESH;
+    /// Judges every host, and returns how many nodes each has. It is called about once a second.
+    pub(super) fn watch<'a>(
+        &mut self,
+        now: Instant,
+        layout: &'a Layout,
+        families: &[Family],
+    ) -> BTreeMap<&'a str, usize> {
+        let unwatched = now - std::mem::replace(&mut self.last_look, now);
+        if unwatched >= FRESH {
+            let of_hosts = self.hosts.values_mut().map(|record| &mut record.state.1);
+            of_hosts.chain(self.silent_logs.values_mut()).for_each(|since| *since = now.min(*since + unwatched));
+        }
         self.nodes.retain(|node, _| layout.nodes.contains_key(node));
-        self.find_silent_logs(now, layout, has_kept_looking);
+        self.find_silent_logs(now, layout);
         self.find_trailing(now, layout, families);
         self.find_held_up(now, layout, families);
-        let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&it.host.name, Vec::new())));
+        let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&*it.host.name, Vec::new())));
         layout.iter().for_each(|(id, node)| nodes.entry(&node.host).or_default().push((id, node)));
-        self.hosts.retain(|name, record| nodes.contains_key(name) || record.processes(now).is_some());
-        let draining = Vec::from_iter(layout.hosts.iter().filter(|it| it.is_draining).map(|it| &it.host.name));
-        let mut unwell = Vec::new();
+        self.hosts.retain(|name, record| nodes.contains_key(name.as_str()) || record.processes(now).is_some());
         for (&name, nodes) in &nodes {
             let state = self.judge(now, layout, name, nodes);
             let record = self.record(now, name);
-            if record.state.0 != state || !has_kept_looking {
+            if record.state.0 != state {
                 record.state = (state, now);
             }
-            let is_idle = nodes.is_empty() && !draining.contains(&name);
-            if state == HostState::Silent && (is_idle || record.penalty.is_in_force(now)) {
+        }
+        nodes.into_iter().map(|(name, nodes)| (name, nodes.len())).collect()
+    }
+
+    /// The same at the leader, which also decides which hosts are avoided.
+    pub(super) fn look(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
+        let nodes = self.watch(now, layout, families);
+        let draining = Vec::from_iter(layout.hosts.iter().filter(|it| it.is_draining).map(|it| &*it.host.name));
+        let mut unwell = Vec::new();
+        for (&name, &count) in &nodes {
+            let HostRecord { state: (state, _), penalty, .. } = self.record(now, name);
+            let is_idle = count == 0 && !draining.contains(&name);
+            if *state == HostState::Silent && (is_idle || penalty.is_in_force(now)) {
                 // It has nothing left to rebuild elsewhere. A revision may yet place a program there, which must leave at once.
                 self.avoid_if_overdue(now, name);
-            } else if state != HostState::Healthy && !nodes.is_empty() {
+            } else if *state != HostState::Healthy && count > 0 {
                 unwell.push(name);
             }
         }
-        let in_use = nodes.values().filter(|nodes| !nodes.is_empty()).count();
+        let in_use = nodes.values().filter(|&&count| count > 0).count();
         if unwell.len() == 1 || unwell.len() * UNWELL_DIVISOR < in_use {
             unwell.into_iter().for_each(|name| self.avoid_if_overdue(now, name));
         }
@@ -242,11 +261,11 @@ impl Hosts {
         }
     }
 
-    fn find_silent_logs(&mut self, now: Instant, layout: &Layout, has_kept_looking: bool) {
+    fn find_silent_logs(&mut self, now: Instant, layout: &Layout) {
         let earlier = std::mem::take(&mut self.silent_logs);
         for (id, node) in layout.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. })) {
             if self.seen(now, layout, id).is_none() {
-                let since = earlier.get(&(id, node.incarnation)).filter(|_| has_kept_looking);
+                let since = earlier.get(&(id, node.incarnation));
                 self.silent_logs.insert((id, node.incarnation), since.copied().unwrap_or(now));
             }
         }
@@ -315,6 +334,20 @@ mod tests {
     use cutwater_topology::{Definition, Network, Placement};
 
     use super::*;
+
+    #[test]
+    fn silence_adds_up_over_the_times_in_which_a_replica_has_looked() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
+        let mut hosts = Hosts::new(Duration::from_secs(4));
+        // It is stalled twice, and has looked for 8 s at 204.
+        let first_dead = (1..=3).chain(100..=102).chain(200..300).find(|&second| {
+            let now = Instant::START + Duration::from_secs(second);
+            hosts.watch(now, &layout, &[]);
+            hosts.is_dead(now, NodeId(0), layout.node(NodeId(0)))
+        });
+        assert_eq!(first_dead, Some(204));
+    }
 
     #[test]
     fn a_node_that_has_moved_is_not_seen_by_the_report_of_its_predecessor() {

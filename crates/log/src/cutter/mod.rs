@@ -320,7 +320,10 @@ impl Cutter {
                 self.gaps.forget_removed(epoch, cuts, &self.rollout.catalog);
                 self.gaps.lead(io, replica.group.term(), epoch, cuts, replica.head().end < self.proposed);
             }
-            None => self.gaps.follow(),
+            None => {
+                self.gaps.follow();
+                self.mover.follow(io.now(), &self.rollout.catalog.layout, cuts.cut);
+            }
         }
         let led = cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts));
         let now = io.now();

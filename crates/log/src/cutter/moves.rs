@@ -21,7 +21,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
-use cutwater_topology::{Balancer, Catalog, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
+use cutwater_topology::{Balancer, Catalog, Cut, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
 
 use super::hosts::{FRESH, Hosts, LogDisk};
 
@@ -49,6 +49,8 @@ pub(super) struct Mover {
     /// The version of the catalog, and since when it has been that.
     version: (u64, Instant),
     next_look: Instant,
+    /// The cut at its last look as a follower, and when that was.
+    followed: (Cut, Instant),
     /// The log servers that were last found to wait for a disk with room.
     unfitting: BTreeSet<NodeId>,
 }
@@ -63,7 +65,16 @@ impl Mover {
             last_ample: Instant::START,
             version: (0, Instant::START),
             next_look: Instant::START,
+            followed: (Cut(0), Instant::START),
             unfitting: BTreeSet::new(),
+        }
+    }
+
+    /// At a follower that has this cut: keeps count of the hosts' silence, for when it leads.
+    pub(super) fn follow(&mut self, now: Instant, layout: &Layout, cut: Cut) {
+        if cut != self.followed.0 && now >= self.followed.1 + INTERVAL {
+            self.followed = (cut, now);
+            self.hosts.watch(now, layout, &layout.families());
         }
     }
 
