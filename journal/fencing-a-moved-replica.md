@@ -46,6 +46,8 @@ without "one at a time", a write that only the two old replicas have.
 The model has no delays. The real servers ran 2,400 seeds of `logs/random.rs` with moves among the other faults, and with the replaced
 servers running on, paused and restarted. One seed failed, by a fault of the simulated links: a node was not told of a link that it had closed.
 
+Since format 10 tenures do the work of the witness, which is gone: see [one spoken format](one-spoken-format.md).
+
 ## What it costs
 A move counts as the loss of that replica's disk. A write that only the old replica and one other have is on one disk of the new three,
 until the third has it, which takes a round trip as both are healthy when a move begins. And until the newcomer has caught up, the log

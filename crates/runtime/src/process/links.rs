@@ -47,6 +47,8 @@ pub(super) struct Links {
     readiness: Events,
     pub(super) addresses: AddressBook,
     credentials: Credentials,
+    /// The peers that it has warned of, for their version.
+    refused: BTreeSet<NodeId>,
     pub(super) catalog_check: Option<CatalogCheck>,
     /// The digest of the registry's catalog, at one of its replicas.
     pub(super) vouched: Option<u64>,
@@ -90,6 +92,7 @@ impl Links {
             poll,
             readiness: Events::with_capacity(EVENTS_PER_TURN),
             credentials: Credentials::new(config.me, *incarnation, &config.secrets, config.fingerprint, dialect),
+            refused: BTreeSet::new(),
             catalog_check: None,
             vouched: None,
             dialer: Dialer::new(host, local),
@@ -356,7 +359,7 @@ impl Links {
             ErrorKind::PermissionDenied => {
                 tracing::warn!(host, port, "a peer has another secret, version, network or placement")
             }
-            ErrorKind::Unsupported => tracing::warn!(host, port, "{error}"),
+            ErrorKind::Unsupported if self.refused.insert(link.peer) => tracing::warn!(host, port, "{error}"),
             ErrorKind::InvalidData => tracing::warn!(host, port, %error, "a link is closed for what came on it"),
             _ => tracing::debug!(host, port, %error, "a link closed"),
         }
