@@ -22,6 +22,10 @@ pub struct Gateway {
 /// The cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// Why the log servers change nothing, and the ways on, if history has gone back or may have. The cut and the floor are then 0,
+    /// and every node is `silent`. Otherwise this is left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting: Vec<String>,
     /// The number of the revision that is in force.
     pub revision: u64,
     /// The revision that is being built, if any.

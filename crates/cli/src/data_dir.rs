@@ -170,6 +170,12 @@ impl DataDir {
         names.with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// Those that are of log servers. A copy that the operator has set aside under another name is none of the cluster's business.
+    pub fn log_server_names(&self) -> Result<Vec<String>> {
+        let is_a_servers = |name: &String| name.strip_prefix("log-").is_some_and(|it| it.parse::<usize>().is_ok());
+        Ok(self.node_names()?.into_iter().filter(is_a_servers).collect())
+    }
+
     /// Removes all that the nodes have stored.
     pub fn remove_node_dirs(&self) -> Result<()> {
         let path = self.0.join(NODES);

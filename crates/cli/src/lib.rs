@@ -17,11 +17,11 @@ mod node;
 mod plan;
 mod private;
 mod remote;
+mod reseal;
 mod restore;
 mod saver;
 mod shared_catalog;
 mod test;
-mod trust;
 mod up;
 
 use std::{io, io::Write};
@@ -64,7 +64,7 @@ enum Command {
     Rollback(remote::Rollback),
     Backup(remote::TakeBackup),
     Restore(restore::Restore),
-    TrustDisk(trust::TrustDisk),
+    Reseal(reseal::Reseal),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
     Completions {
         shell: clap_complete::Shell,
@@ -128,7 +128,7 @@ impl Command {
             Command::Rollback(rollback) => rollback.run(),
             Command::Backup(backup) => backup.run(),
             Command::Restore(restore) => restore.run(),
-            Command::TrustDisk(trust) => trust.run(),
+            Command::Reseal(reseal) => reseal.run(),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "cutwater", &mut script);

@@ -10,7 +10,7 @@ use cutwater_log_client::{
     CutFollower, CutVector,
     cut_follower::{HEAD, LAGGING, TIME, numbers, slot},
 };
-use cutwater_protocol::{log::Tip, report::Progress};
+use cutwater_protocol::report::Progress;
 use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
@@ -20,9 +20,6 @@ use crate::{
     machine::{Head, head_of},
     replica::{CutBoundaries, Replica},
 };
-
-/// Even an idle cluster takes a cut in half of this time.
-const SILENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct CutDispatcher {
     layout: Arc<Layout>,
@@ -57,17 +54,6 @@ impl CutDispatcher {
     pub(crate) fn progress(&self) -> Option<Progress> {
         let cut = self.cut_follower.latest()?;
         Some(Progress { epoch: self.cut_follower.epoch()?, cut, needs: cut })
-    }
-
-    /// Whether it has passed on all cuts up to this one, and none of another history.
-    pub(crate) fn has_reached(&self, tip: &Tip) -> bool {
-        self.progress().is_some_and(|known| known.epoch == tip.epoch && known.cut >= tip.cut)
-            && self.cut_follower.lineage().extends(&tip.lineage)
-    }
-
-    /// Whether the next cut is overdue, or none has come yet.
-    pub(crate) fn is_silent(&self, now: Instant) -> bool {
-        self.cut_follower.advanced().is_none_or(|advanced| now - advanced >= SILENCE)
     }
 
     /// Whether the latest cut says to refuse writes.

@@ -12,7 +12,6 @@
 //! | `replica` | one log at one server: its requests, its state, its stream |
 //! | `cut_clock` | how much time lay between two cuts |
 //! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
-//! | `restore_check` | whether some logs were put back from a copy, and others not |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
 //! | `salvage` | what to do about files that the disk fails to read |
@@ -29,10 +28,8 @@ mod gateways;
 mod golden;
 mod head_notifier;
 mod machine;
-mod read_gate;
 mod recorded_relations;
 mod replica;
-mod restore_check;
 mod salvage;
 mod server;
 mod startup;
@@ -40,7 +37,7 @@ mod storage;
 mod supervisors;
 
 pub use backup::{Backup, Summary};
-pub use consensus::{identify, refilled_at};
+pub use consensus::{Seal, identify, read_history, reseal};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
-pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog, trust_disk};
+pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog};

@@ -7,7 +7,7 @@
 //! starts with them.
 //!
 //! A server has doubts about a log from the moment that it finds such a file until it has caught up. So two replicas never
-//! give up their data on each other's word. They wait for the error to pass, or for the operator to trust a disk.
+//! give up their data on each other's word. They wait for the error to pass, or for the operator to recover what can be read.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -79,7 +79,7 @@ impl Salvage {
         for file in &self.bad_files {
             tracing::error!(
                 "{file}. It is left as it is until it can be read, or until {} can refill {me}. If neither will happen, run \
-                 `cutwater trust-disk {me}` on this host, which loses the writes that no readable file has",
+                 `cutwater recover`, which says what is lost",
                 names.join(" and "),
             );
         }
@@ -115,7 +115,7 @@ impl Role for Salvage {
         if self.bad_files.is_empty() || self.bad_files.iter().any(|file| file.is_readable(&*disk)) {
             return Err(Fatal::Salvaged("a file can be read again"));
         }
-        if self.awaited.is_empty() || startup::is_trusted(&*disk)? {
+        if self.awaited.is_empty() {
             for file in &self.bad_files {
                 file.set_aside(&*disk, io.random())?;
                 tracing::warn!("{file}. It has been set aside, and can be removed once this server is healthy");

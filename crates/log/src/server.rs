@@ -5,14 +5,10 @@
 //! happens on the loop.
 
 mod clients;
-mod histories;
 mod peers;
+mod waiting;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
@@ -23,19 +19,16 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, d
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
+use self::waiting::{Announcer, LatestCut};
 use crate::{
     admission::{DiskAdmission, Reserve},
-    consensus::{
-        Conditions, Envelope, Folder, Gossip, Identity, LogHead, PeerMessage, Peers, SlowPeers, TICK, check_not_retired,
-    },
+    consensus::{Conditions, Envelope, Gossip, Identity, PeerMessage, Peers, SlowPeers, TICK, check_not_retired},
     cut_dispatcher::CutDispatcher,
     cutter::{Cutter, FLOOR_STEPS},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
-    read_gate::ReadGate,
     replica::Replica,
-    restore_check::RestoreCheck,
     salvage::Doubts,
     startup,
     storage::{Wal, survey},
@@ -46,7 +39,7 @@ use crate::{
 const REPLAY_THREADS: usize = 4;
 /// How many tasks one replica is given before the others have their turn.
 const TASKS_PER_TURN: usize = 4;
-/// How often the disk's free space and the trust file are checked.
+/// How often the disk's free space is checked.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time between two checkpoints. With a short retention they come at each step of the floor. A checkpoint
 /// syncs all that was archived since the last, and writes wait behind that, so many small ones are better than a few.
@@ -97,12 +90,10 @@ pub struct LogServer {
     supervisors: Supervisors,
     outlet: Outlet,
     cut_dispatcher: CutDispatcher,
-    restore_check: RestoreCheck,
-    read_gate: ReadGate,
-    /// The logs of which each peer that has a link has said that its replica is verified.
-    vouched: BTreeMap<NodeId, BTreeSet<Publisher>>,
-    /// Since when the cut log has had a leader, and no cut has come.
-    cuts_overdue_since: Option<Instant>,
+    announcer: Announcer,
+    latest_cut: LatestCut,
+    /// Whether its folder has the files of a source that its catalog lacks.
+    has_parked_logs: bool,
     cutter: Option<Cutter>,
     reporter: Reporter,
     /// Each client's link, with its nonce.
@@ -124,11 +115,10 @@ impl LogServer {
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
         check_not_retired(io)?;
-        let (identity, is_trusted) = (Identity::recover(io)?, startup::is_trusted(&*io.disk())?);
-        let (replicas, wal) = startup::recover(io, &catalog, me, is_trusted, &mut outlet)?;
+        let identity = Identity::recover(io)?;
+        let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
-        let peers =
-            Peers::new(io, &layout, me, Folder { identity, has_entries, is_trusted, may_found: settings.may_found })?;
+        let peers = Peers::new(io, &layout, me, identity, has_entries, settings.may_found)?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         let mut server = LogServer {
@@ -136,6 +126,7 @@ impl LogServer {
             slow_peers: SlowPeers::new(me, replicas.iter().map(|replica| replica.group.members), layout.slack),
             gateways: GatewayList::new(&layout),
             supervisors: Supervisors::default(),
+            has_parked_logs: startup::has_parked_logs(&*io.disk(), &replicas)?,
             replicas,
             wal,
             peers,
@@ -145,10 +136,8 @@ impl LogServer {
             head_notifier: HeadNotifier::new(&layout),
             outlet,
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
-            restore_check: RestoreCheck::new(io, &catalog),
-            read_gate: ReadGate::default(),
-            vouched: BTreeMap::new(),
-            cuts_overdue_since: None,
+            announcer: Announcer::default(),
+            latest_cut: LatestCut::recover(&*io.disk()),
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
             disk: DiskAdmission::new(&catalog.network().limits, io.disk().volume()),
@@ -164,6 +153,7 @@ impl LogServer {
         };
         server.forget_moved_peers();
         server.name_leavers(true);
+        server.take_stock()?;
         Ok(server)
     }
 
@@ -181,7 +171,7 @@ impl LogServer {
 
     /// Whether any of its logs has yet to catch up since the start. Until none has, no other disk may be lost.
     pub fn is_recovering(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.group.is_recovering())
+        !self.peers.has_caught_up() || self.replicas.iter().any(|replica| replica.group.is_recovering())
     }
 
     /// `None` for a log that another node has heard of first. Whatever is sent for it is sent again.
@@ -196,7 +186,9 @@ impl LogServer {
         if io.now() >= self.next_disk_check {
             self.check_disk(io)?;
         }
+        self.take_stock()?;
         self.peers.tick(io)?;
+        self.announce_waiting(io);
         self.follow_peers()?;
         let server_is_caught_up =
             !self.replicas.iter().any(|replica| replica.group.is_catching_up() || replica.is_replaying());
@@ -217,24 +209,18 @@ impl LogServer {
         if was_taking_over && !self.is_taking_over() {
             self.reporter.expedite();
         }
-        self.tick_histories(io.now())?;
         let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
         let could_lead = server_is_caught_up && !disk_is_slow && !is_recovering;
         let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
         self.avoid_slow_replicas();
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
-        let head = |replica: &Replica| LogHead {
-            log: replica.log,
-            head: replica.last_stable,
-            is_established: replica.confirms_head(),
-        };
         let gossip = Gossip {
-            heads: others.iter().map(head).collect(),
+            heads: others.iter().map(|replica| (replica.log, replica.last_stable)).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
             available_bytes: self.disk.space.available(),
             suspects,
         };
-        self.observe_all(io.now(), &gossip.heads);
+        self.observe_all(&gossip.heads);
         let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
         self.peers.gossip(gossip, is_news);
         Ok(())
@@ -242,8 +228,8 @@ impl LogServer {
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         self.next_disk_check = io.now() + DISK_CHECK_INTERVAL;
-        if startup::is_trusted(&*io.disk())? {
-            return Err(Fatal::DiskTrusted);
+        if self.cutter.is_none() {
+            self.latest_cut.save(io, &self.cut_dispatcher)?;
         }
         if !self.is_recovering() {
             survey::finish_refilling(&*io.disk())?;
@@ -270,7 +256,7 @@ impl LogServer {
         let mut leadership_moved = false;
         for replica in &mut self.replicas {
             let served = replica.serving_term();
-            replica.submit(io)?;
+            replica.submit(io);
             replica.group.drive(&mut self.wal, &mut self.peers)?;
             leadership_moved |= replica.serving_term() != served;
             if let Some(term) = replica.serving_term().filter(|&term| Some(term) != served) {
@@ -390,7 +376,8 @@ impl LogServer {
             let floor_hold =
                 self.cutter.as_ref().and_then(Cutter::floor_held_at).map(|cut| FloorHold { cut, lasts: None });
             let log = Some(LogReport {
-                catching_up: count(is_behind),
+                // Its folder counts only once it is sealed.
+                catching_up: count(is_behind).max(usize::from(!self.peers.has_caught_up())),
                 taking_over,
                 is_catalog_unsaved: self.catalog.is_unsaved,
                 available_bytes: self.disk.space.available(),
@@ -401,7 +388,7 @@ impl LogServer {
             let counters =
                 counters.into_iter().chain(pace).map(|(name, value)| (name.to_owned(), value as u64)).collect();
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
-            let is_ready = !in_use().any(is_behind);
+            let is_ready = self.peers.has_caught_up() && !in_use().any(is_behind);
             let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
             Report { progress, floor_hold, log, counters, sources, ..Report::default() }
         })
@@ -415,6 +402,7 @@ impl Reconfigure for LogServer {
         startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
         if self.replicas.len() > logs {
             self.cut_dispatcher.restart(io);
+            self.has_parked_logs = startup::has_parked_logs(&*io.disk(), &self.replicas)?;
         }
         if let Some(cutter) = &mut self.cutter {
             cutter.reconfigure(catalog);
@@ -433,8 +421,7 @@ impl Role for LogServer {
             (Service::Replication, ..) => self.handle_peer(io, link, event)?,
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
             (Service::Log, true, cutter) => {
-                cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event.clone()))?;
-                self.restore_check.handle(io, link, event)?;
+                cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event))?;
             }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
@@ -453,6 +440,7 @@ impl Role for LogServer {
                 let doubts = self.doubts(io)?;
                 io.send(link, &doubts);
             }
+            (Service::Waiting, false, _) => self.announcer.handle(io, link, &event),
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
             (Service::Catalog, _, cutter) => {
                 self.supervisors.handle(io.now(), link, event, &self.catalog, cutter.as_mut())?
@@ -464,7 +452,9 @@ impl Role for LogServer {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.wal.collect(io)?;
-        self.peers.save_tenures(io)?;
+        let have_recovered = !self.replicas_in_use().any(|replica| replica.group.is_recovering());
+        self.peers.save(io, have_recovered)?;
+        self.follow_peers()?;
         self.deliver_recovery_messages(io)?;
         let ticked = io.now() >= self.next_tick;
         if ticked {
@@ -476,15 +466,13 @@ impl Role for LogServer {
             deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         }
         let has_new_cut = self.cut_dispatcher.progress() != known;
-        let (replicas, cuts) = (&mut self.replicas, &mut self.cut_dispatcher);
-        deadline = deadline.min(self.restore_check.poll(io, replicas, cuts, &self.outlet, ticked)?);
-        self.release_tips(io);
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;
         }
         deadline = deadline.min(self.head_notifier.poll(io.now(), &self.gossip, &mut self.peers));
-        if let Some(cutter) = &mut self.cutter {
+        let is_halted = self.announcer.is_halted();
+        if let Some(cutter) = self.cutter.as_mut().filter(|_| !is_halted) {
             deadline = deadline.min(cutter.poll(io, &mut self.replicas[0]));
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
@@ -498,7 +486,7 @@ impl Role for LogServer {
                 self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, ticked);
             }
         }
-        self.compact(io, ticked)?;
+        self.compact(io, ticked && !is_halted)?;
         if self.checkpoint(io.now())? {
             deadline = Instant::START;
         }

@@ -1,4 +1,4 @@
-//! How a log server reads back its disk when it starts, and how an operator tells it to trust that disk.
+//! How a log server reads back its disk when it starts.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -15,22 +15,8 @@ use crate::{
     storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, survey, write_source_names},
 };
 
-/// The file by which the operator says to trust the disk. It counts for one start.
-const TRUST_FILE: &str = "trust-this-disk";
 /// What the files of the registry's log begin with.
 const REGISTRY: &str = "registry";
-
-/// Tells the log server that has this folder to go on without hearing from both other replicas of its logs.
-///
-/// This is the way out when one replica is gone for good and another has restarted, which stops their logs. If this disk
-/// is older than it should be, acknowledged writes are lost and their positions are used again. So the cluster starts a
-/// new epoch in any case: all derived data is rebuilt, and every cursor and acknowledgement becomes void.
-///
-/// A server that is running notices within a second, and restarts.
-pub fn trust_disk(disk: &dyn Disk) -> io::Result<()> {
-    disk.open(TRUST_FILE)?;
-    disk.sync_names()
-}
 
 /// Whether a log server has ever started on this folder. One that was only filled from a backup has no write-ahead log.
 pub fn has_run(disk: &dyn Disk) -> io::Result<bool> {
@@ -43,16 +29,11 @@ pub fn make_room(disk: &dyn Disk) -> io::Result<()> {
     if has_many && survey::survey(disk)?.is_empty() { Wal::remove_repeats(disk) } else { Ok(()) }
 }
 
-pub(crate) fn is_trusted(disk: &dyn Disk) -> io::Result<bool> {
-    Ok(disk.list()?.iter().any(|name| name == TRUST_FILE))
-}
-
 /// Reads back this server's logs, in their order, and offers their streams. All that was read is durable afterwards.
 pub(crate) fn recover(
     io: &mut dyn Io,
     catalog: &Catalog,
     me: NodeId,
-    trusted: bool,
     outlet: &mut Outlet,
 ) -> Result<(Vec<Replica>, Wal), Fatal> {
     let disk = io.disk();
@@ -61,23 +42,18 @@ pub(crate) fn recover(
     }
     RecordedRelations::read(&*disk)?.check(catalog)?;
     Wal::remove_repeats(&*disk)?;
-    let (mut found, mut tombstoned) = (BTreeMap::new(), BTreeMap::new());
+    let mut found = BTreeMap::new();
     for (log, members) in logs_of(catalog, me)? {
         let files = LogFiles { disk: disk.clone(), log: name(catalog, log) };
-        if files.has_tombstone()? {
-            tombstoned.insert(log, (files.clone(), files.set_aside(&files.tombstone())?));
-        }
         let (store, state) = open(log, files, outlet)?;
         found.insert(log, (members, store, state));
     }
     let names = read_source_names(&*disk)?;
-    let stores = found.iter_mut().map(|(&log, (_, store, _))| {
-        (log, tombstoned.get(&log).map_or(Destination::Store(store), |(_, aside)| Destination::Aside(aside)))
-    });
+    let stores = found.iter_mut().map(|(&log, (_, store, _))| (log, store));
     let mut wal = replay(&disk, catalog, &names, stores.collect())?;
     let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
     for (log, (members, store, state)) in found {
-        let mut group = Group::new(log, members, me, store, trusted, catalog.layout.slack)?;
+        let mut group = Group::new(log, members, me, store, catalog.layout.slack)?;
         // While its id stands for another source, a log is left out of the write-ahead log. Its records stay parked.
         if written_name(&names, log).is_none_or(|written| *written == group.store().files.log) {
             archives.extend(group.checkpoint(&mut wal)?);
@@ -86,36 +62,29 @@ pub(crate) fn recover(
         replicas.push(Replica::new(log, group, state));
     }
     wal.finish_first_checkpoint(&archives)?;
-    // The old files must be gone for good before their tombstone is, and that before anything new is written.
+    // The old files must be gone for good before anything new is written.
     disk.sync_names()?;
     save_source_names(&*disk, &replicas)?;
     unparked.iter().try_for_each(LogFiles::remove_parked)?;
-    for (files, aside) in tombstoned.values() {
-        files.remove_tombstone()?;
-        aside.finish_setting_aside()?;
-    }
-    // A trust file that was made during this start is left for the next.
-    if trusted {
-        disk.remove(TRUST_FILE)?;
-    }
     disk.sync_names()?;
     Ok((replicas, wal))
 }
 
-/// Where a log's records in the write-ahead log go.
-enum Destination<'a> {
-    Store(&'a mut LogStore),
-    /// They are parked with the rest of a log that is set aside.
-    Aside(&'a LogFiles),
+/// Whether a folder has the files of a source that is none of these replicas, as its host's catalog is behind.
+pub(crate) fn has_parked_logs(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<bool> {
+    let is_parked = |log: &str| replicas.iter().all(|replica| replica.group.store().files.log != log);
+    let names = disk.list()?;
+    let mut logs = names.iter().filter_map(|name| Some(name.split_once('.')?.0));
+    Ok(logs.any(|log| log.starts_with("source-") && log != "source-names" && is_parked(log)))
 }
 
-/// Gives each record of the write-ahead log to its log's destination. The first checkpoint
+/// Gives each record of the write-ahead log to its log's store. The first checkpoint
 /// would lose those of a source that the catalog lacks or gives another id, so they are parked.
 fn replay(
     disk: &Arc<dyn Disk>,
     catalog: &Catalog,
     names: &SourceNames,
-    mut stores: BTreeMap<Publisher, Destination>,
+    mut stores: BTreeMap<Publisher, &mut LogStore>,
 ) -> io::Result<Wal> {
     let ids = BTreeMap::from_iter(stores.keys().map(|&log| (name(catalog, log), log)));
     let mut parking = Parking::default();
@@ -130,8 +99,7 @@ fn replay(
             (None, _) => return Err(unknown_log(written)),
         };
         match log.and_then(|log| stores.get_mut(&log)) {
-            Some(Destination::Aside(aside)) => parking.add(&aside.log, vote, &range),
-            Some(Destination::Store(store)) => {
+            Some(store) => {
                 if log != Some(written) {
                     parking.add(&name, vote, &range);
                 }
@@ -214,7 +182,7 @@ pub(crate) fn add_logs(
     let before = replicas.len();
     for (log, members) in logs_of(catalog, me)?.skip(before) {
         let (store, state) = open(log, LogFiles { disk: io.disk(), log: name(catalog, log) }, outlet)?;
-        replicas.push(Replica::new(log, Group::new(log, members, me, store, false, catalog.layout.slack)?, state));
+        replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state));
     }
     if replicas.len() > before {
         save_source_names(&*io.disk(), replicas)?;

@@ -18,15 +18,19 @@
 pub mod catalog;
 pub mod examine;
 mod gap;
+mod history;
 mod ids;
 mod lineage;
 pub mod log;
 pub mod ping;
 pub mod report;
+mod waiting;
 pub mod watch;
 
 pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{GapNotice, Gaps};
+pub use history::{Branch, Branches, History, LogEnd};
 pub use ids::{ClusterId, EntryId, Mark};
 pub use lineage::{BranchId, Lineage};
+pub use waiting::Waiting;

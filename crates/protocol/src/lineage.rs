@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cut;
 
-/// The random id of the cuts that one leader took in one term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The random id of the cuts that one leader took in one term, or of a [`Branch`](crate::Branch) of a set of log servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BranchId(pub u64);
 
 impl BranchId {

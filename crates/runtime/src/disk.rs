@@ -3,7 +3,7 @@
 //! A loss of power may drop or tear whatever was written to a file since its last [`File::sync`], and may undo the
 //! creations, renames and removals since the last [`Disk::sync_names`].
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
@@ -35,6 +35,9 @@ pub trait Disk: Send + Sync {
 
     /// Removes a file, if it exists. Whoever has it open can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// When a file was made, since 1970, unless the file system does not say. A renaming keeps that, and no copy does.
+    fn birth_time(&self, name: &str) -> io::Result<Option<Duration>>;
 
     /// Makes creations, renames and removals durable.
     fn sync_names(&self) -> io::Result<()>;

@@ -43,12 +43,6 @@ pub enum Fatal {
     /// A program's copy has evaluated cuts that are now within a gap, or the other way round.
     #[error("this copy's stream has other gaps than have been decided")]
     OtherGaps,
-    /// An operator has trusted another replica's disk of this log, or a restore has undone this one's history.
-    #[error("{0} went on from another disk: its files here will be set aside, and it is refilled")]
-    DiskSuperseded(String),
-    /// An operator has trusted this node's disk.
-    #[error("told to trust this disk, which takes a restart")]
-    DiskTrusted,
     /// The folder has the logs of another cluster than most of the cut log's servers have.
     #[error(
         "the logs in this folder are those of cluster {found:016x}, and the other log servers have cluster {expected:016x}. They \

@@ -53,6 +53,8 @@ pub enum Service {
     Catalog,
     /// A log server that cannot read its files asks the others whether they can refill it.
     Doubts,
+    /// A gateway that hears no cuts asks the log servers what they wait for.
+    Waiting,
 }
 
 /// One connection between two nodes, as one of them sees it.

@@ -143,7 +143,8 @@ impl Cluster {
         }
         // A log server that returns to a host finds the folder that it left there.
         let is_left = |&(id, old): &(NodeId, &Node)| World::node(id) == me && id != machine && old.host == node.host;
-        let folder = self.started.borrow().iter().filter(is_left).last().map(|(id, _)| self.world().disk(id).image());
+        let folder =
+            self.started.borrow().iter().filter(is_left).last().map(|(id, _)| self.world().disk(id).snapshot());
         self.started.borrow_mut().nodes.insert(machine, node.clone());
         let (mut world, name, host) = (self.world(), &node.name, self.hosts[self.host_of(me, &node.host)].clone());
         let catalog = move |io: &mut dyn Io| host.borrow().start(io);
@@ -185,7 +186,7 @@ impl Cluster {
         };
         if let Some(folder) = folder {
             world.kill(machine);
-            world.disk(machine).restore(folder);
+            world.disk(machine).roll_back(folder);
             world.start(machine);
         }
         // Standby copies defer their large work: on some hosts for a moment, and on others for as long as they may.

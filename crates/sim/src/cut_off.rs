@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use cutwater_log::trust_disk;
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{NodeKind, Placement, Publisher};
 use fastrand::Rng;
@@ -51,28 +50,11 @@ fn tell(is_with_it: fn(&NodeKind) -> bool, after: impl AsyncFn(&Cluster, [NodeId
     }
 }
 
-async fn trust_another(cluster: &Cluster, [node, other]: [NodeId; 2]) {
-    cluster.history().forced_epochs += 1;
-    trust_disk(cluster.world().disk(other)).unwrap();
-    cluster.sleep(LONG).await;
-    cluster.world().restart(node);
-}
-
 fn is_evaluator(kind: &NodeKind) -> bool {
     kind.shards().is_some()
 }
 
 #[test]
-fn an_evaluator_whose_registry_is_left_in_an_earlier_epoch_waits() {
-    tell(is_evaluator, trust_another);
-}
-
-#[test]
 fn an_evaluator_whose_registry_is_left_below_the_floor_waits() {
     tell(is_evaluator, async |cluster, [node, _]| cluster.world().restart(node));
-}
-
-#[test]
-fn readers_pass_over_a_copy_of_a_program_that_is_left_in_an_earlier_epoch() {
-    tell(|kind| matches!(kind, NodeKind::Program { .. }), trust_another);
 }

@@ -31,14 +31,9 @@ impl Role for CutRecorder {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let (deadline, mut history) = (self.cut_follower.poll(io), self.history.borrow_mut());
         while Some(self.next) <= self.cut_follower.latest() {
-            if let Some(vector) =
-                self.cut_follower.at(self.next).filter(|_| self.cut_follower.epoch() > history.ended_epoch)
-            {
+            if let Some(vector) = self.cut_follower.at(self.next) {
                 let known = history.cuts.entry(self.next).or_insert_with(|| vector.clone());
                 assert_eq!(*known, vector, "cut {} names two things", self.next);
-                if history.epoch.map(|(epoch, _)| epoch) < self.cut_follower.epoch() {
-                    history.epoch = self.cut_follower.epoch().map(|epoch| (epoch, self.next));
-                }
             }
             self.next = self.next.next();
         }

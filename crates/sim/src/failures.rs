@@ -150,7 +150,7 @@ impl Record<'_> {
     pub(crate) fn first_failure(&self, oracle: &mut Oracle, queries: &[Query], after: Cut, before: Cut) -> Option<Cut> {
         let mut revision = self.history.revisions.at(after);
         let fails = |(cut, state): &(Cut, State)| {
-            let is_first = revision.replace(state.revision) != Some(state.revision);
+            let is_first = std::mem::replace(&mut revision, state.revision) != state.revision;
             let mut states = self.states(if is_first { Cut(0)..=*cut } else { *cut..=*cut });
             states.any(|(_, earlier)| !oracle.has_answers(queries, &State { revision: state.revision, ..earlier }))
         };
@@ -197,7 +197,7 @@ impl Record<'_> {
         for merged in self.history.expiries.iter().filter(|it| it.merged && !self.may_be_trimmed(it)) {
             let Event { queries, before, after, at, .. } = &self.history.events[merged.next_event];
             let (before, end) = (&before.as_ref().expect("no snapshot").event_header, after.event_header.cut);
-            if *at - self.last_write_in(&before.vector) >= retention || self.history.is_void(before.cut) {
+            if *at - self.last_write_in(&before.vector) >= retention {
                 continue;
             }
             let Some(begin) = self.first_failure(oracle, queries, before.cut, end) else {
@@ -232,62 +232,15 @@ impl Record<'_> {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use cutwater_log::trust_disk;
     use cutwater_protocol::log::Transaction;
     use cutwater_rows::Sign;
-    use cutwater_runtime::simulated::World;
-    use cutwater_topology::{Placement, ProgramId, Publisher};
 
     use super::*;
     use crate::{
         cluster::Cluster,
-        random_network::{COLUMNS, Program, View},
         restarts::{ask, status},
         writer::encode,
     };
-
-    /// A replica that is cut off from the others serves the epoch before `trust-disk`, whose first cut lacks the trigger.
-    #[test]
-    fn a_failed_program_recovers_although_its_trials_have_read_an_earlier_epoch() {
-        for (seat, hears_only_stale) in (0..3).flat_map(|seat| [(seat, true), (seat, false)]) {
-            let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
-            let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
-            let views = vec![View { from: vec![(1, 0)], public: true }];
-            let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
-            let placement = Placement { replicas: 1, ..Placement::default() };
-            let cluster = &Cluster::new(World::new(0), spec, &placement, Duration::from_secs(600));
-            cluster.block_on(async {
-                write(cluster, Sign::Insert, &[TRIGGER]).await;
-                await_failures(cluster, 1).await;
-
-                let mut replicas = cluster.replicas(Publisher::Cuts);
-                replicas.rotate_left(seat);
-                let [stale, trusted, third] = replicas;
-                cluster.world().isolate(&[stale]);
-                cluster.history().forced_epochs += 1;
-                trust_disk(cluster.world().disk(trusted)).unwrap();
-                cluster.sleep(STANDING_TIME).await;
-
-                cluster.world().heal();
-                for (from, to) in [(stale, trusted), (trusted, stale), (stale, third), (third, stale)] {
-                    cluster.world().block(from, to);
-                }
-                if hears_only_stale {
-                    // The program still hears of the change. But only the stale replica answers its trial's survey of the epochs.
-                    let program = cluster.layout.copies(Publisher::Program(ProgramId(0)))[0];
-                    cluster.sleep(STANDING_TIME).await;
-                    [trusted, third].into_iter().for_each(|replica| cluster.world().block(program, replica));
-                }
-                write(cluster, Sign::Insert, &[["a", "change", "brings a trial"]]).await;
-                cluster.sleep(STANDING_TIME).await;
-                cluster.world().heal();
-
-                await_failures(cluster, 1).await;
-                write(cluster, Sign::Delete, &[TRIGGER]).await;
-                await_failures(cluster, 0).await;
-            });
-        }
-    }
 
     pub(crate) async fn write(cluster: &Cluster, sign: Sign, rows: &[[&str; 3]]) {
         write_to(cluster, SourceId(0), sign, rows).await;

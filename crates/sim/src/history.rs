@@ -12,7 +12,7 @@ use std::{
 use cutwater_datalog::{plan::Constant, reference::Rows};
 use cutwater_gateway::EventHeader;
 use cutwater_log_client::CutVector;
-use cutwater_protocol::{Cut, Epoch, Position, log::Transaction, watch::PieceKind};
+use cutwater_protocol::{Cut, Position, log::Transaction, watch::PieceKind};
 use cutwater_topology::{Publisher, SourceId};
 
 use crate::{random_network::Query, revisions::Revisions};
@@ -44,17 +44,12 @@ pub(crate) struct History {
     pub(crate) cuts: BTreeMap<Cut, Arc<CutVector>>,
     pub(crate) revisions: Revisions,
     pub(crate) floor: Cut,
-    /// The latest epoch, with the first cut that was heard of it.
-    pub(crate) epoch: Option<(Epoch, Cut)>,
-    /// How often the operator has trusted a disk by force.
-    pub(crate) forced_epochs: usize,
     pub(crate) faults: usize,
     pub(crate) restores: usize,
-    pub(crate) partial_restores: usize,
+    /// How often the cluster has waited for its operator, and then gone on.
+    pub(crate) waits: usize,
     /// The most forks of tenants that the evaluators have told of at once. A restart forgets them.
     pub(crate) forks: usize,
-    /// The epoch that a restore of some logs has ended. No more of its cuts are recorded.
-    pub(crate) ended_epoch: Option<Epoch>,
     /// A cut of a cluster at rest, and the programs that its status named as failed.
     pub(crate) standing: Option<(Cut, BTreeSet<usize>)>,
 }
@@ -173,19 +168,6 @@ impl History {
         self.restores += 1;
     }
 
-    /// The same for a restore of some logs. The writes stay if the sources' logs were not among them.
-    pub(crate) fn end_epoch(&mut self, checkpoint: Checkpoint, keeps_writes: bool) {
-        let writes = if keeps_writes { self.writes.len() } else { checkpoint.writes };
-        self.roll_back(Checkpoint { writes, ..checkpoint });
-        self.ended_epoch = self.epoch.map(|(epoch, _)| epoch);
-        self.partial_restores += 1;
-    }
-
-    /// Whether a cut is of an epoch that the operator has ended, so that its cursor and acknowledgements are void.
-    pub(crate) fn is_void(&self, cut: Cut) -> bool {
-        self.forced_epochs > 0 && self.epoch.is_some_and(|(_, first)| cut < first)
-    }
-
     /// The highest position that has been acknowledged at a source.
     pub(crate) fn position(&self, source: SourceId) -> Position {
         let writes = self.writes.iter().filter(|write| write.source == source);
@@ -196,9 +178,8 @@ impl History {
         let events = |kind| self.events.iter().filter(|event| event.kind == kind).count();
         let counts = [
             ("faults", self.faults),
-            ("disks trusted", self.forced_epochs),
             ("restores", self.restores),
-            ("restores of some logs", self.partial_restores),
+            ("waits for the operator", self.waits),
             ("writes", self.acknowledged_writes()),
             ("batches of several", self.batches().filter(|batch| batch.len() > 1).count()),
             ("continued writes", self.writes.iter().filter(|write| write.transaction.continued).count()),

@@ -144,8 +144,8 @@ impl Nemesis<'_> {
         self.sleep_up_to(rng, 2 * MAX_FAULT_TIME).await;
 
         [old, new].into_iter().for_each(|machine| cluster.world().kill(machine));
-        let disk = cluster.world().disk(new).image();
-        cluster.world().disk(old).restore(disk);
+        let disk = cluster.world().disk(new).snapshot();
+        cluster.world().disk(old).roll_back(disk);
         others.iter().for_each(|&dialer| cluster.world().point(dialer, old));
         impostors.twins_ended.update(|count| count + 1);
         self.heal(&[old], true);

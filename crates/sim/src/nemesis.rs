@@ -7,11 +7,8 @@ use std::time::Duration;
 
 use cutwater_api::ErrorCode;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
-use cutwater_log::{LogServer, trust_disk};
-use cutwater_runtime::{
-    NodeId,
-    simulated::{Image, World},
-};
+use cutwater_log::LogServer;
+use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{NodeKind, Publisher};
 use fastrand::Rng;
 
@@ -226,10 +223,7 @@ impl Nemesis<'_> {
 
     async fn damage(&self, rng: &mut Rng, fault: Fault, nodes: &[NodeId]) {
         let expendable = |node: &&NodeId| self.cluster.seat(**node).is_none_or(|seat| seat == self.lossy_replica);
-        let backup = |&node| match fault {
-            Fault::OldDisk => (node, self.cluster.world().disk(node).image()),
-            _ => (node, Image::new()),
-        };
+        let backup = |&node| (node, self.cluster.world().disk(node).snapshot());
         let backups: Vec<_> = nodes.iter().filter(expendable).map(backup).collect();
         if fault == Fault::OldDisk {
             self.sleep_up_to(rng, MAX_FAULT_TIME).await;
@@ -245,8 +239,15 @@ impl Nemesis<'_> {
         let mut world = self.cluster.world();
         for (node, backup) in backups {
             world.kill(node);
-            if fault != Fault::CorruptDisk {
-                world.disk(node).restore(backup);
+            let disk = world.disk(node);
+            match fault {
+                Fault::EmptyDisk => disk.wipe(),
+                Fault::OldDisk => {
+                    disk.roll_back(backup);
+                    // A copy of the files, or a snapshot of the volume.
+                    rng.bool().then(|| disk.restore(disk.image()));
+                }
+                _ => {}
             }
         }
     }
@@ -376,27 +377,6 @@ impl Nemesis<'_> {
             assert_ne!(reply.as_ref().and_then(code), Some(ErrorCode::UnknownQuery), "a new query is not honoured");
         }
         self.heal(&[deposed], true);
-    }
-
-    /// In a healthy cluster, loses one replica for good and restarts another, whose disk the operator trusts.
-    /// The disk is honest, so no write may be lost. In the end the lost replica comes back, or an empty one does.
-    pub(crate) async fn force_an_epoch(&self, rng: &mut Rng) {
-        let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
-        rng.shuffle(&mut replicas);
-        let ([lost, trusted, _], epoch) = (replicas, cluster.history().epoch);
-        tracing::info!("{lost:?} is lost, and the disk of {trusted:?} is trusted");
-        cluster.world().cut_power(lost);
-        cluster.world().restart(trusted);
-        cluster.sleep(random_duration(rng, MAX_FAULT_TIME)).await;
-        cluster.history().forced_epochs += 1;
-        trust_disk(cluster.world().disk(trusted)).expect("a healthy disk");
-        while cluster.history().epoch == epoch {
-            cluster.sleep(random_duration(rng, MAX_FAULT_TIME / 4)).await;
-        }
-        if rng.bool() {
-            cluster.world().disk(lost).wipe();
-        }
-        self.heal(&[lost], false);
     }
 
     pub(crate) fn announce(&self, fault: Fault, nodes: &[NodeId]) {

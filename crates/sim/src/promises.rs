@@ -192,7 +192,7 @@ impl Record<'_> {
                     .first_failure(oracle, &expiry.queries, expiry.cursor.cut, merged.after.event_header.cut)
                     .is_some()
         };
-        for expiry in self.history.expiries.iter().filter(|expiry| !self.history.is_void(expiry.cursor.cut)) {
+        for expiry in &self.history.expiries {
             // Promise 9 has merged diffs of its own, and a starved copy may undo cuts that were served.
             if may_fail_by(Failures::Starved, expiry) || expiry.merged && crosses_a_gap(oracle, expiry) {
                 continue;
@@ -274,10 +274,10 @@ impl Record<'_> {
         self.included(vector).map(|write| write.first_sent).max().unwrap_or_default()
     }
 
-    /// The cuts in a range that anyone has heard of, and whose revision is known.
+    /// The cuts in a range that anyone has heard of.
     pub(crate) fn states(&self, cuts: impl RangeBounds<Cut>) -> impl Iterator<Item = (Cut, State)> {
-        self.cuts.range(cuts).filter_map(|(&cut, vector)| {
-            Some((cut, State { revision: self.history.revisions.at(cut)?, positions: self.positions(vector) }))
+        self.cuts.range(cuts).map(|(&cut, vector)| {
+            (cut, State { revision: self.history.revisions.at(cut), positions: self.positions(vector) })
         })
     }
 

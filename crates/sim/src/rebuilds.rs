@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use cutwater_gateway::{Reply, Request, WatchStart};
-use cutwater_log::trust_disk;
 use cutwater_program::ProgramNode;
 use cutwater_protocol::{Position, log::NodeStatus, report::Progress};
 use cutwater_rows::Sign;
@@ -197,15 +196,5 @@ fn a_query_that_grew_slowly_outlives_a_start_within_a_gap() {
         evaluators.iter().for_each(|&node| cluster.world().restart(node));
         cluster.sleep(RETENTION).await;
         write(cluster, Sign::Delete, &[TRIGGER]).await;
-    });
-}
-
-/// As after a restore from a backup.
-#[test]
-fn a_query_that_grew_slowly_outlives_a_new_epoch() {
-    grow_slowly_and(0, async |cluster, _| {
-        cluster.history().forced_epochs += 1;
-        trust_disk(cluster.world().disk(cluster.replicas(Publisher::Cuts)[0])).unwrap();
-        cluster.sleep(3 * RETENTION).await;
     });
 }

@@ -1,25 +1,33 @@
-//! The last step of some runs: the operator copies the logs' disks, lets the cluster go on, and puts the copies back.
+//! The operator puts back the logs' folders, or loses them.
 //!
-//! No other node is told. Each keeps its disk, and some never even stop. What was recorded after the copy is checked
-//! and then removed from the history, so that the checkers take any trace of it for a wrong answer.
-//!
-//! Where the cut log has servers of its own, it may also be only those that are put back, or only those of the sources.
+//! Wherever a server can tell, the cluster must wait, confirm nothing, and go on once the latest folders are back. The checkers then
+//! find any write that was lost. If every volume goes back at once, no server can tell. What was recorded after the snapshots is then
+//! checked and removed from the history, so that the checkers take any trace of it for a wrong answer.
 
 use std::time::Duration;
 
+use cutwater_gateway::{Reply, Request};
+use cutwater_log::{LogServer, reseal};
+use cutwater_protocol::Waiting;
+use cutwater_runtime::{NodeId, simulated::Snapshot};
 use cutwater_topology::Publisher;
 use fastrand::Rng;
 
 use crate::{
-    cluster::RECORDER,
+    cluster::{Cluster, RECORDER},
+    history::Outage,
+    nemesis::Nemesis,
     promises,
     scenario::{fail_on_timeout, random_duration},
     subscriber::Subscriber,
+    transport::retry,
     writer::Writer,
 };
 
 /// The longest that either history idles. Either may be the first to reach a cut's number.
 const IDLE: Duration = Duration::from_secs(20);
+/// By then the servers that lack the cut log have saved the number of a later cut.
+const CUT_SAVED: Duration = Duration::from_secs(2);
 
 pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {
     let cluster = writer.cluster;
@@ -31,18 +39,22 @@ pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut 
 
     tracing::info!("the logs are copied");
     logs.iter().for_each(|&log| cluster.world().kill(log));
-    let copies = Vec::from_iter(logs.iter().map(|&log| cluster.world().disk(log).image()));
+    let (volumes, catalogs) = (snapshot(cluster, &logs), cluster.catalogs());
     let (checkpoint, held) = (cluster.history().checkpoint(), subscriber.accumulated.clone());
     logs.iter().for_each(|&log| cluster.world().start(log));
     write_and_follow(rng, 10, &mut writer, &mut subscriber).await;
     promises::check(cluster.retention, &cluster.history());
+    // A host with a later catalog would know better.
+    if cluster.catalogs().iter().any(|later| later.version != catalogs[0].version) {
+        return;
+    }
 
     tracing::info!("the logs are restored");
     let share = [0.0, 0.5, 1.0][rng.usize(..3)];
     let stopped = derived.into_iter().filter(|_| rng.f32() < share).chain(logs.clone()).chain([RECORDER]);
     let stopped = Vec::from_iter(stopped);
     stopped.iter().for_each(|&node| cluster.world().kill(node));
-    logs.iter().zip(copies).for_each(|(&log, copy)| cluster.world().disk(log).restore(copy));
+    roll_back(cluster, volumes);
     cluster.history().roll_back(checkpoint);
     stopped.iter().for_each(|&node| cluster.start(node));
 
@@ -52,54 +64,101 @@ pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut 
     subscriber.expect_gone(&undone).await;
 }
 
-/// Puts back the servers of the cut log and the registry, or those of the sources, and not the others. A new epoch must begin, before
-/// any write is taken at a position that was undone, and it must have every write that the sources have kept.
-pub(crate) async fn restore_some_logs(rng: &mut Rng, mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {
-    let (cluster, keeps_sources) = (writer.cluster, rng.bool());
-    let holds_cuts = |node| cluster.logs_at(node).contains(&Publisher::Cuts);
-    let (logs, others): (Vec<_>, Vec<_>) = cluster
-        .nodes()
-        .into_iter()
-        .partition(|&node| !cluster.logs_at(node).is_empty() && holds_cuts(node) == keeps_sources);
+/// Takes the volumes of one set back, and not those of the other.
+pub(crate) async fn roll_back_one_set(rng: &mut Rng, mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {
+    let cluster = writer.cluster;
+    // The source may be one that a revision has added, which the first layout lacks.
+    let servers =
+        cluster.catalog().layout.copies(if rng.bool() { Publisher::Cuts } else { Publisher::Source(writer.source) });
+    let set = cluster.replicas(cluster.logs_at(servers[0])[0]);
     subscriber.register(false).await;
     write_and_follow(rng, 0, &mut writer, &mut subscriber).await;
-
-    tracing::info!("the disks of {logs:?} are copied");
-    logs.iter().for_each(|&log| cluster.world().kill(log));
-    let copies = Vec::from_iter(logs.iter().map(|&log| cluster.world().disk(log).image()));
-    let (checkpoint, catalog) = (cluster.history().checkpoint(), cluster.catalogs()[0].version);
-    logs.iter().for_each(|&log| cluster.world().start(log));
+    let old = snapshot(cluster, &set);
     write_and_follow(rng, 10, &mut writer, &mut subscriber).await;
-    promises::check(cluster.retention, &cluster.history());
-    // The hosts would go back to the earlier catalog, and restart all nodes. Branches may then do in place of an epoch.
-    if keeps_sources && cluster.catalogs().iter().any(|later| later.version != catalog) {
+    cluster.sleep(CUT_SAVED).await;
+    if !is_at_rest(cluster, &set) {
         return;
     }
 
-    tracing::info!("they are restored");
+    tracing::info!("the volumes of {set:?} go back");
     let share = [0.0, 0.5, 1.0][rng.usize(..3)];
-    let stopped =
-        Vec::from_iter(others.into_iter().filter(|_| rng.f32() < share).chain(logs.clone()).chain([RECORDER]));
+    let stopped = Vec::from_iter(cluster.nodes().into_iter().filter(|node| rng.f32() < share || set.contains(node)));
     stopped.iter().for_each(|&node| cluster.world().kill(node));
-    logs.iter().zip(copies).for_each(|(&log, copy)| cluster.world().disk(log).restore(copy));
-    let epoch = cluster.history().epoch;
-    cluster.history().end_epoch(checkpoint, keeps_sources);
+    let latest = snapshot(cluster, &set);
+    roll_back(cluster, old);
     stopped.iter().for_each(|&node| cluster.start(node));
-    if rng.bool() {
-        let late = logs[rng.usize(..logs.len())];
-        cluster.world().kill(late);
-        cluster.sleep(random_duration(rng, IDLE)).await;
-        cluster.start(late);
+    expect_a_wait(cluster, rng, set).await;
+    roll_back(cluster, latest);
+    set.into_iter().for_each(|server| cluster.start(server));
+    write_and_follow(rng, 20, &mut writer, &mut subscriber).await;
+}
+
+/// Under traffic, two or three folders of a set are lost, or replaced by copies that are old or the latest.
+pub(crate) async fn lose_two_folders(nemesis: &Nemesis<'_>, rng: &mut Rng) {
+    let (cluster, mut set) = (nemesis.cluster, nemesis.replicas(rng));
+    rng.shuffle(&mut set);
+    let lost = &set[..rng.usize(2..=3)];
+    let copies = Vec::from_iter(lost.iter().map(|&server| cluster.world().disk(server).image()));
+    cluster.sleep(random_duration(rng, IDLE / 4)).await;
+    if !is_at_rest(cluster, &set) {
+        return;
     }
 
-    fail_on_timeout(cluster, "no epoch begins after a restore of some logs");
-    writer.write(20, 1).await;
-    while keeps_sources && cluster.history().epoch == epoch {
-        cluster.sleep(Duration::from_millis(100)).await;
+    tracing::info!("the folders of {lost:?} are lost");
+    lost.iter().for_each(|&server| cluster.world().kill(server));
+    let (latest, are_only_moved) = (snapshot(cluster, lost), rng.u8(..3) == 0);
+    for (at, (&server, copy)) in lost.iter().zip(copies).enumerate() {
+        let world = cluster.world();
+        match world.disk(server) {
+            disk if are_only_moved => disk.restore(disk.image()),
+            // Three empty folders might be all that there is.
+            disk if at < 2 && rng.bool() => disk.wipe(),
+            disk => disk.restore(copy),
+        }
     }
-    let undone = subscriber.accumulated.take().expect("it has caught up");
-    subscriber.expect_gone(&undone).await;
-    write_and_follow(rng, 20, &mut writer, &mut subscriber).await;
+    lost.iter().for_each(|&server| cluster.start(server));
+    expect_a_wait(cluster, rng, set).await;
+    if are_only_moved {
+        lost.iter().for_each(|&server| _ = reseal(cluster.world().disk(server)).expect("a healthy disk"));
+    } else {
+        roll_back(cluster, latest);
+        lost.iter().for_each(|&server| cluster.start(server));
+    }
+}
+
+/// Whether a set's servers have caught up, and none is about to move.
+fn is_at_rest(cluster: &Cluster, set: &[NodeId; 3]) -> bool {
+    let has_caught_up = |&it: &NodeId| cluster.world().try_role::<LogServer>(it).is_some_and(|it| !it.is_recovering());
+    set.iter().all(has_caught_up)
+        && cluster.all_know(cluster.logs_at(set[0])[0], set)
+        && cluster.catalog().leaving.is_empty()
+}
+
+/// A gateway comes to say that the log servers wait for the operator, and a set's logs confirm nothing for some time after that.
+async fn expect_a_wait(cluster: &Cluster, rng: &mut Rng, set: [NodeId; 3]) {
+    fail_on_timeout(cluster, "history has gone back, and no gateway says so");
+    let began = cluster.now();
+    let is_for_operator = |it: &Waiting| matches!(it, Waiting::ForOperator(_));
+    while !matches!(retry(cluster, rng, Request::Waiting).await.0, Reply::Waiting(it) if it.iter().any(is_for_operator))
+    {
+        cluster.sleep(Duration::from_millis(500)).await;
+    }
+    cluster.sleep(random_duration(rng, IDLE)).await;
+    let mut history = cluster.history();
+    history.outages.push(Outage { logs: cluster.logs_at(set[0]).to_vec(), time: began..cluster.now() });
+    history.waits += 1;
+}
+
+fn snapshot(cluster: &Cluster, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
+    servers.iter().map(|&server| (server, cluster.world().disk(server).snapshot())).collect()
+}
+
+/// Stops the servers, and leaves them down.
+fn roll_back(cluster: &Cluster, volumes: Vec<(NodeId, Snapshot)>) {
+    for (server, volume) in volumes {
+        cluster.world().kill(server);
+        cluster.world().disk(server).roll_back(volume);
+    }
 }
 
 /// Makes a few writes with the seqs that follow `seq`, and has the subscriber see them.

@@ -3,9 +3,9 @@
 //! The cluster says from which cut a revision is in force, as `apply` prints it. The oracle judges every cut by that. So
 //! that a revision takes effect at one cut, in one diff, and changes no answer before, is a case of promise 2.
 
-use std::{collections::BTreeSet, ops::Range, rc::Rc};
+use std::{collections::BTreeSet, rc::Rc};
 
-use cutwater_protocol::{Cut, Epoch};
+use cutwater_protocol::Cut;
 use cutwater_topology::{Catalog, Definition, Outcome, RevisionId};
 use fastrand::Rng;
 
@@ -112,13 +112,11 @@ pub(crate) struct InForce {
     id: RevisionId,
     pub(crate) spec: Rc<RandomNetwork>,
     first: Cut,
-    /// If an epoch began before that was recorded, the cuts of the one before at which it may have been in force too.
-    unknown: Range<Cut>,
 }
 
 impl Revisions {
     pub(crate) fn new(first: Rc<RandomNetwork>) -> Revisions {
-        let in_force = InForce { id: RevisionId::FIRST, spec: first.clone(), first: Cut(0), unknown: Cut(0)..Cut(0) };
+        let in_force = InForce { id: RevisionId::FIRST, spec: first.clone(), first: Cut(0) };
         Revisions { proposed: vec![(first.definition(), first)], in_force: vec![in_force], ..Revisions::default() }
     }
 
@@ -136,7 +134,7 @@ impl Revisions {
     }
 
     /// Takes a catalog that has come to a host. Each comes to the host of the cut log's leader, or there would be no next.
-    pub(crate) fn note(&mut self, catalog: &Catalog, epoch: Option<(Epoch, Cut)>) {
+    pub(crate) fn note(&mut self, catalog: &Catalog) {
         if let Some(staged) = &catalog.staged {
             self.staged.insert(staged.revision.id);
             self.may_break.extend(staged.options.breaks_queries.then_some(staged.revision.id));
@@ -144,12 +142,10 @@ impl Revisions {
         self.discarded
             .extend(self.staged.iter().filter(|&&id| matches!(catalog.outcome(id), Some(Outcome::Refused(_)))));
         for revision in &catalog.revisions {
-            let Some((staged_at, first)) = revision.staged_at.zip(revision.in_force_at) else { continue };
+            let Some(first) = revision.staged_at.and(revision.in_force_at) else { continue };
             if revision.number as usize > self.in_force.len() {
-                let epoch_began = epoch.filter(|&(epoch, _)| epoch == first.0).map_or(first.1, |(_, cut)| cut);
-                let epoch_began = if staged_at.0 == first.0 { staged_at.1 } else { epoch_began };
-                let (spec, unknown) = (self.spec_of(&revision.network.definition), staged_at.1..epoch_began);
-                self.in_force.push(InForce { id: revision.id, spec, first: first.1, unknown });
+                let spec = self.spec_of(&revision.network.definition);
+                self.in_force.push(InForce { id: revision.id, spec, first: first.1 });
             }
             let known = &self.in_force[revision.number as usize - 1];
             assert_eq!((known.id, known.first), (revision.id, first.1), "promise 8: a revision names two things");
@@ -157,11 +153,9 @@ impl Revisions {
         }
     }
 
-    /// The index of the one in force at a cut, unless that is not known.
-    pub(crate) fn at(&self, cut: Cut) -> Option<usize> {
-        let index = self.in_force.iter().rposition(|revision| revision.first <= cut).expect("the first");
-        let is_open = self.in_force.get(index + 1).is_some_and(|next| next.unknown.contains(&cut));
-        (!is_open).then_some(index)
+    /// The index of the one in force at a cut.
+    pub(crate) fn at(&self, cut: Cut) -> usize {
+        self.in_force.iter().rposition(|revision| revision.first <= cut).expect("the first")
     }
 
     /// Whether some revision was allowed to break a query, and has changed who may read one of its views.
@@ -189,7 +183,7 @@ impl Record<'_> {
         assert!(revisions.in_force.is_sorted_by_key(|it| it.first), "promise 8: revisions are out of order");
         for event in &self.history.events {
             let header = &event.after.event_header;
-            let is_right = revisions.at(header.cut).is_none_or(|index| index as u64 + 1 == header.revision);
+            let is_right = revisions.at(header.cut) as u64 + 1 == header.revision;
             assert!(is_right, "promise 8: cut {} is said to be of revision {}", header.cut, header.revision);
             let before = event.before.as_ref().map(|before| before.event_header.revision);
             assert!(before <= Some(header.revision), "promise 8: revision {} comes after {before:?}", header.revision);

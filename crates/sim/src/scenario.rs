@@ -30,7 +30,7 @@ use crate::{
     operator::{Operator, settle},
     promises,
     random_network::RandomNetwork,
-    restore::{restore_some_logs, restore_the_logs},
+    restore::{lose_two_folders, restore_the_logs, roll_back_one_set},
     subscriber::Subscriber,
     supervisors::{keep_hosts_behind, supervise},
     transport::retry,
@@ -208,10 +208,10 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         restore_the_logs(&mut rng, writer, subscriber).await;
     }
     let has_only_sources = |node| matches!(cluster.logs_at(node), [Publisher::Source(_), ..]);
-    if !cluster.spec.has_hosts && cluster.nodes().into_iter().any(has_only_sources) {
+    if cluster.nodes().into_iter().any(has_only_sources) {
         let writer = writer(&mut rng, source, Some("partly restored"));
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[2], 2);
-        restore_some_logs(&mut rng, writer, subscriber).await;
+        roll_back_one_set(&mut rng, writer, subscriber).await;
     }
 
     // Those faults may have ended the waiting watch. So another waits without any, and must stay open.
@@ -247,11 +247,11 @@ pub(crate) async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
             cluster.sleep_until(end + SETTLING_TIME).await;
             recover(cluster, &mut rng).await;
         } else if rng.u8(..6) == 0 {
-            fail_on_timeout(cluster, "a trusted disk starts no epoch");
+            fail_on_timeout(cluster, "a revision is not answered");
             if cluster.spec.is_revised {
                 Operator { cluster, rng: rng.fork() }.revise().await;
             }
-            nemesis.force_an_epoch(&mut rng).await;
+            lose_two_folders(&nemesis, &mut rng).await;
             recover(cluster, &mut rng).await;
         } else if cluster.spec.has_hosts && rng.bool() {
             hosts::lose_a_host(cluster, &mut rng).await;

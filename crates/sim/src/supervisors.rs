@@ -134,8 +134,7 @@ fn take_catalog(cluster: &Cluster, host: usize, known: Known) -> BTreeSet<NodeId
     let earlier = std::mem::replace(&mut cluster.hosts[host].borrow_mut().catalog, catalog.clone());
     let continues = had.is_some();
     assert!(!continues || catalog.continues(&earlier), "catalog {version} follows {}", earlier.version);
-    let epoch = cluster.history().epoch;
-    cluster.history().revisions.note(&catalog, epoch);
+    cluster.history().revisions.note(&catalog);
     if !cluster.world().is_down(RECORDER) {
         cluster.world().with(RECORDER, |_: &mut CutRecorder, io| cluster.hosts[host].borrow().start(io));
     }

@@ -210,12 +210,12 @@ pub(crate) fn code(reply: &Reply) -> Option<ErrorCode> {
 #[cfg(test)]
 mod tests {
     use cutwater_gateway::WatchStart;
-    use cutwater_log::trust_disk;
     use cutwater_runtime::simulated::World;
     use cutwater_topology::{Placement, Publisher};
 
     use super::*;
     use crate::{
+        cluster::RECORDER,
         random_network::{RandomNetwork, View},
         restarts::{ask, watch},
     };
@@ -230,14 +230,20 @@ mod tests {
             ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
             let (gateway, begin) = (cluster.gateways()[0], WatchStart::Snapshot { at_least: Vec::new() });
             let exchange = Exchange::at(cluster, gateway, watch("ada", begin));
-            cluster.history().forced_epochs += 1;
-            trust_disk(cluster.world().disk(cluster.replicas(Publisher::Cuts)[0])).unwrap();
-            let trusted = cluster.now();
-            cluster.limit.set((trusted + 2 * TIMEOUT, "the gateway does not stop for a new epoch"));
+            let logs = cluster.replicas(Publisher::Cuts);
+            let volumes = logs.map(|server| cluster.world().disk(server).snapshot());
+            cluster.sleep(Duration::from_secs(2)).await;
+            logs.into_iter().chain([RECORDER]).for_each(|node| cluster.world().kill(node));
+            for (server, volume) in logs.into_iter().zip(volumes) {
+                cluster.world().disk(server).roll_back(volume);
+                cluster.start(server);
+            }
+            let undone = cluster.now();
+            cluster.limit.set((undone + 2 * TIMEOUT, "the gateway does not stop for cuts that were undone"));
             while cluster.world().deaths(gateway) == 0 {
                 exchange.next(Duration::MAX).await;
             }
-            assert!(cluster.now() < trusted + TIMEOUT, "the client sleeps on");
+            assert!(cluster.now() < undone + TIMEOUT, "the client sleeps on");
         });
     }
 }

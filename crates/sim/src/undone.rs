@@ -1,4 +1,4 @@
-//! Stories of a start at which the sources' logs, on servers of their own, have been put back or are down.
+//! Stories of a start at which the sources' logs, on servers of their own, are down, or have gone back.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use cutwater_topology::{Placement, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
-    cluster::{Cluster, RECORDER},
+    cluster::Cluster,
     failures::tests::write,
     random_network::{COLUMNS, RandomNetwork, View},
     restarts::{ask, first_event_of, watch},
     scenario::fail_on_timeout,
-    transport::{code, retry},
+    transport::{Exchange, code, retry},
 };
 
 const TENANT: &str = "ada";
@@ -44,41 +44,38 @@ async fn resume_at_latest(cluster: &Cluster) -> Request {
     watch(TENANT, WatchStart::After(latest.cursor.parse().unwrap()))
 }
 
-/// Undoes a write, and starts all but the source's servers again. Returns a request that resumes after that write.
-async fn undo(cluster: &Cluster, servers: [NodeId; 3]) -> Request {
-    let copies = servers.map(|server| cluster.world().disk(server).image());
-    let checkpoint = cluster.history().checkpoint();
-    write(cluster, Sign::Insert, &[["an", "undone", "row"]]).await;
-    cluster.sleep(SETTLING).await;
-    let resume = resume_at_latest(cluster).await;
+/// Nothing is undone until the operator recovers, so a cursor is served while the servers that lack its write are down.
+#[test]
+fn a_cursor_outlasts_volumes_that_have_gone_back() {
+    tell(0, async |cluster, servers| {
+        let old = servers.map(|server| cluster.world().disk(server).snapshot());
+        write(cluster, Sign::Insert, &[["a", "later", "row"]]).await;
+        cluster.sleep(SETTLING).await;
+        let resume = resume_at_latest(cluster).await;
+        let rng = &mut Rng::with_seed(0);
 
-    let nodes = [cluster.nodes(), vec![RECORDER]].concat();
-    nodes.iter().for_each(|&node| cluster.world().kill(node));
-    servers.into_iter().zip(copies).for_each(|(server, copy)| cluster.world().disk(server).restore(copy));
-    cluster.history().end_epoch(checkpoint, false);
-    nodes.iter().filter(|node| !servers.contains(node)).for_each(|&node| cluster.start(node));
-    resume
+        servers.into_iter().for_each(|server| cluster.world().kill(server));
+        let latest = servers.map(|server| cluster.world().disk(server).snapshot());
+        assert!(matches!(retry(cluster, rng, resume.clone()).await.0, Reply::Opened(_)));
+        for (volumes, is_served) in [(old, false), (latest, true)] {
+            for (server, volume) in servers.into_iter().zip(volumes) {
+                cluster.world().kill(server);
+                cluster.world().disk(server).roll_back(volume);
+                cluster.start(server);
+            }
+            cluster.sleep(4 * SETTLING).await;
+            let reply = Exchange::at(cluster, cluster.gateways()[0], resume.clone()).next(Duration::MAX).await.unwrap();
+            assert_eq!(code(&reply), (!is_served).then_some(ErrorCode::Unavailable), "{reply:?}");
+        }
+    });
 }
 
 #[test]
-fn nothing_is_served_of_a_history_that_a_restore_of_the_sources_has_undone() {
-    for seed in 0..4 {
-        tell(seed, async |cluster, servers| {
-            let resume = undo(cluster, servers).await;
-            cluster.sleep(SETTLING * seed as u32 / 2).await;
-            servers.into_iter().for_each(|server| cluster.start(server));
-            let (reply, _) = retry(cluster, &mut Rng::with_seed(seed), resume).await;
-            assert_eq!(code(&reply), Some(ErrorCode::CursorGone), "{reply:?}");
-        });
-    }
-}
-
-#[test]
-fn a_start_does_not_wait_for_ever_for_a_source_that_is_down() {
+fn a_start_does_not_wait_for_a_source_that_has_one_server_down() {
     tell(0, async |cluster, servers| {
         let resume = resume_at_latest(cluster).await;
-        servers.into_iter().for_each(|server| cluster.world().kill(server));
-        cluster.replicas(Publisher::Cuts).into_iter().for_each(|server| cluster.world().restart(server));
+        cluster.nodes().into_iter().for_each(|node| cluster.world().restart(node));
+        cluster.world().kill(servers[0]);
         let began = cluster.now();
         let (reply, _) = retry(cluster, &mut Rng::with_seed(0), resume).await;
         assert!(matches!(reply, Reply::Opened(_)), "{reply:?}");

@@ -105,12 +105,6 @@ impl Outlet {
         &mut offer.stream
     }
 
-    /// Whether [`Outlet::follow`] would discard the stream.
-    pub fn is_undone(&self, publisher: Publisher, epoch: Epoch, lineage: &Lineage) -> bool {
-        let content = self.stream(publisher).content().filter(|content| content.extent.epoch == epoch);
-        content.is_some_and(|content| content.lineage.conflicts_with(Some(content.extent.upper), lineage))
-    }
-
     /// Tells a stream of new branches, before it gets any cut of theirs. If they show that it holds cuts of an undone
     /// history, it discards all that it holds, and this returns false.
     pub fn follow(&mut self, publisher: Publisher, epoch: Epoch, lineage: &Lineage) -> Result<bool, Fatal> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, io::Write};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use cutwater_api::{
     RolloutState, Subject,
     status::{Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, Status as Cluster},
@@ -37,6 +37,7 @@ impl Status {
             return print_json(&document);
         }
         let Cluster {
+            waiting,
             hosts,
             shards,
             wanted_shards,
@@ -53,6 +54,10 @@ impl Status {
             views,
             ..
         } = serde_json::from_value(document)?;
+        if !waiting.is_empty() {
+            waiting.iter().try_for_each(|why| writeln!(io::stdout(), "{why}"))?;
+            bail!("the cluster waits for its operator");
+        }
         let all = self.all || nodes.len() <= MAX_NODES_LISTED;
         let listed = nodes.iter().filter(|node| all || node.role != "program" || node.health != Health::Healthy);
         print_table(["NAME\tROLE\tHOST\tHEALTH\tCUT\tLAG".to_owned()].into_iter().chain(listed.map(describe_node)))?;

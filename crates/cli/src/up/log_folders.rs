@@ -30,12 +30,10 @@ struct LogFolder {
 impl<'a> LogFolders<'a> {
     pub fn find(data: &'a DataDir) -> Result<Self> {
         let mut folders = Vec::new();
-        for name in data.node_names()? {
+        for name in data.log_server_names()? {
             let entries = fs::read_dir(data.node_dir(&name)).into_iter().flatten().flatten();
             let files = Vec::from_iter(entries.map(|entry| entry.file_name().to_string_lossy().into_owned()));
-            // A copy that the operator has set aside under another name is none of the cluster's business.
-            let is_a_servers = name.strip_prefix("log-").is_some_and(|number| number.parse::<usize>().is_ok());
-            if is_a_servers && files.iter().any(|file| file.ends_with(".ahead")) {
+            if files.iter().any(|file| file.ends_with(".ahead")) {
                 folders.push(LogFolder { label: Label::read(data, &name), name, files });
             }
         }

@@ -40,6 +40,7 @@ fn restored_logs_refuse_an_undone_cursor_and_the_programs_forget_what_they_deriv
         copy(&cluster, &format!("{log}.copy"), log);
     }
 
+    printed(&mut cluster.command(&["reseal", "--data", "data"]));
     cluster.up(&[]);
     let mut next = 4;
     loop {

@@ -15,6 +15,7 @@ mod holds;
 mod profiles;
 mod request;
 mod shedding;
+mod stoppage;
 mod wait_queue;
 mod watch;
 mod watches;
@@ -37,6 +38,7 @@ use self::{
     examinations::Examinations,
     profiles::Profiles,
     shedding::LoadShedder,
+    stoppage::Stoppage,
     watches::Watches,
 };
 pub use self::{
@@ -62,6 +64,7 @@ pub struct Gateway {
     profiles: Profiles,
     reporter: Reporter,
     shedder: LoadShedder,
+    stoppage: Stoppage,
     /// Whether every log and evaluator has been found. An election later on is no reason to send clients away.
     has_discovered_all: bool,
     /// Since when some log's leader, or all copies of some evaluator, have been out of its reach.
@@ -96,6 +99,7 @@ impl Gateway {
             profiles: Profiles::default(),
             reporter: Reporter::new(&catalog),
             shedder: LoadShedder::new(&layout, me),
+            stoppage: Stoppage::default(),
             has_discovered_all: false,
             out_of_reach_since: None,
             receives_cuts: false,
@@ -164,7 +168,7 @@ impl Gateway {
                 let timeout = calls::timeout(&batch);
                 shared.logs.submit(io, call, log::Request::Write { source, batch }, timeout);
             }
-            Request::Write { .. } => return Err(no_cuts()),
+            Request::Write { .. } => return Err(self.stoppage.refusal()),
             Request::Read { source, from, limit, bytes } => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Read { source, from, limit, bytes });
             }
@@ -179,7 +183,12 @@ impl Gateway {
                 }
             }
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
-            _ if !self.receives_cuts => return Err(no_cuts()),
+            Request::Waiting => {
+                shared
+                    .replies
+                    .push((request_id, Reply::Waiting(self.stoppage.reasons().into_iter().cloned().collect())));
+            }
+            _ if !self.receives_cuts => return Err(self.stoppage.refusal()),
             Request::Ready if self.shedder.since.is_some() => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is slower than the others"));
             }
@@ -259,9 +268,9 @@ impl Gateway {
         let received = std::mem::replace(&mut self.receives_cuts, io.now() < until);
         if received && !self.receives_cuts {
             tracing::warn!("no cut has come for a while; closing all streams");
-            self.watches.end_all(io, &mut self.shared, &no_cuts());
+            self.watches.end_all(io, &mut self.shared, &self.stoppage.refusal());
             for (_, request_id) in std::mem::take(&mut self.shared.checked_acks).into_keys() {
-                self.shared.replies.push((request_id, Reply::Refused(no_cuts())));
+                self.shared.replies.push((request_id, Reply::Refused(self.stoppage.refusal())));
             }
         } else if self.receives_cuts && !received {
             tracing::info!("hearing cuts");
@@ -350,6 +359,7 @@ impl Role for Gateway {
             Service::Profile => self.profiles.handle(io, &mut self.shared, link, event)?,
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
+            Service::Waiting => self.stoppage.handle(link, event)?,
             Service::Replication | Service::Group | Service::Catalog | Service::Doubts => io.close(link),
         }
         Ok(())
@@ -359,6 +369,7 @@ impl Role for Gateway {
         let next = self.shared.cuts.follower.poll(io).min(self.check_cut_timeout(io));
         let next = next.min(self.report(io));
         let next = next.min(self.shed(io));
+        let next = next.min(self.stoppage.poll(io, &self.shared.catalog.layout, self.receives_cuts));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
             let next = next.min(self.examinations.poll(io, &mut self.shared));
@@ -404,8 +415,4 @@ impl Shared {
         let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: held.unwrap_or(cut) });
         Report { progress, waiting_for: Some(Publisher::Cuts), floor_hold, ..Report::default() }
     }
-}
-
-fn no_cuts() -> Refusal {
-    Refusal::new(ErrorCode::Unavailable, "this gateway hears no cuts; try another, or again later")
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_protocol::{
-    Mark, Position,
+    Mark, Position, Waiting,
     catalog::CatalogChange,
     log::{
         Hold, LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
@@ -110,6 +110,8 @@ pub enum Request {
     Profile(NodeId),
     /// Asks for the state of the cluster: [`Reply::Status`].
     Status,
+    /// Asks what the log servers wait for, if no cuts come: [`Reply::Waiting`].
+    Waiting,
     /// Lists all tenants' queries: [`Reply::Scanned`].
     Scan {
         /// The first that is wanted.
@@ -231,6 +233,8 @@ pub enum Reply {
     Profile(Profile),
     /// The state of the cluster.
     Status(Box<Status>),
+    /// What the log servers wait for. What is for the operator comes first.
+    Waiting(Vec<Waiting>),
     /// How far a log's state has come.
     Exported(Exported),
     /// The watch can be served. Its queries depend on these sources, which are in order.

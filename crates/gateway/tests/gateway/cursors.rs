@@ -4,7 +4,6 @@ use std::{ops::Range, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_gateway::{Cursor, Reply, Request, RequestId, Watch, WatchStart};
-use cutwater_log::trust_disk;
 use cutwater_protocol::{
     Cut,
     watch::{PIECE_BYTES, PieceKind},
@@ -129,19 +128,6 @@ fn an_acknowledgement_that_was_in_no_cut_when_its_watch_came_is_good() {
     cluster.world.resume(late);
     assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
     assert_eq!(cluster.event(request_id).map(|(_, rows)| rows), Ok(3));
-}
-
-#[test]
-fn an_acknowledged_cursor_of_an_earlier_epoch_is_gone_however_long_ago_that_was() {
-    let (mut cluster, cursor) = start("ann");
-    assert_eq!(cluster.call(acknowledge("ann", cursor)), Reply::Done);
-    let [trusted, others @ ..] = &cluster.layout.copies(Publisher::Cuts)[..] else { panic!("no log server") };
-    others.iter().chain([trusted]).for_each(|&server| cluster.world.kill(server));
-    trust_disk(cluster.world.disk(*trusted)).unwrap();
-    others.iter().chain([trusted]).for_each(|&server| cluster.world.start(server));
-    cluster.world.run_for(8 * RETENTION);
-    cluster.await_readiness(true);
-    assert!(is_gone(cluster.call(watch("ann", WatchStart::Acked))));
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use cutwater_api::ErrorCode;
 use cutwater_gateway::{Cursor, Examine, Reply, Request, RequestId, WatchStart};
-use cutwater_log::trust_disk;
 use cutwater_protocol::{
     Position,
     examine::{Question, Why},
@@ -185,35 +184,12 @@ fn a_query_that_is_made_or_deleted_at_one_gateway_is_honoured_at_once_by_another
 }
 
 #[test]
-fn a_cursor_of_an_ended_epoch_is_gone_though_the_new_one_has_a_cut_of_that_number() {
-    let mut cluster = Cluster::start();
-    cluster.register("ann", ITEMS);
-    let logs = cluster.layout.copies(Publisher::Cuts);
-    let backups: Vec<_> = logs.iter().map(|&log| cluster.world.disk(log).image()).collect();
-    cluster.world.run_for(RETENTION);
-    let (_, cursor) = follow_and_acknowledge(&mut cluster);
-
-    for (&log, backup) in logs.iter().zip(backups) {
-        cluster.world.kill(log);
-        cluster.world.disk(log).restore(backup);
-    }
-    trust_disk(cluster.world.disk(logs[0])).unwrap();
-    logs.iter().for_each(|&log| cluster.world.start(log));
-    cluster.world.run_until(|world| world.deaths(cluster.gateway) > 0 && world.is_running(cluster.gateway));
-    cluster.await_readiness(true);
-    cluster.world.run_for(RETENTION);
-    for request in [watch("ann", WatchStart::After(cursor)), acknowledge(cursor)] {
-        assert_eq!(code(cluster.call(request)), ErrorCode::CursorGone);
-    }
-}
-
-#[test]
 fn a_restore_voids_the_cursors_that_it_undoes_and_no_others() {
     let mut cluster = Cluster::start();
     cluster.register("ann", ITEMS);
     let (_, before) = follow_and_acknowledge(&mut cluster);
     let logs = cluster.layout.copies(Publisher::Cuts);
-    let backups: Vec<_> = logs.iter().map(|&log| cluster.world.disk(log).image()).collect();
+    let backups: Vec<_> = logs.iter().map(|&log| cluster.world.disk(log).snapshot()).collect();
     cluster.insert("ann", 0..5);
     cluster.world.run_for(RETENTION);
     let (open, undone) = follow_and_acknowledge(&mut cluster);
@@ -221,7 +197,7 @@ fn a_restore_voids_the_cursors_that_it_undoes_and_no_others() {
     // Only the logs are restored. The gateway and the evaluators run on, with what they have derived.
     for (&log, backup) in logs.iter().zip(backups) {
         cluster.world.kill(log);
-        cluster.world.disk(log).restore(backup);
+        cluster.world.disk(log).roll_back(backup);
     }
     logs.iter().for_each(|&log| cluster.world.start(log));
     cluster.world.run_until(|world| world.deaths(cluster.gateway) > 0 && world.is_running(cluster.gateway));
@@ -238,67 +214,6 @@ fn a_restore_voids_the_cursors_that_it_undoes_and_no_others() {
         assert!(matches!(cluster.event(request_id), Ok((PieceKind::Diff | PieceKind::Merged, 2))));
         cluster.world.run_for(4 * RETENTION);
     }
-}
-
-#[test]
-fn a_gateway_that_hears_only_of_an_ended_epoch_calls_no_cursor_of_the_new_one_gone() {
-    let mut cluster = Cluster::start();
-    cluster.register("ann", ITEMS);
-    let (_, old) = follow_and_acknowledge(&mut cluster);
-    let [lost, trusted, third] = cluster.layout.copies(Publisher::Cuts).try_into().unwrap();
-    cluster.world.pause(lost);
-    trust_disk(cluster.world.disk(trusted)).unwrap();
-    cluster.world.run_for(4 * RETENTION);
-    let (_, new) = follow_and_acknowledge(&mut cluster);
-
-    // The gateway starts afresh, and the first to tell it of cuts is the replica that was abandoned.
-    cluster.world.kill(cluster.gateway);
-    for current in [trusted, third] {
-        cluster.world.block(current, lost);
-        cluster.world.block(current, cluster.gateway);
-    }
-    cluster.world.resume(lost);
-    cluster.world.start(cluster.gateway);
-    cluster.await_cuts();
-    for request_id in [watch("ann", WatchStart::After(new)), acknowledge(new)].map(|request| cluster.submit(request)) {
-        assert_eq!(code(cluster.next(request_id)), ErrorCode::Unavailable);
-    }
-
-    cluster.world.heal();
-    cluster.world.run_for(4 * RETENTION);
-    assert_eq!(cluster.call(watch("ann", WatchStart::After(new))), Reply::Opened(vec![NORTH]));
-    assert_eq!(code(cluster.call(watch("ann", WatchStart::After(old)))), ErrorCode::CursorGone);
-}
-
-#[test]
-fn a_gateway_in_an_ended_epoch_serves_nothing_of_it_though_the_registry_answers() {
-    let mut cluster = Cluster::start();
-    cluster.register("ann", ITEMS);
-    let (_, old) = follow_and_acknowledge(&mut cluster);
-    let [lost, trusted, third] = cluster.layout.copies(Publisher::Cuts).try_into().unwrap();
-    let [stale, fresh] = cluster.evaluators().try_into().unwrap();
-    cluster.world.isolate(&[lost, stale]);
-    trust_disk(cluster.world.disk(trusted)).unwrap();
-    cluster.world.restart(trusted);
-    cluster.world.run_for(4 * RETENTION);
-    follow_and_acknowledge(&mut cluster);
-
-    // All that the new gateway hears of cuts comes from the replica and the evaluator that were left behind.
-    [cluster.gateway, fresh].into_iter().for_each(|node| cluster.world.kill(node));
-    cluster.world.heal();
-    for (current, behind) in [trusted, third].into_iter().flat_map(|current| [(current, lost), (current, stale)]) {
-        cluster.world.block(current, behind);
-    }
-    cluster.world.start(cluster.gateway);
-    cluster.hear_cuts_only_from(lost);
-    cluster.await_cuts();
-    let begins = [WatchStart::After(old), WatchStart::Acked, snapshot(), WatchStart::Answer { at_least: Vec::new() }];
-    let requests = begins.into_iter().map(|begin| watch("ann", begin)).chain([acknowledge(old)]);
-    let request_ids: Vec<_> = requests.map(|request| cluster.submit(request)).collect();
-    let replies: Vec<_> = request_ids.into_iter().map(|request_id| cluster.next(request_id)).collect();
-    let is_put_off = |reply: &Reply| matches!(reply, Reply::Refused(refusal) if refusal.detail.contains("a new epoch"));
-    assert!(replies.iter().all(is_put_off), "{replies:?}");
-    assert!(replies.into_iter().all(|reply| code(reply) == ErrorCode::Unavailable));
 }
 
 #[test]

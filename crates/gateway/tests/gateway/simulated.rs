@@ -30,8 +30,6 @@ const ROWS: u64 = 500_000;
 struct BufferedGateway {
     gateway: Gateway,
     replies: BTreeMap<RequestId, VecDeque<Reply>>,
-    /// If given, what any other node says of cuts is lost.
-    cuts_from: Option<NodeId>,
     /// If given, all news of cuts waits here.
     held: Option<VecDeque<(Link, Event)>>,
 }
@@ -42,8 +40,7 @@ impl Role for BufferedGateway {
             held.push_back((link, event));
             return Ok(());
         }
-        let is_lost = link.service == Service::Stream && self.cuts_from.is_some_and(|node| node != link.peer);
-        if is_lost { Ok(()) } else { self.gateway.handle(io, link, event) }
+        self.gateway.handle(io, link, event)
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
@@ -95,8 +92,7 @@ impl Cluster {
                     });
                 }
                 _ => {
-                    let keep =
-                        |gateway| BufferedGateway { gateway, replies: BTreeMap::new(), cuts_from: None, held: None };
+                    let keep = |gateway| BufferedGateway { gateway, replies: BTreeMap::new(), held: None };
                     gateway = world.add(name, move |io| {
                         Gateway::new(io, Catalog::first(network.clone(), layout.clone()), me, &Secrets::only(SECRET))
                             .map(keep)
@@ -111,13 +107,6 @@ impl Cluster {
 
     pub fn await_readiness(&mut self, ready: bool) {
         self.world.run_until(|world| world.role::<BufferedGateway>(self.gateway).gateway.is_ready() == ready);
-    }
-
-    /// Waits until the gateway hears cuts, whether or not it has found the logs' leaders.
-    pub fn await_cuts(&mut self) {
-        while !self.hears_cuts() {
-            self.world.run_for(Duration::from_millis(100));
-        }
     }
 
     fn hears_cuts(&mut self) -> bool {
@@ -148,11 +137,6 @@ impl Cluster {
                 .into_iter()
                 .for_each(|(link, event)| buffered.handle(io, link, event).unwrap());
         });
-    }
-
-    /// Until it starts again, the gateway hears the other log servers on everything but cuts.
-    pub fn hear_cuts_only_from(&mut self, server: NodeId) {
-        self.world.with(self.gateway, |buffered: &mut BufferedGateway, _| buffered.cuts_from = Some(server));
     }
 
     pub fn redirect_policy(&self) -> &RedirectPolicy {

@@ -12,15 +12,7 @@
 //! 5. A server knows all the moves in its layout.
 //! 6. Of a log's replicas, one moves at a time. That is for whoever changes the layout to ensure.
 //!
-//! Rule 6 does not hold across a put-back of all folders to before two moves. The two newcomers of the history that was undone may
-//! come up again, and dial the third replica. If it believed them, it would make a majority with them, and its mates another. But
-//! a real newcomer's mates take no tenure without it, and hand on its move with theirs. So a server does not answer a hello that
-//! has news of several moves, if it knows a later tenure of one of the sender's mates than the sender does. That is as safe as any
-//! partition, and ends when the server learns of the moves from its catalog. A move to another place than the known one, under the
-//! same incarnation, is news too. A blank server knows no tenures, so it goes by those in every hello, and waits a while for them.
-//!
-//! Nor does it answer one if its folder was [refilled](super::identity) after such a move. It was so from a predecessor, and the
-//! newcomers, which have only restarted, would give up their history for that one's. They wait until its folder is empty.
+//! Rule 6 holds only within one history. So the moves of a peer that is of [another](cutwater_protocol::History) are not believed.
 
 use std::io;
 
@@ -46,13 +38,6 @@ impl Fence {
 
     pub(super) fn moved(&self) -> &AddressBook {
         &self.moved
-    }
-
-    /// Those of some moves that are later than the known ones, or that another history has made in their stead.
-    pub(super) fn unknown<'a>(&'a self, moves: &'a AddressBook) -> impl Iterator<Item = (NodeId, &'a Address)> {
-        moves.iter().filter(|&(node, to)| {
-            self.moved.get(node).is_none_or(|known| to.incarnation >= known.incarnation && to != known)
-        })
     }
 
     /// Takes some addresses, and returns the servers of which they are news. It waits for the disk, which a move is rare

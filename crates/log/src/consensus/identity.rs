@@ -8,22 +8,14 @@
 //! | a folder | joins a cluster |
 //! |---|---|
 //! | of one of its founders | on hearing of it from anyone |
-//! | without entries | that most of the cut log's servers have, or the only one that they have, unless that one has restarted alone on another host |
+//! | without entries | that most of the cut log's servers have, or, once it is [sealed](super::seal) as a newcomer, the only one that they have |
 //! | with entries that nobody vouches for | that its mates and most of the cut log's servers have, and sets those entries aside |
 //! | of another cluster | never |
 //!
 //! Servers share a link only if they are [of one cluster](Identity::is_with), and one serves no stream until most of the cut
 //! log's servers are. Nothing here deletes data. Both ids are the names of empty files, which no damaged sector can change.
-//!
-//! If two folders of the cut log are empty, the third may be one that its server has moved away from, and none of the three can
-//! tell. So it refills them only if it has run on, or on the operator's word. It may still have been cut off, or the operator
-//! wrong. So the two record [when that was](refilled_at), and their hosts stop if they hear of an earlier move.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeSet, io};
 
 use cutwater_protocol::ClusterId;
 use cutwater_runtime::{Disk, Fatal, Io};
@@ -36,8 +28,6 @@ const FOLDER: &str = "folder-";
 const CLUSTER: &str = "cluster-";
 /// In place of `CLUSTER`, while the other files have yet to be set aside.
 const JOINING: &str = "joining-";
-/// The same, but milliseconds since 1970 follow.
-const REFILLED: &str = "refilled-";
 const FOUNDERS: &str = "founders";
 /// The file that says which host has the folder. It has just been written when the server starts.
 const LABEL: &str = "label";
@@ -64,10 +54,8 @@ pub(super) struct Heard<'a> {
     /// Those that share a log with this one.
     pub(super) mates: Vec<Option<&'a Identity>>,
     pub(super) all: Vec<Option<&'a Identity>>,
-    /// Whether this is one of the cut log's servers, and has at any time heard that another was blank.
-    pub(super) has_had_blank_mate: bool,
-    /// Whether the one of them that has a cluster, if there is just one, is on another host and has had no tenure since its start.
-    pub(super) lone_is_in_doubt: bool,
+    /// Whether its own folder is sealed.
+    pub(super) is_sealed: bool,
 }
 
 impl Heard<'_> {
@@ -91,11 +79,6 @@ fn only_cluster<'a>(servers: &[Option<&'a Identity>]) -> Option<&'a Identity> {
 /// The cluster that a log server's folder belongs to, if that is known, and whether the folder has any entries.
 pub fn identify(disk: &dyn Disk) -> io::Result<(Option<ClusterId>, bool)> {
     Ok((cluster_of(disk)?, has_entries(disk)?))
-}
-
-/// When a folder joined its cluster, if two of the cut log's three were empty then, and this was one of them.
-pub fn refilled_at(disk: &dyn Disk) -> io::Result<Option<SystemTime>> {
-    Ok(find_id(disk, REFILLED)?.map(|millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis)))
 }
 
 /// The cluster that a folder belongs to, for which no file is read.
@@ -123,6 +106,11 @@ impl Identity {
         Identity { is_blank: self.cluster.is_none() && !has_entries, ..self }
     }
 
+    /// Whether its cluster was founded with this very folder.
+    pub(super) fn is_founder(&self) -> bool {
+        self.founders.contains(&self.folder)
+    }
+
     /// Whether two folders are of one cluster, or both of one that has yet to be founded.
     pub(super) fn is_with(&self, other: &Identity) -> bool {
         match (self.cluster, other.cluster) {
@@ -144,22 +132,16 @@ impl Identity {
         self.join(disk, ClusterId(founders.iter().fold(0, |id, folder| id ^ folder.0)), founders)
     }
 
-    /// Joins a cluster if it may, and stops a server whose entries are not known to be of the one that the others have. A disk that
-    /// the operator trusts needs only one server's word.
-    pub(super) fn settle(&mut self, io: &mut dyn Io, heard: &Heard, is_trusted: bool) -> Result<(), Fatal> {
+    /// Joins a cluster if it may, and stops a server whose entries are not known to be of the one that the others have.
+    pub(super) fn settle(&mut self, io: &mut dyn Io, heard: &Heard) -> Result<(), Fatal> {
         let (disk, others) = (&*io.disk(), &heard.cut_servers);
         let rest_are_blank = others.iter().all(|it| it.is_some_and(|it| it.is_blank || it.cluster.is_some()));
-        let only = only_cluster(others).filter(|_| rest_are_blank && !heard.lone_is_in_doubt || is_trusted);
-        let chosen = heard.majority().or(only).or(only_cluster(&heard.all).filter(|_| is_trusted));
+        let only = only_cluster(others).filter(|_| rest_are_blank && heard.is_sealed);
+        let chosen = heard.majority().or(only);
         let fellow = heard.all.iter().flatten().copied().find(|other| other.founders.contains(&self.folder));
         if self.cluster.is_none()
-            && let Some(Identity { cluster: Some(cluster), founders, .. }) =
-                fellow.or(chosen.filter(|_| self.is_blank || is_trusted))
+            && let Some(Identity { cluster: Some(cluster), founders, .. }) = fellow.or(chosen.filter(|_| self.is_blank))
         {
-            if fellow.is_none() && heard.has_had_blank_mate && refilled_at(disk)?.is_none() {
-                let now = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-                put_id(disk, REFILLED, now.as_millis() as u64)?;
-            }
             self.join(disk, *cluster, founders.clone())?;
         }
         let Some(theirs) = heard.majority().and_then(|it| it.cluster) else { return Ok(()) };

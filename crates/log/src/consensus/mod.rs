@@ -10,13 +10,15 @@
 //!   Before that, the other two take over all that it has helped to commit: see `group/handover.rs`.
 //!   A machine that is replaced under its name is shut out by a later [`tenure`].
 //! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start.
-//!   One with the disk of another cluster is kept out by its [`identity`].
+//!   One with the disk of another cluster is kept out by its [`identity`], and one of another history by its [`branches`].
+//!   If more than one disk has gone back, their [`seal`]s or the [`roll_call`] show it, and the servers wait.
 //! - Election timeouts are staggered in a fixed order, and not random.
 //! - A snapshot is pulled by the follower, and not pushed by the leader: see [`transfer`].
 //!
 //! The library's source is unmodified, but it is not used as its authors intend: [`group`] lists how. All groups of a
 //! server share one link to each of its [`Peers`].
 
+mod branches;
 mod fence;
 mod group;
 mod identity;
@@ -25,15 +27,19 @@ mod peers;
 mod preference;
 mod raft_store;
 mod recovery;
+mod roll_call;
+mod seal;
 mod slow_peers;
 mod tenure;
 mod transfer;
 
+pub use branches::read_history;
 pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
+pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
-pub use identity::{identify, refilled_at};
 pub(crate) use members::Members;
-pub(crate) use peers::{Envelope, Folder, Gossip, LogHead, PeerEvent, PeerMessage, Peers};
-pub(crate) use recovery::{first_term, generation};
+pub(crate) use peers::{Envelope, Gossip, PeerEvent, PeerMessage, Peers};
+pub(crate) use roll_call::{Holdings, Lack, Loss, Obstacle, Testimony};
+pub use seal::{Seal, reseal};
 pub(crate) use slow_peers::SlowPeers;
 pub(crate) use tenure::check_not_retired;

@@ -13,10 +13,10 @@
 
 mod admission;
 
-use std::{collections::BTreeMap, io, time::SystemTime};
+use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use cutwater_protocol::{ClusterId, EntryId, Epoch};
+use cutwater_protocol::EntryId;
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -24,11 +24,14 @@ use cutwater_runtime::{
 use cutwater_topology::{Layout, NodeKind, Publisher};
 use serde::{Deserialize, Serialize};
 
-use self::admission::{Greeted, Split, Standing};
+use self::admission::{Greeted, Phase, Standing};
 use super::{
+    branches::OwnHistory,
     fence::Fence,
     identity::Identity,
-    tenure::{self, Tenure, Tenures},
+    roll_call::{Holdings, Loss, Testimony},
+    seal::Sealer,
+    tenure::{self, Tenures},
 };
 use crate::{
     admission::{Neighbours, Usage},
@@ -57,32 +60,13 @@ pub(crate) enum Envelope {
     /// The log servers that the sender knows to have moved. It comes first on a link, and again whenever it changes.
     Moved(AddressBook),
     /// In a frame of its own.
-    Standing(Standing),
-    /// Ahead of the answer to a `RecoveryRequest`: the sender's replica of this log is [verified](crate::restore_check).
-    Verified(Publisher),
-    /// To the cut log's servers at each tick: the sender leads a source in this generation, and a producer has
-    /// held it at this head since an earlier one.
-    Held {
-        log: Publisher,
-        head: Head,
-        generation: u64,
-    },
-    /// From the cut log's leader at each tick: this epoch has a source in a later generation than its head shows.
-    Generation {
-        log: Publisher,
-        epoch: Epoch,
-        generation: u64,
-    },
+    Standing(Box<Standing>),
     /// At each check of the sender's disk: what its logs may yet write there.
     Usage(Usage),
     /// The answer to that, from one of the cut log's servers.
     Neighbours(Neighbours),
     /// To mates: the tenures that the sender's disk has.
     Saved(Tenures),
-    /// To the cut log's servers at each tick: the logs that the sender leads, and whether each is known to have all that the cuts name.
-    Continuity(Vec<(Publisher, bool)>),
-    /// To the cut log's servers at each tick: the sender has known cuts that this epoch no longer has.
-    CutsUndone(Epoch),
 }
 
 /// From one replica of a log to another.
@@ -120,21 +104,12 @@ pub(crate) enum PeerMessage {
 /// they need to know whether it leads the cut log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Gossip {
-    pub(crate) heads: Vec<LogHead>,
+    pub(crate) heads: Vec<(Publisher, Head)>,
     pub(crate) leads_cuts: bool,
     /// The space that is available on its disk.
     pub(crate) available_bytes: u64,
     /// The servers that it finds [slow](super::SlowPeers).
     pub(crate) suspects: Vec<NodeId>,
-}
-
-/// How far one of a server's logs has come.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LogHead {
-    pub(crate) log: Publisher,
-    pub(crate) head: Head,
-    /// Whether the server knows, as the log's leader, that no replica is further.
-    pub(crate) is_established: bool,
 }
 
 /// What an event on a link means.
@@ -149,24 +124,20 @@ pub(crate) struct Peers {
     own_address: Address,
     fence: Fence,
     identity: Identity,
-    /// That of this process, once its mates have let it take one.
-    tenure: Option<Tenure>,
+    /// Those of every log.
+    servers: BTreeMap<Publisher, Vec<NodeId>>,
+    phase: Phase,
+    sealer: Sealer,
+    own: OwnHistory,
+    holdings: Holdings,
+    testimony: Testimony,
+    /// The loss in its standing.
+    told_loss: Option<Loss>,
     /// Those of its mates.
     tenures: Tenures,
     tenures_file: Writer<Tenures>,
-    /// When each seat was last taken, by all that this process heard while it was blank.
-    overheard: BTreeMap<(ClusterId, NodeId), SystemTime>,
-    started: Instant,
-    /// Whether it is for this server to found the cluster.
-    is_founder: bool,
     may_found: bool,
-    /// Whether the operator has said to trust this disk.
-    is_trusted: bool,
-    /// Whether the disk had any at the start.
-    has_entries: bool,
     is_confirmed: bool,
-    /// Whether this server and another of the cut log's three may have been blank together.
-    has_had_blank_mate: bool,
     /// Since the last warnings.
     ticks: u32,
     /// The servers that have a new link since [`Peers::take_admitted`] was last called.
@@ -187,8 +158,8 @@ struct Peer {
     admitted: Option<Greeted>,
     /// The newest link that may yet be.
     pending: Option<Greeted>,
-    /// Where a hello of another history has come from, since the last warnings.
-    split: Option<(Address, Split)>,
+    /// Where a hello of another history has lately come from, and when.
+    forked: Option<(Address, Instant)>,
     /// When anything last came on the admitted link.
     heard: Instant,
     /// The tenures that it has said on that link to be on its disk.
@@ -196,16 +167,15 @@ struct Peer {
     frames: Vec<Vec<u8>>,
 }
 
-/// What a server has found in its folder.
-pub(crate) struct Folder {
-    pub(crate) identity: Identity,
-    pub(crate) has_entries: bool,
-    pub(crate) is_trusted: bool,
-    pub(crate) may_found: bool,
-}
-
 impl Peers {
-    pub(crate) fn new(io: &mut dyn Io, layout: &Layout, me: NodeId, folder: Folder) -> io::Result<Self> {
+    pub(crate) fn new(
+        io: &mut dyn Io,
+        layout: &Layout,
+        me: NodeId,
+        identity: Identity,
+        has_entries: bool,
+        may_found: bool,
+    ) -> io::Result<Self> {
         let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
         let own = logs(me).expect("a log server");
         let peer = |id| {
@@ -218,14 +188,13 @@ impl Peers {
                 dialer,
                 admitted: None,
                 pending: None,
-                split: None,
+                forked: None,
                 heard: Instant::START,
                 saved: Tenures::default(),
                 frames: Vec::new(),
             };
             (id != me && (is_mate || holds_cuts || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
-        let Folder { identity, has_entries, is_trusted, may_found } = folder;
         let tenures = Tenures::recover(&*io.disk());
         let mut peers = Peers {
             peers: layout.nodes.keys().copied().filter_map(peer).collect(),
@@ -233,17 +202,17 @@ impl Peers {
             own_address: layout.node(me).address(),
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
-            tenure: None,
+            servers: BTreeMap::new(),
+            phase: Phase::Starting { obstacle: None, since: io.now() },
+            sealer: Sealer::recover(io, has_entries)?,
+            own: OwnHistory::recover(&*io.disk(), me),
+            holdings: Holdings::default(),
+            testimony: Testimony::default(),
+            told_loss: None,
             tenures_file: Writer::new(tenure::FILE, tenures.clone()),
             tenures,
-            overheard: BTreeMap::new(),
-            started: io.now(),
-            is_founder: layout.copies(Publisher::Cuts).into_iter().min() == Some(me),
             may_found,
-            is_trusted,
-            has_entries,
             is_confirmed: false,
-            has_had_blank_mate: false,
             ticks: 0,
             newly_admitted: Vec::new(),
             newly_shut_out: Vec::new(),
@@ -253,8 +222,13 @@ impl Peers {
         Ok(peers)
     }
 
-    /// Takes note of the log servers that have moved in a layout.
+    /// Takes note of which log servers have which logs in a layout, and which have moved.
     pub(crate) fn follow(&mut self, io: &mut dyn Io, layout: &Layout) -> io::Result<()> {
+        self.servers.clear();
+        for (id, node) in layout.iter() {
+            let NodeKind::Log { logs } = &node.kind else { continue };
+            logs.iter().for_each(|&log| self.servers.entry(log).or_default().push(id));
+        }
         let is_log_server = |&(node, _): &(NodeId, &Address)| matches!(layout.node(node).kind, NodeKind::Log { .. });
         let addresses = layout.addresses();
         self.learn(io, &addresses.iter().filter(is_log_server).map(|(node, address)| (node, address.clone())).collect())
@@ -315,30 +289,13 @@ impl Peers {
             let Some(Envelope::Standing(standing)) = envelopes.pop_if(|it| matches!(it, Envelope::Standing(_))) else {
                 return Ok(PeerEvent::Received(if is_admitted { envelopes } else { Vec::new() }));
             };
-            greeted.on_standing(standing.clone());
-            self.overhear(io, link.peer, &standing)?;
+            greeted.on_standing(*standing);
         } else {
             let (address, standing): (Address, Standing) = decode(&frame)?;
             if address.incarnation < self.fence.moved().incarnation(link.peer) {
                 return Ok(peer.close(io, link));
             }
-            self.overhear(io, link.peer, &standing)?;
-            let greeted = Greeted { link, address, standing, told: None, turned_away: 0 };
-            let (split, is_outranked) = (self.split_from(io, &greeted)?, self.is_outranked(&greeted));
-            let peer = self.peers.get_mut(&link.peer).expect("a peer");
-            if let Some(split) = split {
-                peer.split = Some((greeted.address, split));
-                return Ok(peer.close(io, link));
-            }
-            if is_outranked {
-                return Ok(peer.close(io, link));
-            }
-            if let Some(older) = peer.pending.replace(greeted) {
-                peer.close(io, older.link);
-            }
-            if !link.dialed {
-                self.answer_hello(io, link);
-            }
+            self.on_hello(io, Greeted::new(link, address, standing));
         }
         self.review(io)?;
         Ok(PeerEvent::Received(Vec::new()))
@@ -386,6 +343,12 @@ impl Peers {
 }
 
 impl Peer {
+    /// Closes the link of a hello that is of another history.
+    fn refuse(&mut self, io: &mut dyn Io, hello: &Greeted) {
+        self.forked = Some((hello.address.clone(), io.now()));
+        self.close(io, hello.link);
+    }
+
     fn link(&self) -> Option<Link> {
         self.admitted.as_ref().map(|admitted| admitted.link)
     }
@@ -441,18 +404,20 @@ mod tests {
     use cutwater_topology::Node;
 
     use super::*;
+    use crate::consensus::TICK;
 
-    /// Keeps the envelopes that it receives. It never dials, so that the test can.
+    /// Keeps the envelopes that it receives. Once it has caught up it dials no more, so that the test can.
     struct Server(Peers, Vec<Envelope>);
 
     impl Role for Server {
         fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-            if !link.dialed
+            if !(link.dialed && self.0.has_caught_up())
                 && let PeerEvent::Received(envelopes) = self.0.handle(io, link, event)?
             {
                 for envelope in envelopes {
                     match envelope {
                         Envelope::Moved(moved) => self.0.on_moved(io, &moved)?,
+                        Envelope::Saved(_) => {}
                         other => self.1.push(other),
                     }
                 }
@@ -460,13 +425,15 @@ mod tests {
             Ok(())
         }
 
-        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
-            Ok(Instant::NEVER)
+        fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+            let have_recovered = io.now() > Instant::START + Duration::from_secs(1);
+            self.0.save(io, have_recovered)?;
+            Ok(if self.0.has_caught_up() { Instant::NEVER } else { self.0.flush(io).min(io.now() + TICK) })
         }
     }
 
     fn three_servers(world: &mut World) -> [NodeId; 3] {
-        [0, 1, 2].map(|me| {
+        let servers = [0, 1, 2].map(|me| {
             let node = Node {
                 name: String::new(),
                 host: String::new(),
@@ -477,11 +444,12 @@ mod tests {
             };
             let layout = Layout { nodes: Layout::number(vec![node; 3]), ..Layout::default() };
             world.add("log", move |io| {
-                let folder =
-                    Folder { identity: Identity::recover(io)?, has_entries: true, is_trusted: false, may_found: true };
-                Ok(Server(Peers::new(io, &layout, NodeId(me), folder)?, Vec::new()))
+                let identity = Identity::recover(io)?;
+                Ok(Server(Peers::new(io, &layout, NodeId(me), identity, true, true)?, Vec::new()))
             })
-        })
+        });
+        world.run_for(Duration::from_secs(2));
+        servers
     }
 
     fn send(world: &mut World, from: NodeId, link: Link, message: &impl Serialize) {
@@ -491,10 +459,7 @@ mod tests {
 
     fn greet(world: &mut World, dialer: NodeId, listener: NodeId, hello: &Address) -> Link {
         let link = world.with(dialer, |_: &mut Server, io| io.connect(listener, Service::Replication));
-        let standing = world.with(dialer, |server: &mut Server, io| {
-            server.0.tenure = server.0.tenure.or_else(|| Tenure::after(io, None));
-            server.0.standing()
-        });
+        let standing = world.role::<Server>(dialer).0.standing(listener);
         send(world, dialer, link, &(hello, standing));
         link
     }
@@ -506,8 +471,7 @@ mod tests {
     #[test]
     fn nothing_is_received_on_an_earlier_link_once_a_later_one_has_said_hello() {
         let world = &mut World::new(1);
-        let [dialer, third, listener] = three_servers(world);
-        greet(world, third, listener, &Address::default());
+        let [dialer, _, listener] = three_servers(world);
         let [earlier, later] = [(); 2].map(|()| greet(world, dialer, listener, &Address::default()));
         send(world, dialer, earlier, &Envelope::Log(Publisher::Cuts, PeerMessage::RecoveryRequest));
         send(world, dialer, later, &Envelope::Log(Publisher::Registry, PeerMessage::RecoveryRequest));

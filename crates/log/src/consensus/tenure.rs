@@ -19,10 +19,7 @@
 //! That alone is safe, but two machines would take the seat from each other for ever. So a process takes no tenure while a mate
 //! still hears the one that has it. If that lasts, its folder is marked as replaced, and no server starts on it again.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, time::SystemTime};
 
 use cutwater_runtime::{Disk, Fatal, Incarnation, Io, NodeId};
 use serde::{Deserialize, Serialize};
@@ -36,18 +33,13 @@ pub(super) const FILE: &str = "tenures";
 pub(crate) struct Tenure {
     pub(super) incarnation: Incarnation,
     /// No less than the wall clock's milliseconds. As a rule that puts a process above a predecessor which its mates have not heard
-    /// of, and so saves it a restart. It also tells the moves that a put-back has [undone](super::fence) from real ones.
+    /// of, and so saves it a restart.
     number: u64,
     /// Decides between two that were taken at once.
     nonce: u64,
 }
 
 impl Tenure {
-    /// When it was taken, by a clock that never goes back along the tenures of one seat, through its moves too.
-    pub(super) fn taken_at(self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(self.number)
-    }
-
     /// A tenure for this process, unless the `latest` is that of a later incarnation.
     pub(super) fn after(io: &mut dyn Io, latest: Option<Tenure>) -> Option<Tenure> {
         let clock = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
@@ -68,6 +60,10 @@ impl Tenures {
 
     pub(super) fn of(&self, seat: NodeId) -> Option<Tenure> {
         self.0.get(&seat).copied()
+    }
+
+    pub(super) fn incarnation(&self, seat: NodeId) -> Option<Incarnation> {
+        self.of(seat).map(|tenure| tenure.incarnation)
     }
 
     /// Takes a tenure, and returns whether it is news.

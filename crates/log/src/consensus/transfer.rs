@@ -25,10 +25,8 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
-    /// If the present log `is_kept`, the file is a draft, since a start would delete the log for a whole snapshot.
-    pub(super) fn start(io: &mut dyn Io, files: &LogFiles, offer: Message, is_kept: bool) -> io::Result<Self> {
-        let create = if is_kept { Snapshot::create_draft } else { Snapshot::create };
-        let snapshot = create(files, offered_index(&offer), io.random())?;
+    pub(super) fn start(io: &mut dyn Io, files: &LogFiles, offer: Message) -> io::Result<Self> {
+        let snapshot = Snapshot::create(files, offered_index(&offer), io.random())?;
         Ok(Transfer { offer, snapshot, loading: None })
     }
 

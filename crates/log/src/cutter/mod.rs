@@ -7,10 +7,6 @@
 //! The cutter runs beside all three replicas of the cut log, so that a new leader starts with all that the old one
 //! knew. Only committed entries are ever observed. One cut is proposed at a time, so a slow disk makes cuts fewer and
 //! not later.
-//!
-//! A log whose disk was trusted by force, or that has noticed a restore, shows up with a new generation of terms, and may have used positions again. No
-//! cut is then taken until every log's leader has confirmed its head since, and the next begins a new epoch. So it is when a log has known
-//! cuts that were undone.
 
 mod ages;
 mod contention;
@@ -26,7 +22,6 @@ mod ulimits;
 mod upgrade;
 
 use std::{
-    collections::BTreeMap,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -39,7 +34,7 @@ use cutwater_protocol::{
     report::{FloorHold, Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_topology::{Catalog, Node, NodeKind, Publisher, SourceId};
+use cutwater_topology::{Catalog, Node, NodeKind, Publisher};
 
 pub(crate) use self::floor::FLOOR_STEPS;
 use self::{
@@ -54,14 +49,10 @@ use self::{
 };
 use crate::{
     Settings,
-    consensus::generation,
     cut_dispatcher::CutDispatcher,
     machine::{Begins, CutEntry, Cuts, Head, StateMachine, encode_entry},
     replica::Replica,
 };
-
-/// For how long a leader's confirmation of its log's head is good for the start of an epoch.
-const CONFIRMATION_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Cutter {
     /// Seals cuts in the registry.
@@ -69,8 +60,8 @@ pub(crate) struct Cutter {
     rollout: Rollout,
     mover: Mover,
     settings: Settings,
-    /// By slot.
-    observed: Vec<Observed>,
+    /// How far each source and the registry are known to have come, by slot.
+    observed: Vec<Head>,
     health: Health,
     contention: Contention,
     floor: Option<Floor>,
@@ -78,46 +69,6 @@ pub(crate) struct Cutter {
     pace: Pace,
     /// The entry of the last cut that was proposed here.
     proposed: EntryId,
-    /// The latest epoch that is known to have lost cuts.
-    undone: Option<Epoch>,
-}
-
-/// How far a source or the registry is known to have come.
-#[derive(Clone, Copy, Default)]
-struct Observed {
-    /// The latest that it is known to be in. That is the generation of `furthest`, unless the source is held.
-    generation: u64,
-    furthest: Head,
-    /// When its leader last confirmed that no replica is further.
-    confirmed: Option<Instant>,
-}
-
-/// Records how far one log has come. If it has a new generation, what the others confirmed before that counts no more. They may have
-/// noticed the same restore and be electing their leaders, and each would then begin another epoch.
-fn observe(logs: &mut [Observed], slot: usize, generation: u64, head: Head) {
-    if generation > logs[slot].generation {
-        logs.iter_mut().for_each(|log| log.confirmed = None);
-    }
-    let log = &mut logs[slot];
-    (log.generation, log.furthest) = (generation, head).max((log.generation, log.furthest));
-}
-
-impl Observed {
-    /// Whether the log has left the generation that the cuts have had it in.
-    fn needs_epoch(&self, cuts: &Cuts, slot: usize) -> bool {
-        self.generation > cuts.generation(slot) && cuts.head(slot) > Head::default()
-    }
-
-    /// Whether the next cut is to take its head. A log that was put back from a copy may have a later term and an earlier position.
-    fn has_moved(&self, cuts: &Cuts, slot: usize) -> bool {
-        self.needs_epoch(cuts, slot)
-            || cuts.is_continued_by(slot, self.furthest) && self.furthest.position >= cuts.head(slot).position
-    }
-
-    /// The same for a cut that may begin an epoch. That takes an earlier position too, or it would name one that was undone.
-    fn is_taken(&self, cuts: &Cuts, slot: usize, begins_epoch: bool) -> bool {
-        self.has_moved(cuts, slot) || begins_epoch && cuts.is_continued_by(slot, self.furthest)
-    }
 }
 
 impl Cutter {
@@ -135,7 +86,6 @@ impl Cutter {
             gaps: GapKeeper::new(io.now()),
             pace: Pace::new(settings.pace, network, layout),
             proposed: EntryId::default(),
-            undone: None,
         };
         cutter.reconfigure(catalog);
         cutter
@@ -161,26 +111,13 @@ impl Cutter {
 
     /// A replica of a source or of the registry has applied this much.
     pub(crate) fn observe(&mut self, log: Publisher, head: Head) {
-        self.observe_held(log, head, generation(head.end.term));
+        let furthest = self.observed_at(slot(log));
+        *furthest = head.max(*furthest);
     }
 
-    /// A source is in a later generation than the head at which it is held.
-    pub(crate) fn observe_held(&mut self, log: Publisher, head: Head, generation: u64) {
-        self.observed_at(slot(log));
-        observe(&mut self.observed, slot(log), generation, head);
-    }
-
-    /// A log has known cuts that this epoch no longer has.
-    pub(crate) fn end_epoch(&mut self, epoch: Epoch) {
-        if Some(epoch) > self.undone {
-            self.undone = Some(epoch);
-            self.observed.iter_mut().for_each(|log| log.confirmed = None);
-        }
-    }
-
-    /// A log's leader knows that no replica is further than what has been observed.
-    pub(crate) fn confirm_head(&mut self, now: Instant, log: Publisher) {
-        self.observed_at(slot(log)).confirmed = Some(now);
+    /// The furthest that has been observed of a log.
+    pub(crate) fn furthest(&self, log: Publisher) -> Head {
+        self.observed.get(slot(log)).copied().unwrap_or_default()
     }
 
     /// Takes a report, unless its node is known to have moved since.
@@ -334,23 +271,21 @@ impl Cutter {
         if !leads || replica.head().end < self.proposed || !replica.group.takes_proposals() {
             return deadline;
         }
-        let moved = self.observed.iter().enumerate().any(|(slot, observed)| observed.has_moved(cuts, slot));
-        let moved = moved || self.undone.is_some() && self.undone == cuts.epoch;
+        let moved = self.moved_heads(cuts).next().is_some();
         // Reads wait for a leader's first cut.
         let due = self.pace.due(moved || self.gaps.has_verdict() || cuts.entry.term != replica.group.term());
         if io.now() < due {
             return deadline.min(due);
         }
-        if let Some(entry) = self.next_entry(io, cuts, replica.group.term()) {
-            self.pace.on_cut(io.now());
-            self.proposed = replica.group.propose([encode_entry(&entry)].into_iter());
-        }
+        let entry = self.next_entry(io, cuts, replica.group.term());
+        self.pace.on_cut(io.now());
+        self.proposed = replica.group.propose([encode_entry(&entry)].into_iter());
         deadline
     }
 
     /// A log may be heard of before the catalog that has it.
-    fn observed_at(&mut self, slot: usize) -> &mut Observed {
-        self.observed.resize(self.observed.len().max(slot + 1), Observed::default());
+    fn observed_at(&mut self, slot: usize) -> &mut Head {
+        self.observed.resize(self.observed.len().max(slot + 1), Head::default());
         &mut self.observed[slot]
     }
 
@@ -368,64 +303,23 @@ impl Cutter {
         floor.save_holds(io);
     }
 
-    /// The next cut, unless it must begin an epoch and cannot yet.
-    fn next_entry(&mut self, io: &mut dyn Io, cuts: &Cuts, term: u64) -> Option<CutEntry> {
+    /// The slots of the logs that have come further than the latest cut, with their heads.
+    fn moved_heads(&self, cuts: &Cuts) -> impl Iterator<Item = (usize, Head)> {
+        self.observed.iter().copied().enumerate().filter(|&(slot, head)| head > cuts.head(slot))
+    }
+
+    /// The next cut. A cluster's first begins its epoch.
+    fn next_entry(&mut self, io: &mut dyn Io, cuts: &Cuts, term: u64) -> CutEntry {
         let now = io.now();
         let time = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let Some(floor) = &self.floor else {
-            return Some(CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() });
+            return CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() };
         };
-        let observed = || self.observed.iter().enumerate();
-        let begins_epoch = self.undone == cuts.epoch
-            || generation(term) > generation(cuts.entry.term)
-            || observed().any(|(slot, log)| log.needs_epoch(cuts, slot));
-        let moved = observed().filter(|&(slot, log)| log.is_taken(cuts, slot, begins_epoch));
-        let heads = moved.map(|(slot, log)| (slot, log.furthest)).collect();
-        if begins_epoch {
-            // A log that no cut has anything of, as that of a staged source, may never have had a leader. Nor has one that the
-            // catalog has lost by a restore.
-            let is_run = |slot: usize| slot == 0 || self.rollout.catalog.source_name(SourceId(slot - 1)).is_some();
-            let mut logs = observed().filter(|&(slot, _)| cuts.head(slot) > Head::default() && is_run(slot));
-            let confirmed = logs.all(|(_, log)| log.confirmed.is_some_and(|at| now - at < CONFIRMATION_LASTS));
-            let held = observed().filter(|(_, log)| log.generation > generation(log.furthest.end.term));
-            let held = BTreeMap::from_iter(held.map(|(slot, log)| (slot, log.generation)));
-            return confirmed.then(|| {
-                let nonce = io.random();
-                let begins = if held.is_empty() { Begins::Epoch(nonce) } else { Begins::EpochWhileHeld(nonce, held) };
-                CutEntry { begins, time, heads, ..CutEntry::default() }
-            });
-        }
+        let heads = self.moved_heads(cuts).collect();
         let floor = floor.to_publish(now, &self.health, cuts.floor);
         // Only the first cut of an epoch has no branch, by which programs tell that the floor has not risen.
         let has_branch = term == cuts.entry.term && cuts.lineage.branch_at(cuts.cut).is_some();
         let begins = if has_branch { self.gaps.take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
-        Some(CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cutwater_protocol::Position;
-
-    use super::*;
-
-    /// Another source has found out first that it was put back, and has asked for the epoch.
-    #[test]
-    fn only_an_epoch_takes_the_earlier_position_of_a_log_that_was_put_back() {
-        let head =
-            |term, index| Head { end: EntryId { term, index }, position: Position(index - 1), ..Head::default() };
-        let cuts = Cuts { heads: vec![head(5, 20)], ..Cuts::default() };
-        let mut logs = [Observed::default()];
-        observe(&mut logs, 0, 0, head(9, 15));
-        assert_eq!([false, true].map(|begins_epoch| logs[0].is_taken(&cuts, 0, begins_epoch)), [false, true]);
-    }
-
-    #[test]
-    fn every_log_confirms_its_head_anew_once_one_has_a_new_generation() {
-        let mut logs = [Observed { confirmed: Some(Instant::START), ..Observed::default() }; 2];
-        for (generation, confirmed) in [(0, Some(Instant::START)), (1, None)] {
-            observe(&mut logs, 0, generation, Head::default());
-            assert_eq!(logs[1].confirmed, confirmed);
-        }
+        CutEntry { begins, time, heads, floor, lagging: self.health.is_lagging(now) }
     }
 }

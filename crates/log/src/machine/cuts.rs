@@ -16,7 +16,6 @@ use cutwater_topology::ProgramId;
 use serde::{Deserialize, Serialize};
 
 use super::{Effects, Head};
-use crate::consensus::generation;
 
 /// An entry of the cut log.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -83,17 +82,6 @@ impl Cuts {
         self.heads.get(slot).copied().unwrap_or_default()
     }
 
-    /// The generation that the log in a slot has in this epoch.
-    pub(crate) fn generation(&self, slot: usize) -> u64 {
-        generation(self.head(slot).end.term).max(self.held_generations.get(&slot).copied().unwrap_or(0))
-    }
-
-    /// Whether a later head of a log has all that cuts have had of it. One of a later generation may have lost some.
-    pub(crate) fn is_continued_by(&self, slot: usize, head: Head) -> bool {
-        let known = self.head(slot);
-        head > known && (known == Head::default() || generation(head.end.term) == self.generation(slot))
-    }
-
     pub(super) fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
@@ -114,7 +102,7 @@ impl Cuts {
         }
         for (slot, head) in entry.heads {
             self.heads.resize(self.heads.len().max(slot + 1), Head::default());
-            if self.is_continued_by(slot, head) || begins_epoch {
+            if head > self.heads[slot] || begins_epoch {
                 self.emit_head(effects, Sign::Delete, slot);
                 self.heads[slot] = head;
                 self.emit_head(effects, Sign::Insert, slot);

@@ -93,16 +93,7 @@ impl State {
         assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
         self.head.end = end;
         effects.begin_entry(end.index);
-        let mut slices = std::mem::take(&mut self.partial_entry);
-        let data = match Part::of(data) {
-            Part::Whole(data) => data,
-            Part::EndMarker(_) => &slices,
-            Part::Slice(slice) => {
-                slices.extend_from_slice(slice);
-                self.partial_entry = slices;
-                return Reply::Done;
-            }
-        };
+        let Some(data) = &Part::assemble(&mut self.partial_entry, data) else { return Reply::Done };
         match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
             StateMachine::Source(source) => source.apply(data, &mut self.head, effects),

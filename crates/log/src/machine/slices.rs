@@ -7,6 +7,8 @@
 //! Nothing comes between the slices of an entry, unless a new leader's first entry, which voids them. No cut names a
 //! slice, so no snapshot ends in one.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 
 /// An entry that is larger than this is sliced.
@@ -32,6 +34,21 @@ impl<'a> Part<'a> {
                 Part::EndMarker(u64::from_le_bytes(count.try_into().expect("a number of slices")))
             }
             whole => Part::Whole(whole),
+        }
+    }
+
+    /// Takes the next entry of a log, after some `slices`. Gives the whole that it completes, unless it is a slice.
+    pub(crate) fn assemble(slices: &mut Vec<u8>, data: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        match Part::of(data) {
+            Part::Whole(whole) => {
+                *slices = Vec::new();
+                Some(whole.into())
+            }
+            Part::EndMarker(_) => Some(std::mem::take(slices).into()),
+            Part::Slice(slice) => {
+                slices.extend_from_slice(slice);
+                None
+            }
         }
     }
 }

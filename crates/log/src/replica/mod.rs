@@ -13,10 +13,10 @@
 mod applier;
 mod boundaries;
 mod compaction;
-mod continuity;
 mod declared;
 mod exports;
 mod holds;
+mod lookahead;
 mod positions;
 mod requests;
 mod reserve;
@@ -24,7 +24,6 @@ mod reserve;
 use std::{io, time::Duration};
 
 pub(crate) use boundaries::CutBoundaries;
-pub(crate) use continuity::{Evidence, Verdict};
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
     Cut, Epoch,
@@ -40,15 +39,15 @@ use self::{
     applier::{Applier, Outcome, Publication, Task},
     boundaries::{CutBoundary, ResumePoint},
     compaction::Compaction,
-    continuity::{Confirmation, Continuity},
     exports::Exports,
     holds::Holds,
+    lookahead::Lookahead,
     positions::PositionIndex,
     requests::{Needs, Requests},
     reserve::Sizes,
 };
 use crate::{
-    consensus::{Group, generation},
+    consensus::Group,
     machine::{Head, State, StateMachine, declaration, encode_entry},
 };
 
@@ -82,12 +81,7 @@ pub(crate) struct Replica {
     rows: u64,
     sizes: Sizes,
     requests: Requests,
-    continuity: Continuity,
-    confirmation: Confirmation,
-    /// The generation that it was held in as an epoch began, once the cut log's leader has told of that.
-    recorded_generation: Option<(Epoch, u64)>,
-    /// Whether the cut log waits for this log to have a leader that has applied all, before it begins an epoch.
-    is_awaited: bool,
+    lookahead: Option<Lookahead>,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
     idle_at: Option<u64>,
     compaction: Option<Compaction>,
@@ -119,10 +113,7 @@ impl Replica {
             rows: 0,
             sizes: Sizes::default(),
             requests: Requests::default(),
-            continuity: if log == Publisher::Cuts { Continuity::Verified } else { Continuity::Unverified },
-            confirmation: Confirmation::default(),
-            recorded_generation: None,
-            is_awaited: false,
+            lookahead: None,
             idle_at: None,
             compaction: None,
             compaction_checked_at: 0,
@@ -152,20 +143,6 @@ impl Replica {
     /// Whether it leads, and has applied all that earlier leaders committed.
     pub(crate) fn is_established(&self) -> bool {
         self.group.leads() == Some(self.head().end.term)
-    }
-
-    /// The generation in which it leads, if a producer has held the source since an earlier one.
-    pub(crate) fn held_generation(&self) -> Option<u64> {
-        let present = generation(self.group.term());
-        (self.is_established() && present > generation(self.last_stable.end.term)).then_some(present)
-    }
-
-    /// Says whether the cut log is waiting to begin an epoch.
-    pub(crate) fn set_epoch_is_due(&mut self, is_due: bool) {
-        self.is_awaited = is_due && !self.is_established() && !self.group.is_following();
-        if self.is_awaited {
-            self.idle_at = None;
-        }
     }
 
     pub(crate) fn is_replaying(&self) -> bool {
@@ -234,13 +211,8 @@ impl Replica {
     }
 
     /// Proposes the requests that are ready.
-    pub(crate) fn submit(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        if self.serving_term() != self.group.leads() {
-            self.check_latest_cut()?;
-        }
-        let takes_writes = self.takes_writes();
-        self.requests.submit(io, &mut self.group, matches!(self.log, Publisher::Source(_)), takes_writes);
-        Ok(())
+    pub(crate) fn submit(&mut self, io: &mut dyn Io) {
+        self.requests.submit(io, &mut self.group, matches!(self.log, Publisher::Source(_)));
     }
 
     /// Applies, answers and publishes what it can; a replay only if it `may_replay`. Call it after the group has
@@ -263,9 +235,7 @@ impl Replica {
         }
         if let Some(boundaries) = &self.boundaries {
             // A stream of an undone history is discarded, and so begins afresh.
-            if !outlet.follow(self.log, boundaries.epoch, &boundaries.lineage)? {
-                self.on_cuts_undone(boundaries.epoch);
-            }
+            outlet.follow(self.log, boundaries.epoch, &boundaries.lineage)?;
         }
         let Some((task, weight)) = self.plan(outlet)? else {
             self.on_idle(outlet)?;
@@ -371,8 +341,8 @@ impl Replica {
         let applied = self.head().end;
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
-        let sound = self.boundaries.as_ref().filter(|it| self.continuity != Continuity::CutsUndone(it.epoch));
-        let resume_point = sound.map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
+        let resume_point =
+            self.boundaries.as_ref().map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
         let resume_index = resume_point.map_or(0, |resume_point| resume_point.boundary.head.end.index);
@@ -384,12 +354,9 @@ impl Replica {
             later_cuts = present.collect::<io::Result<_>>()?;
         }
 
-        // No cut of a new generation comes until its leader has applied all, so there the limit would wait for ever.
-        let is_new_generation = generation(self.group.term()) > generation(self.last_stable.end.term);
-        // Nor does one come for the entries of a source that is held, until the entry that releases it has been applied.
+        // No cut comes for the entries of a source that is held, until the entry that releases it has been applied.
         let is_held = self.holds.is_held() && self.last_stable.end.index <= resume_index;
-        let is_unlimited = is_new_generation || self.is_awaited || is_held;
-        let through = if is_unlimited || applier.effects.weight() < EFFECTS_BYTES {
+        let through = if is_held || applier.effects.weight() < EFFECTS_BYTES {
             self.group.committed()
         } else {
             later_cuts.first().map_or(resume_index, |next| next.head.end.index)

@@ -59,13 +59,6 @@ impl PositionIndex {
         self.steps.trim(base.position)
     }
 
-    /// The position after an entry, unless that is before the snapshot or yet to be applied.
-    pub(super) fn position_after(&self, index: u64) -> io::Result<Option<Position>> {
-        let last = self.steps.partition_point(|&step| step <= index)?.checked_sub(1);
-        let Some(last) = last.filter(|_| index <= self.head.end.index) else { return Ok(None) };
-        Ok(self.steps.get(last)?.map(|(position, step)| Position(position.0 + (index - step))))
-    }
-
     pub(super) fn read(&self, store: &LogStore, from: PageToken, limit: usize, bytes: usize) -> io::Result<Reply> {
         if from.after < self.base.position {
             return Ok(Reply::Gone);

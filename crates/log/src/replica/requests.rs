@@ -155,14 +155,13 @@ impl Requests {
         }
     }
 
-    /// Gives the group what is ready for it, or if it no longer leads in that term, refuses all of that. Writes wait
-    /// unless it `takes_writes`.
-    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group, is_source: bool, takes_writes: bool) {
+    /// Gives the group what is ready for it, or if it no longer leads in that term, refuses all of that.
+    pub(super) fn submit(&mut self, io: &mut dyn Io, group: &mut Group, is_source: bool) {
         if self.term != group.leads() {
             (self.term, self.is_marked) = (group.leads(), false);
             self.step_down(io);
         }
-        while takes_writes && !self.queued.is_empty() && group.takes_proposals() {
+        while !self.queued.is_empty() && group.takes_proposals() {
             if is_source && !std::mem::replace(&mut self.is_marked, true) {
                 group.propose([mark_entry(io.random())].into_iter());
             } else if !self.propose(group) {

@@ -5,7 +5,6 @@ use cutwater_protocol::log::{
     envelope::{Call, Notice},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
-use cutwater_topology::NodeKind;
 
 use super::LogServer;
 use crate::{
@@ -33,19 +32,6 @@ impl LogServer {
         Ok(())
     }
 
-    /// Goes on with the gateways' questions for the tip, if they need wait no longer.
-    pub(super) fn release_tips(&mut self, io: &mut dyn Io) {
-        if self.read_gate.has_waiting() && !self.withholds_tip() {
-            for (reply_to, term) in self.read_gate.release() {
-                self.handle_request(io, reply_to, term, Request::Tip);
-            }
-        }
-    }
-
-    fn is_gateway(&self, link: Link) -> bool {
-        self.catalog.layout.nodes.get(&link.peer).is_some_and(|node| node.kind == NodeKind::Gateway)
-    }
-
     fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) {
         let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
             return reply_to.refuse_as_deposed(io);
@@ -61,8 +47,6 @@ impl LogServer {
         {
             // Its files go by that name.
             reply_to.reply(io, Reply::Contradicted(format!("it is the log of `{own}`")));
-        } else if matches!(request, Request::Tip) && self.is_gateway(reply_to.link) && self.withholds_tip() {
-            self.read_gate.hold(io, reply_to, term);
         } else {
             match self.admit(io.now(), at, request) {
                 Ok(request) => {
@@ -81,6 +65,13 @@ impl LogServer {
 
     /// Checks a request against this server's limits, and gives it as it is to be logged.
     fn admit(&mut self, now: Instant, at: usize, request: Request) -> Result<Request, Overload> {
+        let is_change = matches!(
+            request,
+            Request::Write { .. } | Request::Declare { .. } | Request::Change(_) | Request::BeginSaving { .. }
+        );
+        if is_change && self.announcer.is_halted() {
+            return Err(Overload::Halted);
+        }
         let replica = &mut self.replicas[at];
         if let Request::Write { batch, .. } = &request
             && !replica.holds.admit(now, batch)

@@ -2,11 +2,13 @@
 
 use std::io;
 
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
+use cutwater_topology::Publisher;
 
 use super::LogServer;
 use crate::{
-    consensus::{Envelope, LogHead, PeerEvent, PeerMessage},
+    consensus::{Envelope, PeerEvent, PeerMessage},
+    machine::Head,
     replica::Replica,
 };
 
@@ -15,6 +17,9 @@ const HEARTBEAT_BYTES: usize = 128;
 
 impl LogServer {
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        if self.peers.needs_logs(link) {
+            self.take_stock()?;
+        }
         let event = self.peers.handle(io, link, event)?;
         self.follow_peers()?;
         match event {
@@ -38,9 +43,6 @@ impl LogServer {
                 self.recovery_messages.insert((peer, log, is_request), message);
                 continue;
             }
-            if is_request {
-                self.vouch(peer, replica);
-            }
             self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
         }
         Ok(())
@@ -49,7 +51,6 @@ impl LogServer {
     fn on_disconnect(&mut self, peer: NodeId) {
         self.recovery_messages.retain(|&(from, ..), _| from != peer);
         self.gossip.remove(&peer);
-        self.vouched.remove(&peer);
         self.slow_peers.on_link_change(peer, false);
         self.avoid_slow_replicas();
         for replica in &mut self.replicas {
@@ -104,7 +105,6 @@ impl LogServer {
         for peer in self.peers.take_admitted() {
             self.recovery_messages.retain(|&(from, ..), _| from != peer);
             self.told_leads_cuts = None;
-            self.vouched.remove(&peer);
             self.slow_peers.on_link_change(peer, true);
             self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
             for replica in &mut self.replicas {
@@ -137,7 +137,7 @@ impl LogServer {
                 }
             }
             Envelope::Gossip(mut gossip) => {
-                self.observe_all(io.now(), &std::mem::take(&mut gossip.heads));
+                self.observe_all(&std::mem::take(&mut gossip.heads));
                 if self.slow_peers.on_suspects(peer, std::mem::take(&mut gossip.suspects)) {
                     self.avoid_slow_replicas();
                 }
@@ -148,11 +148,6 @@ impl LogServer {
                 self.forget_moved_peers();
             }
             Envelope::Standing(_) => return Err(Fatal::protocol("a standing that shares its frame")),
-            Envelope::Verified(log) => drop(self.vouched.entry(peer).or_default().insert(log)),
-            Envelope::Held { log, head, generation } => {
-                self.cutter.iter_mut().for_each(|cutter| cutter.observe_held(log, head, generation));
-            }
-            Envelope::Generation { log, epoch, generation } => self.on_generation(log, epoch, generation),
             Envelope::Usage(usage) => {
                 let neighbours = self.disk.space.on_usage(io.now(), peer, usage);
                 if self.cutter.is_some() {
@@ -161,8 +156,6 @@ impl LogServer {
             }
             Envelope::Neighbours(neighbours) => self.disk.space.on_neighbours(io.now(), peer, neighbours),
             Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
-            Envelope::Continuity(logs) => self.on_continuity(&logs),
-            Envelope::CutsUndone(epoch) => self.cutter.iter_mut().for_each(|cutter| cutter.end_epoch(epoch)),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
         }
@@ -175,13 +168,8 @@ impl LogServer {
         }
     }
 
-    pub(super) fn observe_all(&mut self, now: Instant, heads: &[LogHead]) {
+    pub(super) fn observe_all(&mut self, heads: &[(Publisher, Head)]) {
         let Some(cutter) = &mut self.cutter else { return };
-        for &LogHead { log, head, is_established } in heads {
-            cutter.observe(log, head);
-            if is_established {
-                cutter.confirm_head(now, log);
-            }
-        }
+        heads.iter().for_each(|&(log, head)| cutter.observe(log, head));
     }
 }

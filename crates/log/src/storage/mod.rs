@@ -55,44 +55,6 @@ impl LogFiles {
         let ours = |name: &String| name.split('.').next() == Some(&self.log) && name.ends_with(kind);
         Ok(self.disk.list()?.into_iter().filter(ours).collect())
     }
-
-    /// Writes a tombstone, so that the next start sets this log aside, and goes on as if its disk were empty.
-    pub(crate) fn write_tombstone(&self) -> io::Result<()> {
-        self.disk.open(&self.tombstone())?;
-        self.disk.sync_names()
-    }
-
-    pub(crate) fn has_tombstone(&self) -> io::Result<bool> {
-        Ok(self.disk.list()?.contains(&self.tombstone()))
-    }
-
-    /// Gives the log's files, but for one that `stays`, a prefix under which nothing reads them, and returns them.
-    pub(crate) fn set_aside(&self, stays: &str) -> io::Result<LogFiles> {
-        let names = self.disk.list()?;
-        // An attempt that fails comes to the same prefix again.
-        let mut prefixes = (1..).map(|number| format!("{}{number}-", survey::SUPERSEDED));
-        let prefix = prefixes.find(|prefix| !names.contains(&format!("{prefix}{}", self.log))).expect("a number");
-        for name in self.list("")?.iter().filter(|&name| name != stays) {
-            self.disk.rename(name, &format!("{prefix}{name}"))?;
-        }
-        Ok(LogFiles { disk: self.disk.clone(), log: format!("{prefix}{}", self.log) })
-    }
-
-    /// Marks a log that has been set aside as whole, so that the next gets another prefix.
-    pub(crate) fn finish_setting_aside(&self) -> io::Result<()> {
-        tracing::warn!("a log has given way to another history, and is kept as {}.*, which may be deleted", self.log);
-        self.disk.open(&self.log).map(drop)
-    }
-
-    /// Removes the tombstone, once nothing is left of the old log.
-    pub(crate) fn remove_tombstone(&self) -> io::Result<()> {
-        self.disk.remove(&self.tombstone())
-    }
-
-    /// The name of the tombstone.
-    pub(crate) fn tombstone(&self) -> String {
-        format!("{}.condemned", self.log)
-    }
 }
 
 /// Whether a folder has a snapshot or an archive of any log, as it does within seconds of its first entry.

@@ -20,8 +20,6 @@ use serde::{Deserialize, Serialize};
 use super::{LogFiles, malformed, unreadable};
 
 pub(super) const KIND: &str = "state";
-/// What follows that in the name of a snapshot which a start would not take.
-const DRAFT: &str = ".draft";
 const CHUNK_BYTES: usize = cutwater_runtime::kib(256);
 /// So much of a state is compressed at a time.
 const BLOCK_BYTES: usize = cutwater_runtime::mib(1);
@@ -56,34 +54,13 @@ pub(crate) struct SnapshotChunk {
 impl Snapshot {
     /// An empty file for the state at an index. The nonce keeps one that is being made from one that is being fetched.
     pub(crate) fn create(files: &LogFiles, index: u64, nonce: u64) -> io::Result<Snapshot> {
-        Snapshot::named(files, files.name(index, &format!("{nonce:016x}.{KIND}")))
-    }
-
-    /// The same, but it replaces nothing at a start until it has been [published](Snapshot::publish).
-    pub(crate) fn create_draft(files: &LogFiles, index: u64, nonce: u64) -> io::Result<Snapshot> {
-        Snapshot::named(files, files.name(index, &format!("{nonce:016x}.{KIND}{DRAFT}")))
-    }
-
-    fn named(files: &LogFiles, name: String) -> io::Result<Snapshot> {
+        let name = files.name(index, &format!("{nonce:016x}.{KIND}"));
         Ok(Snapshot { files: files.clone(), file: files.disk.create(&name)?, name, plain_size: Arc::default() })
-    }
-
-    pub(crate) fn is_draft(&self) -> bool {
-        self.name.ends_with(DRAFT)
-    }
-
-    /// Makes a draft that is durable the log's latest snapshot.
-    pub(crate) fn publish(&mut self) -> io::Result<()> {
-        let name = self.name.strip_suffix(DRAFT).expect("a draft").to_owned();
-        self.files.disk.rename(&self.name, &name)?;
-        self.name = name;
-        self.files.disk.sync_names()
     }
 
     /// The latest whole snapshot on the disk, made durable, and its state. All others are removed. If that one cannot
     /// be decoded, this fails and removes neither it nor an earlier one.
     pub(crate) fn recover<T>(files: &LogFiles, decode: Decode<T>) -> io::Result<Option<(Snapshot, T)>> {
-        files.list(&format!("{KIND}{DRAFT}"))?.iter().try_for_each(|draft| files.disk.remove(draft))?;
         let mut latest = None;
         for name in files.list(KIND)?.into_iter().rev() {
             let snapshot =

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use cutwater_runtime::{Disk, decode_positional, record};
 use cutwater_topology::SourceId;
 
-use super::{EntryRange, LogFiles, Vote, survey::SUPERSEDED, unreadable, valid_blocks};
+use super::{EntryRange, LogFiles, Vote, unreadable, valid_blocks};
 
 const TABLE: &str = "source-names";
 const DRAFT: &str = "source-names.new";
@@ -47,9 +47,7 @@ impl Parking {
     /// Puts them durably after those that are parked already.
     pub(crate) fn save(self, disk: &Arc<dyn Disk>) -> io::Result<()> {
         for (log, records) in self.0 {
-            if !log.starts_with(SUPERSEDED) {
-                tracing::warn!("the catalog lacks {log}, or gives it another id; its data is kept");
-            }
+            tracing::warn!("the catalog lacks {log}, or gives it another id; its data is kept");
             let (files, mut earlier) = (LogFiles { disk: disk.clone(), log }, Vec::new());
             files.replay_parked(|vote, range| record::put_value(&mut earlier, &(vote, range)))?;
             // A start that failed may have parked the same.

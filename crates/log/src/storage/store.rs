@@ -8,7 +8,7 @@ use cutwater_protocol::EntryId;
 use cutwater_runtime::File;
 use serde::{Deserialize, Serialize};
 
-use super::{Block, Entry, EntryRange, LogFiles, Parking, Snapshot, archive::Archive, read_entries};
+use super::{Block, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, read_entries};
 
 /// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(64);
@@ -193,14 +193,6 @@ impl LogStore {
         self.terms.insert(0, base);
         self.archive.drop_through(base.index)?;
         self.snapshot.replace(snapshot).map_or(Ok(()), Snapshot::remove)
-    }
-
-    /// Keeps the log under other names, ahead of a [`LogStore::rebase`] on a snapshot that may be of another history.
-    pub(crate) fn set_aside_for(&self, snapshot: &Snapshot) -> io::Result<()> {
-        let (aside, mut parking) = (self.files.set_aside(&snapshot.name)?, Parking::default());
-        parking.add(&aside.log, self.vote, &self.read(self.archived, self.end().index, usize::MAX)?);
-        parking.save(&aside.disk)?;
-        aside.finish_setting_aside()
     }
 
     fn read_tail(&self, after: u64, through: u64, bytes: usize) -> Vec<Entry> {

@@ -11,15 +11,18 @@ use super::{Wal, archive, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
+/// And those of seals, which have no bytes, and which the operator may renew at any time.
+pub(crate) const SEAL: &str = "seal-";
 /// What the name of a file begins with that has been set aside: until the server has caught up, and afterwards.
 const REFILLING: &str = "refilling.";
 const SET_ASIDE: &str = "unreadable.";
 /// And that of one which was not known to be of this cluster.
 pub(crate) const UNIDENTIFIED: &str = "unidentified-";
-/// And of one whose log has given way to another history.
-pub(super) const SUPERSEDED: &str = "superseded-";
+/// And of one whose log gave way to another history, before format 10.
+const SUPERSEDED: &str = "superseded-";
 /// The files that count as missing if they cannot be read, and are written anew.
-const DISPENSABLE: [&str; 6] = ["cut-ages", "cuts-finished", "founders", "label", "pages", "tenures"];
+const DISPENSABLE: [&str; 8] =
+    ["branches", "cut-ages", "cuts-finished", "founders", "label", "latest-cut", "pages", "tenures"];
 const READ_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
 
@@ -55,7 +58,7 @@ pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
 fn is_relied_on(name: &str) -> bool {
     let is_draft = [".draft", ".new"].iter().any(|end| name.ends_with(end));
     let is_ignored =
-        [STREAM, REFILLING, SET_ASIDE, UNIDENTIFIED, SUPERSEDED].iter().any(|start| name.starts_with(start));
+        [STREAM, SEAL, REFILLING, SET_ASIDE, UNIDENTIFIED, SUPERSEDED].iter().any(|start| name.starts_with(start));
     !(is_draft || is_ignored || DISPENSABLE.contains(&name))
 }
 

@@ -81,11 +81,6 @@ impl Checker {
         }
     }
 
-    /// Lets positions be used again, as a new epoch may.
-    pub fn forget_acknowledgements(&mut self) {
-        self.acknowledged.clear();
-    }
-
     /// A cut always names the same, and no later cut has an earlier time or a smaller position.
     pub fn follow(&mut self, cut_follower: &CutFollower, sources: usize) {
         let Some((epoch, latest)) = cut_follower.epoch().zip(cut_follower.latest()) else { return };

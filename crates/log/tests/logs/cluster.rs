@@ -11,7 +11,7 @@ use cutwater_protocol::{
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
 use cutwater_runtime::{
     Io, NodeId,
-    simulated::{Image, World},
+    simulated::{Image, Snapshot, World},
 };
 use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, ProgramId, Publisher, Source, SourceId};
 
@@ -73,9 +73,27 @@ impl Cluster {
         settings: Settings,
         zone: impl Fn(usize) -> Option<String>,
     ) -> Cluster {
+        Cluster::placed(network, seed, servers, settings, zone, |id, server| {
+            (server + servers - id % servers) % servers < 3
+        })
+    }
+
+    /// Two sets of three servers. The first has the cut log, the registry and three sources, and the second has source 3.
+    pub fn in_sets(settings: Settings) -> Cluster {
+        Cluster::placed(network(4), 1, 6, settings, |_| None, |id, server| id / 3 == server / 3)
+    }
+
+    fn placed(
+        network: Network,
+        seed: u64,
+        servers: usize,
+        settings: Settings,
+        zone: impl Fn(usize) -> Option<String>,
+        is_at: impl Fn(usize, usize) -> bool,
+    ) -> Cluster {
         let sources = network.sources.len();
         let logs = |server: usize| {
-            let held = (0..sources).filter(|id| (server + servers - id % servers) % servers < 3);
+            let held = (0..sources).filter(|&id| is_at(id, server));
             let built_in = [Publisher::Cuts, Publisher::Registry].into_iter().filter(|_| server < 3);
             NodeKind::Log { logs: built_in.chain(held.map(|id| Publisher::Source(SourceId(id)))).collect() }
         };
@@ -105,6 +123,10 @@ impl Cluster {
         let mut cluster = Cluster { world, servers, client, network, layout, settings, marks: 0 };
         cluster.settle();
         cluster
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        Catalog::first(self.network.clone(), self.layout.clone())
     }
 
     pub fn client(&self) -> &TestClient {
@@ -194,6 +216,20 @@ impl Cluster {
         self.world.disk(server).wipe();
         backup.into_iter().for_each(|backup| self.world.disk(server).restore(backup));
         self.world.start(server);
+    }
+
+    /// Snapshots of some servers' volumes.
+    pub fn snapshot(&self, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
+        servers.iter().map(|&server| (server, self.world.disk(server).snapshot())).collect()
+    }
+
+    /// Restarts some servers, all at once, on snapshots of their volumes.
+    pub fn roll_back(&mut self, volumes: &[(NodeId, Snapshot)]) {
+        volumes.iter().for_each(|&(server, _)| self.world.kill(server));
+        for (server, volume) in volumes {
+            self.world.disk(*server).roll_back(volume.clone());
+            self.world.start(*server);
+        }
     }
 
     /// Starts the next incarnation of a server, and returns its machine. The last one runs on, and nobody is told.

@@ -57,6 +57,8 @@ fn time_does_not_go_back_with_a_leader_whose_clock_is_behind() {
 fn no_cut_is_published_before_it_is_committed() {
     let mut cluster = Cluster::small();
     let [_, followers @ ..] = cluster.leader_first(Publisher::Cuts);
+    // The first cuts of a cluster follow one another at once.
+    cluster.world.run_for(SECOND);
     // Just after a cut, so that none is under way, and the leader proposes the next before it can miss its followers.
     let before = latest(cluster.client());
     cluster.until(|client| latest(client) > before);

@@ -1,6 +1,6 @@
 //! A server's files: how many there are, and disks that fail to sync or to read them.
 
-use cutwater_log::{LogServer, trust_disk};
+use cutwater_log::LogServer;
 use cutwater_protocol::Position;
 use cutwater_runtime::{Disk, NodeId};
 
@@ -119,7 +119,7 @@ fn a_replica_that_has_since_lost_its_disk_no_longer_vouches_for_a_log() {
 
 #[test]
 fn no_server_waits_for_a_file_that_it_can_do_without() {
-    for name in ["cut-ages", "cuts-finished", "tenures", "source-names.new"] {
+    for name in ["branches", "cut-ages", "cuts-finished", "tenures", "source-names.new"] {
         let mut cluster = with_archives();
         for server in SERVERS {
             cluster.world.kill(server);
@@ -148,12 +148,12 @@ fn a_salvage_that_fills_the_disk_leaves_room_once_the_error_has_passed() {
 }
 
 #[test]
-fn two_replicas_that_cannot_read_a_log_wait_until_a_disk_is_trusted() {
+fn two_replicas_that_cannot_read_a_log_wait_until_one_can() {
     let mut cluster = with_archives();
     SERVERS[..2].iter().for_each(|&server| spoil_archive(&mut cluster, server));
     cluster.world.run_for(60 * SECOND);
     assert!(SERVERS[..2].iter().all(|&server| cluster.world.try_role::<LogServer>(server).is_none()));
-    trust_disk(cluster.world.disk(SERVERS[0])).unwrap();
+    cluster.world.disk(SERVERS[0]).mend_sectors();
     cluster.world.run_until(|world| SERVERS.iter().all(|&server| Cluster::has_recovered(world, server)));
     assert_eq!(cluster.write(SOURCE), Position(4));
 }

@@ -1,6 +1,6 @@
 //! Disks of another cluster, and machines that are replaced under their name.
 
-use cutwater_log::{LogServer, Settings, identify, refilled_at, trust_disk};
+use cutwater_log::{LogServer, Settings, identify};
 use cutwater_protocol::Position;
 use cutwater_runtime::{Disk, NodeId, simulated::Image};
 use cutwater_topology::SourceId;
@@ -77,11 +77,12 @@ fn an_empty_disk_joins_neither_of_two_clusters() {
     let (mut cluster, [empty, foreign]) = (Cluster::small(), [0, 1].map(NodeId));
     cluster.write(SOURCE);
     cluster.settle();
+    let own = cluster.snapshot(&[foreign]);
     cluster.restart_on(empty, None);
     cluster.restart_on(foreign, Some(foreign_disk(foreign)));
     assert_stopped(&mut cluster);
     assert_eq!(identify(cluster.world.disk(empty)).unwrap().0, None);
-    cluster.restart_on(foreign, None);
+    cluster.roll_back(&own);
     cluster.settle();
 }
 
@@ -126,44 +127,6 @@ fn an_empty_disk_is_refilled_beside_two_folders_that_have_no_cluster_yet() {
         assert_eq!(cluster.write(SOURCE), Position(2));
         let clusters = twins.map(|twin| identify(cluster.world.disk(twin)).unwrap().0);
         assert!(clusters[0].is_some() && clusters == [clusters[0]; 3]);
-    }
-}
-
-#[test]
-fn a_cut_log_that_has_lost_every_disk_joins_the_sources_only_if_one_is_trusted() {
-    let (mut cluster, source) = (Cluster::of(1, 6, 4, Settings::default()), SourceId(3));
-    cluster.write(source);
-    cluster.settle();
-    let lost = [0, 1, 2].map(NodeId);
-    lost.into_iter().for_each(|server| cluster.restart_on(server, None));
-    cluster.world.run_for(LINKS_CLOSE);
-    assert_eq!(lost.map(|server| identify(cluster.world.disk(server)).unwrap().0), [None; 3]);
-    cluster.with_client(|client| client.checker.forget_acknowledgements());
-    trust_disk(cluster.world.disk(lost[1])).unwrap();
-    cluster.world.run_until(|world| lost.iter().all(|&server| Cluster::has_recovered(world, server)));
-    assert_eq!(cluster.write(source), Position(2));
-}
-
-#[test]
-fn two_empty_disks_are_refilled_from_a_third_that_has_restarted_only_if_one_is_trusted() {
-    for trusted in [None, Some(0), Some(1)] {
-        let mut cluster = Cluster::zoned(1, 3, 1, Settings::default(), |node| Some(node.to_string()));
-        let [last, lost @ ..] = [0, 1, 2].map(NodeId);
-        cluster.write(SOURCE);
-        cluster.settle();
-        lost.into_iter().for_each(|server| cluster.world.kill(server));
-        trusted.inspect(|_| cluster.world.restart(last));
-        lost.into_iter().for_each(|server| cluster.restart_on(server, None));
-        if let Some(trusted) = trusted {
-            cluster.world.run_for(LINKS_CLOSE);
-            assert_eq!(lost.map(|server| identify(cluster.world.disk(server)).unwrap().0), [None; 2]);
-            cluster.with_client(|client| client.checker.forget_acknowledgements());
-            trust_disk(cluster.world.disk(NodeId(trusted))).unwrap();
-        }
-        assert_eq!(cluster.write(SOURCE), Position(2));
-        cluster.settle();
-        let is_marked = |server| refilled_at(cluster.world.disk(NodeId(server))).unwrap().is_some();
-        assert_eq!([0, 1, 2].map(is_marked), [false, true, true]);
     }
 }
 

@@ -1,14 +1,15 @@
 //! Servers that move while their predecessors run on: the fence, rule by rule.
 
-use cutwater_log::{LogServer, trust_disk};
+use cutwater_log::{LogServer, reseal};
 use cutwater_protocol::Position;
 use cutwater_runtime::{
-    NodeId,
+    Disk, NodeId,
     simulated::{Image, World},
 };
 
 use crate::{
     cluster::{Cluster, LOG, SECOND, SOURCE},
+    history::assert_waits,
     recovery::{LINKS_CLOSE, assert_stopped},
 };
 
@@ -117,16 +118,25 @@ fn a_newcomer_does_not_count_on_a_replica_that_forgot_it_before_the_third_knew()
     cluster.settle();
 }
 
+/// The two that stay have all that the leaver had, so the newcomer owes nothing.
 #[test]
-fn a_server_that_has_moved_can_be_told_to_trust_its_disk() {
-    let mut cluster = Cluster::small();
-    let newcomer = move_and_settle(&mut cluster, NodeId(0));
-    cluster.write(SOURCE);
-    cluster.world.kill(NodeId(2));
-    cluster.world.restart(NodeId(1));
-    [newcomer, NodeId(1)].into_iter().for_each(|server| trust_disk(cluster.world.disk(server)).unwrap());
-    cluster.world.run_for(10 * SECOND);
-    assert_eq!(cluster.write(SOURCE), Position(2));
+fn a_newcomer_and_one_sealed_folder_refill_the_third_unless_the_newcomer_has_run_before() {
+    for has_run in [false, true] {
+        let (mut cluster, [leaver, lost, kept]) = (Cluster::small(), [0, 1, 2].map(NodeId));
+        cluster.write(SOURCE);
+        cluster.settle();
+        let newcomer = if has_run { move_and_settle(&mut cluster, leaver) } else { cluster.move_server(leaver) };
+        [leaver, lost, newcomer].into_iter().for_each(|server| cluster.world.kill(server));
+        cluster.world.restart(kept);
+        [lost, newcomer].into_iter().for_each(|server| cluster.restart_on(server, None));
+        cluster.tell_of_moves(cluster.client);
+        if has_run {
+            assert_waits(&mut cluster, &[lost, kept, newcomer], "fewer than two");
+        } else {
+            assert_eq!(cluster.write(SOURCE), Position(2));
+            cluster.settle();
+        }
+    }
 }
 
 /// Moves the first two servers, and stops all. Returns the two newcomers, and the three disks from before.
@@ -140,14 +150,24 @@ fn move_two_and_stop(cluster: &mut Cluster) -> ([NodeId; 2], [Image; 3]) {
     (newcomers, copies)
 }
 
+/// Has the first servers go on from copies, as an operator may who wrongly vouches for them.
+fn go_on_from(cluster: &mut Cluster, copies: [Image; 3]) {
+    cluster.world.kill(cluster.client);
+    for (server, copy) in (0..).map(NodeId).zip(copies) {
+        cluster.restart_on(server, Some(copy));
+        reseal(cluster.world.disk(server)).unwrap();
+    }
+    cluster.world.run_for(10 * SECOND);
+}
+
 #[test]
 fn two_moves_that_a_put_back_has_undone_take_no_replica_from_it() {
-    for restarts_beside_them in [false, true] {
+    for (restarts_beside_them, has_tenures) in [(false, true), (true, true), (true, false)] {
         let mut cluster = Cluster::small();
         let (newcomers, copies) = move_two_and_stop(&mut cluster);
         let first = [0, 1, 2].map(NodeId);
         cluster.world.run_for(SECOND);
-        first.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+        go_on_from(&mut cluster, copies);
         let have_recovered = |world: &World| first.iter().all(|&server| Cluster::has_recovered(world, server));
         cluster.world.run_until(have_recovered);
 
@@ -155,7 +175,13 @@ fn two_moves_that_a_put_back_has_undone_take_no_replica_from_it() {
             first.into_iter().for_each(|server| cluster.world.kill(server));
             cluster.world.start(first[2]);
         }
-        newcomers.into_iter().for_each(|server| cluster.world.start(server));
+        for server in newcomers {
+            cluster.world.set_clock_error(server, 86_400_000);
+            if !has_tenures {
+                cluster.world.disk(server).remove("tenures").unwrap();
+            }
+            cluster.world.start(server);
+        }
         cluster.world.run_for(LINKS_CLOSE);
         first.into_iter().for_each(|server| cluster.world.restart(server));
         cluster.world.run_until(have_recovered);
@@ -164,21 +190,24 @@ fn two_moves_that_a_put_back_has_undone_take_no_replica_from_it() {
 }
 
 #[test]
-fn an_empty_replica_rejoins_its_put_back_mates_though_it_hears_the_undone_moves_first() {
+fn an_empty_replica_rejoins_its_put_back_mates_and_believes_none_of_the_undone_moves() {
     let mut cluster = Cluster::small();
     let (newcomers, copies) = move_two_and_stop(&mut cluster);
     let first = [0, 1, 2].map(NodeId);
     cluster.world.run_for(SECOND);
-    first.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    go_on_from(&mut cluster, copies);
     let have_recovered = |world: &World| first.iter().all(|&server| Cluster::has_recovered(world, server));
     cluster.world.run_until(have_recovered);
     newcomers.into_iter().for_each(|server| cluster.world.start(server));
     cluster.world.run_for(LINKS_CLOSE);
 
-    first[..2].iter().for_each(|&server| cluster.world.pause(server));
+    // It hears just one of its mates before the newcomers, which is too little to join.
+    newcomers.iter().chain(&first[..1]).for_each(|&server| cluster.world.pause(server));
     cluster.restart_on(first[2], None);
     cluster.world.run_for(2 * SECOND);
-    first[..2].iter().for_each(|&server| cluster.world.resume(server));
+    newcomers.into_iter().for_each(|server| cluster.world.resume(server));
+    cluster.world.run_for(2 * SECOND);
+    cluster.world.resume(first[0]);
     cluster.world.run_for(LINKS_CLOSE);
     assert!(!cluster.world.disk(first[2]).image().contains_key("moved-servers"));
     cluster.world.run_until(have_recovered);
@@ -209,25 +238,17 @@ fn a_lone_disk_from_before_two_moves_learns_of_them_from_the_newcomers() {
 }
 
 #[test]
-fn a_replica_that_was_refilled_from_a_predecessor_joins_the_newcomers_only_once_it_is_empty() {
+fn a_folder_that_was_left_behind_refills_nobody() {
     let mut cluster = Cluster::small();
-    let (newcomers, [leftover, ..]) = move_two_and_stop(&mut cluster);
+    let (newcomers, _) = move_two_and_stop(&mut cluster);
     let first = [0, 1, 2].map(NodeId);
-    cluster.world.isolate(&[cluster.client]);
-    cluster.world.run_for(LINKS_CLOSE);
-    first.into_iter().zip([Some(leftover), None, None]).for_each(|(server, copy)| cluster.restart_on(server, copy));
-    cluster.world.run_until(|world| first.iter().all(|&server| Cluster::has_recovered(world, server)));
+    cluster.world.start(first[0]);
+    first[1..].iter().for_each(|&server| cluster.restart_on(server, None));
+    restart_client(&mut cluster);
+    assert_waits(&mut cluster, &first, "fewer than two");
 
     newcomers.into_iter().for_each(|server| cluster.world.start(server));
-    cluster.world.run_for(LINKS_CLOSE);
-    first[..2].iter().for_each(|&server| cluster.world.kill(server));
-    cluster.world.restart(first[2]);
-    cluster.world.run_for(LINKS_CLOSE);
-    assert!(!cluster.world.disk(first[2]).image().contains_key("moved-servers"));
-    assert!(newcomers.iter().all(|&server| !Cluster::has_recovered(&cluster.world, server)));
-
-    cluster.restart_on(first[2], None);
-    cluster.world.heal();
+    cluster.tell_of_moves(cluster.client);
     cluster.settle();
     assert_eq!(cluster.write(SOURCE), Position(1));
 }

@@ -4,14 +4,14 @@ use cutwater_log::{LogServer, Settings};
 use cutwater_protocol::Position;
 use cutwater_runtime::{
     Io, NodeId,
-    simulated::{Image, World},
+    simulated::{Snapshot, World},
 };
 use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, Publisher, Source, SourceId};
 
 use crate::cluster::{Cluster, SECOND};
 
 /// The disks that three servers leave, when they have run on these for a while by a catalog with other sources.
-fn run_with(sources: &[&str], disks: Vec<Image>) -> Vec<Image> {
+fn run_with(sources: &[&str], disks: Vec<Snapshot>) -> Vec<Snapshot> {
     let source = |&name: &&str| Source { name: name.to_owned(), ..Source::default() };
     let network = Network { sources: sources.iter().map(source).collect(), ..Network::default() };
     let logs = (0..sources.len()).map(|id| Publisher::Source(SourceId(id)));
@@ -30,7 +30,7 @@ fn run_with(sources: &[&str], disks: Vec<Image>) -> Vec<Image> {
         let boot = move |io: &mut dyn Io| LogServer::new(io, catalog.clone(), NodeId(id), Settings::default());
         let server = world.add("log", boot);
         world.kill(server);
-        world.disk(server).restore(disk);
+        world.disk(server).roll_back(disk);
     }
     // One at a time, so that they hold no election.
     let run = |server| {
@@ -38,7 +38,7 @@ fn run_with(sources: &[&str], disks: Vec<Image>) -> Vec<Image> {
         world.run_for(5 * SECOND);
         assert_eq!(world.fatal_errors(), []);
         world.kill(server);
-        world.disk(server).image()
+        world.disk(server).snapshot()
     };
     (0..3).map(NodeId).map(run).collect()
 }
@@ -49,9 +49,9 @@ fn keeps_its_writes_through(catalogs: &[&[&str]]) {
     (0..3).for_each(|_| _ = cluster.write(SourceId(1)));
     let servers = cluster.servers.clone();
     servers.iter().for_each(|&server| cluster.world.kill(server));
-    let disks = servers.iter().map(|&server| cluster.world.disk(server).image()).collect();
+    let disks = servers.iter().map(|&server| cluster.world.disk(server).snapshot()).collect();
     let disks = catalogs.iter().fold(disks, |disks, sources| run_with(sources, disks));
-    servers.iter().zip(disks).for_each(|(&server, disk)| cluster.restart_on(server, Some(disk)));
+    cluster.roll_back(&Vec::from_iter(servers.into_iter().zip(disks)));
     assert_eq!([0, 1].map(|id| cluster.write(SourceId(id))), [Position(2), Position(4)]);
     cluster.settle();
 }

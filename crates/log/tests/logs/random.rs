@@ -6,7 +6,7 @@ use cutwater_log::Settings;
 use cutwater_protocol::log::{Reply, Request};
 use cutwater_runtime::{
     NodeId,
-    simulated::{Image, Latencies},
+    simulated::{Latencies, Snapshot},
 };
 use cutwater_topology::SourceId;
 
@@ -20,7 +20,7 @@ const STEPS: usize = 600;
 
 struct Run {
     cluster: Cluster,
-    backups: BTreeMap<NodeId, Image>,
+    backups: BTreeMap<NodeId, Snapshot>,
     /// The server whose disk went back last. No other may until it has recovered.
     damaged: Option<NodeId>,
     /// The machines of the servers that have moved, on which they run on.
@@ -66,12 +66,15 @@ impl Run {
             6 if peer != server => world.block(server, peer),
             7 => world.break_links(server, 0.5),
             8 => world.set_clock_error(server, (other.0 as i64 - 2) * 86_400_000),
-            9 => drop(self.backups.insert(server, world.disk(server).image())),
+            9 => drop(self.backups.insert(server, world.disk(server).snapshot())),
             10..14 if self.damaged.is_none_or(|damaged| damaged == server) => {
                 self.damaged = Some(server);
                 world.kill(server);
                 match self.backups.get(&server) {
-                    Some(backup) if fault == 10 => world.disk(server).restore(backup.clone()),
+                    Some(backup) if fault == 10 => {
+                        world.disk(server).roll_back(backup.clone());
+                        (other.0 % 2 == 0).then(|| world.disk(server).restore(world.disk(server).image()));
+                    }
                     _ if fault == 11 => world.disk(server).wipe(),
                     _ => (0..3).for_each(|_| world.disk(server).corrupt()),
                 }

@@ -1,20 +1,19 @@
-//! The recovery protocol, guard by guard, and the way out of it.
+//! The recovery protocol, guard by guard.
 
-use cutwater_log::{LogServer, trust_disk};
+use cutwater_log::LogServer;
 use cutwater_protocol::{
     Position,
-    log::{Reply, Request, pages::PageToken},
+    log::{Overload, Reply, Request},
 };
 use cutwater_runtime::{
     NodeId,
     simulated::{Image, Latencies},
 };
-use cutwater_topology::{Publisher, SourceId};
+use cutwater_topology::Publisher;
 
 use crate::{
-    checker::MARKS,
     client::TestClient,
-    cluster::{Cluster, LOG, SECOND, SOURCE, read_after, transactions},
+    cluster::{Cluster, LOG, SECOND, SOURCE, read_after},
     moves::separate,
 };
 
@@ -41,7 +40,8 @@ fn write_at_two_replicas(cluster: &mut Cluster) -> (NodeId, NodeId, Image) {
 #[track_caller]
 pub fn assert_stopped(cluster: &mut Cluster) {
     let transaction = cluster.transaction();
-    assert_eq!(cluster.ask(Request::Write { source: SOURCE, batch: transaction.into() }), Reply::Unknown);
+    let reply = cluster.ask(Request::Write { source: SOURCE, batch: transaction.into() });
+    assert!(matches!(reply, Reply::Unknown | Reply::Overloaded(Overload::Halted)), "{reply:?}");
 }
 
 #[test]
@@ -205,19 +205,16 @@ fn a_server_takes_back_no_log_while_it_is_being_refilled_with_another() {
 }
 
 #[test]
-fn all_restart_at_once_with_one_disk_empty_and_one_old() {
-    let mut cluster = Cluster::small();
-    let [first, second, third] = cluster.leader_first(LOG);
-    let backup = cluster.world.disk(second).image();
-    cluster.write(SOURCE);
-    cluster.settle();
-    // The others were enough to commit the last cut, and both their disks are about to be lost. So the third must have written it.
-    let written = cluster.world.disk(third).used_bytes();
-    cluster.world.run_until(|world| world.disk(third).used_bytes() > written);
-    cluster.restart_on(first, None);
-    cluster.restart_on(second, Some(backup));
-    cluster.world.restart(third);
-    assert_eq!(cluster.write(SOURCE), Position(2));
+fn all_restart_at_once_with_one_disk_empty_or_old() {
+    for is_empty in [false, true] {
+        let mut cluster = Cluster::small();
+        let (leader, witness, backup) = write_at_two_replicas(&mut cluster);
+        cluster.servers.iter().for_each(|&server| cluster.world.kill(server));
+        cluster.world.heal();
+        cluster.restart_on(witness, Some(backup).filter(|_| !is_empty));
+        cluster.servers.iter().filter(|&&it| it != witness).for_each(|&server| cluster.world.start(server));
+        assert_eq!(cluster.write(SOURCE), Position(2), "{leader:?} has the write");
+    }
 }
 
 #[test]
@@ -235,75 +232,4 @@ fn an_empty_replica_fetches_a_snapshot_of_many_pieces_even_if_its_links_keep_bre
     }
     cluster.with_client(TestClient::read_afresh);
     cluster.settle();
-}
-
-#[test]
-fn a_trusted_disk_starts_a_new_epoch_in_which_a_replica_that_was_given_up_starts_empty() {
-    let mut cluster = Cluster::small();
-    let [gone, trusted, behind] = cluster.leader_first(LOG);
-    cluster.write(SOURCE);
-    cluster.settle();
-    let (backup, epoch) = (cluster.world.disk(trusted).image(), cluster.status().epoch);
-    cluster.world.isolate(&[behind]);
-    cluster.world.run_for(LINKS_CLOSE);
-    for lost in 2..10 {
-        assert_eq!(cluster.write(SOURCE), Position(lost));
-    }
-    cluster.world.run_for(SECOND);
-
-    cluster.world.isolate(&[gone]);
-    cluster.world.run_for(LINKS_CLOSE);
-    cluster.world.pause(gone);
-    cluster.restart_on(trusted, Some(backup));
-    cluster.world.heal();
-    cluster.world.isolate(&[gone]);
-    assert_stopped(&mut cluster);
-
-    // What the operator was warned of happens: positions are used again.
-    cluster.with_client(|client| client.checker.forget_acknowledgements());
-    trust_disk(cluster.world.disk(trusted)).unwrap();
-    assert_eq!(cluster.write(SOURCE), Position(2));
-    cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
-
-    // The log is kept for the retention all the same, so that its writers can find out what was lost.
-    cluster.world.run_for(5 * SECOND);
-    assert_eq!(transactions(cluster.ask(read_after(0, 10))).len(), 2);
-
-    cluster.world.heal();
-    cluster.world.resume(gone);
-    cluster.settle();
-    assert!(cluster.client().readers.iter().all(|reader| reader.log != LOG || reader.rows.of(MARKS).len() == 2));
-}
-
-#[test]
-fn a_reader_within_a_transaction_that_is_lost_is_not_given_the_rest_of_another() {
-    let mut cluster = Cluster::small();
-    cluster.write(SOURCE);
-    cluster.settle();
-    let [trusted, others @ ..] = cluster.leader_first(LOG);
-    let backup = cluster.world.disk(trusted).image();
-    cluster.write(SOURCE);
-    cluster.write(SOURCE);
-    let read = |from| Request::Read { source: SOURCE, from, limit: 1, bytes: 2 };
-    let Reply::Page(page) = cluster.ask(read(PageToken::after(Position(2)))) else { panic!("no page") };
-
-    others.into_iter().for_each(|server| cluster.restart_on(server, None));
-    cluster.restart_on(trusted, Some(backup));
-    cluster.with_client(|client| client.checker.forget_acknowledgements());
-    trust_disk(cluster.world.disk(trusted)).unwrap();
-    assert_eq!([cluster.write(SOURCE), cluster.write(SOURCE)], [Position(2), Position(3)]);
-    assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
-}
-
-#[test]
-fn a_trusted_disk_that_holds_only_sources_starts_a_new_epoch_too() {
-    // The source is on servers 3, 4 and 5, and the cut log on the other three.
-    let (mut cluster, source) = (Cluster::of(1, 6, 4, Default::default()), SourceId(3));
-    cluster.write(source);
-    cluster.settle();
-    let epoch = cluster.status().epoch;
-    cluster.world.kill(NodeId(5));
-    trust_disk(cluster.world.disk(NodeId(3))).unwrap();
-    cluster.until(|client| client.cut_follower.epoch() > Some(epoch));
-    assert_eq!(cluster.write(source), Position(2));
 }

@@ -195,12 +195,12 @@ fn two_that_restart_do_wait_for_a_committed_entry_that_only_the_memory_of_a_hung
     cluster.write(SOURCE);
     cluster.world.run_for(SECOND);
     let [hung, mates @ ..] = cluster.leader_first(LOG);
-    let copies = mates.map(|mate| cluster.world.disk(mate).image());
+    let volumes = cluster.snapshot(&mates);
     cluster.world.delay_jobs(hung, 30 * SECOND);
     assert_eq!(cluster.write(SOURCE), Position(2));
     mates.into_iter().for_each(|mate| cluster.world.kill(mate));
     cluster.world.run_for(3 * SECOND);
-    mates.into_iter().zip(copies).for_each(|(mate, copy)| cluster.restart_on(mate, Some(copy)));
+    cluster.roll_back(&volumes);
     cluster.world.run_for(15 * SECOND);
     assert!(mates.into_iter().all(|mate| cluster.leader(LOG) != Some(mate)), "one leads without the entry");
     cluster.world.delay_jobs(hung, Duration::ZERO);

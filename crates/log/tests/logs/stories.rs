@@ -6,7 +6,7 @@
 //! read                                 it reads the source back
 //! backup SERVER                        takes a copy of its disk
 //! restart SERVER [disk=empty|backup]   starts it anew, also if it is down
-//! trust SERVER                         `cutwater trust-disk`
+//! reseal SERVER                        `cutwater reseal`
 //! kill SERVER
 //! isolate SERVER                       cuts it off, and waits until its links have closed
 //! heal                                 ends all isolation
@@ -17,11 +17,8 @@
 
 use std::{collections::BTreeMap, error::Error, fmt::Write, time::Duration};
 
-use cutwater_log::trust_disk;
-use cutwater_protocol::{
-    Epoch,
-    log::{Reply, Request},
-};
+use cutwater_log::reseal;
+use cutwater_protocol::log::{Reply, Request};
 use cutwater_runtime::{NodeId, simulated::Image};
 use goldenscript::{Block, Command, Context, Runner};
 
@@ -36,7 +33,6 @@ struct Story {
     cluster: Cluster,
     servers: [NodeId; 3],
     backups: BTreeMap<NodeId, Image>,
-    epoch: Option<Epoch>,
 }
 
 impl Story {
@@ -71,10 +67,7 @@ impl Runner for Story {
                 Some("backup") => cluster.restart_on(server, Some(self.backups.remove(&server).ok_or("no backup")?)),
                 Some(other) => return Err(format!("an unknown disk: {other}").into()),
             },
-            ("trust", Some(server)) => {
-                cluster.with_client(|client| client.checker.forget_acknowledgements());
-                trust_disk(cluster.world.disk(server))?;
-            }
+            ("reseal", Some(server)) => _ = reseal(cluster.world.disk(server))?,
             ("kill", Some(server)) => cluster.world.kill(server),
             ("isolate", Some(server)) => {
                 cluster.world.isolate(&[server]);
@@ -97,18 +90,14 @@ impl Runner for Story {
         if out.is_empty() {
             writeln!(out, "all have recovered")?;
         }
-        let epoch = self.cluster.client().cut_follower.epoch().max(self.epoch);
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            writeln!(out, "a new epoch has begun")?;
-        }
         Ok(out)
     }
 }
 
 fn tell(story: &str) {
     let cluster = Cluster::small();
-    let (servers, epoch) = (cluster.leader_first(LOG), cluster.client().cut_follower.epoch());
-    let mut runner = Story { cluster, servers, backups: BTreeMap::new(), epoch };
+    let servers = cluster.leader_first(LOG);
+    let mut runner = Story { cluster, servers, backups: BTreeMap::new() };
     goldenscript::run(&mut runner, format!("tests/logs/stories/{story}.story")).unwrap();
 }
 
@@ -123,6 +112,6 @@ fn a_replica_on_an_old_disk_helps_to_elect_no_leader_that_lacks_a_write() {
 }
 
 #[test]
-fn trusting_a_disk_ends_an_outage_and_the_epoch() {
-    tell("trusted_disk");
+fn one_lost_disk_is_refilled_and_two_copies_wait_to_be_resealed() {
+    tell("lost_disks");
 }

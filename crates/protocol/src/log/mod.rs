@@ -568,6 +568,8 @@ pub enum Overload {
     Held,
     /// The source's log has yet to declare the relations by which the write was encoded, or has others.
     Undeclared,
+    /// History has gone back, or may have, so the cluster changes nothing.
+    Halted,
 }
 
 impl std::fmt::Display for Overload {
@@ -576,6 +578,7 @@ impl std::fmt::Display for Overload {
             Overload::InFlight => "too many requests are in flight",
             Overload::Disk => "a log server lacks disk space: it is below its low watermark",
             Overload::Lag => "writes come faster than they can be evaluated",
+            Overload::Halted => "the log servers wait for their operator, and `cutwater status` says why",
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
             Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })
@@ -609,7 +612,7 @@ pub struct RegisteredQuery {
 }
 
 /// The cluster, as the leader of the cut log sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// The epoch.
     pub epoch: Epoch,

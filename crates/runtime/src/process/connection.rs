@@ -17,7 +17,7 @@ use super::{
     shm_channel::{ShmHandles, ShmReceiver, ShmSender},
     socket::Socket,
 };
-use crate::{AddressBook, Formats, Incarnation, Link, NodeId, record};
+use crate::{AddressBook, Formats, Incarnation, Link, NodeId, Service, record};
 
 /// A buffer that has grown beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;
@@ -240,7 +240,7 @@ impl Connection {
             }
             Some(Step::Connected(cipher, dialect, claim)) => {
                 self.check_dialect(credentials, credentials.me, dialect)?;
-                check_claim(credentials, claim)?;
+                check_claim(credentials, self.link.map(|link| link.service), claim)?;
                 if let Shm::In(receiver) = &mut self.shm {
                     self.sent += receiver.send_handles(&self.socket, &self.outgoing[self.sent..][..1]);
                 }
@@ -251,7 +251,7 @@ impl Connection {
                     return Err(ErrorKind::ConnectionRefused.into());
                 }
                 self.check_dialect(credentials, peer, dialect)?;
-                check_claim(credentials, claim)?;
+                check_claim(credentials, Some(service), claim)?;
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {
@@ -287,8 +287,11 @@ impl Connection {
     }
 }
 
-fn check_claim(credentials: &Credentials, theirs: Option<Claim>) -> io::Result<()> {
-    if credentials.claim.zip(theirs).is_some_and(|(ours, theirs)| !ours.fits(theirs)) {
+/// A log server says what it waits for to any node, as that may be the registry.
+fn check_claim(credentials: &Credentials, service: Option<Service>, theirs: Option<Claim>) -> io::Result<()> {
+    if service != Some(Service::Waiting)
+        && credentials.claim.zip(theirs).is_some_and(|(ours, theirs)| !ours.fits(theirs))
+    {
         return Err(io::Error::new(ErrorKind::ConnectionRefused, "the registry has yet to confirm a catalog"));
     }
     Ok(())

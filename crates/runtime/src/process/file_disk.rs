@@ -13,7 +13,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
@@ -100,6 +100,10 @@ impl Disk for FileDisk {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
+    }
+
+    fn birth_time(&self, name: &str) -> io::Result<Option<Duration>> {
+        Ok(fs::metadata(self.0.join(name))?.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
     }
 
     fn sync_names(&self) -> io::Result<()> {

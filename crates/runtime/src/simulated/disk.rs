@@ -5,6 +5,7 @@ use std::{
     io,
     ops::Range,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,6 +20,10 @@ pub struct SimulatedDisk(Arc<Mutex<State>>);
 
 /// The files of a disk by name, as they were at some time.
 pub type Image = BTreeMap<String, Vec<u8>>;
+
+/// A snapshot of a disk's volume. Unlike a copy of its files, it keeps their birth times.
+#[derive(Clone)]
+pub struct Snapshot(BTreeMap<String, (Vec<u8>, u64)>);
 
 type Inode = Arc<Mutex<Content>>;
 type Names = BTreeMap<String, Inode>;
@@ -42,11 +47,14 @@ struct State {
     /// The operation at which the power fails.
     power_until: u64,
     next_sync_fails: bool,
+    /// The birth time of the youngest file. It begins at random, so that two disks share none.
+    clock: u64,
 }
 
 #[derive(Default)]
 struct Content {
     bytes: Vec<u8>,
+    born: u64,
     /// How many of the bytes are safe.
     synced: usize,
     /// What safely followed them, until a truncation that has not been synced.
@@ -83,6 +91,7 @@ impl SimulatedDisk {
             overtaken: 0..0,
             power_until: u64::MAX,
             next_sync_fails: false,
+            clock: Rng::with_seed(seed).u64(..1 << 48),
         })))
     }
 
@@ -91,12 +100,25 @@ impl SimulatedDisk {
         lock(&self.0).names.iter().map(|(name, content)| (name.clone(), lock(content).bytes.clone())).collect()
     }
 
-    /// Replaces all of its files, durably.
+    /// Replaces all of its files by copies, durably.
     pub fn restore(&self, image: Image) {
-        let content =
-            |bytes: Vec<u8>| Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, ..Content::default() }));
+        let born = lock(&self.0).next_birth();
+        self.roll_back(Snapshot(image.into_iter().map(|(name, bytes)| (name, (bytes, born))).collect()));
+    }
+
+    /// A snapshot of its volume.
+    pub fn snapshot(&self) -> Snapshot {
+        let file = |content: MutexGuard<'_, Content>| (content.bytes.clone(), content.born);
+        Snapshot(lock(&self.0).names.iter().map(|(name, content)| (name.clone(), file(lock(content)))).collect())
+    }
+
+    /// Takes its volume back to a snapshot, durably.
+    pub fn roll_back(&self, Snapshot(files): Snapshot) {
+        let content = |(bytes, born): (Vec<u8>, u64)| {
+            Arc::new(Mutex::new(Content { synced: bytes.len(), bytes, born, ..Content::default() }))
+        };
         let mut state = lock(&self.0);
-        state.names = image.into_iter().map(|(name, bytes)| (name, content(bytes))).collect();
+        state.names = files.into_iter().map(|(name, file)| (name, content(file))).collect();
         state.sync_names();
     }
 
@@ -228,6 +250,11 @@ impl State {
         if self.operations < self.power_until { Ok(()) } else { Err(io::Error::other("the power is gone")) }
     }
 
+    fn next_birth(&mut self) -> u64 {
+        self.clock += 1;
+        self.clock
+    }
+
     fn used_bytes(&self) -> u64 {
         self.names.values().map(|content| lock(content).bytes.len() as u64).sum()
     }
@@ -246,7 +273,7 @@ impl Content {
     /// Leaves what is safe, and some of the rest: none, all, a prefix, or a prefix with a hole or noise in it.
     fn tear(&mut self, rng: &mut Rng) {
         self.drop_cache();
-        let Content { mut bytes, synced, truncated, bad_sector, .. } = std::mem::take(self);
+        let Content { mut bytes, synced, truncated, bad_sector, born, .. } = std::mem::take(self);
         match rng.u8(..5) {
             0 | 1 => drop(bytes.splice(synced.., truncated)),
             2 => {}
@@ -259,7 +286,7 @@ impl Content {
         }
         self.synced = bytes.len();
         self.bytes = bytes;
-        self.bad_sector = bad_sector;
+        (self.bad_sector, self.born) = (bad_sector, born);
     }
 
     /// Takes what has not been synced for saved, though the disk lacks it from somewhere on.
@@ -287,7 +314,7 @@ impl Disk for SimulatedDisk {
         let mut state = lock(&self.0);
         if !state.names.contains_key(name) {
             state.operate()?;
-            let content = Inode::default();
+            let content = Arc::new(Mutex::new(Content { born: state.next_birth(), ..Content::default() }));
             state.names.insert(name.to_owned(), content.clone());
             state.renamings.push((None, Some((name.to_owned(), content))));
         }
@@ -310,6 +337,11 @@ impl Disk for SimulatedDisk {
             state.renamings.push((Some(name.to_owned()), None));
         }
         Ok(())
+    }
+
+    fn birth_time(&self, name: &str) -> io::Result<Option<Duration>> {
+        let born = lock(lock(&self.0).names.get(name).ok_or(io::ErrorKind::NotFound)?).born;
+        Ok(Some(Duration::from_nanos(born)))
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -32,6 +32,6 @@ mod scheduler;
 mod tests;
 mod world;
 
-pub use disk::{Image, SimulatedDisk};
+pub use disk::{Image, SimulatedDisk, Snapshot};
 pub use scheduler::Latencies;
 pub use world::World;

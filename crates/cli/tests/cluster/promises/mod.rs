@@ -206,67 +206,15 @@ fn a_runaway_is_ended_and_stays_so_through_faults_while_a_large_query_goes_on() 
 }
 
 #[test]
-fn trusting_a_disk_ends_an_outage_and_voids_every_cursor_but_loses_no_write() {
+fn an_empty_disk_in_place_of_a_lost_one_ends_an_outage_and_loses_no_write() {
     let mut trial = Trial::start(5);
-    trial.under_load(|_, _| {});
-    let quiet = Load::new(&trial);
-    let mut reader = Reader::new(trial.caller(&quiet, TENANTS[0]), "before", &[TestQuery::Far]);
-    let cursor = reader.acknowledge_the_present();
-
-    let lost = trial.inject(&quiet, Fault::Pause, trial.named(&["log-2"]));
-    trial.inject_and_heal(&quiet, Fault::Kill, trial.named(&["log-1"]));
-    printed(&mut trial.cluster.command(&["trust-disk", "log-1", "--data", "data", "--yes"]));
-    trial.under_load(|_, _| {
-        // An acknowledgement that is void is either a cursor that is gone, or none at all.
-        let (gone, none) = ((410, Some("cursor_gone")), (409, Some("not_acked")));
-        for (start, refusals) in [(&*cursor.id, &[gone][..]), ("acked", &[gone, none])] {
-            let parameters = format!("{}&after={start}", reader.watched());
-            let refusal = wait_for("a refusal", || match reader.caller.watch(&parameters) {
-                Ok(mut events) => panic!("{start} is still accepted, and gives {:?}", events.next()),
-                Err(refusal) => refusal,
-            });
-            assert!(refusals.contains(&(refusal.status, refusal.json()["code"].as_str())), "{refusal:?}");
-        }
-        let acknowledgement = reader.acknowledgement(&cursor);
-        let refusal = reader.caller.retry(Method::POST, "acks", &acknowledgement);
-        assert_eq!((refusal.status, refusal.json()["code"].as_str()), gone);
-    });
-
-    // The replica that was given up turns out not to be gone, and knows nothing of all this.
     trial.under_load(|trial, load| {
+        let lost = trial.inject(load, Fault::Pause, trial.named(&["log-2"]));
+        trial.inject_and_heal(load, Fault::Kill, trial.named(&["log-1"]));
         trial.heal(lost);
+        trial.inject_and_heal(load, Fault::EmptyDisk, trial.named(&["log-2"]));
         load.await_traffic();
-        trial.inject_and_heal(load, Fault::Kill, trial.named(&["log-0"]));
     });
-}
-
-#[test]
-fn a_gateway_that_has_slept_through_trusting_a_disk_confirms_no_void_acknowledgement() {
-    let mut trial = Trial::start(6);
-    let quiet = Load::new(&trial);
-    let mut reader = Reader::new(trial.caller(&quiet, TENANTS[0]), "before", &[TestQuery::Far]);
-    let cursor = wait_for("a cursor", || reader.resume(1).first().and(reader.cursor.clone()));
-    let acknowledgement = reader.acknowledgement(&cursor);
-
-    // The last gateway follows the last replica. Some cuts wait for it, so it wakes up feeling current.
-    let sleeper = trial.inject(&quiet, Fault::Pause, trial.named(&["gateway-2"]));
-    reader.caller.gateway = 0;
-    let watched = reader.watched();
-    wait_for("some cuts", || reader.caller.watch(&watched).ok()?.nth(2));
-    // Without evaluators no floor is sealed, which would void the cursor at the registry too.
-    let evaluators = trial.inject(&quiet, Fault::Pause, trial.named(&["query"]));
-    let _lost = trial.inject(&quiet, Fault::Pause, trial.named(&["log-2"]));
-    trial.inject_and_heal(&quiet, Fault::Kill, trial.named(&["log-1"]));
-    printed(&mut trial.cluster.command(&["trust-disk", "log-1", "--data", "data", "--yes"]));
-
-    let mut acknowledge_at = |gateway| {
-        reader.caller.gateway = gateway;
-        reader.caller.call(Method::POST, "acks", &acknowledgement).map(|reply| reply.status)
-    };
-    wait_for("the new epoch", || acknowledge_at(0).filter(|&status| status == 410));
-    trial.heal(sleeper);
-    assert_eq!(wait_for("the sleeper's answer", || acknowledge_at(2)), 410);
-    trial.heal(evaluators);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use cutwater_api::{
     },
 };
 use cutwater_protocol::{
-    Cut, log,
+    Cut, Waiting, log,
     log::NodeStatus,
     report::{Progress, SourceReport},
 };
@@ -94,7 +94,21 @@ fn gateway_moves(layout: &cutwater_topology::Layout) -> Moves {
     responses((status = OK, description = "Every node, and the network that they run", body = Status)),
 )]
 pub(super) async fn read_status(State(app): State<Arc<AppState>>, _: Observer) -> Result<Json<Status>, HttpError> {
-    Ok(Json(describe_cluster(&app.catalog(), &fetch(&app).await?)))
+    let refusal = match fetch(&app).await {
+        Ok(status) => return Ok(Json(describe_cluster(&app.catalog(), &status))),
+        Err(refusal) => refusal,
+    };
+    let Reply::Waiting(reasons) = app.role.call(Request::Waiting).await else { return Err(refusal.into()) };
+    let text = |(Waiting::ForOperator(why) | Waiting::ForServers(why)): &Waiting| why.clone();
+    match reasons.first() {
+        Some(Waiting::ForOperator(_)) => {
+            let waiting = reasons.iter().filter(|it| matches!(it, Waiting::ForOperator(_))).map(text).collect();
+            Ok(Json(Status { waiting, ..describe_cluster(&app.catalog(), &log::Status::default()) }))
+        }
+        // Another gateway may reach those servers.
+        Some(Waiting::ForServers(why)) => Err(Refusal::new(ErrorCode::Unavailable, why).into()),
+        None => Err(refusal.into()),
+    }
 }
 
 pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {
@@ -161,6 +175,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         ViewStatus { view: describe_view(network, view), inputs, pace }
     };
     Status {
+        waiting: Vec::new(),
         revision: catalog.present().number,
         staged: super::revisions::describe_staged(catalog, status),
         format: catalog.format,

@@ -74,14 +74,13 @@ impl Group {
     pub(crate) fn set_leaver(&mut self, node: Option<NodeId>, was_marked_at_start: bool) {
         let leaver = node.and_then(|node| self.members.id(node)).filter(|&id| id != self.raft.id);
         if leaver != self.leaver() {
-            let is_trusted = self.recovery.as_ref().is_some_and(|recovery| recovery.is_trusting());
             self.handover = leaver.map(|leaver| Handover {
                 leaver,
                 ticks: 0,
                 has_heard_stayer: false,
                 has_synced: false,
                 has_stayer_synced: false,
-                is_irrevocable: was_marked_at_start && !is_trusted,
+                is_irrevocable: was_marked_at_start,
                 has_taken_over: false,
                 round: None,
             });

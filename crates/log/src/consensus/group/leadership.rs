@@ -15,10 +15,7 @@ use raft::{
 };
 
 use super::{Group, STAGGER_TICKS};
-use crate::consensus::{
-    Members, PeerMessage, Peers,
-    recovery::{Recovery, generation, next_generation},
-};
+use crate::consensus::{Members, PeerMessage, Peers};
 
 /// After elections that failed, at most this many ticks go by for each that counts, if two replicas are ready to vote.
 const MAX_TICKS_SKIPPED: u64 = 7;
@@ -87,14 +84,9 @@ impl Group {
     pub(crate) fn tick(&mut self, conditions: Conditions, peers: &mut Peers) {
         let Conditions { is_electable, server_is_caught_up, disk_is_slow, disk_has_stalled } = conditions;
         self.is_electable = is_electable && !self.is_recovering();
-        if self.recovery.as_mut().is_some_and(Recovery::tick) {
-            tracing::warn!("{:?}: trusting this disk, as told", self.log);
-            self.enter_term_as_voted(next_generation(self.raft.term));
-        }
         if self.is_recovering() {
             self.broadcast(peers, &PeerMessage::RecoveryRequest);
         }
-        self.cold_start.take_if(|_| self.raft.leader_id != INVALID_ID);
         self.tick_election_clock(disk_is_slow, peers);
         if self.leads().is_some()
             && let Some(id) = self.preference.tick()
@@ -116,26 +108,9 @@ impl Group {
         self.raft.leader_id != INVALID_ID
     }
 
-    pub(crate) fn has_committed_in_its_term(&self) -> bool {
-        self.raft.commit_to_current_term()
-    }
-
-    /// Moves on to the next generation, in which an election follows.
-    pub(crate) fn begin_generation(&mut self) {
-        self.enter_term(next_generation(self.raft.term));
-    }
-
-    /// Moves on to a later term, as if a message had told of it. The terms between are no failed elections.
-    pub(crate) fn enter_term(&mut self, term: u64) {
-        self.enter_term_as_voted(term);
-        self.stable_term = term;
-    }
-
     /// The timer after which a replica campaigns, and by which a leader sends its heartbeats.
     fn tick_election_clock(&mut self, disk_is_slow: bool, peers: &mut Peers) {
-        // The terms that a new generation skips are no failed elections.
-        let is_new_generation = generation(self.raft.term) > generation(self.stable_term);
-        if self.raft.leader_id != INVALID_ID || self.is_recovering() || is_new_generation {
+        if self.raft.leader_id != INVALID_ID || self.is_recovering() {
             self.stable_term = self.raft.term;
         }
         let is_ready = !disk_is_slow && (!self.is_recovering() || self.is_catching_up());

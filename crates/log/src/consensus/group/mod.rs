@@ -26,20 +26,13 @@
 //! source.
 
 mod handover;
-mod histories;
 mod leadership;
 mod snapshots;
 
-use std::{
-    cell::Cell,
-    collections::VecDeque,
-    io,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cutwater_protocol::EntryId;
+use cutwater_protocol::{EntryId, LogEnd};
 use cutwater_runtime::{Fatal, File, Io, NodeId};
 use cutwater_topology::Publisher;
 pub(crate) use leadership::Conditions;
@@ -54,7 +47,7 @@ use super::{
     Envelope, Members, PeerMessage, Peers,
     preference::Preference,
     raft_store::RaftStore,
-    recovery::{ColdStart, Recovery},
+    recovery::Recovery,
     transfer::{Loading, Transfer, offered_index},
 };
 use crate::storage::{Entry, EntryRange, LogStore, Lsn, Vote, Wal};
@@ -78,8 +71,6 @@ pub(crate) struct Group {
     pub(crate) members: Members,
     raft: Raft<RaftStore>,
     recovery: Option<Recovery>,
-    /// `None` once it has noticed one, or has known a leader.
-    cold_start: Option<ColdStart>,
     /// Whether the replica could serve at once if it were elected.
     is_electable: bool,
     /// The log's last entry as of each write that is not yet durable.
@@ -98,8 +89,6 @@ pub(crate) struct Group {
     avoided: Option<u64>,
     handover: Option<Handover>,
     probe: Probe,
-    /// How many messages it has refused for being of another [history](histories).
-    refusals: u32,
     ticks_kept_up: u32,
     ticks_resigning: u32,
     /// The last term in which it knew a leader, or was recovering.
@@ -126,7 +115,6 @@ impl Group {
         members: Members,
         me: NodeId,
         mut store: LogStore,
-        trusted: bool,
         slack: Duration,
     ) -> Result<Self, Fatal> {
         let id = members.id(me).expect("a replica is a member");
@@ -158,7 +146,7 @@ impl Group {
             log,
             members,
             raft: Raft::new(&config, store, &logger).map_err(Fatal::config)?,
-            recovery: Some(Recovery::new(trusted)),
+            recovery: Some(Recovery::default()),
             is_electable: false,
             writes: VecDeque::new(),
             held_messages: VecDeque::new(),
@@ -170,10 +158,8 @@ impl Group {
             avoided: None,
             handover: None,
             probe: Probe::Done,
-            refusals: 0,
             ticks_kept_up: 0,
             ticks_resigning: 0,
-            cold_start: Some(ColdStart::default()),
             stable_term: 0,
             ticks_skipped: 0,
             peer_is_ready: 0,
@@ -201,6 +187,10 @@ impl Group {
 
     pub(crate) fn committed(&self) -> u64 {
         self.raft.raft_log.committed
+    }
+
+    pub(crate) fn log_end(&self) -> LogEnd {
+        LogEnd { end: self.store().end(), committed: self.committed(), term: self.raft.term }
     }
 
     /// How many entries it has beyond those that are known to be committed.
@@ -307,7 +297,6 @@ impl Group {
                 }
             }
             PeerMessage::RecoveryRequest => {
-                self.check_cold_start(from, io.wall_clock());
                 let end = self.end_to_recover(wal.is_slow(io.now()));
                 self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end });
             }
@@ -315,7 +304,7 @@ impl Group {
                 if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end))
                     && term >= self.raft.term
                 {
-                    self.enter_term(term);
+                    self.enter_term_as_voted(term);
                 }
             }
             PeerMessage::ReadyToVote => self.peer_is_ready = self.raft.election_timeout(),
@@ -384,9 +373,6 @@ impl Group {
         let current = message.term >= self.raft.term;
         match message.msg_type {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
-            MessageType::MsgAppend | MessageType::MsgSnapshot if current && !self.follows_history(&message)? => {
-                return Ok(());
-            }
             MessageType::MsgAppend if current => self.leader_commit = message.commit,
             MessageType::MsgSnapshot if current => {
                 let index = offered_index(&message);
@@ -409,17 +395,6 @@ impl Group {
         promised.unwrap_or_else(|| EntryId { term: log.last_term(), index: log.last_index() })
     }
 
-    /// A peer has asked to recover.
-    fn check_cold_start(&mut self, peer: u64, now: SystemTime) {
-        let cold_start = self.cold_start.as_mut().filter(|_| self.raft.leader_id == INVALID_ID);
-        if let Some(term) = cold_start.and_then(|it| it.on_request(peer, self.raft.term, now)) {
-            self.cold_start = None;
-            if term > self.raft.term {
-                self.enter_term(term);
-            }
-        }
-    }
-
     /// Enters a term in which this replica may have voted before it restarted. This is guard 3 of
     /// [recovery](super::recovery).
     fn enter_term_as_voted(&mut self, term: u64) {
@@ -427,6 +402,7 @@ impl Group {
         self.raft.become_follower(term, INVALID_ID);
         self.raft.vote = self.raft.id;
         self.raft.election_elapsed = elapsed;
+        self.stable_term = term;
     }
 
     fn write(&mut self, wal: &mut Wal) {
@@ -488,7 +464,7 @@ impl Group {
         self.mark_committed_as_applied();
         let before = self.raft.term;
         self.raft.step(message).expect("only a proposal can be refused");
-        // The terms that it skips may be those by which a peer's clock is ahead, and so are no failed elections.
+        // The terms that it skips were the elections of others, which have not failed here.
         self.stable_term += (self.raft.term - before).saturating_sub(1);
     }
 

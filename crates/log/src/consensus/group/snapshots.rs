@@ -30,14 +30,10 @@ impl Group {
         }
         let Some(transfer) = &mut self.transfer else { return Ok(None) };
         let Some(state) = transfer.finished()? else { return Ok(None) };
-        let Transfer { offer, mut snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
+        let Transfer { offer, snapshot, .. } = self.transfer.take().expect("a transfer that has finished");
         self.step(offer);
         if self.raft.snap().is_none() {
             return snapshot.remove().map(|()| None);
-        }
-        if snapshot.is_draft() {
-            self.store().set_aside_for(&snapshot)?;
-            snapshot.publish()?;
         }
         let base = state.head.end;
         self.store_mut().rebase(snapshot, base)?;
@@ -51,10 +47,9 @@ impl Group {
         if self.has_abandoned_job() {
             return Ok(());
         }
-        let is_kept = self.may_be_undone_by(&offer);
         match &mut self.transfer {
             Some(transfer) => transfer.offer = offer,
-            None => self.transfer = Some(Transfer::start(io, &self.store().files, offer, is_kept)?),
+            None => self.transfer = Some(Transfer::start(io, &self.store().files, offer)?),
         }
         self.fetch(peers);
         Ok(())

@@ -1,19 +1,25 @@
-//! Which links are admitted: only those to a process that is [of this cluster](crate::consensus::identity), and that
-//! [has its seat](crate::consensus::tenure).
+//! Which links are admitted: only those to a process that is [of this cluster](crate::consensus::identity), is
+//! [of this history](cutwater_protocol::History), and [has its seat](crate::consensus::tenure).
 //!
 //! A hello is followed, in its frame, by its sender's [`Standing`], and that is sent again whenever it changes, ahead of all that
 //! depends on it. Until the two standings fit, the link is *pending*, and carries nothing else. A pending link does not disturb
 //! the one that is admitted. Both ends judge by the same two standings, so whatever one sends, the other reads.
+//!
+//! A server takes its tenure only after the [roll call](crate::consensus::roll_call). Until then it has no admitted link, and so no
+//! part in any log.
 
-use std::{io, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::ClusterId;
-use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
+use cutwater_protocol::{BranchId, ClusterId, History, LogEnd};
+use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Link, NodeId};
+use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
 use super::{Envelope, Peer, Peers};
 use crate::consensus::{
-    identity::{Heard, Identity, refilled_at},
+    Seal,
+    identity::{Heard, Identity},
+    roll_call::{Answer, Holdings, Loss, Obstacle, RollCall, Testimony},
     tenure::{Tenure, Tenures, retire},
 };
 
@@ -23,62 +29,80 @@ const SEAT_HELD: Duration = Duration::from_secs(2);
 const TICKS_TURNED_AWAY: u32 = 100;
 /// A server whose disk has not saved a tenure within this time makes do with the third server's.
 const SAVE_STALLED: Duration = Duration::from_secs(2);
-/// For this long after its start, a blank server does not join on the word of servers that have news of several moves.
-const MATES_AWAITED: Duration = Duration::from_secs(5);
-/// What keeps a server waiting is logged once in this many ticks.
+/// A server tells of an obstacle once that has lasted for so long. By then no answer that it rests on is still on its way.
+const OBSTACLE_LASTS: Duration = Duration::from_secs(1);
+/// A peer of another history that is still there has said hello again by then.
+const FORK_REMEMBERED: Duration = Duration::from_secs(3);
+/// What keeps a link pending is logged once in this many ticks.
 const TICKS_BETWEEN_WARNINGS: u32 = 100;
+
+/// How far a process has come since its start. It never goes back to an earlier phase.
+#[derive(Clone, Debug)]
+pub(super) enum Phase {
+    /// It has no admitted link. It has been kept from its tenure by an obstacle of this kind since then.
+    Starting { obstacle: Option<Obstacle>, since: Instant },
+    /// It has its seat, and its logs recover.
+    CatchingUp(Tenure),
+    /// They have, and its folder is sealed.
+    CaughtUp(Tenure),
+}
 
 /// What a server says of itself to one peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Standing {
     identity: Identity,
+    seal: Seal,
     /// That of its process, once it has one.
     tenure: Option<Tenure>,
+    has_caught_up: bool,
     /// Those that it knows of its mates.
     known: Tenures,
     /// For a server that cannot be admitted before it has found those that have moved.
     moved: AddressBook,
     /// Whether it hears another process in the peer's seat.
     has_other: bool,
-}
-
-/// How a server has come to have another history than one that has moved.
-pub(super) enum Split {
-    /// Its cluster has gone on from folders that are older than the moves.
-    PutBack,
-    /// It was refilled after the moves, from a folder that they had left behind.
-    Refilled,
+    /// On an admitted link this has only the branches, and the next two are empty.
+    history: History,
+    holdings: Holdings,
+    testimony: Testimony,
+    /// One that it has found. A server of the cut log also passes on that of another set.
+    loss: Option<Loss>,
 }
 
 /// A link on which the peer has said hello.
 pub(super) struct Greeted {
     pub(super) link: Link,
     pub(super) address: Address,
-    /// The peer's latest.
-    pub(super) standing: Standing,
+    /// The peer's latest, but with its first testimony.
+    standing: Standing,
     /// The latest that the peer was sent.
-    pub(super) told: Option<Standing>,
+    told: Option<Standing>,
     /// How many standings in a row have said that another process has this one's seat.
-    pub(super) turned_away: u32,
+    turned_away: u32,
 }
 
 impl Greeted {
+    pub(super) fn new(link: Link, address: Address, standing: Standing) -> Self {
+        Greeted { link, address, standing, told: None, turned_away: 0 }
+    }
+
     pub(super) fn on_standing(&mut self, standing: Standing) {
         self.turned_away = if standing.has_other { self.turned_away + 1 } else { 0 };
-        self.standing = standing;
+        self.standing = Standing { testimony: std::mem::take(&mut self.standing.testimony), ..standing };
     }
 
     fn identity(&self) -> &Identity {
         &self.standing.identity
     }
 
-    /// Whether it has a cluster, and has yet to hear its mates.
-    fn has_only_restarted(&self) -> bool {
-        self.identity().cluster.is_some() && self.standing.tenure.is_none()
-    }
-
     fn is_with(&self, own: &Identity) -> bool {
         own.is_with(self.identity())
+    }
+
+    fn answer(&self) -> Answer<'_> {
+        let Standing { seal, tenure, has_caught_up, ref history, holdings, ref testimony, .. } = self.standing;
+        let (incarnation, has_tenure) = (self.address.incarnation, tenure.is_some());
+        Answer { seal, incarnation, has_tenure, has_caught_up, history, holdings, testimony }
     }
 }
 
@@ -99,18 +123,61 @@ impl Peers {
         self.identity.cluster
     }
 
-    /// Whether most of the cut log's servers have been found to be of this one's cluster. Until then its logs may be another's.
-    pub(crate) fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+    /// Its branches, and how far it has come.
+    pub(crate) fn history(&self) -> &History {
+        &self.own.history
     }
 
-    /// Goes on saving the tenures, and tells the mates what has been saved.
-    pub(crate) fn save_tenures(&mut self, io: &mut dyn Io) -> io::Result<()> {
+    /// Whether most of the cut log's servers have been found to be of this one's cluster and history. Until then its logs may be
+    /// another's. One of those servers also needs its tenure, as the others would publish by its cuts.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.is_confirmed && (self.tenure().is_some() || !self.holds_cuts())
+    }
+
+    /// Whether its logs have recovered since the start, and its folder is sealed.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        matches!(self.phase, Phase::CaughtUp(_))
+    }
+
+    /// What has kept it from taking part for a while, if anything has.
+    pub(crate) fn obstacle(&self, now: Instant) -> Option<&Obstacle> {
+        let Phase::Starting { obstacle, since } = &self.phase else { return None };
+        obstacle.as_ref().filter(|_| now - *since >= OBSTACLE_LASTS)
+    }
+
+    /// The loss that it has found, or that another set has. While there is one, the cluster changes nothing.
+    pub(crate) fn loss(&self, now: Instant) -> Option<&Loss> {
+        let others = self.peers.values().filter(|peer| !peer.is_mate).filter_map(Peer::greeted);
+        let mut told = others.filter(|it| self.is_witness(it)).filter_map(|it| it.standing.loss.as_ref());
+        self.own_loss(now).or_else(|| told.next())
+    }
+
+    /// Whether an event on a link may be judged by what [`Peers::set_logs`] says.
+    pub(crate) fn needs_logs(&self, link: Link) -> bool {
+        self.peers.get(&link.peer).is_some_and(|peer| peer.link() != Some(link))
+    }
+
+    /// Says how far its logs have come.
+    pub(crate) fn set_logs(&mut self, logs: BTreeMap<Publisher, LogEnd>, holdings: Holdings, testimony: Testimony) {
+        (self.own.history.logs, self.holdings, self.testimony) = (logs, holdings, testimony);
+    }
+
+    /// Goes on saving the tenures and the seal. Call it at each poll, and say whether the logs `have_recovered`.
+    pub(crate) fn save(&mut self, io: &mut dyn Io, have_recovered: bool) -> Result<(), Fatal> {
         if self.tenures_file.poll(io, &self.tenures)? {
             let saved = Envelope::Saved(self.tenures_file.durable().clone());
             self.peers.values_mut().filter(|peer| peer.is_mate).for_each(|mate| mate.send(&saved));
         }
-        Ok(())
+        let is_whole = if self.tenure().is_some() { have_recovered } else { self.is_first_in_seat() };
+        let mut has_changed = self.sealer.poll(io, is_whole)?;
+        if let Phase::CatchingUp(tenure) = self.phase
+            && have_recovered
+            && self.sealer.seal == Seal::Intact
+        {
+            self.enter(Phase::CaughtUp(tenure));
+            has_changed = true;
+        }
+        if has_changed { self.review(io) } else { Ok(()) }
     }
 
     /// Takes an [`Envelope::Saved`].
@@ -120,161 +187,206 @@ impl Peers {
 
     /// Whether a mate's tenure is durable enough for recovery, by rule 1 of [tenures](crate::consensus::tenure).
     pub(crate) fn is_saved(&self, now: Instant, mate: NodeId, third: NodeId) -> bool {
-        let has_it = |saved: &Tenures| saved.of(mate) >= self.tenures.of(mate);
+        let (own, has_it) = (self.tenures_file.durable(), |saved: &Tenures| saved.of(mate) >= self.tenures.of(mate));
         let third = Some(&self.peers[&third]).filter(|third| third.admitted.is_some());
-        has_it(self.tenures_file.durable())
-            || self.tenures_file.waited(now) >= SAVE_STALLED && third.is_some_and(|third| has_it(&third.saved))
+        // This disk would vouch for the next process as the first of its incarnation.
+        let is_newcomer = own.incarnation(mate).is_some_and(|saved| Some(saved) < self.tenures.incarnation(mate));
+        let has_stalled = self.tenures_file.waited(now) >= SAVE_STALLED;
+        has_it(own) || has_stalled && !is_newcomer && third.is_some_and(|third| has_it(&third.saved))
     }
 
     /// Lets one [`TICK`](crate::consensus::TICK) pass.
     pub(crate) fn tick(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         self.ticks = (self.ticks + 1) % TICKS_BETWEEN_WARNINGS;
-        for pending in self.peers.values_mut().filter_map(|peer| peer.pending.as_mut()) {
-            pending.told.take_if(|told| told.has_other);
+        for peer in self.peers.values_mut() {
+            peer.forked.take_if(|(_, at)| io.now() - *at >= FORK_REMEMBERED);
+            peer.pending.iter_mut().for_each(|pending| drop(pending.told.take_if(|told| told.has_other)));
             if self.ticks == 0 {
-                warn_of(pending, &self.identity);
+                warn_of(peer, &self.identity);
             }
         }
-        if self.ticks == 0 {
-            self.peers.values_mut().filter_map(|peer| peer.split.take()).for_each(warn_of_split);
+        if self.tenure().is_none() {
+            self.sealer.check_resealed(&*io.disk());
         }
-        let is_settled = self.peers.values().all(|peer| peer.pending.is_none());
-        if is_settled && self.identity.cluster.is_some() { Ok(()) } else { self.review(io) }
+        let is_settled = self.has_caught_up() && self.peers.values().all(|peer| peer.pending.is_none());
+        let is_news = self.own.mark_taken(&*io.disk())? || self.told_loss.as_ref() != self.loss_to_tell(io.now());
+        if is_settled && !is_news { Ok(()) } else { self.review(io) }
     }
 
-    /// Why a hello is of [another history](crate::consensus::fence) than this folder, if it is, and so must not be answered.
-    pub(super) fn split_from(&self, io: &mut dyn Io, hello: &Greeted) -> io::Result<Option<Split>> {
-        let matters = (self.identity.is_blank || hello.is_with(&self.identity)) && self.has_several_moves(hello);
-        let Some(theirs) = matters.then_some(&hello.standing) else { return Ok(None) };
-        let refilled_at = refilled_at(&*io.disk())?;
-        let mut newcomers = self
-            .fence
-            .unknown(&theirs.moved)
-            .filter_map(|(seat, to)| theirs.known.of(seat).filter(|it| it.incarnation == to.incarnation));
-        if newcomers.any(|tenure| refilled_at > Some(tenure.taken_at())) {
-            return Ok(Some(Split::Refilled));
+    /// Takes a hello, and answers it if the peer has dialed. One of another history takes no other's place.
+    pub(super) fn on_hello(&mut self, io: &mut dyn Io, hello: Greeted) {
+        let (link, is_forked) = (hello.link, self.is_forked(&hello));
+        if !link.dialed {
+            let has_other = self.peers[&link.peer].holds_its_seat(io.now());
+            io.send(link, &(&self.own_address, Standing { has_other, ..self.standing(link.peer) }));
         }
-        let is_undone = self.peers.iter().any(|(&seat, peer)| {
-            let linked = peer.admitted.as_ref().and_then(|admitted| admitted.standing.tenure);
-            let overheard = theirs.identity.cluster.and_then(|cluster| self.overheard.get(&(cluster, seat)).copied());
-            let latest = self.tenures.of(seat).max(linked).map(Tenure::taken_at).max(overheard);
-            let told = theirs.known.of(seat).map(Tenure::taken_at);
-            told.is_some() && latest > told
-        });
-        Ok(is_undone.then_some(Split::PutBack))
-    }
-
-    /// Whether a peer has news of several moves.
-    fn has_several_moves(&self, greeted: &Greeted) -> bool {
-        self.fence.unknown(&greeted.standing.moved).count() > 1
-    }
-
-    /// While this server is blank, notes the tenures in a peer's standing, and closes the pending links that they show to be undone.
-    pub(super) fn overhear(&mut self, io: &mut dyn Io, from: NodeId, standing: &Standing) -> io::Result<()> {
-        let Some(cluster) = standing.identity.cluster.filter(|_| self.identity.is_blank) else { return Ok(()) };
-        let seats = Vec::from_iter(self.peers.keys().copied());
-        for &seat in &seats {
-            if let Some(tenure) = standing.known.of(seat).max(standing.tenure.filter(|_| seat == from)) {
-                let latest = self.overheard.entry((cluster, seat)).or_insert(tenure.taken_at());
-                *latest = tenure.taken_at().max(*latest);
-            }
+        let peer = self.peers.get_mut(&link.peer).expect("a peer");
+        if is_forked {
+            io.flush();
+            peer.refuse(io, &hello);
+        } else if let Some(older) = peer.pending.replace(hello) {
+            peer.close(io, older.link);
         }
-        for seat in seats {
-            if let Some(pending @ &Greeted { link, .. }) = self.peers[&seat].pending.as_ref()
-                && self.split_from(io, pending)?.is_some()
-            {
-                self.peers.get_mut(&seat).expect("a peer").close(io, link);
-            }
-        }
-        Ok(())
     }
 
-    /// Whether a hello is from the predecessor of one that this blank server has yet to judge, and must not take its place.
-    pub(super) fn is_outranked(&self, hello: &Greeted) -> bool {
-        let outranks = |it: &Greeted| it.address.incarnation > hello.address.incarnation && self.has_several_moves(it);
-        self.identity.is_blank && self.peers[&hello.link.peer].pending.as_ref().is_some_and(outranks)
-    }
-
-    /// Whether this server is blank, and gives its mates time to show that the moves it has heard of were undone.
-    fn awaits_mates(&self, now: Instant) -> bool {
-        let mut pending = self.peers.values().filter_map(|peer| peer.pending.as_ref());
-        self.identity.is_blank && now - self.started < MATES_AWAITED && pending.any(|it| self.has_several_moves(it))
+    /// Says hello on a link that this server has dialed. That may be read after its death, and so must claim no seat.
+    pub(super) fn say_hello(&self, io: &mut dyn Io, link: Link) {
+        io.send(link, &(&self.own_address, Standing { tenure: None, ..self.standing(link.peer) }));
     }
 
     /// Acts on all standings, and tells the peers what has come of it.
     pub(super) fn review(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        if self.awaits_mates(io.now()) {
-            return Ok(());
+        let nodes = Vec::from_iter(self.peers.keys().copied());
+        for node in &nodes {
+            if self.peers[node].pending.as_ref().is_some_and(|pending| self.is_forked(pending)) {
+                let peer = self.peers.get_mut(node).expect("a peer");
+                peer.pending.take().inspect(|pending| peer.refuse(io, pending));
+            }
         }
         self.settle_identity(io)?;
         self.learn_from_standings(io)?;
         self.settle_tenure(io)?;
-        for node in Vec::from_iter(self.peers.keys().copied()) {
+        self.told_loss = self.loss_to_tell(io.now()).cloned();
+        for node in nodes {
             self.admit(io, node);
             self.tell(io, node);
         }
         Ok(())
     }
 
-    /// This server's, but for what it says of a peer's seat.
-    pub(super) fn standing(&self) -> Standing {
-        let (identity, known, moved) = (self.identity.clone(), self.tenures.clone(), self.fence.moved().clone());
-        Standing { identity, tenure: self.tenure, known, moved, has_other: false }
+    fn holds_cuts(&self) -> bool {
+        self.servers[&Publisher::Cuts].contains(&self.me)
     }
 
-    /// Says hello on a link that this server has dialed. That may be read after its death, and so must claim no seat.
-    pub(super) fn say_hello(&self, io: &mut dyn Io, link: Link) {
-        io.send(link, &(&self.own_address, Standing { tenure: None, ..self.standing() }));
+    fn tenure(&self) -> Option<Tenure> {
+        match self.phase {
+            Phase::Starting { .. } => None,
+            Phase::CatchingUp(tenure) | Phase::CaughtUp(tenure) => Some(tenure),
+        }
     }
 
-    /// Answers the hello on a link that a peer has dialed.
-    pub(super) fn answer_hello(&self, io: &mut dyn Io, link: Link) {
-        let has_other = self.peers[&link.peer].holds_its_seat(io.now());
-        io.send(link, &(&self.own_address, Standing { has_other, ..self.standing() }));
+    /// The incarnations that have had tenures beside it, and its own.
+    fn seats(&self) -> BTreeMap<NodeId, Incarnation> {
+        let mates = self.peers.keys().filter_map(|&mate| Some((mate, self.tenures.incarnation(mate)?)));
+        mates.chain([(self.me, self.own_address.incarnation)]).collect()
     }
 
-    /// What speaks for each of the cut log's other servers.
-    fn cut_servers(&self) -> impl Iterator<Item = Option<&Greeted>> {
-        self.peers.values().filter(|peer| peer.holds_cuts).map(Peer::greeted)
+    fn enter(&mut self, next: Phase) {
+        match (&self.phase, &next) {
+            (Phase::Starting { .. }, Phase::Starting { .. } | Phase::CatchingUp(_)) => {
+                assert!(self.peers.values().all(|peer| peer.admitted.is_none()), "no link comes before the tenure");
+            }
+            (Phase::CatchingUp(before), Phase::CaughtUp(after)) => {
+                assert!(before == after && self.sealer.seal == Seal::Intact, "one tenure, and a seal to show for it");
+            }
+            (before, after) => panic!("a log server goes from {before:?} to {after:?}"),
+        }
+        self.phase = next;
+        let is_anchored = self.identity.cluster.is_some() && self.own.history.branches.is_some();
+        assert!(self.tenure().is_none() || is_anchored, "a tenure is held in one cluster and one history");
+    }
+
+    fn own_loss(&self, now: Instant) -> Option<&Loss> {
+        if let Some(Obstacle::Loss(loss)) = self.obstacle(now) { Some(loss) } else { None }
+    }
+
+    /// The other sets pass on nothing, or a loss would go round for ever.
+    fn loss_to_tell(&self, now: Instant) -> Option<&Loss> {
+        if self.holds_cuts() { self.loss(now) } else { self.own_loss(now) }
+    }
+
+    /// This server's for a link that is pending, but for what it says of the peer's seat.
+    pub(super) fn standing(&self, peer: NodeId) -> Standing {
+        let mut testimony = self.testimony.clone();
+        let concerns = |servers: &Vec<NodeId>| self.peers[&peer].holds_cuts || servers.contains(&peer);
+        testimony.heads.retain(|log, _| self.servers.get(log).is_some_and(concerns));
+        Standing {
+            identity: self.identity.clone(),
+            seal: self.sealer.seal,
+            tenure: self.tenure(),
+            has_caught_up: self.has_caught_up(),
+            known: self.tenures.clone(),
+            moved: self.fence.moved().clone(),
+            has_other: false,
+            history: self.own.for_peer(peer),
+            holdings: self.holdings,
+            testimony,
+            loss: self.told_loss.clone(),
+        }
+    }
+
+    /// Whether a peer is of another history. A folder that has yet to join goes by the branches of the others that it hears.
+    fn is_forked(&self, greeted: &Greeted) -> bool {
+        let theirs = &greeted.standing.history;
+        if self.identity.is_blank {
+            let others = self.peers.values().filter_map(Peer::greeted).filter(|it| it.is_with(greeted.identity()));
+            let mut taken = others.flat_map(|it| it.standing.history.branches.iter().flatten());
+            return taken.any(|(&id, branch)| branch.is_taken && theirs.has_bypassed(id, branch));
+        }
+        greeted.is_with(&self.identity) && self.history().is_forked_from(theirs)
+    }
+
+    /// Whether a peer's word counts in a roll call: it is of this cluster or has none, and is not known to have a successor.
+    fn is_witness(&self, greeted: &Greeted) -> bool {
+        let is_succeeded = self.tenures.of(greeted.link.peer).is_some_and(|latest| {
+            greeted.address.incarnation < latest.incarnation || greeted.standing.tenure.is_some_and(|it| it < latest)
+        });
+        !is_succeeded && (greeted.is_with(&self.identity) || self.identity.is_blank || greeted.identity().is_blank)
+    }
+
+    fn mates(&self) -> impl Iterator<Item = Option<&Greeted>> {
+        self.peers.values().filter(|peer| peer.is_mate).map(Peer::greeted)
+    }
+
+    /// Whether nothing has been promised from its seat that others would lack without it. So it is for a founder, and for the
+    /// newcomer after a [handover](crate::consensus::group), until one of their processes has had a tenure.
+    fn is_first_in_seat(&self) -> bool {
+        let Some(mates) = self.mates().collect::<Option<Vec<_>>>() else { return false };
+        let last = |mate: &&Greeted| mate.standing.known.incarnation(self.me);
+        let vouches = |mate: &&Greeted| mate.standing.seal == Seal::Intact && last(mate).is_some();
+        mates.iter().all(|mate| last(mate) < Some(self.own_address.incarnation))
+            && mates.iter().all(|mate| self.is_witness(mate))
+            && self.sealer.seal != Seal::Intact
+            && (self.identity.is_founder() && self.sealer.seal == Seal::Missing || mates.iter().any(vouches))
     }
 
     fn settle_identity(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let of = |is_wanted: fn(&Peer) -> bool| {
-            Vec::from_iter(
-                self.peers.values().filter(|peer| is_wanted(peer)).map(|peer| peer.greeted().map(Greeted::identity)),
-            )
+            let wanted = self.peers.values().filter(|peer| is_wanted(peer));
+            Vec::from_iter(wanted.map(|peer| peer.greeted().map(Greeted::identity)))
         };
         let (cut_servers, mates, all) = (of(|it| it.holds_cuts), of(|it| it.is_mate), of(|_| true));
-        self.has_had_blank_mate |= cut_servers.len() == 2 && cut_servers.iter().flatten().any(|it| it.is_blank);
-        let is_in_doubt = |it: &Greeted| it.address.host != self.own_address.host && it.has_only_restarted();
-        let lone_is_in_doubt = self.cut_servers().flatten().any(is_in_doubt);
-        let heard = Heard { cut_servers, mates, all, has_had_blank_mate: self.has_had_blank_mate, lone_is_in_doubt };
-        if self.is_founder && self.peers.values().all(|peer| peer.greeted().is_some()) {
+        let heard = Heard { cut_servers, mates, all, is_sealed: self.sealer.seal == Seal::Intact };
+        if self.servers[&Publisher::Cuts][0] == self.me {
             self.identity.found(&*io.disk(), &heard, self.may_found)?;
         }
-        self.identity.settle(io, &heard, self.is_trusted)?;
-        let against = self.cut_servers().filter(|it| !it.is_some_and(|it| it.is_with(&self.identity))).count();
+        self.identity.settle(io, &heard)?;
+        let against = heard.cut_servers.iter().filter(|it| !it.is_some_and(|it| self.identity.is_with(it))).count();
         self.is_confirmed |= against < 2;
         Ok(())
     }
 
-    /// Takes what servers of this cluster know of seats. What others know serves only to find the peers, while this process lives.
+    /// Takes what servers of this cluster know of branches and seats. What others know serves only to find the peers, while this
+    /// process lives.
     fn learn_from_standings(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let mates = Vec::from_iter(self.peers.iter().filter(|(_, peer)| peer.is_mate).map(|(&node, _)| node));
         let (mut addresses, mut succeeded) = (AddressBook::default(), Vec::new());
         for (&node, peer) in &self.peers {
-            for greeted in peer.admitted.iter().chain(&peer.pending) {
+            for greeted @ Greeted { standing, .. } in peer.admitted.iter().chain(&peer.pending) {
                 let is_with = greeted.is_with(&self.identity);
                 if is_with {
+                    self.own.learn(&*io.disk(), &standing.history)?;
                     addresses.learn(node, &greeted.address);
                 }
-                let standing = &greeted.standing;
                 if is_with || self.identity.cluster.is_none() {
                     standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
                 }
                 let said = |seat| if seat == node { standing.tenure } else { standing.known.of(seat) };
                 succeeded.extend(mates.iter().filter(|&&seat| is_with && self.tenures.learn(seat, said(seat))));
             }
+        }
+        if self.tenure().is_some() {
+            self.own.run_beside(&*io.disk(), self.seats(), None)?;
         }
         for node in succeeded {
             self.peers.get_mut(&node).expect("a mate").shut_out(io);
@@ -283,44 +395,79 @@ impl Peers {
         Ok(self.learn(io, &addresses)?)
     }
 
-    /// Takes a tenure once the mates let it, and stops when another process has a later one.
+    /// Takes a tenure once the roll call and the mates let it, and stops when another process has a later one.
     fn settle_tenure(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let mates = || self.peers.values().filter(|peer| peer.is_mate);
-        let heard = Vec::from_iter(mates().filter_map(Peer::greeted).filter(|it| it.is_with(&self.identity)));
-        let standings = || heard.iter().map(|greeted| &greeted.standing);
-        let latest = standings().filter_map(|standing| standing.known.of(self.me)).max();
-        if self.tenure.is_some() {
+        let heard = Vec::from_iter(self.mates().flatten().filter(|it| it.is_with(&self.identity)));
+        let latest = heard.iter().filter_map(|greeted| greeted.standing.known.of(self.me)).max();
+        let Phase::Starting { obstacle: before, since } = &self.phase else {
             // One that has moved is for its supervisor to stop.
-            let is_succeeded = latest > self.tenure && latest.is_some_and(|it| it.incarnation == io.incarnation());
+            let is_succeeded = latest > self.tenure() && latest.is_some_and(|it| it.incarnation == io.incarnation());
             return if is_succeeded { Err(Fatal::Succeeded) } else { Ok(()) };
-        }
-        if self.has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
+        };
+        let has_entries = self.history().logs.values().any(|log| log.end.index > 0);
+        if has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
             return Err(retire(io));
         }
-        // Its tenure tells two blank mates that they may be refilled from it.
-        let is_blank = |it: Option<&Greeted>| it.is_some_and(|it| it.identity().is_blank);
-        let is_last = self.identity.cluster.is_some() && self.cut_servers().map(is_blank).eq([true; 2]);
-        let needed = if self.is_trusted { usize::from(!is_last) } else { mates().count() };
-        let awaits_founding = self.identity.is_blank && heard.iter().all(|it| it.identity().is_blank);
-        if heard.len() >= needed && !awaits_founding && !standings().any(|standing| standing.has_other) {
-            self.tenure = Tenure::after(io, latest);
-            self.identity.is_blank = false;
+        let is_free = heard.len() == self.mates().count() && heard.iter().all(|it| !it.standing.has_other);
+        let roll_call = self.roll_call();
+        let obstacle = roll_call.check().err().map(|obstacle| self.explain(obstacle));
+        if obstacle.is_none()
+            && is_free
+            // It is sealed first, as its tenure would show that it is no longer the first.
+            && !self.is_first_in_seat()
+            && self.identity.cluster.is_some()
+            && let Some(tenure) = Tenure::after(io, latest)
+        {
+            let branch = roll_call.branch().map(|branch| (BranchId(io.random()), branch));
+            self.own.run_beside(&*io.disk(), self.seats(), branch)?;
+            self.enter(Phase::CatchingUp(tenure));
+            return Ok(());
         }
+        // Empty folders that hear of no cluster have lost nothing. They wait to be founded.
+        let mut identities = self.peers.values().filter_map(Peer::greeted).map(Greeted::identity);
+        let obstacle = obstacle.filter(|_| !self.identity.is_blank || identities.any(|it| it.cluster.is_some()));
+        let kind = |obstacle: &Option<Obstacle>| obstacle.as_ref().map(std::mem::discriminant);
+        let since = if kind(before) == kind(&obstacle) { *since } else { io.now() };
+        self.enter(Phase::Starting { obstacle, since });
         Ok(())
+    }
+
+    fn roll_call(&self) -> RollCall<'_> {
+        let own = Answer {
+            seal: self.sealer.seal,
+            incarnation: self.own_address.incarnation,
+            has_tenure: false,
+            has_caught_up: false,
+            history: self.history(),
+            holdings: self.holdings,
+            testimony: &self.testimony,
+        };
+        let witnesses = self.peers.values().filter_map(Peer::greeted).filter(|it| self.is_witness(it));
+        let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
+        RollCall { me: self.me, servers: &self.servers, answers }
+    }
+
+    /// A server that seems unheard may have been refused for its history. That counts unless it is one that has never had the seat.
+    fn explain(&self, obstacle: Obstacle) -> Obstacle {
+        let Obstacle::Unheard(unheard) = &obstacle else { return obstacle };
+        let is_forked = |server: &&NodeId| {
+            let forked = self.peers.get(server).and_then(|peer| peer.forked.as_ref());
+            forked.is_some_and(|(address, _)| address.incarnation == self.fence.moved().incarnation(**server))
+        };
+        unheard.iter().find(is_forked).map_or(obstacle.clone(), |&server| Obstacle::Loss(Loss::Forked(self.me, server)))
     }
 
     /// Closes a peer's link if that is no longer fit, and admits its pending one if that has become so.
     fn admit(&mut self, io: &mut dyn Io, node: NodeId) {
-        let Peers { peers, identity, tenure, tenures, .. } = self;
+        let own_tenure = self.tenure();
+        let Peers { peers, identity, tenures, .. } = self;
         let peer = peers.get_mut(&node).expect("a peer");
         if peer.admitted.as_ref().is_some_and(|admitted| !admitted.is_with(identity)) {
             peer.shut_out(io);
             self.newly_shut_out.push(node);
         }
-        let has_seat =
-            |standing: &Standing| tenure.and(standing.tenure).is_some() && standing.tenure >= tenures.of(node);
-        let is_fit = |it: &mut Greeted| it.is_with(identity) && has_seat(&it.standing);
-        let Some(greeted) = peer.pending.take_if(is_fit) else { return };
+        let has_seat = |it: &Standing| own_tenure.and(it.tenure).is_some() && it.tenure >= tenures.of(node);
+        let Some(greeted) = peer.pending.take_if(|it| it.is_with(identity) && has_seat(&it.standing)) else { return };
         peer.shut_out(io);
         (peer.admitted, peer.heard, peer.saved) = (Some(greeted), io.now(), Tenures::default());
         peer.frames.clear();
@@ -328,30 +475,38 @@ impl Peers {
         if peer.is_mate {
             peer.send(&Envelope::Saved(self.tenures_file.durable().clone()));
         }
-        identity.is_blank = false;
         self.newly_admitted.push(node);
     }
 
     /// Sends a peer this server's standing, if that has changed. It overtakes what is queued.
     fn tell(&mut self, io: &mut dyn Io, node: NodeId) {
-        let own = self.standing();
+        let peer = &self.peers[&node];
+        if peer.greeted().is_none() {
+            return;
+        }
+        let pending = Standing { has_other: peer.holds_its_seat(io.now()), ..self.standing(node) };
+        let history = History { branches: pending.history.branches.clone(), ..History::default() };
+        let (holdings, testimony) = Default::default();
+        let admitted = Standing { has_other: false, history, holdings, testimony, ..pending.clone() };
         let peer = self.peers.get_mut(&node).expect("a peer");
-        let is_held = peer.holds_its_seat(io.now());
-        for (greeted, has_other) in [(&mut peer.admitted, false), (&mut peer.pending, is_held)] {
-            let standing = Standing { has_other, ..own.clone() };
-            if let Some(greeted) = greeted
-                && greeted.told.replace(standing.clone()).as_ref() != Some(&standing)
-            {
-                io.send(greeted.link, &Envelope::Standing(standing));
+        for (greeted, standing) in [(&mut peer.admitted, admitted), (&mut peer.pending, pending)] {
+            if let Some(greeted) = greeted.as_mut().filter(|it| it.told.as_ref() != Some(&standing)) {
+                io.send(greeted.link, &Envelope::Standing(Box::new(greeted.told.insert(standing).clone())));
             }
         }
     }
 }
 
-/// Tells the operator why a link stays pending, if that is for the operator to end.
-fn warn_of(pending: &Greeted, own: &Identity) {
-    let Greeted { address: Address { host, port, .. }, turned_away, .. } = pending;
-    let theirs = pending.identity();
+/// Tells the operator why a peer has no link, if that is for the operator to end.
+fn warn_of(peer: &Peer, own: &Identity) {
+    if let Some((Address { host, port, .. }, _)) = &peer.forked {
+        tracing::warn!(
+            "the log server at {host}:{port} has another history than this one, as when folders were put back and the cluster went \
+             on from them. They do not work together. Stop the host that is wrong, or start it on an empty folder"
+        );
+    }
+    let Some(pending) = &peer.pending else { return };
+    let (Greeted { address: Address { host, port, .. }, turned_away, .. }, theirs) = (pending, pending.identity());
     if *turned_away >= TICKS_TURNED_AWAY {
         tracing::warn!(
             "another machine runs this log server under this host's name: this one waits until that is stopped"
@@ -363,24 +518,8 @@ fn warn_of(pending: &Greeted, own: &Identity) {
         );
     } else if own.is_blank && theirs.cluster.is_some() {
         tracing::warn!(
-            "this log server's folder is empty, and that at {host}:{port} has {theirs}. It joins once the cut log's servers are \
-             up and name that cluster. If that folder is left from an earlier cluster, start its host on an empty one. If it is \
-             the last of the cut log's three, and the log servers have not moved to other hosts, run `cutwater trust-disk` on it. \
-             If all three are lost, restore a backup, or run `cutwater trust-disk` on one of their hosts"
+            "this log server's folder is empty, and that at {host}:{port} has {theirs}. It joins once two of the cut log's \
+             servers name that cluster. If that folder is left from an earlier cluster, start its host on an empty one"
         );
-    }
-}
-
-fn warn_of_split((Address { host, port, .. }, split): (Address, Split)) {
-    match split {
-        Split::PutBack => tracing::warn!(
-            "the log server at {host}:{port} had moved there before this one's cluster went on from old folders, so they do not \
-             work together. Stop that host, or start it on an empty folder"
-        ),
-        Split::Refilled => tracing::warn!(
-            "the log server at {host}:{port} had moved there before this one was refilled from a folder that knew nothing of it, \
-             so they do not work together. To rejoin its cluster, start this host on an empty folder: what this server has \
-             acknowledged stays only in the present one"
-        ),
     }
 }

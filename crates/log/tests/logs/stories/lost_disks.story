@@ -16,20 +16,31 @@ the write times out
 b is recovering
 c is down
 
-# The operator says to do without c. Positions might now be used again, so all cursors and derived data are void.
+# An empty disk in the lost one's place ends that, and loses nothing.
 # The write that timed out was in the log of a, and takes effect now: a timeout says nothing either way.
-trust b
-write
-wait ms=3000
----
-written at position 4
-c is down
-a new epoch has begun
-
-# This disk was up to date, so nothing is lost. The third replica rejoins as any empty one does.
 restart c disk=empty
 wait ms=3000
 read
 ---
-the log ends at position 4
+the log ends at position 3
+all have recovered
+
+# Two copies may both be old, and a may be behind. So all wait, though these copies are the latest.
+kill b
+kill c
+backup b
+backup c
+restart b disk=backup
+restart c disk=backup
+wait ms=30000
+---
+b is recovering
+c is recovering
+
+# The operator vouches for one of them. With that of a, two folders are sealed.
+reseal b
+wait ms=5000
+write
+---
+written at position 4
 all have recovered

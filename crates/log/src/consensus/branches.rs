@@ -1,0 +1,89 @@
+//! The [branches](cutwater_protocol::History) on a log server's disk: those of its own set, and those that its peers' sets have taken.
+
+use std::{collections::BTreeMap, io};
+
+use cutwater_protocol::{Branch, BranchId, Branches, EntryId, History};
+use cutwater_runtime::{Disk, Incarnation, NodeId};
+
+use crate::storage::small_file;
+
+pub(super) const FILE: &str = "branches";
+
+/// The branches in a log server's folder, and its seats, without its logs. A file that is damaged counts as missing.
+pub fn read_history(disk: &dyn Disk) -> History {
+    let (branches, seats) = small_file::read(disk, FILE).ok().flatten().unzip();
+    History { branches, seats: seats.unwrap_or_default(), ..History::default() }
+}
+
+/// A server's own history. Each change of its branches waits for the disk, which they are rare enough for.
+pub(super) struct OwnHistory {
+    pub(super) history: History,
+    /// Those that it has heard of while it has no file. It does not claim to have all until it has heard both its mates.
+    heard: Branches,
+    me: NodeId,
+}
+
+impl OwnHistory {
+    pub(super) fn recover(disk: &dyn Disk, me: NodeId) -> Self {
+        OwnHistory { history: read_history(disk), heard: Branches::new(), me }
+    }
+
+    /// With only the branches that concern a peer.
+    pub(super) fn for_peer(&self, peer: NodeId) -> History {
+        let concerns = |branch: &Branch| [self.me, peer].iter().any(|server| branch.seats.contains_key(server));
+        let of = |all: &Branches| all.iter().filter(|(_, it)| concerns(it)).map(|(&id, it)| (id, it.clone())).collect();
+        let History { branches, logs, seats } = &self.history;
+        History { branches: branches.as_ref().map(of), logs: logs.clone(), seats: seats.clone() }
+    }
+
+    /// Marks the branches in which it has committed an entry as taken. Returns whether there are new ones.
+    pub(super) fn mark_taken(&mut self, disk: &dyn Disk) -> io::Result<bool> {
+        let own = &self.history;
+        let has_commit = |(log, start): (_, &EntryId)| own.logs.get(log).is_some_and(|it| it.committed > start.index);
+        let taken = own.branches.iter().flatten().filter(|(_, it)| !it.is_taken && it.starts.iter().any(has_commit));
+        let taken = Vec::from_iter(taken.map(|(&id, branch)| (id, Branch { is_taken: true, ..branch.clone() })));
+        self.change(disk, taken, &[])
+    }
+
+    /// Takes the branches of a peer that is not forked, and gives up those that its set has gone on without.
+    pub(super) fn learn(&mut self, disk: &dyn Disk, theirs: &History) -> io::Result<()> {
+        let known = self.history.branches.as_ref().unwrap_or(&self.heard);
+        let is_news = |(id, branch): &(&BranchId, &Branch)| match known.get(id) {
+            Some(own) => branch.is_taken && !own.is_taken,
+            None => branch.is_taken || branch.seats.contains_key(&self.me) && !self.history.has_bypassed(**id, branch),
+        };
+        let news = Vec::from_iter(theirs.branches.iter().flatten().filter(is_news).map(|(&id, it)| (id, it.clone())));
+        let bypassed = known.iter().filter(|&(&id, branch)| !branch.is_taken && theirs.has_bypassed(id, branch));
+        self.change(disk, news, &Vec::from_iter(bypassed.map(|(&id, _)| id))).map(drop)
+    }
+
+    /// It runs beside these incarnations, having heard both its mates, and may have `begun` a branch.
+    pub(super) fn run_beside(
+        &mut self,
+        disk: &dyn Disk,
+        seats: BTreeMap<NodeId, Incarnation>,
+        begun: Option<(BranchId, Branch)>,
+    ) -> io::Result<()> {
+        if self.history.branches.is_some() && self.history.seats == seats && begun.is_none() {
+            return Ok(());
+        }
+        self.history.branches.get_or_insert_with(|| std::mem::take(&mut self.heard)).extend(begun);
+        self.history.seats = seats;
+        self.save(disk)
+    }
+
+    fn change(&mut self, disk: &dyn Disk, added: Vec<(BranchId, Branch)>, removed: &[BranchId]) -> io::Result<bool> {
+        if added.is_empty() && removed.is_empty() {
+            return Ok(false);
+        }
+        let known = self.history.branches.as_mut().unwrap_or(&mut self.heard);
+        known.retain(|id, _| !removed.contains(id));
+        known.extend(added);
+        self.save(disk).map(|()| true)
+    }
+
+    fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        let History { branches, seats, .. } = &self.history;
+        branches.iter().try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats)))
+    }
+}

@@ -1,0 +1,207 @@
+//! The roll call: what a log server makes sure of after its start, before it takes part in anything.
+//!
+//! History never goes back within one cluster. A server that finds that it has, or may have, changes nothing and waits. Nothing
+//! times out: it goes on once the right folders are back. There are two checks.
+//!
+//! 1. Two of each log's three folders are [sealed](super::seal). Between them they have every write.
+//! 2. Unless both its mates have caught up since their own starts, seals are not enough, as snapshots of volumes keep them. The
+//!    server then hears two sealed servers of the cut log, and one of those hears two of every set. The logs must have every entry
+//!    that a cut names, and the cut log and the registry every cut and catalog that any of them knows, and each set
+//!    every branch that it has taken. The cut log's servers go
+//!    on first, so after a stop of all, no set goes on while another is behind.
+//!
+//! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
+//! [branch](cutwater_protocol::History) there.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_protocol::{Branch, Cut, EntryId, History, Position};
+use cutwater_runtime::{Incarnation, NodeId};
+use cutwater_topology::Publisher;
+use serde::{Deserialize, Serialize};
+
+use super::Seal;
+
+/// What a server has on its disk, beside the ends of its logs. Its entries count whether or not they are known to be committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// The last cut in its replica of the cut log.
+    pub(crate) cut: Cut,
+    /// The version of the last catalog in its replica of the registry.
+    pub(crate) catalog: u64,
+    /// Whether it has the files of a source that its host's catalog lacks.
+    pub(crate) has_parked_logs: bool,
+}
+
+/// What a server knows to have been committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// The furthest entry of each log that it has a cut or word of, with the position there.
+    pub(crate) heads: BTreeMap<Publisher, (EntryId, Position)>,
+    /// The latest cut that it has heard of.
+    pub(crate) cut: Cut,
+    /// The version of its host's catalog.
+    pub(crate) catalog: u64,
+}
+
+/// What one server has answered.
+#[derive(Clone, Copy)]
+pub(super) struct Answer<'a> {
+    pub(super) seal: Seal,
+    pub(super) incarnation: Incarnation,
+    pub(super) has_tenure: bool,
+    pub(super) has_caught_up: bool,
+    pub(super) history: &'a History,
+    pub(super) holdings: Holdings,
+    /// Its first on this link. A later one may be ahead of what the others have last said that they hold.
+    pub(super) testimony: &'a Testimony,
+}
+
+/// Why a server does not go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Obstacle {
+    /// These have yet to answer; or, if they are no mates, to answer from a sealed folder or to go on themselves.
+    Unheard(BTreeSet<NodeId>),
+    /// It takes other folders, or the operator.
+    Loss(Loss),
+}
+
+/// What shows that history has gone back, or may have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Loss {
+    /// Fewer than two of a log's three folders are sealed.
+    Unsealed(Vec<(NodeId, Seal)>),
+    /// None of some servers has what a witness knows.
+    Behind { servers: Vec<NodeId>, witness: NodeId, lacks: Lack },
+    /// The folders of two servers have different histories.
+    Forked(NodeId, NodeId),
+}
+
+/// What is lacking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lack {
+    Entries {
+        log: Publisher,
+        position: Position,
+    },
+    /// All that came after a start of theirs.
+    Branch,
+    Cuts {
+        has: Cut,
+        known: Cut,
+    },
+    Catalog {
+        has: u64,
+        known: u64,
+    },
+}
+
+/// The answers so far.
+pub(super) struct RollCall<'a> {
+    pub(super) me: NodeId,
+    pub(super) servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
+    /// With its own.
+    pub(super) answers: BTreeMap<NodeId, Answer<'a>>,
+}
+
+impl RollCall<'_> {
+    /// Whether the server may go on.
+    pub(super) fn check(&self) -> Result<(), Obstacle> {
+        let (sets, cut_servers) = (BTreeSet::from_iter(self.servers.values()), &self.servers[&Publisher::Cuts]);
+        let own_sets = || sets.iter().filter(|set| set.contains(&self.me));
+        let members = Vec::from_iter(BTreeSet::from_iter(own_sets().copied().flatten().copied()));
+        require_none(members.iter().filter(|server| !self.answers.contains_key(server)))?;
+        if let Some(set) = own_sets().find(|set| !self.has_two_sealed(set)) {
+            return Err(Obstacle::Loss(Loss::Unsealed(set.iter().map(|it| (*it, self.answers[it].seal)).collect())));
+        }
+        if members.iter().all(|&server| server == self.me || self.answers[&server].has_caught_up) {
+            return Ok(());
+        }
+        let holds_cuts = cut_servers.contains(&self.me);
+        let lacking = sets.iter().filter(|&&set| (holds_cuts || set == cut_servers) && !self.has_two_sealed(set));
+        require_none(lacking.copied().flatten().filter(|server| !self.is_sealed(server)))?;
+        if let Some(loss) = self.find_loss(&members, cut_servers) {
+            return Err(Obstacle::Loss(loss));
+        }
+        let may_go_on = holds_cuts || self.heard(cut_servers).any(|(_, answer)| answer.has_tenure);
+        require_none(cut_servers.iter().filter(|_| !may_go_on))
+    }
+
+    /// The branch that the server is to begin once it may go on, for the logs of which another server is starting too.
+    pub(super) fn branch(&self) -> Option<Branch> {
+        let mut branch = Branch { starts: BTreeMap::new(), seats: BTreeMap::new(), is_taken: false };
+        for &log in self.answers[&self.me].history.logs.keys() {
+            let replicas = || self.answers.iter().filter(|(_, answer)| answer.history.logs.contains_key(&log));
+            if replicas().count() == 3 && replicas().filter(|(_, answer)| !answer.has_tenure).count() >= 2 {
+                let ends = || replicas().map(|(_, answer)| answer.history.logs[&log]);
+                let (term, furthest) = ends().map(|it| it.term).max().zip(ends().map(|it| it.end).max())?;
+                branch.starts.insert(log, EntryId { term, index: furthest.index });
+                branch.seats.extend(replicas().map(|(&server, answer)| (server, answer.incarnation)));
+            }
+        }
+        (!branch.starts.is_empty()).then_some(branch)
+    }
+
+    /// A log that its own catalog lacks is taken to be of the `members` of its set. Only the cut log's servers hear of others.
+    fn find_loss(&self, members: &[NodeId], cut_servers: &[NodeId]) -> Option<Loss> {
+        let cut = self.heard(cut_servers).map(|(_, answer)| answer.holdings.cut).max()?;
+        let catalog = self.heard(cut_servers).map(|(_, answer)| answer.holdings.catalog).max()?;
+        let servers_of = |log| self.servers.get(&log).map_or(members, Vec::as_slice);
+        let is_held = |log, named: EntryId| {
+            // Its catalog is behind, and that log's servers check it.
+            let is_unknown = cut_servers.contains(&self.me) && !self.servers.contains_key(&log);
+            is_unknown
+                || self.heard(servers_of(log)).any(|(_, answer)| match answer.history.logs.get(&log) {
+                    Some(own) => own.end >= named && own.end.index >= named.index,
+                    None => answer.holdings.has_parked_logs,
+                })
+        };
+        // A server that has only heard of a branch may have it by now, but nothing that came after it.
+        let is_lost = |branch: &&Branch| {
+            let mut logs = branch.starts.iter().map(|(log, start)| (log, start, servers_of(*log)));
+            branch.is_taken
+                && logs.all(|(log, start, servers)| {
+                    let ends_by_then =
+                        |answer: &Answer| answer.history.logs.get(log).is_none_or(|it| it.end.index <= start.index);
+                    self.has_two_sealed(servers) && self.heard(servers).all(|(_, answer)| ends_by_then(answer))
+                })
+        };
+        let lost_branch = || {
+            let mut witnesses = self.answers.iter().flat_map(|(witness, answer)| {
+                let lost = answer.history.branches.iter().flat_map(|all| all.values()).filter(is_lost);
+                lost.filter(|branch| !branch.seats.contains_key(witness)).map(|branch| (*witness, branch))
+            });
+            let (witness, branch) = witnesses.next()?;
+            Some(Loss::Behind { servers: branch.seats.keys().copied().collect(), witness, lacks: Lack::Branch })
+        };
+        let lost_entry = self.answers.iter().find_map(|(&witness, Answer { testimony, .. })| {
+            let (servers, lacks) = match testimony.heads.iter().find(|&(&log, &(named, _))| !is_held(log, named)) {
+                Some((&log, &(_, position))) => (servers_of(log), Lack::Entries { log, position }),
+                None if testimony.cut > cut => (cut_servers, Lack::Cuts { has: cut, known: testimony.cut }),
+                None if testimony.catalog > catalog => {
+                    (cut_servers, Lack::Catalog { has: catalog, known: testimony.catalog })
+                }
+                None => return None,
+            };
+            Some(Loss::Behind { servers: self.heard(servers).map(|(server, _)| server).collect(), witness, lacks })
+        });
+        lost_entry.or_else(lost_branch)
+    }
+
+    fn heard(&self, servers: &[NodeId]) -> impl Iterator<Item = (NodeId, &Answer<'_>)> {
+        servers.iter().filter_map(|server| Some((*server, self.answers.get(server)?)))
+    }
+
+    fn has_two_sealed(&self, set: &[NodeId]) -> bool {
+        set.iter().filter(|server| self.is_sealed(server)).count() >= 2
+    }
+
+    fn is_sealed(&self, server: &NodeId) -> bool {
+        self.answers.get(server).is_some_and(|answer| answer.seal == Seal::Intact)
+    }
+}
+
+fn require_none<'a>(unheard: impl Iterator<Item = &'a NodeId>) -> Result<(), Obstacle> {
+    let unheard = BTreeSet::from_iter(unheard.copied());
+    if unheard.is_empty() { Ok(()) } else { Err(Obstacle::Unheard(unheard)) }
+}

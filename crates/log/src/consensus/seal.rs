@@ -1,0 +1,166 @@
+//! The seal: what shows that a folder has all that its server has ever promised.
+//!
+//! A write is on two disks of three, so two such folders have every write between them. A folder is sealed when its server is the
+//! first in its seat, or has caught up. A seal is an empty file that is named after its own birth time, which no copy keeps. It is
+//! renewed at each start and every few seconds, so files that are copied over the folder bring a broken one along.
+//!
+//! A snapshot of the volume keeps birth times. That is for the [roll call](super::roll_call) to notice.
+
+use std::{io, time::Duration};
+
+use cutwater_runtime::{Disk, Instant, Io, Job};
+use serde::{Deserialize, Serialize};
+
+use super::branches;
+use crate::storage::survey::SEAL;
+
+/// The seal on a file system without birth times, which tells only a full folder from an empty one.
+const UNDATED: &str = "seal-undated";
+/// Marks a folder that began empty, so that it is not taken for one of an earlier format once it has some entries.
+const NONE_YET: &str = "seal-none-yet";
+const DRAFT: &str = "seal.new";
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+
+/// What a folder's seal says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seal {
+    /// It has all that its server has promised.
+    Intact,
+    /// It is a copy, and may be an old one.
+    Broken,
+    /// It began empty, and has yet to catch up.
+    Missing,
+}
+
+impl Seal {
+    /// `None` if this format has never run in the folder.
+    fn read(disk: &dyn Disk) -> io::Result<Option<Seal>> {
+        let names = disk.list()?;
+        let seals = Vec::from_iter(names.iter().filter(|name| name.starts_with(SEAL)));
+        if seals.is_empty() {
+            return Ok(names.iter().any(|name| name == branches::FILE).then_some(Seal::Broken));
+        }
+        if seals == [NONE_YET] {
+            return Ok(Some(Seal::Missing));
+        }
+        for seal in seals {
+            if seal != UNDATED && *seal != name_for(disk, seal)? {
+                return Ok(Some(Seal::Broken));
+            }
+        }
+        Ok(Some(Seal::Intact))
+    }
+}
+
+/// Mends a seal that is broken, on the operator's word that the folder is its server's latest. Returns the seal that it has found.
+/// A folder that has never caught up stays as it is.
+pub fn reseal(disk: &dyn Disk) -> io::Result<Option<Seal>> {
+    let found = Seal::read(disk)?;
+    if found == Some(Seal::Broken) {
+        renew(disk)?;
+    }
+    Ok(found)
+}
+
+/// Keeps the seal of a server that is running.
+pub(super) struct Sealer {
+    /// As it is on the disk.
+    pub(super) seal: Seal,
+    renewal: Option<Job<io::Result<()>>>,
+    next_renewal: Instant,
+}
+
+impl Sealer {
+    /// Reads the seal, and renews it if it is intact. A folder of an earlier format, or from a backup, is sealed if it `has_entries`.
+    pub(super) fn recover(io: &mut dyn Io, has_entries: bool) -> io::Result<Sealer> {
+        let disk = &*io.disk();
+        let seal = match Seal::read(disk)? {
+            Some(Seal::Intact) => has_had_room(renew(disk)).map(|_| Seal::Intact)?,
+            Some(seal) => seal,
+            None if has_entries => renew(disk).map(|()| Seal::Intact)?,
+            None => disk.open(NONE_YET).and_then(|_| disk.sync_names()).map(|()| Seal::Missing)?,
+        };
+        Ok(Sealer {
+            seal,
+            renewal: None,
+            next_renewal: if seal == Seal::Intact { io.now() + RENEWAL_INTERVAL } else { io.now() },
+        })
+    }
+
+    /// Seals the folder on another thread if it `is_whole`, or renews the seal if that is due. Returns whether it is newly sealed.
+    pub(super) fn poll(&mut self, io: &mut dyn Io, is_whole: bool) -> io::Result<bool> {
+        let before = self.seal;
+        if let Some(renewed) = self.renewal.as_mut().and_then(Job::finished) {
+            (self.renewal, self.next_renewal) = (None, io.now() + RENEWAL_INTERVAL);
+            self.seal = if has_had_room(renewed)? { Seal::Intact } else { before };
+            return Ok(self.seal != before);
+        }
+        if (before == Seal::Intact || is_whole) && io.now() >= self.next_renewal && self.renewal.is_none() {
+            let disk = io.disk();
+            self.renewal = Some(Job::start(io, move || renew(&*disk)));
+        }
+        Ok(false)
+    }
+
+    /// Takes a seal that the operator has mended meanwhile.
+    pub(super) fn check_resealed(&mut self, disk: &dyn Disk) {
+        // The names may change as they are read.
+        if self.seal == Seal::Broken && matches!(Seal::read(disk), Ok(Some(Seal::Intact))) {
+            self.seal = Seal::Intact;
+        }
+    }
+}
+
+/// Makes a new seal durable, and only then removes all others. So no crash breaks one that is intact.
+fn renew(disk: &dyn Disk) -> io::Result<()> {
+    disk.create(DRAFT)?.sync()?;
+    let new = name_for(disk, DRAFT)?;
+    disk.rename(DRAFT, &new)?;
+    disk.sync_names()?;
+    let mut others = disk.list()?.into_iter().filter(|name| name.starts_with(SEAL) && *name != new);
+    others.try_for_each(|name| disk.remove(&name))?;
+    disk.sync_names()
+}
+
+/// A full disk keeps the seal that it has.
+fn has_had_room(renewed: io::Result<()>) -> io::Result<bool> {
+    match renewed {
+        Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
+fn name_for(disk: &dyn Disk, file: &str) -> io::Result<String> {
+    Ok(disk.birth_time(file)?.map_or(UNDATED.to_owned(), |born| format!("{SEAL}{}", born.as_nanos())))
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::simulated::SimulatedDisk;
+
+    use super::*;
+
+    #[test]
+    fn no_loss_of_power_within_a_renewal_breaks_a_seal() {
+        for (seed, operations) in (0..20).flat_map(|seed| (0..8).map(move |operations| (seed, operations))) {
+            let disk = SimulatedDisk::new(seed);
+            renew(&disk).unwrap();
+            disk.lose_power_after(operations);
+            renew(&disk).ok();
+            disk.lose_power();
+            assert_eq!(Seal::read(&disk).unwrap(), Some(Seal::Intact), "seed {seed}, after {operations} operations");
+        }
+    }
+
+    #[test]
+    fn a_copy_breaks_the_seal_and_a_snapshot_of_the_volume_does_not() {
+        let disk = SimulatedDisk::new(0);
+        renew(&disk).unwrap();
+        let snapshot = disk.snapshot();
+        disk.restore(disk.image());
+        assert_eq!(reseal(&disk).unwrap(), Some(Seal::Broken));
+        assert_eq!(Seal::read(&disk).unwrap(), Some(Seal::Intact));
+        disk.roll_back(snapshot);
+        assert_eq!(Seal::read(&disk).unwrap(), Some(Seal::Intact));
+    }
+}

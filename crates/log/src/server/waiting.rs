@@ -1,0 +1,193 @@
+//! What a log server says in a [roll call](crate::consensus), and what it tells the operator while it waits.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use cutwater_log_client::cut_follower::slot;
+use cutwater_protocol::{Cut, Waiting};
+use cutwater_runtime::{Disk, Event, Instant, Io, Link, NodeId};
+use cutwater_topology::{Catalog, Publisher, SourceId};
+
+use super::LogServer;
+use crate::{
+    consensus::{Holdings, Lack, Loss, Obstacle, Seal, Testimony},
+    cut_dispatcher::CutDispatcher,
+    replica::Replica,
+    storage::small_file::{self, Writer},
+};
+
+const LATEST_CUT_FILE: &str = "latest-cut";
+/// How often it logs why it waits.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+/// The hosts of a cluster start within about this time of each other, which is not worth a warning.
+const USUAL_START: Duration = Duration::from_secs(10);
+const RECOVER: &str = "run `cutwater recover`, which says what is lost, and restore its backup as a new cluster";
+
+/// The latest cut that a server without the cut log has heard of, through its restarts. Its streams are not synced.
+pub(super) struct LatestCut {
+    file: Writer<Cut>,
+    wanted: Cut,
+}
+
+impl LatestCut {
+    pub(super) fn recover(disk: &dyn Disk) -> Self {
+        let wanted = small_file::read(disk, LATEST_CUT_FILE).ok().flatten().unwrap_or_default();
+        LatestCut { file: Writer::new(LATEST_CUT_FILE, wanted), wanted }
+    }
+
+    /// Begins to save it, unless that is under way.
+    pub(super) fn save(&mut self, io: &mut dyn Io, cuts: &CutDispatcher) -> io::Result<()> {
+        self.wanted = self.with(cuts);
+        self.file.poll(io, &self.wanted).map(drop)
+    }
+
+    fn with(&self, cuts: &CutDispatcher) -> Cut {
+        cuts.progress().map_or(self.wanted, |known| known.cut.max(self.wanted))
+    }
+}
+
+/// Tells the log and the gateways why a server waits.
+#[derive(Default)]
+pub(super) struct Announcer {
+    waiting: Option<Waiting>,
+    next_complaint: Option<Instant>,
+    /// The gateways that have asked.
+    links: BTreeSet<Link>,
+}
+
+impl Announcer {
+    /// Takes an event on a link of `Service::Waiting`.
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: &Event) {
+        if let Event::Received(_) = event {
+            self.links.insert(link);
+            io.send(link, &self.waiting);
+        } else {
+            self.links.remove(&link);
+        }
+    }
+
+    /// Whether the cluster may have lost confirmed writes. It then changes nothing.
+    pub(super) fn is_halted(&self) -> bool {
+        matches!(self.waiting, Some(Waiting::ForOperator(_)))
+    }
+
+    fn announce(&mut self, io: &mut dyn Io, waiting: Option<Waiting>) {
+        if self.waiting != waiting {
+            self.links.iter().for_each(|&link| io.send(link, &waiting));
+            let was_halted = self.is_halted();
+            self.waiting = waiting;
+            if was_halted != self.is_halted() || self.waiting.is_none() {
+                self.next_complaint = None;
+            }
+        }
+        let patience = if self.is_halted() { Duration::ZERO } else { USUAL_START };
+        let Some(waiting) = &self.waiting else { return };
+        if io.now() >= *self.next_complaint.get_or_insert(io.now() + patience) {
+            self.next_complaint = Some(io.now() + COMPLAINT_INTERVAL);
+            match waiting {
+                Waiting::ForServers(why) => tracing::warn!("{why}"),
+                Waiting::ForOperator(why) => tracing::error!("{why}"),
+            }
+        }
+    }
+}
+
+impl LogServer {
+    /// Why it takes no part, or changes nothing, if that has lasted.
+    pub fn waiting(&self) -> Option<&Waiting> {
+        self.announcer.waiting.as_ref()
+    }
+
+    /// Tells its [`Peers`](crate::consensus::Peers) how far its logs have come, and what it knows of the others.
+    pub(super) fn take_stock(&mut self) -> io::Result<()> {
+        self.replicas.iter_mut().try_for_each(Replica::look_ahead)?;
+        let cuts = self.replicas[0].last_cut();
+        let holdings = Holdings {
+            cut: cuts.map_or(Cut(0), |cuts| cuts.cut),
+            catalog: self.replicas.iter().find_map(Replica::last_catalog).unwrap_or(0),
+            has_parked_logs: self.has_parked_logs,
+        };
+        let sources = (0..).map(SourceId).take_while(|&source| self.catalog.source_name(source).is_some());
+        let head = |log| {
+            let head = cuts?.head(slot(log)).max(self.cutter.as_ref()?.furthest(log));
+            (head.end.index > 0).then_some((log, (head.end, head.position)))
+        };
+        let heads = sources.map(Publisher::Source).chain([Publisher::Registry]).filter_map(head).collect();
+        let testimony =
+            Testimony { heads, cut: self.latest_cut.with(&self.cut_dispatcher), catalog: self.catalog.version };
+        let logs = self.replicas.iter().map(|replica| (replica.log, replica.group.log_end())).collect();
+        self.peers.set_logs(logs, holdings, testimony);
+        Ok(())
+    }
+
+    pub(super) fn announce_waiting(&mut self, io: &mut dyn Io) {
+        let (catalog, now) = (&*self.catalog, io.now());
+        let waiting = match (self.peers.loss(now), self.peers.obstacle(now)) {
+            (Some(loss), _) => Some(Waiting::ForOperator(describe(catalog, loss))),
+            (None, Some(Obstacle::Unheard(servers))) => Some(Waiting::ForServers(format!(
+                "{} takes no part until it has heard from {}. Start those hosts, each on its own folder, or one of a log's \
+                 three on an empty one. If they run, they may know that this server has moved since its folder was copied. \
+                 If their folders are gone, {RECOVER}",
+                name(catalog, self.me),
+                names(catalog, servers),
+            ))),
+            _ => None,
+        };
+        self.announcer.announce(io, waiting);
+    }
+}
+
+/// Who is behind whom, and the ways on.
+fn describe(catalog: &Catalog, loss: &Loss) -> String {
+    match loss {
+        Loss::Unsealed(seals) => {
+            let describe = |&(server, seal): &(NodeId, Seal)| {
+                let state = match seal {
+                    Seal::Intact => "sealed",
+                    Seal::Broken => "a copy",
+                    Seal::Missing => "empty, or not yet refilled",
+                };
+                format!("that of {} is {state}", name(catalog, server))
+            };
+            format!(
+                "confirmed writes may be lost, as fewer than two of a log's three folders are sealed: {}. Nothing has been \
+                 changed. Start the hosts on their latest folders. If copies are the latest, as after a move to new disks, run \
+                 `cutwater reseal` on their hosts. If the latest are gone, {RECOVER}",
+                Vec::from_iter(seals.iter().map(describe)).join("; "),
+            )
+        }
+        Loss::Behind { servers, witness, lacks } => {
+            let lacks = match *lacks {
+                Lack::Entries { log: Publisher::Source(source), position } => {
+                    let source = catalog.source_name(source).map_or(format!("number {}", source.0), str::to_owned);
+                    format!("entries of the source {source}, up to position {}, that they lack", position.0)
+                }
+                Lack::Entries { .. } => "entries of the registry that they lack".to_owned(),
+                Lack::Branch => "a later start of theirs, and they lack all since".to_owned(),
+                Lack::Cuts { has, known } => format!("cut {}, and their cut log ends at cut {}", known.0, has.0),
+                Lack::Catalog { has, known } => format!("version {known} of the catalog, and their registry has {has}"),
+            };
+            format!(
+                "history has gone back: {} are behind {}, which knows of {lacks}. Nothing has been changed. Start the hosts on \
+                 their latest folders. If those are gone, {RECOVER}",
+                names(catalog, servers),
+                name(catalog, *witness),
+            )
+        }
+        Loss::Forked(one, other) => format!(
+            "the folders of {} and {} have different histories, as when a cluster has gone on from folders that were put back. \
+             Nothing has been changed. Start the hosts on folders of one history, or one of a log's three on an empty one. Or \
+             {RECOVER}",
+            name(catalog, *one.min(other)),
+            name(catalog, *one.max(other)),
+        ),
+    }
+}
+
+fn names<'a>(catalog: &Catalog, servers: impl IntoIterator<Item = &'a NodeId>) -> String {
+    Vec::from_iter(servers.into_iter().map(|&server| name(catalog, server))).join(", ")
+}
+
+fn name(catalog: &Catalog, server: NodeId) -> String {
+    let node = catalog.layout.node(server);
+    format!("{} on {}", node.name, node.host)
+}

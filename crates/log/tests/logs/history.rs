@@ -1,0 +1,385 @@
+//! History never goes back: the seals, the roll call and the branches.
+
+use std::{sync::Arc, time::Duration};
+
+use cutwater_log::{LogServer, Settings, reseal};
+use cutwater_protocol::{
+    Position, Waiting,
+    catalog::CatalogChange,
+    log::{Command, Overload, Reply, Request, Transaction, pages::PageToken},
+};
+use cutwater_runtime::{
+    Disk, NodeId,
+    simulated::{Snapshot, World},
+};
+use cutwater_topology::{Definition, Network, Reconfigure, SourceId};
+
+use crate::{
+    cluster::{Cluster, LOG, SECOND, SOURCE, idempotency_key, network, transactions},
+    recovery::{LINKS_CLOSE, assert_stopped},
+};
+
+/// The only source that has no server in common with the cut log and the registry.
+const APART: SourceId = SourceId(3);
+const OF_CUTS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+const OF_SOURCE: [NodeId; 3] = [NodeId(3), NodeId(4), NodeId(5)];
+const ALL: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+
+/// Two sets of three, and one write.
+fn cluster(retention: Duration) -> Cluster {
+    let mut cluster = Cluster::in_sets(Settings { retention, ..Settings::default() });
+    cluster.write(APART);
+    cluster.settle();
+    cluster
+}
+
+fn remove(disk: &dyn Disk, prefixes: &[&str]) {
+    let names = disk.list().unwrap().into_iter().filter(|name| prefixes.iter().any(|it| name.starts_with(it)));
+    names.for_each(|name| disk.remove(&name).unwrap());
+}
+
+fn read_all(cluster: &mut Cluster) -> Vec<Transaction> {
+    let from = PageToken::after(Position(0));
+    transactions(cluster.ask(Request::Read { source: APART, from, limit: 100, bytes: usize::MAX }))
+}
+
+/// Long after any timeout, the servers lead no log, one of them says these words to the operator, and no write is taken.
+#[track_caller]
+pub fn assert_waits(cluster: &mut Cluster, servers: &[NodeId], words: &str) {
+    cluster.world.run_for(4 * LINKS_CLOSE);
+    let roles = Vec::from_iter(servers.iter().map(|&server| cluster.world.role::<LogServer>(server)));
+    assert!(roles.iter().all(|server| server.leading().is_empty()), "a log has a leader");
+    let said = Vec::from_iter(roles.iter().map(|server| server.waiting()));
+    assert!(said.iter().any(|it| matches!(it, Some(Waiting::ForOperator(why)) if why.contains(words))), "{said:?}");
+    assert_stopped(cluster);
+}
+
+/// With the latest volumes back, the next write takes the next position, in the same epoch.
+#[track_caller]
+fn assert_goes_on(cluster: &mut Cluster, latest: &[(NodeId, Snapshot)], position: u64) {
+    cluster.roll_back(latest);
+    cluster.settle();
+    assert_eq!(cluster.write(APART), Position(position));
+    cluster.settle();
+    assert_eq!(cluster.world.fatal_errors(), []);
+}
+
+/// Stops some servers, and gives their volumes.
+fn stop(cluster: &mut Cluster, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
+    servers.iter().for_each(|&server| cluster.world.kill(server));
+    cluster.snapshot(servers)
+}
+
+#[test]
+fn two_lost_disks_are_not_refilled_from_a_third_that_is_behind() {
+    for (set, restarts) in [(OF_SOURCE, false), (OF_SOURCE, true), (OF_CUTS, false), (OF_CUTS, true)] {
+        let (mut cluster, [behind, lost @ ..]) = (cluster(600 * SECOND), set);
+        cluster.world.isolate(&[behind]);
+        cluster.write(APART);
+        cluster.world.run_for(LINKS_CLOSE);
+        let latest = stop(&mut cluster, &lost);
+        lost.into_iter().for_each(|server| cluster.restart_on(server, None));
+        restarts.then(|| cluster.world.restart(behind));
+        cluster.world.heal();
+        assert_waits(&mut cluster, &set, "fewer than two");
+        // One of the two is enough.
+        assert_goes_on(&mut cluster, &latest[..1], 3);
+    }
+}
+
+#[test]
+fn a_cut_log_that_has_lost_every_disk_waits() {
+    let mut cluster = cluster(600 * SECOND);
+    let latest = stop(&mut cluster, &OF_CUTS);
+    OF_CUTS.into_iter().for_each(|server| cluster.restart_on(server, None));
+    assert_waits(&mut cluster, &OF_CUTS, "fewer than two");
+    assert_goes_on(&mut cluster, &latest, 2);
+}
+
+#[test]
+fn copies_of_all_folders_wait_though_no_server_knows_better() {
+    let mut cluster = cluster(600 * SECOND);
+    let copies = ALL.map(|server| cluster.world.disk(server).image());
+    cluster.write(APART);
+    let latest = stop(&mut cluster, &ALL);
+    ALL.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    assert_waits(&mut cluster, &ALL, "is a copy");
+    assert_goes_on(&mut cluster, &latest, 3);
+}
+
+#[test]
+fn a_copy_is_not_taken_for_a_folder_of_an_earlier_format_if_it_lacks_its_seal() {
+    let mut cluster = cluster(600 * SECOND);
+    stop(&mut cluster, &ALL);
+    for server in ALL {
+        remove(cluster.world.disk(server), &["seal-"]);
+        cluster.world.start(server);
+    }
+    assert_waits(&mut cluster, &ALL, "is a copy");
+    ALL.into_iter().for_each(|server| _ = reseal(cluster.world.disk(server)).unwrap());
+    assert_goes_on(&mut cluster, &[], 2);
+}
+
+#[test]
+fn a_seal_is_renewed_while_its_server_runs() {
+    let mut cluster = Cluster::small();
+    let seals =
+        |world: &World| Vec::from_iter(world.disk(NodeId(0)).image().into_keys().filter(|it| it.starts_with("seal-")));
+    let before = seals(&cluster.world);
+    cluster.world.run_for(5 * SECOND);
+    assert!(seals(&cluster.world).iter().all(|seal| !before.contains(seal)));
+}
+
+#[test]
+fn a_folder_that_is_half_refilled_is_not_sealed_by_a_restart_or_by_the_operator() {
+    let mut cluster = cluster(600 * SECOND);
+    for request_id in [(); 40].map(|()| cluster.send_write(APART, 100_000)) {
+        cluster.reply(request_id);
+    }
+    let [refilled, lost, _] = OF_SOURCE;
+    cluster.restart_on(refilled, None);
+    cluster.world.run_until(|world| world.disk(refilled).used_bytes() > 1_000_000);
+    let latest = stop(&mut cluster, &[refilled, lost]);
+    reseal(cluster.world.disk(refilled)).unwrap();
+    cluster.world.start(refilled);
+    cluster.restart_on(lost, None);
+    assert_waits(&mut cluster, &OF_SOURCE, "not yet refilled");
+    assert_goes_on(&mut cluster, &latest, 42);
+}
+
+#[test]
+fn a_set_whose_volumes_have_gone_back_is_found_out_by_the_other() {
+    let sets = [(OF_SOURCE, "entries of the source s3, up to position 4"), (OF_CUTS, "their cut log ends at")];
+    for (set, words) in sets {
+        for (retention, all_restart) in [(600 * SECOND, false), (600 * SECOND, true), (SECOND, true)] {
+            let mut cluster = cluster(retention);
+            let old = cluster.snapshot(&set);
+            (0..3).for_each(|_| _ = cluster.write(APART));
+            cluster.world.run_for(10 * SECOND);
+            let latest = stop(&mut cluster, &set);
+            ALL.into_iter().filter(|_| all_restart).for_each(|server| cluster.world.kill(server));
+            cluster.roll_back(&old);
+            ALL.into_iter().for_each(|server| cluster.world.start(server));
+            assert_waits(&mut cluster, &set, words);
+            assert_goes_on(&mut cluster, &latest, 5);
+        }
+    }
+}
+
+/// The cut log's servers have not applied their last cuts, as they do not know them to be committed.
+#[test]
+fn the_roll_call_counts_the_cuts_that_were_taken_just_before_a_stop() {
+    let mut cluster = cluster(600 * SECOND);
+    let old = cluster.snapshot(&OF_SOURCE);
+    cluster.write(APART);
+    cluster.settle();
+    let latest = stop(&mut cluster, &ALL);
+    cluster.roll_back(&old);
+    OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
+    assert_waits(&mut cluster, &OF_SOURCE, "up to position 2");
+    assert_goes_on(&mut cluster, &latest, 3);
+}
+
+/// No cut names the write, as its source is held.
+#[test]
+fn a_set_that_has_gone_back_to_before_its_last_start_is_found_out_by_its_branch() {
+    let mut cluster = cluster(600 * SECOND);
+    let write_part = |cluster: &mut Cluster, seq, continued| {
+        let part = Transaction { idempotency_key: idempotency_key("parts", seq), continued, ..cluster.transaction() };
+        cluster.ask(Request::Write { source: APART, batch: part.into() })
+    };
+    write_part(&mut cluster, 1, true);
+    let old = stop(&mut cluster, &OF_SOURCE);
+    cluster.roll_back(&old);
+    assert_eq!(write_part(&mut cluster, 2, true), crate::written(3));
+    cluster.world.run_for(SECOND);
+    let latest = stop(&mut cluster, &OF_SOURCE);
+    cluster.roll_back(&old);
+    assert_waits(&mut cluster, &OF_SOURCE, "a later start");
+    cluster.roll_back(&latest);
+    cluster.world.run_for(LINKS_CLOSE);
+    assert_eq!(write_part(&mut cluster, 3, false), crate::written(4));
+}
+
+#[test]
+fn two_volumes_that_have_gone_back_beside_a_third_that_is_behind_are_found_out() {
+    let (mut cluster, [behind, others @ ..]) = (cluster(600 * SECOND), OF_SOURCE);
+    let old = cluster.snapshot(&others);
+    cluster.world.isolate(&[behind]);
+    cluster.write(APART);
+    cluster.world.run_for(LINKS_CLOSE);
+    let latest = stop(&mut cluster, &others);
+    cluster.roll_back(&old);
+    cluster.world.heal();
+    assert_waits(&mut cluster, &OF_SOURCE, "up to position 2");
+    assert_goes_on(&mut cluster, &latest, 3);
+}
+
+#[test]
+fn the_cluster_changes_nothing_while_one_set_waits() {
+    let mut cluster = cluster(SECOND);
+    let latest = stop(&mut cluster, &OF_SOURCE[1..]);
+    OF_SOURCE[1..].iter().for_each(|&server| cluster.restart_on(server, None));
+    assert_waits(&mut cluster, &OF_SOURCE, "fewer than two");
+    let (cut, batch) = (cluster.status().cut, cluster.transaction().into());
+    assert_eq!(cluster.ask(Request::Write { source: SOURCE, batch }), Reply::Overloaded(Overload::Halted));
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(cluster.status().cut, cut);
+    assert_goes_on(&mut cluster, &latest, 2);
+}
+
+#[test]
+fn a_set_that_has_restarted_waits_for_the_servers_that_could_know_better() {
+    for (cold, witnesses) in [(OF_SOURCE, OF_CUTS), (OF_CUTS, OF_SOURCE)] {
+        let mut cluster = cluster(600 * SECOND);
+        stop(&mut cluster, &witnesses[1..]);
+        cold.into_iter().for_each(|server| cluster.world.restart(server));
+        cluster.world.run_for(4 * LINKS_CLOSE);
+        for server in cold.map(|server| cluster.world.role::<LogServer>(server)) {
+            assert!(server.leading().is_empty() && matches!(server.waiting(), Some(Waiting::ForServers(_))));
+        }
+        cluster.world.start(witnesses[1]);
+        cluster.world.run_until(|world| cold.iter().all(|&server| Cluster::has_recovered(world, server)));
+    }
+}
+
+#[test]
+fn one_replica_that_restarts_needs_no_cut_log() {
+    let (mut cluster, server) = (cluster(SECOND), OF_SOURCE[2]);
+    stop(&mut cluster, &OF_CUTS);
+    cluster.world.restart(server);
+    cluster.world.run_until(|world| Cluster::has_recovered(world, server));
+    cluster.world.kill(OF_SOURCE[0]);
+    assert_eq!(cluster.write(APART), Position(2));
+}
+
+#[test]
+fn a_registry_that_is_behind_a_hosts_catalog_waits() {
+    let mut cluster = Cluster::small();
+    let old = cluster.snapshot(&OF_CUTS);
+    let later = Arc::new(cluster.catalog().next());
+    assert_eq!(cluster.ask(Request::Change(Command::SetCatalog(CatalogChange::to(&later)))), Reply::Done);
+    let latest = stop(&mut cluster, &OF_CUTS);
+    let start_on = |cluster: &mut Cluster, volumes| {
+        cluster.roll_back(volumes);
+        cluster.world.with(OF_CUTS[0], |server: &mut LogServer, io| server.reconfigure(io, &later)).unwrap();
+    };
+    start_on(&mut cluster, &old);
+    assert_waits(&mut cluster, &OF_CUTS, "version 1 of the catalog");
+    start_on(&mut cluster, &latest);
+    assert_eq!(cluster.write(SOURCE), Position(1));
+}
+
+/// Takes every volume back, which nobody can notice, and writes. Gives the volumes, once they know those writes to be committed.
+fn branch_off(cluster: &mut Cluster, from: &[(NodeId, Snapshot)], writes: usize) -> Vec<(NodeId, Snapshot)> {
+    // Its checker would take what is undone for broken promises.
+    cluster.world.kill(cluster.client);
+    cluster.roll_back(from);
+    cluster.world.start(cluster.client);
+    (0..writes).for_each(|_| _ = cluster.write(APART));
+    cluster.world.run_for(10 * SECOND);
+    cluster.snapshot(&ALL)
+}
+
+#[test]
+fn a_folder_of_another_history_takes_no_part_and_is_left_as_it_is() {
+    for (at, undone_writes) in [0, 2, 3, 5].into_iter().flat_map(|at| [(at, 1), (at, 2), (at, 5)]) {
+        let mut cluster = cluster(600 * SECOND);
+        let first = cluster.snapshot(&ALL);
+        let undone = branch_off(&mut cluster, &first, undone_writes);
+        branch_off(&mut cluster, &first, 2);
+        let kept = read_all(&mut cluster);
+
+        cluster.roll_back(&undone[at..=at]);
+        let archives = |world: &World| {
+            Vec::from_iter(world.disk(ALL[at]).image().into_iter().filter(|(name, _)| name.ends_with(".entries")))
+        };
+        let before = archives(&cluster.world);
+        assert_eq!(cluster.write(APART), Position(4));
+        cluster.world.run_for(LINKS_CLOSE);
+        assert_eq!(read_all(&mut cluster)[..3], kept);
+        let server = cluster.world.role::<LogServer>(ALL[at]);
+        assert!(matches!(server.waiting(), Some(Waiting::ForOperator(why)) if why.contains("different histories")));
+        assert_eq!(archives(&cluster.world), before);
+
+        cluster.restart_on(ALL[at], None);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn folders_of_two_histories_wait_until_they_are_of_one() {
+    // Two of a set, and a whole set.
+    for mixed in [0..2, 3..5, 0..3, 3..6] {
+        let mut cluster = cluster(600 * SECOND);
+        let first = cluster.snapshot(&ALL);
+        let undone = branch_off(&mut cluster, &first, 5);
+        branch_off(&mut cluster, &first, 2);
+        let latest = stop(&mut cluster, &ALL);
+        cluster.roll_back(&undone[mixed]);
+        ALL.into_iter().for_each(|server| cluster.world.start(server));
+        assert_waits(&mut cluster, &ALL, "different histories");
+        assert_goes_on(&mut cluster, &latest, 4);
+    }
+}
+
+#[test]
+fn an_old_disk_catches_up_with_branches_that_it_lacks_and_so_does_one_that_has_lost_their_file() {
+    let (mut cluster, server) = (cluster(600 * SECOND), OF_SOURCE[0]);
+    let old = cluster.snapshot(&[server]);
+    for _ in 0..3 {
+        ALL.into_iter().for_each(|server| cluster.world.restart(server));
+        cluster.write(APART);
+    }
+    assert_goes_on(&mut cluster, &old, 5);
+    cluster.world.kill(server);
+    cluster.world.disk(server).remove("branches").unwrap();
+    cluster.world.start(server);
+    assert_goes_on(&mut cluster, &[], 6);
+}
+
+/// A server has synced a branch, and lost its disk before the others have heard of it. Later that disk comes back.
+#[test]
+fn a_branch_that_was_never_taken_forks_nothing() {
+    for server in OF_CUTS {
+        let mut cluster = Cluster::small();
+        let count = |world: &World, server| cutwater_log::read_history(world.disk(server)).branches.unwrap().len();
+        let before = count(&cluster.world, server);
+        OF_CUTS.into_iter().for_each(|server| cluster.world.restart(server));
+        cluster.world.run_until(|world| OF_CUTS.iter().any(|&it| count(world, it) > before));
+        let first = OF_CUTS.into_iter().find(|&it| count(&cluster.world, it) > before).unwrap();
+        let lone = stop(&mut cluster, &[first]);
+        stop(&mut cluster, &OF_CUTS);
+        cluster.restart_on(first, None);
+        OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
+        cluster.write(SOURCE);
+        cluster.settle();
+        cluster.roll_back(&lone);
+        cluster.settle();
+        cluster.world.restart(server);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn rows_whose_index_another_relation_has_taken_are_not_published() {
+    let with_schema = |schema| {
+        let definition = Definition::new("[sources.s0]\nschema = 's.dl'", [("s.dl", schema)]);
+        let sources = Network::check(&definition).unwrap().sources;
+        Cluster::running(Network { sources, ..network(1) }, 1, 3, Settings::default(), |_| None)
+    };
+    let (mut earlier, mut cluster) = (with_schema(".decl earlier(x: number)"), with_schema(".decl later(x: number)"));
+    earlier.write(SOURCE);
+    earlier.settle();
+    let (published, copies) = (earlier.status().cut, earlier.snapshot(&OF_CUTS));
+    cluster.world.kill(cluster.client);
+    cluster.roll_back(&copies);
+    cluster.world.start(cluster.client);
+    let sent = cluster.send_write(SOURCE, 0);
+    cluster.world.run_for(5 * SECOND);
+    assert!(
+        cluster.world.fatal_errors().iter().any(|(_, error)| error.contains("`earlier` where the catalog has `later`"))
+    );
+    assert!(!matches!(cluster.client().replies.get(&sent), Some(Reply::Written(..))));
+    assert!(cluster.client().readers.iter().all(|reader| reader.log != LOG || reader.cut <= Some(published)));
+}

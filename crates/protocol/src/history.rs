@@ -1,0 +1,112 @@
+//! Which history a log server's folder holds.
+//!
+//! If all three folders of a set go back together, and no other server knows better, that is a restart bit for bit. The set then
+//! uses terms and indexes again, and Raft could not tell a folder of the history that was undone from its own. So before a set
+//! goes on from a stop, it syncs a [`Branch`]: a random id, with where its logs and seats were. That is a timeline in PostgreSQL.
+//!
+//! Every member has a branch on its disk before it has anything that came after it. So a folder that lacks one, and has gone
+//! beyond its start, is of another history.
+
+use std::collections::BTreeMap;
+
+use cutwater_runtime::{Incarnation, NodeId};
+use cutwater_topology::Publisher;
+use serde::{Deserialize, Serialize};
+
+use crate::{BranchId, EntryId};
+
+/// The branches that a folder has, and how far it has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// `None` if it has never run, or has lost their file. It is then taken to lack none.
+    pub branches: Option<Branches>,
+    /// Its logs.
+    pub logs: BTreeMap<Publisher, LogEnd>,
+    /// The latest incarnation of each server of its set that it has run beside.
+    pub seats: BTreeMap<NodeId, Incarnation>,
+}
+
+/// Branches by their ids.
+pub type Branches = BTreeMap<BranchId, Branch>;
+
+/// How far one replica has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// Its last entry.
+    pub end: EntryId,
+    /// The index up to which it knows its entries to be committed.
+    pub committed: u64,
+    /// The latest term that it knows of.
+    pub term: u64,
+}
+
+/// Where a set of log servers has gone on from a stop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// For each log, the latest term that a replica knew of, and the index at which the furthest ended.
+    pub starts: BTreeMap<Publisher, EntryId>,
+    /// The incarnations of its servers.
+    pub seats: BTreeMap<NodeId, Incarnation>,
+    /// Whether something has been committed after its start. Until then it may be given up, as the others may never have heard of it.
+    pub is_taken: bool,
+}
+
+impl History {
+    /// Whether it has something that came after a branch's start. An entry of an earlier term that is not known to be committed
+    /// does not count: an old disk of the same history may have one that the set has never had.
+    pub fn is_beyond(&self, branch: &Branch) -> bool {
+        let mut logs = branch.starts.iter().filter_map(|(log, start)| Some((self.logs.get(log)?, start))).peekable();
+        let has_moved = branch.seats.iter().any(|(seat, then)| self.seats.get(seat) > Some(then));
+        logs.peek().is_some() && has_moved
+            || logs.any(|(own, start)| own.end.term > start.term || own.committed > start.index)
+    }
+
+    /// Whether it has gone on without a branch.
+    pub fn has_bypassed(&self, id: BranchId, branch: &Branch) -> bool {
+        self.branches.as_ref().is_some_and(|own| !own.contains_key(&id)) && self.is_beyond(branch)
+    }
+
+    /// Whether two folders of one cluster have different histories. Each may have confirmed writes that the other lacks.
+    pub fn is_forked_from(&self, other: &History) -> bool {
+        self.refutes(other) || other.refutes(self)
+    }
+
+    fn refutes(&self, other: &History) -> bool {
+        let mut branches = self.branches.iter().flatten();
+        branches.any(|(&id, branch)| (branch.is_taken || self.is_beyond(branch)) && other.has_bypassed(id, branch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A folder with some branches that all start at term 2 and index 10, whose log ends in a term and is committed up to an index.
+    fn folder(branches: &[u64], term: u64, committed: u64) -> History {
+        let starts = BTreeMap::from([(Publisher::Cuts, EntryId { term: 2, index: 10 })]);
+        let branch = Branch { starts, seats: [(NodeId(0), Incarnation(0))].into(), is_taken: false };
+        History {
+            branches: Some(branches.iter().map(|&id| (BranchId(id), branch.clone())).collect()),
+            logs: [(Publisher::Cuts, LogEnd { end: EntryId { term, index: 20 }, committed, term })].into(),
+            seats: BTreeMap::new(),
+        }
+    }
+
+    #[test]
+    fn a_folder_is_forked_only_if_it_has_gone_beyond_a_branch_that_it_lacks() {
+        let present = folder(&[1], 3, 15);
+        let moved = History { seats: [(NodeId(0), Incarnation(1))].into(), ..folder(&[], 2, 10) };
+        for (other, is_forked) in [
+            (folder(&[1], 4, 20), false),
+            (folder(&[], 2, 10), false),
+            (folder(&[2], 2, 10), false),
+            (History { branches: None, ..folder(&[], 3, 15) }, false),
+            (folder(&[], 2, 11), true),
+            (folder(&[], 3, 10), true),
+            (folder(&[2], 3, 15), true),
+            (moved, true),
+        ] {
+            assert_eq!([present.is_forked_from(&other), other.is_forked_from(&present)], [is_forked; 2], "{other:?}");
+        }
+    }
+}

@@ -1,0 +1,44 @@
+"""Copies of data folders, and what a cluster says when it is started on them."""
+
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+from .cluster import Cluster
+from .waiting import eventually
+
+
+def copy_aside(folders: Iterable[Path], to: Path) -> dict[Path, Path]:
+    """Copies folders that nothing runs in, and gives each one's copy."""
+    return {folder: Path(shutil.copytree(folder, to / str(n), ignore=_sockets)) for n, folder in enumerate(folders)}
+
+
+def swap(folders: dict[Path, Path]) -> None:
+    """Exchanges each folder with another. That only renames them, so it breaks no seal, and a second call undoes it."""
+    for one, other in folders.items():
+        spare = one.rename(other.with_name("spare"))
+        other.rename(one)
+        spare.rename(other)
+
+
+def reseal(cluster: Cluster, *hosts: int) -> None:
+    """After this, copies look like snapshots of their volumes."""
+    for host in hosts:
+        done = cluster.cli("reseal", "--data", cluster.data(host))
+        assert done.returncode == 0, done.stderr
+
+
+def why_it_waits(cluster: Cluster) -> str:
+    """What `status` says, once the log servers wait for their operator."""
+
+    def waiting() -> list[str] | None:
+        if not cluster.urls():
+            return None
+        status, body = cluster.once("operator", "GET", "/v1/status", timeout=10)
+        return body.get("waiting") if status == 200 else None
+
+    return "\n".join(eventually(waiting))
+
+
+def _sockets(folder: str, names: list[str]) -> list[str]:
+    return [name for name in names if Path(folder, name).is_socket()]
