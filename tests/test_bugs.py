@@ -13,13 +13,6 @@ from harness import BINARY, PORT, ROOT
 
 FOLDER = ROOT / "tests/bugs"
 HOLDS, BROKEN = 0, 1
-UNSTEADY = {
-    "182_an_iterator_in_a_cycle_is_kept_alive",
-    "182_retries_whose_spent_rows_are_not_seen",
-    "207_checkpoint_after_a_flush",
-    "207_checkpoint_after_two_writes_met_an_outage",
-}
-"""Scripts of open bugs that do not show them each time."""
 
 
 def scripts(folder):
@@ -42,7 +35,7 @@ def reproduce(script):
 @pytest.mark.parametrize("script", scripts("open"))
 def test_an_open_bug_shows(script):
     status = reproduce(script)
-    assert status == BROKEN or script.stem in UNSTEADY, "if the bug is fixed, move its test"
+    assert status == BROKEN, "if the bug is fixed, move its test"
     pytest.xfail("a known issue")
 
 

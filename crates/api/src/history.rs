@@ -9,8 +9,6 @@
 //!
 //! With a comma between them, two histories are a history. To all but Cutwater's own clients it is opaque.
 
-use std::io::Write;
-
 /// One item of a history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item<'a> {
@@ -31,11 +29,17 @@ pub struct Claim<'a> {
     pub mark: u32,
 }
 
-/// Appends a history, which needs no escaping in JSON or in a URL.
+/// Appends a history, which needs no escaping in JSON or in a URL. Every event has one, so this goes without `format!`.
 pub fn put<'a>(out: &mut Vec<u8>, epoch: u32, claims: impl IntoIterator<Item = Claim<'a>>) {
-    write!(out, "{epoch:x}").expect("a vector takes any write");
+    let hex = |word: u32| [28, 24, 20, 16, 12, 8, 4, 0].map(|shift| b"0123456789abcdef"[(word >> shift) as usize & 15]);
+    out.extend_from_slice(&hex(epoch));
     for Claim { source, position, mark } in claims {
-        write!(out, ",{source}:{position}:{mark:x}").expect("a vector takes any write");
+        out.push(b',');
+        out.extend_from_slice(source.as_bytes());
+        out.push(b':');
+        out.extend_from_slice(itoa::Buffer::new().format(position).as_bytes());
+        out.push(b':');
+        out.extend_from_slice(&hex(mark));
     }
 }
 

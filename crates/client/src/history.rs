@@ -113,3 +113,48 @@ impl Shared {
         self.spans.get_mut(source).into_iter().flatten().filter(|span| span.positions.contains(&position)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_api::StreamError;
+
+    use super::*;
+
+    fn open(ports: &[u16]) -> Sightings {
+        Sightings::open(&Vec::from_iter(ports.iter().map(|port| format!("http://gateway:{port}").parse().unwrap())))
+    }
+
+    fn at(position: u64) -> Positions {
+        [("a".to_owned(), position)].into()
+    }
+
+    /// The marks that would be sent for a position.
+    fn marks(sightings: &Sightings, position: u64) -> Vec<u32> {
+        let history = sightings.history_of(&at(position)).unwrap_or_default();
+        let mark = |item| if let Some(Item::Claim(claim)) = item { Some(claim.mark) } else { None };
+        history::parse(&history).filter_map(mark).collect()
+    }
+
+    #[test]
+    fn a_reader_knows_the_batches_of_a_writer_with_a_gateway_in_common() {
+        open(&[1, 2]).note("9,a:5:7", 3);
+        assert_eq!([2, 3, 5, 6].map(|position| marks(&open(&[3, 2]), position)), [vec![], vec![7], vec![7], vec![]]);
+        assert_eq!(open(&[4]).history_of(&at(5)), None);
+    }
+
+    #[test]
+    fn a_number_with_two_meanings_has_both_until_it_is_refused_or_all_clients_are_dropped() {
+        let problem = StreamError { code: ErrorCode::PositionGone, detail: String::new(), limit: None };
+        let sightings = open(&[5]);
+        sightings.note("9,a:5:7", 1);
+        sightings.note("8,a:5:6", 1);
+        assert_eq!(marks(&sightings, 5), [6, 7]);
+        sightings.note_failure(&at(5), &Error::Refused(Box::new(problem.into())));
+        assert_eq!(marks(&sightings, 5), [6]);
+        drop(sightings);
+        let later = open(&[5]);
+        assert_eq!(marks(&later, 5), [6]);
+        later.note("7,a:5:4", 1);
+        assert_eq!(marks(&later, 5), [4]);
+    }
+}

@@ -99,6 +99,24 @@ fn neither_a_producer_nor_the_rest_of_a_transaction_goes_on_from_what_a_restore_
 }
 
 #[test]
+fn a_client_sends_the_history_of_a_position_that_another_client_of_its_process_was_given() {
+    let mut cluster = Cluster::start();
+    let (tenant, source) = (Model::new(&cluster).tenant, cluster.client("source:cloud", &GATEWAYS));
+    let write = || [("cloud".to_owned(), source.write("cloud", Transaction::default()).unwrap())].into();
+    let kept = write();
+    printed(&mut cluster.command(&BACKUP));
+    let undone = write();
+    restore(&mut cluster);
+    cluster.up(&[]);
+    printed(&mut cluster.command(&["write", "cloud", "-i", "edge(acme, 1, 2)"]));
+    assert_eq!(code(tenant.answer(QUERIES[0], &undone)), ErrorCode::PositionGone);
+    assert_eq!(code(tenant.watch(&QUERIES, Start::Snapshot(undone.clone())).next_event()), ErrorCode::PositionGone);
+    let follower = Transaction { follows: undone, ..Transaction::default() };
+    assert_eq!(code(source.write("cloud", follower)), ErrorCode::PositionGone);
+    tenant.answer(QUERIES[0], &kept).unwrap();
+}
+
+#[test]
 fn a_backup_that_is_saved_in_the_data_folder_is_neither_restored_nor_removed() {
     let mut cluster = Cluster::start();
     let (model, mut random) = (Model::new(&cluster), Rng::with_seed(25));
