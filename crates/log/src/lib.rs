@@ -8,10 +8,10 @@
 //! |---|---|
 //! | `storage` | entries on disk: the shared write-ahead log, each log's archive and snapshot |
 //! | `consensus` | Raft, the recovery protocol around it, and the links among servers |
-//! | `machine` | the state machines: a source's rows, the registry's queries, the cut log's cuts |
+//! | `machine` | the state machines: a source's rows, and those of `cutwater-registry` and `cutwater-sequencer` |
 //! | `replica` | one log at one server: its requests, its state, its stream |
 //! | `cut_clock` | how much time lay between two cuts |
-//! | `cutter` | when to take a cut, when to raise the floor, and when to refuse writes |
+//! | `cutter` | how `cutwater-sequencer` and `cutwater-control` meet the cut log's replica |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
 //! | `salvage` | what to do about files that the disk fails to read |

@@ -10,6 +10,7 @@ mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     log::envelope::Notice,
@@ -24,7 +25,7 @@ use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{Conditions, Envelope, Gossip, Identity, PeerMessage, Peers, SlowPeers, TICK, check_not_retired},
     cut_dispatcher::CutDispatcher,
-    cutter::{Cutter, FLOOR_STEPS},
+    cutter::Cutter,
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     machine::StateMachine,
@@ -300,7 +301,7 @@ impl LogServer {
             unfinished |= more || uses < used;
             if replica.last_stable != head && replica.log != Publisher::Cuts && replica.serving_term().is_some() {
                 if let Some(cutter) = &mut self.cutter {
-                    cutter.observe(replica.log, replica.last_stable);
+                    cutter.sequencer.observe(replica.log, replica.last_stable);
                 }
                 self.head_notifier.push(replica.log, replica.last_stable);
             }
@@ -372,9 +373,15 @@ impl LogServer {
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
-            let pace = self.cutter.as_ref().map(|cutter| ("pace_microseconds", cutter.interval().as_micros() as usize));
-            let floor_hold =
-                self.cutter.as_ref().and_then(Cutter::floor_held_at).map(|cut| FloorHold { cut, lasts: None });
+            let pace = self
+                .cutter
+                .as_ref()
+                .map(|cutter| ("pace_microseconds", cutter.sequencer.interval().as_micros() as usize));
+            let floor_hold = self
+                .cutter
+                .as_ref()
+                .and_then(|it| it.controller.floor_held_at())
+                .map(|cut| FloorHold { cut, lasts: None });
             let log = Some(LogReport {
                 // Its folder counts only once it is sealed.
                 catching_up: count(is_behind).max(usize::from(!self.peers.has_caught_up())),
@@ -421,15 +428,15 @@ impl Role for LogServer {
             (Service::Replication, ..) => self.handle_peer(io, link, event)?,
             (Service::Log, false, _) => self.handle_client(io, link, event)?,
             (Service::Log, true, cutter) => {
-                cutter.as_mut().map_or(Ok(()), |cutter| cutter.handle(io, link, event))?;
+                cutter.as_mut().map_or(Ok(()), |cutter| cutter.controller.handle(io, link, event))?;
             }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
             (Service::Report, false, Some(cutter)) => {
                 if let Event::Received(message) = event {
-                    cutter.on_report(io.now(), link, &self.catalog, decode(&message)?, &self.cut_dispatcher);
+                    cutter.on_report(io.now(), link, decode(&message)?, &self.cut_dispatcher);
                 } else {
-                    cutter.on_closed(link);
+                    cutter.controller.on_closed(link);
                 }
             }
             (Service::Report, true, _) => self.reporter.handle(link, &event),
@@ -442,9 +449,13 @@ impl Role for LogServer {
             }
             (Service::Waiting, false, _) => self.announcer.handle(io, link, &event),
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
-            (Service::Catalog, _, cutter) => {
-                self.supervisors.handle(io.now(), link, event, &self.catalog, cutter.as_mut())?
-            }
+            (Service::Catalog, _, cutter) => self.supervisors.handle(
+                io.now(),
+                link,
+                event,
+                &self.catalog,
+                cutter.as_mut().map(|it| &mut it.controller),
+            )?,
             _ => io.close(link),
         }
         Ok(())
@@ -479,7 +490,7 @@ impl Role for LogServer {
         if let Some(registry) = self.find(Publisher::Registry) {
             self.supervisors.name_cluster(io, self.peers.cluster());
             let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
-            self.cutter.iter_mut().for_each(|cutter| cutter.set_registry_digest(digest));
+            self.cutter.iter_mut().for_each(|cutter| cutter.controller.set_registry_digest(digest));
             // Only the founder's word makes a cluster of blank servers.
             let has_entries = self.replicas[registry].group.store().end().index > 0;
             if self.peers.cluster().is_some() || has_entries || self.settings.may_found {

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use cutwater_control::Controller;
 use cutwater_protocol::{
     ClusterId,
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
@@ -14,7 +15,6 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_topology::Catalog;
 
 use crate::{
-    cutter::Cutter,
     machine::StateMachine,
     replica::{Replica, ReplyTo},
 };
@@ -45,14 +45,14 @@ pub(crate) struct Supervisors {
 }
 
 impl Supervisors {
-    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the cutter.
+    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the controller.
     pub(crate) fn handle(
         &mut self,
         now: Instant,
         link: Link,
         event: Event,
         own: &Catalog,
-        cutter: Option<&mut Cutter>,
+        controller: Option<&mut Controller>,
     ) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             self.waiting.remove(&link);
@@ -60,13 +60,13 @@ impl Supervisors {
             self.foreign.remove(&link);
             return Ok(());
         };
-        match (decode(&message)?, cutter) {
+        match (decode(&message)?, controller) {
             (FromSupervisor::Follow(follow), _) => {
                 self.waiting.insert(link, follow);
                 self.compared = None;
             }
-            (FromSupervisor::Heartbeat { host, processes, report }, Some(cutter)) => {
-                cutter.on_heartbeat(now, &host, processes, report);
+            (FromSupervisor::Heartbeat { host, processes, report }, Some(controller)) => {
+                controller.on_heartbeat(now, &host, processes, report);
             }
             (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => {
                 let follows = |it: Catalog| it.cluster == own.cluster && !it.undoes_moves_of(own);

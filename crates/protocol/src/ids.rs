@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Position;
+
 /// Identifies a log entry, and by Raft's log matching property (§5.3) all entries before it. Of two logs, the one whose
 /// last entry has the greater id is the more up to date (§5.4.1).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,4 +33,16 @@ impl std::fmt::Display for ClusterId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:016x}", self.0)
     }
+}
+
+/// How far a log has come. An entry that changes nothing, such as a repeated write, takes an index but no position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Head {
+    /// Its last entry.
+    pub end: EntryId,
+    /// That of its last change.
+    pub position: Position,
+    /// In a source, that under which the position was written.
+    #[serde(default)]
+    pub mark: Mark,
 }

@@ -1,8 +1,8 @@
 //! What nodes say to each other, and the ids and cuts that they say it in.
 //!
 //! A role depends on this crate and not on the roles that it talks to. So a gateway links neither Raft nor an evaluator.
-//! Nothing here does I/O. Every message is encoded with postcard, so the order of fields and variants is part of the wire
-//! format, and that of [`log::Command`] and [`log::batch`] of the stored format too.
+//! Nothing here does I/O. Messages are encoded with the names of their fields and variants, but for [`watch::Reply`]. That, and
+//! [`log::Command`] and [`log::batch`] as entries, are positional: the order of their fields and variants is part of the format.
 //!
 //! | module | from | to |
 //! |---|---|---|
@@ -31,6 +31,6 @@ pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{GapNotice, Gaps};
 pub use history::{Branch, Branches, History, LogEnd};
-pub use ids::{ClusterId, EntryId, Mark};
+pub use ids::{ClusterId, EntryId, Head, Mark};
 pub use lineage::{BranchId, Lineage};
 pub use waiting::Waiting;

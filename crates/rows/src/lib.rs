@@ -7,6 +7,7 @@
 //! invariant, and reading them panics.
 
 mod changes;
+mod effects;
 mod partition;
 mod row;
 mod tally;
@@ -14,6 +15,7 @@ mod unpacker;
 mod varint;
 
 pub use changes::{Changes, ChangesBuilder, Sign};
+pub use effects::Effects;
 pub use partition::Partition;
 pub use row::{Row, Type, Value};
 pub use tally::Tally;

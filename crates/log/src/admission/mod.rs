@@ -15,16 +15,17 @@ mod space;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+use cutwater_control::FLOOR_STEPS;
 use cutwater_protocol::{
     Cut,
     log::{Command, GapAnswerPiece, Overload, Registration, Request},
 };
+use cutwater_registry::Registry;
 use cutwater_runtime::Instant;
 use cutwater_topology::{ByteSize, Limits, Network};
 
 use self::space::Space;
 pub(crate) use self::space::{Neighbours, Reserve, Usage};
-use crate::{cutter::FLOOR_STEPS, machine::Registry};
 
 /// The most that a byte of a request takes from what is available, at one replica: in the write-ahead log, the archive, the stream,
 /// two snapshots, and the stream again when it is deleted.

@@ -37,5 +37,5 @@ pub(super) fn commands() -> Vec<Command> {
 }
 
 pub(super) fn cuts() -> Vec<CutEntry> {
-    vec![CutEntry { begins: Begins::EpochWhileHeld(u64::MAX - 3, [(1, 300)].into()), ..CutEntry::default() }]
+    vec![CutEntry { begins: Begins::Epoch(u64::MAX - 3), ..CutEntry::default() }]
 }

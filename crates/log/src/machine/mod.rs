@@ -3,32 +3,25 @@
 //! Applying an entry gives its reply, and records in [`Effects`] exactly which rows of the log's stream were inserted
 //! and deleted.
 
-mod answers;
-mod catalog;
-mod cuts;
-mod effects;
-mod format3_limits;
-mod gap_answers;
 mod keyed_rows;
 mod marks;
 mod positional;
-mod registry;
 mod relations;
 mod rows;
 pub(crate) mod slices;
 mod source;
-mod versions;
 
-pub(crate) use cuts::{Begins, CutEntry, Cuts, head_of};
+pub(crate) use cutwater_protocol::Head;
 use cutwater_protocol::{
-    EntryId, Mark, Position,
+    EntryId,
     log::{Command, Reply},
 };
+pub(crate) use cutwater_registry::Registry;
+pub(crate) use cutwater_rows::Effects;
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
+pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
 use cutwater_topology::{Publisher, RelationTable};
-pub(crate) use effects::Effects;
 pub(crate) use marks::mark_entry;
-pub(crate) use registry::Registry;
 pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
 pub(crate) use source::Holders;
@@ -39,16 +32,6 @@ use crate::storage::{unreadable, whole};
 const FIRST_TAGGED_FORMAT: u32 = 10;
 /// The first byte of a tagged entry. That of a positional one is the number of a variant, which is far smaller.
 const TAGGED_ENTRY: u8 = 0xfd;
-
-/// How far a log has come. An entry that changes nothing, such as a repeated write, takes an index but no position.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Head {
-    pub(crate) end: EntryId,
-    pub(crate) position: Position,
-    /// In a source, that under which the position was written.
-    #[serde(default)]
-    pub(crate) mark: Mark,
-}
 
 /// The state after a prefix of a log. A snapshot holds one, by the names of its fields.
 #[derive(Serialize, Deserialize)]
@@ -178,7 +161,7 @@ impl LogEntry for CutEntry {
     fn decode(data: &[u8]) -> Result<Self, Fatal> {
         match data {
             [TAGGED_ENTRY, tagged @ ..] => decode(tagged),
-            _ => decode_positional::<positional::CutEntry>(data).map(Into::into),
+            _ => decode_positional::<cutwater_sequencer::positional::CutEntry>(data).map(Into::into),
         }
     }
 }

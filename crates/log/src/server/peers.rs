@@ -133,7 +133,7 @@ impl LogServer {
             }
             Envelope::HeadAdvanced(log, head) => {
                 if let Some(cutter) = &mut self.cutter {
-                    cutter.observe(log, head);
+                    cutter.sequencer.observe(log, head);
                 }
             }
             Envelope::Gossip(mut gossip) => {
@@ -170,6 +170,6 @@ impl LogServer {
 
     pub(super) fn observe_all(&mut self, heads: &[(Publisher, Head)]) {
         let Some(cutter) = &mut self.cutter else { return };
-        heads.iter().for_each(|&(log, head)| cutter.observe(log, head));
+        heads.iter().for_each(|&(log, head)| cutter.sequencer.observe(log, head));
     }
 }

@@ -108,7 +108,7 @@ impl LogServer {
         };
         let sources = (0..).map(SourceId).take_while(|&source| self.catalog.source_name(source).is_some());
         let head = |log| {
-            let head = cuts?.head(slot(log)).max(self.cutter.as_ref()?.furthest(log));
+            let head = cuts?.head(slot(log)).max(self.cutter.as_ref()?.sequencer.furthest(log));
             (head.end.index > 0).then_some((log, (head.end, head.position)))
         };
         let heads = sources.map(Publisher::Source).chain([Publisher::Registry]).filter_map(head).collect();

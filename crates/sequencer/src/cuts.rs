@@ -7,32 +7,33 @@ use std::collections::BTreeMap;
 
 use cutwater_log_client::cut_follower::{HEAD, LAGGING, TIME, numbers};
 use cutwater_protocol::{
-    BranchId, Cut, EntryId, Epoch, Gaps, Lineage, Mark, Position,
+    BranchId, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position,
     log::{Reply, Tip},
     report::Failure,
 };
-use cutwater_rows::{Row, Sign, Value};
+use cutwater_rows::{Effects, Row, Sign, Value};
 use cutwater_topology::ProgramId;
 use serde::{Deserialize, Serialize};
 
-use super::{Effects, Head};
-
 /// An entry of the cut log.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CutEntry {
-    pub(crate) begins: Begins,
+pub struct CutEntry {
+    /// What it is the first of.
+    pub begins: Begins,
     /// The leader's clock, in milliseconds since 1970.
-    pub(crate) time: u64,
+    pub time: u64,
     /// The slots of some logs, each with an entry of it that is committed.
-    pub(crate) heads: Vec<(usize, Head)>,
+    pub heads: Vec<(usize, Head)>,
     /// A floor at which the registry has settled.
-    pub(crate) floor: Cut,
-    pub(crate) lagging: bool,
+    pub floor: Cut,
+    /// Whether writes are to be refused for overload.
+    pub lagging: bool,
 }
 
 /// What a cut is the first of.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) enum Begins {
+pub enum Begins {
+    /// It is an ordinary cut.
     #[default]
     Nothing,
     /// An epoch with this nonce. The cut takes its heads as they are.
@@ -43,53 +44,56 @@ pub(crate) enum Begins {
     Failure(ProgramId, Failure),
     /// A program's being evaluated again. Its gap ends at this cut.
     Recovery(ProgramId),
-    /// An epoch, and the generations of the sources that are held at a head of an earlier one, by slot.
-    EpochWhileHeld(u64, BTreeMap<usize, u64>),
     /// The gap of a program that has failed at a cut which may have been served, and a branch that is its fence.
     Fence(ProgramId, Failure, BranchId),
 }
 
 /// A program's own gaps, while one of them ends above the floor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ProgramGaps {
-    pub(crate) gaps: Gaps,
+pub struct ProgramGaps {
+    /// The cuts that are in them.
+    pub gaps: Gaps,
     /// What began the last of them, and when that was logged.
-    pub(crate) failure: (Failure, u64),
+    pub failure: (Failure, u64),
 }
 
 /// The latest cut.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Cuts {
+pub struct Cuts {
     /// `None` until the first entry.
-    pub(crate) epoch: Option<Epoch>,
-    pub(crate) cut: Cut,
+    pub epoch: Option<Epoch>,
+    /// Its number.
+    pub cut: Cut,
     /// The entry that made it.
-    pub(crate) entry: EntryId,
-    pub(crate) time: u64,
+    pub entry: EntryId,
+    /// In milliseconds since 1970. It never goes back.
+    pub time: u64,
     /// By slot. Those beyond its end have had no entry.
-    pub(crate) heads: Vec<Head>,
-    pub(crate) floor: Cut,
-    pub(crate) lagging: bool,
-    pub(crate) lineage: Lineage,
-    pub(crate) failed: BTreeMap<ProgramId, ProgramGaps>,
-    /// The sources that were held as the epoch began; see [`Begins::EpochWhileHeld`].
-    pub(crate) held_generations: BTreeMap<usize, u64>,
+    pub heads: Vec<Head>,
+    /// The cut below which history may be dropped.
+    pub floor: Cut,
+    /// Whether writes are to be refused for overload.
+    pub lagging: bool,
+    /// The branches of its epoch.
+    pub lineage: Lineage,
+    /// The programs that have gaps.
+    pub failed: BTreeMap<ProgramId, ProgramGaps>,
 }
 
 impl Cuts {
     /// How far the log in a slot has come in the cut.
-    pub(crate) fn head(&self, slot: usize) -> Head {
+    pub fn head(&self, slot: usize) -> Head {
         self.heads.get(slot).copied().unwrap_or_default()
     }
 
-    pub(super) fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
+    /// Applies the entry with this id.
+    pub fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
-        let begins_epoch = matches!(entry.begins, Begins::Epoch(_) | Begins::EpochWhileHeld(..));
+        let begins_epoch = matches!(entry.begins, Begins::Epoch(_));
         match entry.begins {
             Begins::Nothing => {}
-            Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time, BTreeMap::new()),
-            Begins::EpochWhileHeld(nonce, generations) => self.begin_epoch(nonce, entry.time, generations),
+            Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time),
             Begins::Branch(id) => self.lineage.push(self.cut, id),
             Begins::Failure(program, failure) => self.begin_gap(program, failure, entry.time),
             Begins::Fence(program, failure, id) => {
@@ -129,35 +133,35 @@ impl Cuts {
         self.failed.insert(program, ProgramGaps { gaps, failure });
     }
 
-    fn begin_epoch(&mut self, nonce: u64, time: u64, held_generations: BTreeMap<usize, u64>) {
+    fn begin_epoch(&mut self, nonce: u64, time: u64) {
         let began = self.epoch.map_or(0, |before| before.began + 1).max(time);
         self.epoch = Some(Epoch { began, nonce });
         self.lineage = Lineage::default();
         self.floor = self.cut;
         self.failed.clear();
-        self.held_generations = held_generations;
     }
 
     /// The reply to [`Request::Tip`](cutwater_protocol::log::Request::Tip).
-    pub(crate) fn tip(&self) -> Reply {
+    pub fn tip(&self) -> Reply {
         let tip = |epoch| Reply::Tip(Tip { epoch, cut: self.cut, lineage: self.lineage.clone() });
         self.epoch.map_or(Reply::Unknown, tip)
     }
 
     /// A program's own gaps.
-    pub(crate) fn gaps(&self, program: ProgramId) -> Gaps {
+    pub fn gaps(&self, program: ProgramId) -> Gaps {
         self.failed.get(&program).map(|failed| failed.gaps.clone()).unwrap_or_default()
     }
 
     /// The programs whose gaps are open.
-    pub(crate) fn failures(&self) -> impl Iterator<Item = (ProgramId, &(Failure, u64))> {
+    pub fn failures(&self) -> impl Iterator<Item = (ProgramId, &(Failure, u64))> {
         self.failed
             .iter()
             .filter(|(_, failed)| failed.gaps.is_open())
             .map(|(&program, failed)| (program, &failed.failure))
     }
 
-    pub(super) fn list_rows(&self, rows: &mut Effects) {
+    /// Records every row that its stream has, as an insert.
+    pub fn list_rows(&self, rows: &mut Effects) {
         self.emit_time(rows, Sign::Insert);
         for slot in 0..self.heads.len() {
             self.emit_head(rows, Sign::Insert, slot);
@@ -182,7 +186,7 @@ impl Cuts {
 }
 
 /// The slot and the head in a row of the relation `head`.
-pub(crate) fn head_of(row: Row<'_>) -> (usize, Head) {
+pub fn head_of(row: Row<'_>) -> (usize, Head) {
     let [slot, position, mark, term, index] = numbers(row);
     (slot as usize, Head { end: EntryId { term, index }, position: Position(position), mark: Mark(mark as u32) })
 }

@@ -17,10 +17,10 @@ use cutwater_protocol::{
     report::{self, Cause, Failure, Progress, Report},
 };
 use cutwater_runtime::{Disk, Instant, decode_positional, record};
+use cutwater_sequencer::Cuts;
 use cutwater_topology::{Audience, Catalog, NodeKind, Output, ProgramId, Publisher};
 
 use super::health::Health;
-use crate::machine::Cuts;
 
 const FILE: &str = "cuts-finished";
 const NEW_FILE: &str = "cuts-finished.new";

@@ -3,10 +3,11 @@
 //! Entries are applied as soon as they are committed, since the writer waits for its reply. Which cut they belong to is
 //! known only later.
 
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
+use crate::{Changes, ChangesBuilder, Row, Sign};
 
+/// The changes to the rows of a stream, each with the entry of the log that made it.
 #[derive(Default)]
-pub(crate) struct Effects {
+pub struct Effects {
     bytes: Vec<u8>,
     effects: Vec<Effect>,
     /// How many effects at the front have been taken.
@@ -32,11 +33,12 @@ struct Signed<'a> {
 
 impl Effects {
     /// The effects that follow belong to the entry with this index.
-    pub(super) fn begin_entry(&mut self, index: u64) {
+    pub fn begin_entry(&mut self, index: u64) {
         self.entry = index;
     }
 
-    pub(super) fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
+    /// Records a change.
+    pub fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
         let start = self.bytes.len();
         let length = row.as_bytes().len() as u32;
         self.effects.push(Effect { entry: self.entry, start, length, relation: relation as u32, sign });
@@ -44,18 +46,18 @@ impl Effects {
     }
 
     /// Whether the latest entry has had any effect.
-    pub(super) fn entry_had_effect(&self) -> bool {
+    pub fn entry_had_effect(&self) -> bool {
         self.effects.last().is_some_and(|effect| effect.entry == self.entry)
     }
 
     /// About how many bytes are kept.
-    pub(crate) fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         let kept = &self.effects[self.taken..];
         kept.first().map_or(0, |first| self.bytes.len() - first.start + size_of_val(kept))
     }
 
     /// Takes the effects of the entries up to an index, and consolidates them into exact changes, in order.
-    pub(crate) fn take_through(&mut self, index: u64) -> Vec<(usize, Changes)> {
+    pub fn take_through(&mut self, index: u64) -> Vec<(usize, Changes)> {
         let effects = self.effects[self.taken..].iter().take_while(|effect| effect.entry <= index);
         let signed = |effect: &Effect| Signed { relation: effect.relation, row: self.row(effect), sign: effect.sign };
         let mut rows: Vec<_> = effects.map(signed).collect();
@@ -78,7 +80,7 @@ impl Effects {
     }
 
     /// Forgets the effects of the entries up to an index.
-    pub(crate) fn drop_through(&mut self, index: u64) {
+    pub fn drop_through(&mut self, index: u64) {
         self.taken += self.effects[self.taken..].partition_point(|effect| effect.entry <= index);
         if self.taken > self.effects.len() / 2 {
             let start = self.effects.get(self.taken).map_or(self.bytes.len(), |first| first.start);
@@ -91,7 +93,7 @@ impl Effects {
     }
 
     /// Adds to `rows` the opposite of every effect that is kept.
-    pub(crate) fn undo_in(&self, rows: &mut Effects) {
+    pub fn undo_in(&self, rows: &mut Effects) {
         for effect in &self.effects[self.taken..] {
             rows.push(effect.relation as usize, -effect.sign, self.row(effect));
         }

@@ -24,13 +24,13 @@ use cutwater_protocol::{
     report::{Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link};
+use cutwater_sequencer::{Begins, Cuts};
 use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
 
 use super::{
     health::{FRESH, Health},
     ulimits::{Ulimits, fence, memory_of},
 };
-use crate::machine::{Begins, Cuts};
 
 /// No notice is queued behind this many bytes that a copy has not taken.
 const UNSENT_BYTES: usize = cutwater_runtime::kib(16);

@@ -21,12 +21,12 @@ use cutwater_protocol::{
     report,
 };
 use cutwater_runtime::{Disk, Instant, Io, NodeId};
+use cutwater_sequencer::Cuts;
 
 use super::{ages::Ages, health::Health};
-use crate::machine::Cuts;
 
 /// The floor rises at most this many times in one retention.
-pub(crate) const FLOOR_STEPS: u32 = 10;
+pub const FLOOR_STEPS: u32 = 10;
 /// The time between two samples, and between two questions to the registry.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A replica's hold is honoured for so long after its report, which bridges the time to the next.

@@ -11,7 +11,7 @@
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
 //! A node that moves starts empty. So one copy of a thing moves at a time, and only if another can do its work meanwhile. A log
-//! server needs both others, as the [fence](crate::consensus) does. Reports of an earlier incarnation never count, and a step is
+//! server needs both others, as the fence does. Reports of an earlier incarnation never count, and a step is
 //! void if any other has been taken since it was planned, so two leaders cannot move two replicas at once either.
 //!
 //! A log server moves in two steps. It is marked as leaving, and moves once both others report that they have taken over from it, so

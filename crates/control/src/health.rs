@@ -210,7 +210,7 @@ mod tests {
     use cutwater_topology::{Node, Publisher};
 
     use super::*;
-    use crate::cutter::floor::Floor;
+    use crate::floor::Floor;
 
     const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
 
@@ -274,7 +274,7 @@ mod tests {
             now = now + Duration::from_secs(1);
             health.on_report(now, NodeId(0), at(second), Duration::ZERO);
             health.on_report(now, NodeId(1), at(second - 30), Duration::from_secs(30));
-            floor.sample(&disk, now, &health, &crate::machine::Cuts { cut: Cut(second), ..Default::default() });
+            floor.sample(&disk, now, &health, &cutwater_sequencer::Cuts { cut: Cut(second), ..Default::default() });
             assert_eq!(floor.highest(now, &health), (second >= 110).then_some(Cut(second - 30)));
         }
     }

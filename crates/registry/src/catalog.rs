@@ -7,9 +7,11 @@ use cutwater_protocol::catalog::{CatalogChange, StoredCatalog};
 use cutwater_topology::{RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
+/// The catalog in the registry.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct CatalogState {
-    pub(crate) stored: StoredCatalog,
+pub struct CatalogState {
+    /// Its bytes and its tag.
+    pub stored: StoredCatalog,
     pub(super) revision: RevisionId,
     /// `None` at version 0, whose views every gateway has.
     views: Option<Vec<ViewId>>,

@@ -11,9 +11,8 @@ use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::{BranchId, Cut, Epoch};
 use cutwater_runtime::{Disk, File, Instant, Io, Job, decode_positional, record};
+use cutwater_sequencer::Cuts;
 use serde::{Deserialize, Serialize};
-
-use crate::machine::Cuts;
 
 const FILE: &str = "cut-ages";
 const NEW_FILE: &str = "cut-ages.new";

@@ -14,6 +14,7 @@ use cutwater_protocol::{
     report::Report,
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_sequencer::Cuts;
 use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId, SourceId, Staged};
 
 use super::{
@@ -21,7 +22,6 @@ use super::{
     health::{FRESH, Health, LastReport},
     upgrade::{self, Builds},
 };
-use crate::machine::Cuts;
 
 /// The time between two looks at the reports, while there is a step to wait for.
 const INTERVAL: Duration = Duration::from_millis(50);

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Effects,
     answers::{Answer, Usage},
-    registry::emit,
+    emit,
 };
 
 /// What an answer counts for beyond its bytes, so that empty ones are limited too.

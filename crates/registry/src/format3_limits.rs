@@ -63,7 +63,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::machine::{Effects, Registry};
+    use crate::{Effects, Registry};
 
     #[test]
     fn old_entries_are_refused_as_they_were() {

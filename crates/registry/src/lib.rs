@@ -9,6 +9,13 @@
 //! A cursor expires if its answer does not fit. Its query lives on, and still has that cursor, but the stream no longer says
 //! so: an evaluator treats it like any other. A limit comes in the entry that is held to it, so all replicas decide alike.
 
+mod answers;
+mod catalog;
+mod format3_limits;
+mod gap_answers;
+pub mod positional;
+mod versions;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -18,15 +25,14 @@ use cutwater_protocol::{
     catalog::{BrokenQueries, CatalogChange},
     log::{AnswerId, Command, GapAnswerPiece, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
 };
-use cutwater_rows::{Row, Sign};
+use cutwater_rows::{Effects, Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Effects,
+pub use self::catalog::CatalogState;
+use self::{
     answers::{Answer, Saving, Usage},
-    catalog::{CatalogState, are_among},
-    format3_limits,
+    catalog::are_among,
     gap_answers::GapAnswers,
     versions::Versions,
 };
@@ -36,32 +42,34 @@ const QUERY_BYTES: usize = 128;
 
 type Cursor = (Epoch, Cut);
 
+/// The state after a prefix of the log.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Registry {
+pub struct Registry {
     /// Each tenant's queries, by name.
-    pub(super) names: BTreeMap<String, BTreeMap<String, QueryId>>,
-    pub(super) queries: BTreeMap<QueryId, Registered>,
-    pub(super) seal: Option<Cursor>,
+    names: BTreeMap<String, BTreeMap<String, QueryId>>,
+    queries: BTreeMap<QueryId, Registered>,
+    seal: Option<Cursor>,
     /// The acknowledged cursors whose answers would have to be saved, were the floor to pass them.
-    pub(super) unsaved: BTreeSet<(Cursor, QueryId)>,
+    unsaved: BTreeSet<(Cursor, QueryId)>,
     /// The answers that have been granted, at their full sizes.
-    pub(super) saved: Usage,
-    pub(super) shares: format3_limits::Shares,
+    saved: Usage,
+    shares: format3_limits::Shares,
     /// What the queries take of a snapshot, without their answers.
-    pub(super) query_bytes: u64,
-    pub(crate) catalog: CatalogState,
-    pub(super) versions: Versions,
+    query_bytes: u64,
+    /// The catalog.
+    pub catalog: CatalogState,
+    versions: Versions,
     /// The bytes of each tenant's texts, once they have been added up.
     #[serde(skip)]
-    pub(super) texts: Option<Usage>,
-    pub(super) lasting: LastingCursors,
+    texts: Option<Usage>,
+    lasting: LastingCursors,
     /// The work with which some queries have grown.
-    pub(super) work: BTreeMap<QueryId, u64>,
+    work: BTreeMap<QueryId, u64>,
 }
 
 /// What keeps cursors good through a trimmed history, a slow tenant and a gap.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct LastingCursors {
+struct LastingCursors {
     /// The seals of single queries, while they are above that of all.
     seals: BTreeMap<QueryId, Cursor>,
     /// The queries whose acknowledged answers are yet to be saved, and are not waited for.
@@ -70,7 +78,7 @@ pub(super) struct LastingCursors {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Registered {
+struct Registered {
     tenant: String,
     name: String,
     text: String,
@@ -80,7 +88,7 @@ pub(super) struct Registered {
 
 impl Registry {
     /// A command takes a position only if it changes something.
-    pub(super) fn apply(&mut self, command: Command, position: &mut Position, effects: &mut Effects) -> Reply {
+    pub fn apply(&mut self, command: Command, position: &mut Position, effects: &mut Effects) -> Reply {
         let next = QueryId(position.0 + 1);
         let reply = match command {
             Command::RegisterWithin { registration, quota } => self.register(next, registration, quota, effects),
@@ -129,25 +137,29 @@ impl Registry {
         reply
     }
 
-    pub(crate) fn has(&self, tenant: &str, name: &str) -> bool {
+    /// Whether a tenant has a query of this name.
+    pub fn has(&self, tenant: &str, name: &str) -> bool {
         self.find(tenant, name).is_some()
     }
 
-    pub(crate) fn version(&self, tenant: &str, name: &str) -> QueryVersion {
+    /// The version of a query's name.
+    pub fn version(&self, tenant: &str, name: &str) -> QueryVersion {
         QueryVersion { requests: self.versions.requests(tenant), query: self.find(tenant, name).map(|it| it.known.id) }
     }
 
     /// How much is missing of an answer that has been granted.
-    pub(crate) fn bytes_to_come(&self, id: &AnswerId) -> Option<u64> {
+    pub fn bytes_to_come(&self, id: &AnswerId) -> Option<u64> {
         let Saving::Granted(answer) = &self.queries.get(&id.query)?.answer else { return None };
         Some(answer.size - answer.end())
     }
 
-    pub(crate) fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
+    /// The reply to `Request::Lookup`.
+    pub fn lookup(&self, tenant: &str, names: &[String]) -> Reply {
         Reply::Found(names.iter().map(|name| self.find(tenant, name).map(|query| query.known.clone())).collect())
     }
 
-    pub(crate) fn list(&self, tenant: &str, after: Option<String>, room: usize) -> Reply {
+    /// The reply to `Request::List`, of about `room` bytes.
+    pub fn list(&self, tenant: &str, after: Option<String>, room: usize) -> Reply {
         use std::ops::Bound::{Excluded, Unbounded};
         let range = (after.map_or(Unbounded, Excluded), Unbounded);
         let mut ids = self.names.get(tenant).into_iter().flat_map(|names| names.range(range.clone())).peekable();
@@ -160,7 +172,8 @@ impl Registry {
         Reply::Listed { queries, more: ids.peek().is_some() }
     }
 
-    pub(crate) fn scan(&self, (tenant, name): QueryName, room: usize) -> Reply {
+    /// The reply to `Request::Scan`, of about `room` bytes.
+    pub fn scan(&self, (tenant, name): QueryName, room: usize) -> Reply {
         let tenants = self.names.range(tenant.clone()..);
         let ids =
             tenants.flat_map(|(it, names)| names.range(if *it == tenant { name.clone() } else { String::new() }..));
@@ -173,24 +186,27 @@ impl Registry {
         Reply::Scanned { queries, next: rest.next().map(|query| (query.tenant.clone(), query.name.clone())) }
     }
 
-    pub(crate) fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
+    /// The reply to `Request::Fetch`.
+    pub fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
         let answer = self.sealed(id).and_then(|_| self.queries[&id.query].saved());
         answer
             .or_else(|| self.lasting.gap_answers.get(id))
             .map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
     }
 
-    /// The answers are not in the stream.
-    pub(super) fn snapshot_bytes(&self) -> u64 {
+    /// About what its snapshot and its stream's take together. The answers are not in the stream.
+    pub fn snapshot_bytes(&self) -> u64 {
         let answers = self.saved.total + self.lasting.gap_answers.bytes();
         2 * self.query_bytes + answers + self.catalog.stored.bytes.len() as u64 + self.versions.bytes()
     }
 
-    pub(super) fn row_bytes(&self) -> u64 {
+    /// About what its rows take of its stream.
+    pub fn row_bytes(&self) -> u64 {
         self.query_bytes
     }
 
-    pub(super) fn list_rows(&self, rows: &mut Effects) {
+    /// Records every row that its stream has, as an insert.
+    pub fn list_rows(&self, rows: &mut Effects) {
         if let Some((_, cut)) = self.seal {
             emit(rows, Sign::Insert, RegistryRow::Seal(cut));
         }
@@ -565,7 +581,7 @@ impl Registered {
     }
 }
 
-pub(super) fn emit(effects: &mut Effects, sign: Sign, fact: RegistryRow<'_>) {
+fn emit(effects: &mut Effects, sign: Sign, fact: RegistryRow<'_>) {
     let (relation, row) = fact.encode();
     effects.push(relation, sign, Row::from_bytes(&row));
 }

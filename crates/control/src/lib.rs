@@ -1,0 +1,249 @@
+//! The controller: learns from their reports how far the nodes have come, and at the cut log's leader acts on that.
+//!
+//! | module | what it decides | how that takes effect |
+//! |---|---|---|
+//! | `floor`, `ages` | when history may be dropped | in a cut |
+//! | `health` | when writes are refused for overload | in a cut |
+//! | `gaps`, `ulimits` | where a failed program's gap begins and ends | in a cut |
+//! | `hosts`, `moves` | which nodes move, and where to | in a catalog |
+//! | `rollout`, `declarations` | when a staged revision comes into force | in a catalog |
+//! | `upgrade` | when the next format does | in a catalog |
+//!
+//! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew.
+
+mod ages;
+mod declarations;
+mod floor;
+mod gaps;
+mod health;
+mod hosts;
+mod moves;
+mod rollout;
+mod ulimits;
+mod upgrade;
+
+use std::{sync::Arc, time::Duration};
+
+use cutwater_log_client::Client;
+use cutwater_protocol::{
+    Cut, Epoch,
+    catalog::HostReport,
+    log::{Reply, Status},
+    report::{FloorHold, Progress, Report},
+};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
+use cutwater_sequencer::{Begins, Cuts, Phase, Sequencer, Signals};
+use cutwater_topology::{Catalog, Node, NodeKind, Publisher};
+
+pub use self::floor::FLOOR_STEPS;
+use self::{
+    floor::Floor,
+    gaps::GapKeeper,
+    health::Health,
+    hosts::{LogDisk, Seen},
+    moves::Mover,
+    rollout::Rollout,
+};
+
+/// One replica's controller.
+pub struct Controller {
+    /// Seals cuts in the registry.
+    client: Client<(Epoch, Cut)>,
+    rollout: Rollout,
+    mover: Mover,
+    retention: Duration,
+    health: Health,
+    /// `None` until the first cut.
+    floor: Option<Floor>,
+    gaps: GapKeeper,
+}
+
+impl Controller {
+    /// History is kept for the `retention`, and nodes leave a host that has been silent for `move_after`.
+    pub fn new(io: &mut dyn Io, catalog: &Arc<Catalog>, retention: Duration, move_after: Duration) -> Self {
+        let mut controller = Controller {
+            client: Client::new(io, catalog.layout.clone()),
+            rollout: Rollout::new(io, catalog.clone()),
+            mover: Mover::new(move_after),
+            retention,
+            health: Health::new(&catalog.layout),
+            floor: None,
+            gaps: GapKeeper::new(io.now()),
+        };
+        controller.reconfigure(catalog);
+        controller
+    }
+
+    /// Takes a later catalog.
+    pub fn reconfigure(&mut self, catalog: &Arc<Catalog>) {
+        let is_of_another_revision =
+            |program| !catalog.network().programs.contains_key(&program) && catalog.program(program).is_some();
+        self.health.reconfigure(&catalog.layout, is_of_another_revision);
+        self.rollout.reconfigure(catalog.clone());
+    }
+
+    /// Takes an event on a link of `Service::Log` that this node dialed.
+    pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.rollout.handle(io, link, event.clone())?;
+        self.client.handle(io, link, event)
+    }
+
+    /// Whether a report is from a node that is known to have moved since, and so does not count.
+    pub fn is_outdated(&self, node: NodeId, report: &Report) -> bool {
+        self.rollout.catalog.layout.nodes.get(&node).is_some_and(|node| report.incarnation < node.incarnation)
+    }
+
+    /// Takes any other report. `lag_at` says how far behind a node with some progress is.
+    pub fn on_report(&mut self, now: Instant, link: Link, report: Report, lag_at: impl Fn(Progress) -> Duration) {
+        let (node, Report { incarnation, progress, .. }) = (link.peer, &report);
+        self.note_holds(now, node, &report);
+        let lag = progress.map(&lag_at).unwrap_or_default();
+        let lag_of_need = progress.map(|progress| lag_at(Progress { cut: progress.needs, ..progress }));
+        let (catalog, log) = (&self.rollout.catalog, report.log.unwrap_or_default());
+        let (is_taking_over, saved) = (log.taking_over > 0, if log.is_catalog_unsaved { 0 } else { report.catalog });
+        let available = report.log.map(|log| log.available_bytes);
+        let disk = LogDisk { is_hung: log.is_disk_hung, needed: log.needed_bytes, available };
+        let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over, disk };
+        self.mover.hosts.on_report(node, seen);
+        if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
+            self.rollout.builds.on_node(now, host, &report.build);
+        }
+        self.health.on_report(now, node, report, lag);
+        self.gaps.on_report(now, link, catalog, &self.health);
+    }
+
+    fn note_holds(&mut self, now: Instant, node: NodeId, &Report { progress, floor_hold, .. }: &Report) {
+        let kind = self.rollout.catalog.layout.nodes.get(&node).map(|node| &node.kind);
+        let floor = self.floor.as_mut().filter(|floor| progress.is_none_or(|it| it.epoch == floor.epoch()));
+        match (floor, kind, progress, floor_hold) {
+            (Some(floor), Some(NodeKind::Gateway), Some(Progress { cut, needs, .. }), _) => {
+                if needs < cut {
+                    floor.hold(now, needs, Duration::MAX);
+                }
+                if let Some(FloorHold { cut, lasts: Some(lasts) }) = floor_hold {
+                    floor.hold(now, cut, lasts);
+                }
+            }
+            (Some(floor), Some(NodeKind::Log { .. }), _, Some(hold)) => floor.on_peer_hold(now, node, hold.cut),
+            _ => {}
+        }
+    }
+
+    /// A host's supervisor has said how many processes it has, and how it is.
+    pub fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: HostReport) {
+        self.rollout.builds.on_supervisor(now, host, &report);
+        self.mover.hosts.on_supervisor(now, host, processes, report);
+    }
+
+    /// Says which catalog this server's replica of the registry has, by the digest of its ids.
+    pub fn set_registry_digest(&mut self, digest: Option<u64>) {
+        self.rollout.registry_digest = digest;
+    }
+
+    /// A link on which reports came has closed.
+    pub fn on_closed(&mut self, link: Link) {
+        self.gaps.on_closed(link);
+    }
+
+    /// The earliest cut at which this replica has been asked to hold the floor.
+    pub fn floor_held_at(&self) -> Option<Cut> {
+        self.floor.as_ref()?.held()
+    }
+
+    /// The reply to [`Request::HoldFloor`](cutwater_protocol::log::Request::HoldFloor).
+    pub fn hold_floor(&mut self, now: Instant, cuts: &Cuts) -> Reply {
+        match &mut self.floor {
+            Some(floor) if cuts.epoch == Some(floor.epoch()) => {
+                Reply::FloorHeld { cut: floor.hold_where_due(now, cuts.floor), lasts: self.retention }
+            }
+            _ => Reply::Unknown,
+        }
+    }
+
+    /// The reply to [`Request::Status`](cutwater_protocol::log::Request::Status).
+    pub fn status(
+        &self,
+        now: Instant,
+        cuts: &Cuts,
+        sequencer: &Sequencer,
+        lag_at: impl Fn(Progress) -> Duration,
+    ) -> Reply {
+        let &Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. } = cuts else { return Reply::Unknown };
+        let failures = cuts.failures().map(|(program, failure)| (program, failure.clone())).collect();
+        let due = self.floor.as_ref().and_then(|next| next.due(now)).unwrap_or(floor);
+        let floor_holders = self.health.holders(now, epoch, due, |cut| lag_at(Progress { epoch, cut, needs: cut }));
+        let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
+        let mut nodes = self.health.statuses(now, |node| sequencer.cost(node));
+        // A failed program reports cut after cut, but has no rows for any since its gap began.
+        for (program, (failure, _)) in cuts.failures() {
+            let last = failure.cut.previous();
+            let lag = lag_at(Progress { epoch, cut: last, needs: last });
+            for node in self.rollout.catalog.layout.copies(Publisher::Program(program)) {
+                nodes.get_mut(&node).into_iter().flatten().for_each(|status| status.lag = status.lag.max(lag));
+            }
+        }
+        Reply::Status(Box::new(Status {
+            epoch,
+            cut,
+            time,
+            floor,
+            floor_holders,
+            seal_is_overdue,
+            lagging,
+            failures,
+            nodes,
+            hosts: self.mover.hosts.statuses(now),
+            retention: self.retention,
+        }))
+    }
+
+    /// Moves the floor along, and at the leader judges gaps and changes the catalog. Says when to be polled again.
+    pub fn poll(&mut self, io: &mut dyn Io, cuts: &Cuts, phase: Phase, sequencer: &Sequencer) -> Instant {
+        let leads = phase != Phase::Following;
+        if let Some(epoch) = cuts.epoch {
+            self.advance_floor(io, epoch, cuts, leads);
+            self.gaps.ulimits.save(&*io.disk(), io.now());
+            self.gaps.ulimits.on_cut(cuts);
+        }
+        match (cuts.epoch, phase) {
+            (Some(epoch), Phase::Leading(term) | Phase::Proposing(term)) => {
+                self.gaps.forget_removed(epoch, cuts, &self.rollout.catalog);
+                self.gaps.lead(io, term, epoch, cuts, phase == Phase::Proposing(term));
+            }
+            _ => {
+                self.gaps.follow();
+                self.mover.follow(io.now(), &self.rollout.catalog.layout, cuts.cut);
+            }
+        }
+        let (now, led) = (io.now(), cuts.epoch.filter(|_| leads).map(|epoch| (epoch, cuts)));
+        let moves =
+            |catalog: &Catalog| self.mover.next_step(now, catalog, sequencer.is_slowed(), |it| sequencer.cost(it));
+        self.client.poll(io).min(self.rollout.poll(io, &self.health, led, moves))
+    }
+
+    /// Whether a gap is to begin or to end.
+    pub fn has_verdict(&self) -> bool {
+        self.gaps.has_verdict()
+    }
+
+    /// What the cut after these is to carry.
+    pub fn signals(&mut self, now: Instant, cuts: &Cuts) -> Signals<impl FnOnce(&mut dyn Io) -> Begins> {
+        let floor = self.floor.as_ref().map_or(cuts.floor, |floor| floor.to_publish(now, &self.health, cuts.floor));
+        let lagging = self.health.is_lagging(now);
+        Signals { floor, lagging, take_verdict: |io: &mut dyn Io| self.gaps.take_verdict(io) }
+    }
+
+    fn advance_floor(&mut self, io: &mut dyn Io, epoch: Epoch, cuts: &Cuts, leads: bool) {
+        if self.floor.as_ref().is_some_and(|floor| floor.epoch() != epoch) {
+            self.floor = None;
+        }
+        let floor = self.floor.get_or_insert_with(|| Floor::new(&*io.disk(), io.now(), self.retention, epoch));
+        while let Some((sealed, reply)) = self.client.take_reply() {
+            floor.on_seal_reply(sealed, &reply);
+        }
+        if floor.sample(&*io.disk(), io.now(), &self.health, cuts) && leads {
+            floor.seal(io, &self.health, &mut self.client, cuts.floor);
+        }
+        floor.save_holds(io);
+    }
+}

@@ -1,0 +1,74 @@
+//! Joins a replica of the cut log to the two that decide its entries: the [`Sequencer`] and the [`Controller`].
+
+use std::sync::Arc;
+
+use cutwater_control::Controller;
+use cutwater_protocol::{log::Reply, report::Report};
+use cutwater_runtime::{Instant, Io, Link};
+use cutwater_sequencer::{Cuts, Phase, Sequencer};
+use cutwater_topology::Catalog;
+
+use crate::{
+    Settings,
+    cut_dispatcher::CutDispatcher,
+    machine::{StateMachine, encode_entry},
+    replica::Replica,
+};
+
+pub(crate) struct Cutter {
+    pub(crate) sequencer: Sequencer,
+    pub(crate) controller: Controller,
+}
+
+impl Cutter {
+    pub(crate) fn new(io: &mut dyn Io, catalog: &Arc<Catalog>, settings: &Settings) -> Self {
+        let controller = Controller::new(io, catalog, settings.retention, settings.move_after);
+        Cutter { sequencer: Sequencer::new(catalog, settings.pace), controller }
+    }
+
+    /// Takes a later catalog.
+    pub(crate) fn reconfigure(&mut self, catalog: &Arc<Catalog>) {
+        self.sequencer.reconfigure(catalog);
+        self.controller.reconfigure(catalog);
+    }
+
+    pub(crate) fn on_report(&mut self, now: Instant, link: Link, report: Report, dispatcher: &CutDispatcher) {
+        if !self.controller.is_outdated(link.peer, &report) {
+            self.sequencer.on_report(now, link.peer, &report);
+            self.controller.on_report(now, link, report, |progress| dispatcher.lag(progress));
+        }
+    }
+
+    pub(crate) fn hold_floor(&mut self, now: Instant, replica: &Replica) -> Reply {
+        cuts_of(replica).map_or(Reply::Unknown, |cuts| self.controller.hold_floor(now, cuts))
+    }
+
+    pub(crate) fn status(&self, now: Instant, replica: &Replica, dispatcher: &CutDispatcher) -> Reply {
+        let status = |cuts| self.controller.status(now, cuts, &self.sequencer, |progress| dispatcher.lag(progress));
+        cuts_of(replica).map_or(Reply::Unknown, status)
+    }
+
+    /// Lets the controller act, and proposes a cut to the cut log's `replica` if one is due. Says when the next is.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, replica: &mut Replica) -> Instant {
+        let Some(cuts) = cuts_of(replica) else { return Instant::NEVER };
+        let term = replica.group.term();
+        let phase = self.sequencer.phase(replica.is_established().then_some(term), replica.head().end);
+        let deadline = self.controller.poll(io, cuts, phase, &self.sequencer);
+        if phase != Phase::Leading(term) || !replica.group.takes_proposals() {
+            return deadline;
+        }
+        let due = self.sequencer.due(cuts, term, self.controller.has_verdict());
+        if io.now() < due {
+            return deadline.min(due);
+        }
+        let signals = self.controller.signals(io.now(), cuts);
+        let entry = self.sequencer.next_entry(io, cuts, term, signals);
+        self.sequencer.on_proposed(io.now(), replica.group.propose([encode_entry(&entry)].into_iter()));
+        deadline
+    }
+}
+
+/// `None` while it replays.
+fn cuts_of(replica: &Replica) -> Option<&Cuts> {
+    if let Some(StateMachine::Cuts(cuts)) = replica.machine() { Some(cuts) } else { None }
+}
