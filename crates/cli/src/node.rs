@@ -24,7 +24,7 @@ use cutwater_program::ProgramNode;
 use cutwater_protocol::catalog::HostReport;
 use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{
-    Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets,
+    Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Storage,
     process::{CatalogCheck, Config, Process, SmallProcesses, Waker},
 };
 use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Publisher, Reconfigure, this_build};

@@ -89,9 +89,9 @@ pub trait Role {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal>;
 }
 
-/// The world, as a role sees it.
-pub trait Io {
-    /// The monotonic clock, as of the last time that the role was woken or [`Io::flush`] was called.
+/// Time, and how much of it the processors have given.
+pub trait Clock {
+    /// The monotonic clock, as of the last time that the role was woken or [`Transport::flush`] was called.
     fn now(&self) -> Instant;
 
     /// The wall clock. It may be wrong, and may jump either way.
@@ -111,22 +111,10 @@ pub trait Io {
     fn host_idle_time(&self) -> Option<Duration> {
         None
     }
+}
 
-    /// A random number, different after each restart of a node.
-    fn random(&mut self) -> u64;
-
-    /// How many cores the node's host lets it use.
-    fn cores(&self) -> usize;
-
-    /// Which incarnation of its node this is.
-    fn incarnation(&self) -> Incarnation;
-
-    /// The build that this node runs.
-    fn build(&self) -> Build;
-
-    /// This node's own folder.
-    fn disk(&self) -> Arc<dyn Disk>;
-
+/// Links to other nodes.
+pub trait Transport {
     /// Opens a link to any node, this one included. Messages may be sent at once. A refusal can come at once too, so
     /// wait a little before trying again.
     fn connect(&mut self, peer: NodeId, service: Service) -> Link;
@@ -163,12 +151,36 @@ pub trait Io {
 
     /// A hint for the next wait: the next event is on many clients' critical path, so its wake-up should not be coalesced.
     fn prefer_low_latency(&mut self) {}
+}
+
+/// Files.
+pub trait Storage {
+    /// This node's own folder.
+    fn disk(&self) -> Arc<dyn Disk>;
+}
+
+/// Work on other threads.
+pub trait Jobs {
+    /// How many cores the node's host lets it use.
+    fn cores(&self) -> usize;
 
     /// A hint for the jobs that start from now on: whether they should leave the cores to other nodes, as nobody waits for them.
     fn set_background(&mut self, _is_background: bool) {}
 
     /// Runs slow work on another thread, and then polls the role. See [`Job`](crate::Job).
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>);
+}
+
+/// The world, as a role sees it. Code that needs only a part of it takes only that.
+pub trait Io: Clock + Transport + Storage + Jobs {
+    /// A random number, different after each restart of a node.
+    fn random(&mut self) -> u64;
+
+    /// Which incarnation of its node this is.
+    fn incarnation(&self) -> Incarnation;
+
+    /// The build that this node runs.
+    fn build(&self) -> Build;
 }
 
 impl dyn Io + '_ {

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use crate::Io;
+use crate::Jobs;
 
 /// The result of work on another thread. Jobs never wait for one another, so a role limits how many it starts.
 #[derive(Debug)]
@@ -10,10 +10,10 @@ pub struct Job<T>(mpsc::Receiver<T>);
 
 impl<T: Send + 'static> Job<T> {
     /// Starts the work. The role is polled once it has finished.
-    pub fn start(io: &mut dyn Io, work: impl FnOnce() -> T + Send + 'static) -> Self {
+    pub fn start(jobs: &mut dyn Jobs, work: impl FnOnce() -> T + Send + 'static) -> Self {
         let (sender, receiver) = mpsc::sync_channel(1);
         // The role may have dropped the job, and then wants no result.
-        io.spawn(Box::new(move || drop(sender.send(work()))));
+        jobs.spawn(Box::new(move || drop(sender.send(work()))));
         Job(receiver)
     }
 

@@ -29,7 +29,7 @@ pub use build::{Build, Formats};
 pub use disk::{Disk, File, is_media_error};
 pub use encoding::{decode, decode_next, decode_positional, encode, encode_into, encode_unnamed_into};
 pub use fatal::Fatal;
-pub use io::{Event, Io, Link, NodeId, Role, Service};
+pub use io::{Clock, Event, Io, Jobs, Link, NodeId, Role, Service, Storage, Transport};
 pub use job::Job;
 pub use reconnect::ReconnectingLink;
 pub use secrets::Secrets;

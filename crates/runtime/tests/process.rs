@@ -10,7 +10,7 @@ use std::{
 };
 
 use cutwater_runtime::{
-    Address, Build, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service,
+    Address, Build, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service, Transport,
     process::{CatalogCheck, Config, Process, SocketFolder},
 };
 

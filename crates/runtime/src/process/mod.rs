@@ -4,7 +4,7 @@
 //! All that is sent on a link in a turn costs one system call, and a node that falls behind works in larger, cheaper turns.
 //!
 //! A wake-up costs more CPU than most messages do, on both sides. So wake-ups are coalesced: a process that is woken very often
-//! sleeps between turns, and one whose role [names some links](Io::defer_until_readable) sleeps until all of them are readable.
+//! sleeps between turns, and one whose role [names some links](Transport::defer_until_readable) sleeps until all of them are readable.
 //! Within a host, small messages go through shared memory (`shm_channel`) instead of the kernel, and on a crowded one the small
 //! processes share a few cores (`affinity`).
 
@@ -45,7 +45,10 @@ pub use self::{
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
-use crate::{Address, AddressBook, Build, Disk, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service};
+use crate::{
+    Address, AddressBook, Build, Clock, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link, NodeId, Role, Secrets,
+    Service, Storage, Transport,
+};
 
 /// The longest that other events are deferred for the links that a role awaits.
 const MAX_DEFERRAL: Duration = Duration::from_millis(150);
@@ -68,7 +71,7 @@ pub struct Config {
     pub fingerprint: [u8; 32],
     /// The build that it runs.
     pub build: Build,
-    /// The format in force, until [`Io::set_format`] says otherwise.
+    /// The format in force, until [`Transport::set_format`] says otherwise.
     pub format: u32,
     /// Its folder, which is made if need be.
     pub dir: PathBuf,
@@ -225,7 +228,7 @@ impl Process {
     }
 }
 
-impl Io for Process {
+impl Clock for Process {
     fn now(&self) -> Instant {
         self.now
     }
@@ -245,27 +248,9 @@ impl Io for Process {
     fn host_idle_time(&self) -> Option<Duration> {
         schedstat::host_idle_time()
     }
+}
 
-    fn random(&mut self) -> u64 {
-        self.random.u64(..)
-    }
-
-    fn cores(&self) -> usize {
-        self.cores
-    }
-
-    fn incarnation(&self) -> Incarnation {
-        self.incarnation
-    }
-
-    fn build(&self) -> Build {
-        self.build.clone()
-    }
-
-    fn disk(&self) -> Arc<dyn Disk> {
-        self.disk.clone()
-    }
-
+impl Transport for Process {
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
         self.links.dial(peer, service)
     }
@@ -310,6 +295,18 @@ impl Io for Process {
     fn prefer_low_latency(&mut self) {
         self.wants_low_latency = true;
     }
+}
+
+impl Storage for Process {
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+}
+
+impl Jobs for Process {
+    fn cores(&self) -> usize {
+        self.cores
+    }
 
     fn set_background(&mut self, is_background: bool) {
         self.thread_pool.is_background = is_background;
@@ -323,5 +320,19 @@ impl Io for Process {
             work();
             waker.wake();
         }));
+    }
+}
+
+impl Io for Process {
+    fn random(&mut self) -> u64 {
+        self.random.u64(..)
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    fn build(&self) -> Build {
+        self.build.clone()
     }
 }

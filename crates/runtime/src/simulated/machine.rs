@@ -14,7 +14,10 @@ use super::{
     links::{EndId, Links, size},
     scheduler::{Action, PendingJob, Scheduler},
 };
-use crate::{Address, AddressBook, Build, Disk, Event, Incarnation, Instant, Io, Link, NodeId, Service, record};
+use crate::{
+    Address, AddressBook, Build, Clock, Disk, Event, Incarnation, Instant, Io, Jobs, Link, NodeId, Service, Storage,
+    Transport, record,
+};
 
 /// How many cores a machine says that it has.
 const CORES: usize = 8;
@@ -131,7 +134,7 @@ pub(super) struct SimulatedIo<'a> {
     pub(super) scheduler: &'a mut Scheduler,
 }
 
-impl Io for SimulatedIo<'_> {
+impl Clock for SimulatedIo<'_> {
     fn now(&self) -> Instant {
         Instant::START + (self.scheduler.now - self.machine.started)
     }
@@ -147,27 +150,9 @@ impl Io for SimulatedIo<'_> {
             .is_host_busy
             .map(|is_busy| if is_busy { Duration::ZERO } else { self.scheduler.now * CORES as u32 })
     }
+}
 
-    fn random(&mut self) -> u64 {
-        self.machine.role_rng.u64(..)
-    }
-
-    fn cores(&self) -> usize {
-        CORES
-    }
-
-    fn incarnation(&self) -> Incarnation {
-        identity(self.machine.id).1
-    }
-
-    fn build(&self) -> Build {
-        self.machine.build.clone()
-    }
-
-    fn disk(&self) -> Arc<dyn Disk> {
-        self.machine.disk.clone()
-    }
-
+impl Transport for SimulatedIo<'_> {
     fn connect(&mut self, peer: NodeId, service: Service) -> Link {
         let peer = machine_id(peer, self.machine.addresses.incarnation(peer));
         let peer = if self.machine.dials_twins.contains(&peer) { NodeId(peer.0 | TWIN) } else { peer };
@@ -226,10 +211,36 @@ impl Io for SimulatedIo<'_> {
             self.links.send(self.scheduler, link.serial as EndId, due, event);
         }
     }
+}
+
+impl Storage for SimulatedIo<'_> {
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.machine.disk.clone()
+    }
+}
+
+impl Jobs for SimulatedIo<'_> {
+    fn cores(&self) -> usize {
+        CORES
+    }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
         let job = PendingJob { work, began: self.machine.disk.operations() };
         let time = self.scheduler.after(&mut self.machine.rng, |latencies| &latencies.job) + self.machine.job_delay;
         self.scheduler.schedule(time, Action::Job(self.machine.id, self.machine.deaths, job));
+    }
+}
+
+impl Io for SimulatedIo<'_> {
+    fn random(&mut self) -> u64 {
+        self.machine.role_rng.u64(..)
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        identity(self.machine.id).1
+    }
+
+    fn build(&self) -> Build {
+        self.machine.build.clone()
     }
 }

@@ -15,7 +15,7 @@ use super::{
     machine::{Machine, SOCKET_BYTES, SimulatedIo, TWIN, identity, machine_id},
     scheduler::{Action, Latencies, Scheduler},
 };
-use crate::{Event, Fatal, Incarnation, Instant, Io, NodeId, Role};
+use crate::{Clock, Event, Fatal, Incarnation, Instant, Io, NodeId, Role, Transport};
 
 /// How long [`World::run_until`] waits.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -92,7 +92,7 @@ impl World {
     }
 
     /// The machine of one incarnation of a node, which the world's methods take in place of the node's id. For the first
-    /// incarnation the two are equal. A process dials the incarnation that it was [told of](Io::set_address).
+    /// incarnation the two are equal. A process dials the incarnation that it was [told of](Transport::set_address).
     pub fn machine(node: NodeId, incarnation: Incarnation) -> NodeId {
         machine_id(node, incarnation)
     }
