@@ -13,3 +13,10 @@ pub enum Waiting {
     /// It has yet to hear from others since its start.
     ForServers(String),
 }
+
+impl Waiting {
+    /// What to do about any number of [`Waiting::ForServers`].
+    pub const FOR_SERVERS_ADVICE: &str = "Start those hosts, each on its latest folder, or one of a log's three on an empty one. \
+        Any that run may know that a server has moved since its folder was copied. If two folders of a log are gone, run \
+        `cutwater recover`";
+}

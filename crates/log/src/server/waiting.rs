@@ -84,7 +84,7 @@ impl Announcer {
         if io.now() >= *self.next_complaint.get_or_insert(io.now() + patience) {
             self.next_complaint = Some(io.now() + COMPLAINT_INTERVAL);
             match waiting {
-                Waiting::ForServers(why) => tracing::warn!("{why}"),
+                Waiting::ForServers(why) => tracing::warn!("{why}. {}", Waiting::FOR_SERVERS_ADVICE),
                 Waiting::ForOperator(why) => tracing::error!("{why}"),
             }
         }
@@ -124,9 +124,7 @@ impl LogServer {
         let waiting = match (self.peers.loss(now), self.peers.obstacle(now)) {
             (Some(loss), _) => Some(Waiting::ForOperator(describe(catalog, loss))),
             (None, Some(Obstacle::Unheard(servers))) => Some(Waiting::ForServers(format!(
-                "{} takes no part until it has heard from {}. Start those hosts, each on its own folder, or one of a log's \
-                 three on an empty one. If they run, they may know that this server has moved since its folder was copied. \
-                 If their folders are gone, {RECOVER}",
+                "{} waits to hear from {}",
                 name(catalog, self.me),
                 names(catalog, servers),
             ))),

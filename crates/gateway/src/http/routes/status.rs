@@ -41,6 +41,8 @@ use crate::{
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Whatever lags by more is late: it is the time within which notifications are promised.
 pub(super) const MAX_LAG: Duration = Duration::from_secs(2);
+/// Of the log servers that wait for others.
+const MAX_SERVERS_QUOTED: usize = 12;
 const REGISTRY: &str = "the registry";
 
 type Moves = [(&'static str, String); 1];
@@ -106,7 +108,11 @@ pub(super) async fn read_status(State(app): State<Arc<AppState>>, _: Observer) -
             Ok(Json(Status { waiting, ..describe_cluster(&app.catalog(), &log::Status::default()) }))
         }
         // Another gateway may reach those servers.
-        Some(Waiting::ForServers(why)) => Err(Refusal::new(ErrorCode::Unavailable, why).into()),
+        Some(Waiting::ForServers(_)) => {
+            let whys = Vec::from_iter(reasons.iter().take(MAX_SERVERS_QUOTED).map(text));
+            Err(Refusal::new(ErrorCode::Unavailable, format!("{}. {}", whys.join("; "), Waiting::FOR_SERVERS_ADVICE))
+                .into())
+        }
         None => Err(refusal.into()),
     }
 }

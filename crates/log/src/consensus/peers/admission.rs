@@ -5,22 +5,25 @@
 //! depends on it. Until the two standings fit, the link is *pending*, and carries nothing else. A pending link does not disturb
 //! the one that is admitted. Both ends judge by the same two standings, so whatever one sends, the other reads.
 //!
-//! A server takes its tenure only after the [roll call](crate::consensus::roll_call). Until then it has no admitted link, and so no
+//! A server takes its tenure only after the [roll call](crate::consensus::roll_call): see [`phase`]. Until then it has no admitted link, and so no
 //! part in any log.
+
+mod phase;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::{BranchId, ClusterId, History, LogEnd};
-use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Link, NodeId};
+use cutwater_protocol::{ClusterId, History, LogEnd};
+use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::phase::Phase;
 use super::{Envelope, Peer, Peers};
 use crate::consensus::{
     Seal,
     identity::{Heard, Identity},
-    roll_call::{Answer, Holdings, Loss, Obstacle, RollCall, Testimony},
-    tenure::{Tenure, Tenures, retire},
+    roll_call::{Answer, Holdings, Loss, Testimony},
+    tenure::{Tenure, Tenures},
 };
 
 /// A process keeps others from its seat until it has been silent for this long.
@@ -29,23 +32,10 @@ const SEAT_HELD: Duration = Duration::from_secs(2);
 const TICKS_TURNED_AWAY: u32 = 100;
 /// A server whose disk has not saved a tenure within this time makes do with the third server's.
 const SAVE_STALLED: Duration = Duration::from_secs(2);
-/// A server tells of an obstacle once that has lasted for so long. By then no answer that it rests on is still on its way.
-const OBSTACLE_LASTS: Duration = Duration::from_secs(1);
 /// A peer of another history that is still there has said hello again by then.
 const FORK_REMEMBERED: Duration = Duration::from_secs(3);
 /// What keeps a link pending is logged once in this many ticks.
 const TICKS_BETWEEN_WARNINGS: u32 = 100;
-
-/// How far a process has come since its start. It never goes back to an earlier phase.
-#[derive(Clone, Debug)]
-pub(super) enum Phase {
-    /// It has no admitted link. It has been kept from its tenure by an obstacle of this kind since then.
-    Starting { obstacle: Option<Obstacle>, since: Instant },
-    /// It has its seat, and its logs recover.
-    CatchingUp(Tenure),
-    /// They have, and its folder is sealed.
-    CaughtUp(Tenure),
-}
 
 /// What a server says of itself to one peer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,24 +122,6 @@ impl Peers {
     /// another's. One of those servers also needs its tenure, as the others would publish by its cuts.
     pub(crate) fn is_confirmed(&self) -> bool {
         self.is_confirmed && (self.tenure().is_some() || !self.holds_cuts())
-    }
-
-    /// Whether its logs have recovered since the start, and its folder is sealed.
-    pub(crate) fn has_caught_up(&self) -> bool {
-        matches!(self.phase, Phase::CaughtUp(_))
-    }
-
-    /// What has kept it from taking part for a while, if anything has.
-    pub(crate) fn obstacle(&self, now: Instant) -> Option<&Obstacle> {
-        let Phase::Starting { obstacle, since } = &self.phase else { return None };
-        obstacle.as_ref().filter(|_| now - *since >= OBSTACLE_LASTS)
-    }
-
-    /// The loss that it has found, or that another set has. While there is one, the cluster changes nothing.
-    pub(crate) fn loss(&self, now: Instant) -> Option<&Loss> {
-        let others = self.peers.values().filter(|peer| !peer.is_mate).filter_map(Peer::greeted);
-        let mut told = others.filter(|it| self.is_witness(it)).filter_map(|it| it.standing.loss.as_ref());
-        self.own_loss(now).or_else(|| told.next())
     }
 
     /// Whether an event on a link may be judged by what [`Peers::set_logs`] says.
@@ -258,43 +230,6 @@ impl Peers {
         self.servers[&Publisher::Cuts].contains(&self.me)
     }
 
-    fn tenure(&self) -> Option<Tenure> {
-        match self.phase {
-            Phase::Starting { .. } => None,
-            Phase::CatchingUp(tenure) | Phase::CaughtUp(tenure) => Some(tenure),
-        }
-    }
-
-    /// The incarnations that have had tenures beside it, and its own.
-    fn seats(&self) -> BTreeMap<NodeId, Incarnation> {
-        let mates = self.peers.keys().filter_map(|&mate| Some((mate, self.tenures.incarnation(mate)?)));
-        mates.chain([(self.me, self.own_address.incarnation)]).collect()
-    }
-
-    fn enter(&mut self, next: Phase) {
-        match (&self.phase, &next) {
-            (Phase::Starting { .. }, Phase::Starting { .. } | Phase::CatchingUp(_)) => {
-                assert!(self.peers.values().all(|peer| peer.admitted.is_none()), "no link comes before the tenure");
-            }
-            (Phase::CatchingUp(before), Phase::CaughtUp(after)) => {
-                assert!(before == after && self.sealer.seal == Seal::Intact, "one tenure, and a seal to show for it");
-            }
-            (before, after) => panic!("a log server goes from {before:?} to {after:?}"),
-        }
-        self.phase = next;
-        let is_anchored = self.identity.cluster.is_some() && self.own.history.branches.is_some();
-        assert!(self.tenure().is_none() || is_anchored, "a tenure is held in one cluster and one history");
-    }
-
-    fn own_loss(&self, now: Instant) -> Option<&Loss> {
-        if let Some(Obstacle::Loss(loss)) = self.obstacle(now) { Some(loss) } else { None }
-    }
-
-    /// The other sets pass on nothing, or a loss would go round for ever.
-    fn loss_to_tell(&self, now: Instant) -> Option<&Loss> {
-        if self.holds_cuts() { self.loss(now) } else { self.own_loss(now) }
-    }
-
     /// This server's for a link that is pending, but for what it says of the peer's seat.
     pub(super) fn standing(&self, peer: NodeId) -> Standing {
         let mut testimony = self.testimony.clone();
@@ -336,18 +271,6 @@ impl Peers {
 
     fn mates(&self) -> impl Iterator<Item = Option<&Greeted>> {
         self.peers.values().filter(|peer| peer.is_mate).map(Peer::greeted)
-    }
-
-    /// Whether nothing has been promised from its seat that others would lack without it. So it is for a founder, and for the
-    /// newcomer after a [handover](crate::consensus::group), until one of their processes has had a tenure.
-    fn is_first_in_seat(&self) -> bool {
-        let Some(mates) = self.mates().collect::<Option<Vec<_>>>() else { return false };
-        let last = |mate: &&Greeted| mate.standing.known.incarnation(self.me);
-        let vouches = |mate: &&Greeted| mate.standing.seal == Seal::Intact && last(mate).is_some();
-        mates.iter().all(|mate| last(mate) < Some(self.own_address.incarnation))
-            && mates.iter().all(|mate| self.is_witness(mate))
-            && self.sealer.seal != Seal::Intact
-            && (self.identity.is_founder() && self.sealer.seal == Seal::Missing || mates.iter().any(vouches))
     }
 
     fn settle_identity(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -393,68 +316,6 @@ impl Peers {
             self.newly_shut_out.push(node);
         }
         Ok(self.learn(io, &addresses)?)
-    }
-
-    /// Takes a tenure once the roll call and the mates let it, and stops when another process has a later one.
-    fn settle_tenure(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let heard = Vec::from_iter(self.mates().flatten().filter(|it| it.is_with(&self.identity)));
-        let latest = heard.iter().filter_map(|greeted| greeted.standing.known.of(self.me)).max();
-        let Phase::Starting { obstacle: before, since } = &self.phase else {
-            // One that has moved is for its supervisor to stop.
-            let is_succeeded = latest > self.tenure() && latest.is_some_and(|it| it.incarnation == io.incarnation());
-            return if is_succeeded { Err(Fatal::Succeeded) } else { Ok(()) };
-        };
-        let has_entries = self.history().logs.values().any(|log| log.end.index > 0);
-        if has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
-            return Err(retire(io));
-        }
-        let is_free = heard.len() == self.mates().count() && heard.iter().all(|it| !it.standing.has_other);
-        let roll_call = self.roll_call();
-        let obstacle = roll_call.check().err().map(|obstacle| self.explain(obstacle));
-        if obstacle.is_none()
-            && is_free
-            // It is sealed first, as its tenure would show that it is no longer the first.
-            && !self.is_first_in_seat()
-            && self.identity.cluster.is_some()
-            && let Some(tenure) = Tenure::after(io, latest)
-        {
-            let branch = roll_call.branch().map(|branch| (BranchId(io.random()), branch));
-            self.own.run_beside(&*io.disk(), self.seats(), branch)?;
-            self.enter(Phase::CatchingUp(tenure));
-            return Ok(());
-        }
-        // Empty folders that hear of no cluster have lost nothing. They wait to be founded.
-        let mut identities = self.peers.values().filter_map(Peer::greeted).map(Greeted::identity);
-        let obstacle = obstacle.filter(|_| !self.identity.is_blank || identities.any(|it| it.cluster.is_some()));
-        let kind = |obstacle: &Option<Obstacle>| obstacle.as_ref().map(std::mem::discriminant);
-        let since = if kind(before) == kind(&obstacle) { *since } else { io.now() };
-        self.enter(Phase::Starting { obstacle, since });
-        Ok(())
-    }
-
-    fn roll_call(&self) -> RollCall<'_> {
-        let own = Answer {
-            seal: self.sealer.seal,
-            incarnation: self.own_address.incarnation,
-            has_tenure: false,
-            has_caught_up: false,
-            history: self.history(),
-            holdings: self.holdings,
-            testimony: &self.testimony,
-        };
-        let witnesses = self.peers.values().filter_map(Peer::greeted).filter(|it| self.is_witness(it));
-        let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
-        RollCall { me: self.me, servers: &self.servers, answers }
-    }
-
-    /// A server that seems unheard may have been refused for its history. That counts unless it is one that has never had the seat.
-    fn explain(&self, obstacle: Obstacle) -> Obstacle {
-        let Obstacle::Unheard(unheard) = &obstacle else { return obstacle };
-        let is_forked = |server: &&NodeId| {
-            let forked = self.peers.get(server).and_then(|peer| peer.forked.as_ref());
-            forked.is_some_and(|(address, _)| address.incarnation == self.fence.moved().incarnation(**server))
-        };
-        unheard.iter().find(is_forked).map_or(obstacle.clone(), |&server| Obstacle::Loss(Loss::Forked(self.me, server)))
     }
 
     /// Closes a peer's link if that is no longer fit, and admits its pending one if that has become so.
