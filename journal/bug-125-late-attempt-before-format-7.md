@@ -15,3 +15,5 @@
 **Still open, and given up.** A stall that begins between that read and the request, or on the way to the gateway, still does it. No fix is possible in those formats: a replica of 0.2.0 may lead,
 their entries have no room for a condition, and so a late request cannot be told from a new one. To refuse every `PUT` and `DELETE` during an upgrade would be worse. It ends when format 7 is in force.
 `tests/bugs/open/125_attempt_held_up_on_its_way_before_format_7.py` shows it, and holds with `FORMAT=8`.
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

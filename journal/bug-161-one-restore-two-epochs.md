@@ -26,3 +26,5 @@ That delays an epoch by up to 2 s where logs have restarted and the cut log's le
 The tests are `logs_that_are_put_back_together_begin_one_epoch_though_one_starts_late` and `a_replica_that_has_known_undone_cuts_begins_no_second_epoch_though_its_mates_hear_of_that_late`, in `crates/log/tests/logs/restores.rs`.
 
 **What is left.** Before format 9 a generation is the only way to ask for an epoch, so the second case remains there (`known_issue_nor_does_it_before_format_9`).
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

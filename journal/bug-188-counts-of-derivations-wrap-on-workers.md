@@ -26,3 +26,5 @@ The count of a heap has 32 bits, as the number of a table's rows does. That of w
 By hand, a copy whose workers were of 0.4.0 and of this build, in either order, served right answers under writes while the other copy was down.
 
 **Still open** during an upgrade. A copy with one worker of 0.4.0 gave 0 rows for 4,096 in `tests/bugs/earlier/188_a_copy_with_a_worker_of_an_earlier_release.py`. That needs an earlier binary, and so is run by hand.
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

@@ -17,3 +17,5 @@ as neither can be changed, so the guide says to skip that release. If some hosts
 
 **The test.** `each_version_of_the_circuit_keeps_its_graph` pins timely's operators and channels for thirteen programs in each version, so that a change of the wiring cannot pass unseen.
 `both_ends_of_a_link_tell_a_release_before_format_8_…` is for the handshake. `tests/bugs/earlier/196_*.py` needs an earlier binary, and is run by hand: it holds from 0.2.0, 0.3.0 and 0.4.0.
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

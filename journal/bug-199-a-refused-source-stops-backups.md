@@ -16,3 +16,5 @@ version reads. Since format 9, one before others has no pages. A restored regist
 **Still open** before format 9. `tests/bugs/open/199_a_refused_source_stops_backups_before_format_9.py` shows it, and is expected to fail.
 Since [bug 201](bug-201-lost-sources-come-back-on-other-servers.md), a new source needs the word of every log server before format 10, so the script's later one waited for the host that is down. It now stages both sources in the `apply` that is refused,
 and then applies the second alone, which needs only that one's servers.
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

@@ -14,3 +14,5 @@ The guide gives the way on.
 **The test.** `tests/bugs/200_*.py`.
 
 **Still open** if no replica answers. `tests/bugs/open/200_a_host_replaced_in_an_outage_cannot_go_back.py` shows it, and is expected to fail.
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

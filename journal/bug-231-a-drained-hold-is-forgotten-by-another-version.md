@@ -16,3 +16,5 @@
 See `an_earlier_version_that_holds_the_format_refuses_…` in `upgrade.rs`, and `tests/bugs/earlier/231_a_drained_hold_stops_no_apply.py`.
 
 **Since then.** The fix and the scripts that are named above were never released. They were dropped for the designs that remove this bug's root: one spoken format, explicit founding, and a history that never goes back.
+
+**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).

@@ -72,11 +72,11 @@ pub enum QueryAttribute<'a> {
     Failed(&'a str),
     /// Its answer at its acknowledged cut has been saved whole, and has so many bytes.
     Saved(Cut, u64),
-    /// From format 8: it has grown with so much work, which a rebuild may do again.
+    /// It has grown with so much work, which a rebuild may do again.
     Work(u64),
-    /// From format 8: the floor does not wait for its answer at its acknowledged cut, which has yet to be saved.
+    /// The floor does not wait for its answer at its acknowledged cut, which has yet to be saved.
     Postponed(Cut),
-    /// From format 8: its answer at the last cut before a gap has been saved whole.
+    /// Its answer at the last cut before a gap has been saved whole.
     GapAnswer {
         /// The cuts' epoch. One of an earlier epoch is to be ignored.
         epoch: Epoch,

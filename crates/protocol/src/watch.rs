@@ -86,9 +86,9 @@ pub enum Start {
     /// With the diffs after this cut. If it is older than the history, and is the acknowledged cut of all of the
     /// queries or the last before a gap, those that are too old come merged.
     After(Cut),
-    /// From format 8: as [`Start::Answer`], but in place of waiting for a gap to end, [`EndReason::InGap`].
+    /// As [`Start::Answer`], but in place of waiting for a gap to end, [`EndReason::InGap`].
     StaleAnswer,
-    /// From format 8: with no event. Once the tenant has reached this cut, [`EndReason::InGap`] or [`EndReason::Checked`].
+    /// With no event. Once the tenant has reached this cut, [`EndReason::InGap`] or [`EndReason::Checked`].
     Check(Cut),
 }
 
@@ -203,8 +203,8 @@ pub enum EndReason {
     Stalled,
     /// What comes next was dropped ahead of the floor, for the tenant's quota of history.
     Trimmed,
-    /// From format 8: one of the queries has no answer at the cut that was asked for.
+    /// One of the queries has no answer at the cut that was asked for.
     InGap,
-    /// From format 8: all the queries have an answer at the cut of a [`Start::Check`].
+    /// All the queries have an answer at the cut of a [`Start::Check`].
     Checked,
 }

@@ -105,3 +105,9 @@ def test_a_host_that_is_upgraded_alone_is_refused_and_says_what_to_do():
         cluster.stop()
         cluster.start()
         assert sorted(cluster.ok("tenant:t", "GET", "/v1/queries/q/answer?at_least=s:2")["rows"]) == [[2], [4]]
+
+        cluster.stop(3)
+        cluster.binary = EARLIER
+        cluster.launch(3)
+        assert cluster.ups[3].wait(60) == 1
+        assert "format 10" in cluster.log(3).splitlines()[-1]

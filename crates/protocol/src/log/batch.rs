@@ -242,7 +242,7 @@ impl Batch {
         self.with_preamble(Preamble { is_consecutive: false, ..self.preamble.clone() })
     }
 
-    /// From format 8: the same batch, as one that may end a hold with the holder's latest `seq`. That is for a hold which an
+    /// The same batch, as one that may end a hold with the holder's latest `seq`. That is for a hold which an
     /// earlier version has let reach the highest `seq`.
     pub fn into_release(self) -> Batch {
         self.with_preamble(Preamble { is_release: true, ..self.preamble.clone() })

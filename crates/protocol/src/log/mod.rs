@@ -108,18 +108,18 @@ pub enum Request {
     Catalog,
     /// Reads a log's state for a backup: [`Reply::Exported`] or [`Reply::Gone`].
     Export(Export),
-    /// From format 7: asks for the version of a query's name, with every change that was answered before: [`Reply::Version`].
+    /// Asks for the version of a query's name, with every change that was answered before: [`Reply::Version`].
     Version {
         /// Whose.
         tenant: String,
         /// Which.
         name: String,
     },
-    /// From format 7: as [`Request::Catalog`], but asks for no more than [`Reply::CatalogVersion`].
+    /// As [`Request::Catalog`], but asks for no more than [`Reply::CatalogVersion`].
     CatalogVersion,
-    /// From format 8: asks what the producers that hold a source wait for: [`Reply::Hold`].
+    /// Asks what the producers that hold a source wait for: [`Reply::Hold`].
     Hold(SourceId),
-    /// From format 8: keeps the floor, for one retention, from passing the cut at which it is due now: [`Reply::FloorHeld`].
+    /// Keeps the floor, for one retention, from passing the cut at which it is due now: [`Reply::FloorHeld`].
     HoldFloor,
     /// Asks up to which position a source is as it was under a mark, with every write that was answered before: [`Reply::Reach`].
     Reach {
@@ -382,7 +382,7 @@ pub enum Command {
     Expire(AnswerId),
     /// Replaces the catalog: [`Reply::Done`]; [`Reply::Conflict`] if another version has come first; or [`Reply::WouldBreak`].
     SetCatalog(CatalogChange),
-    /// From format 7: as [`Command::Register`], but in place of making a query at a version that has passed, [`Reply::Stale`].
+    /// As [`Command::Register`], but in place of making a query at a version that has passed, [`Reply::Stale`].
     RegisterAt {
         /// The query.
         registration: Registration,
@@ -393,7 +393,7 @@ pub enum Command {
         /// How many bytes their texts may have together. The leader sets it too.
         memory: u64,
     },
-    /// From format 7: as [`Command::Delete`], but [`Reply::NoSuchQuery`] if the version's query is gone, whatever has its
+    /// As [`Command::Delete`], but [`Reply::NoSuchQuery`] if the version's query is gone, whatever has its
     /// name now. In place of deleting a query at a version that has passed, [`Reply::Stale`].
     DeleteAt {
         /// Whose.
@@ -403,14 +403,14 @@ pub enum Command {
         /// That of the name.
         version: QueryVersion,
     },
-    /// From format 8: what a leader makes of [`Command::Seal`]. The cursors of an earlier epoch expire, where that forgets them.
+    /// As [`Command::Seal`], which only logs before format 8 have. The cursors of an earlier epoch expire, where that forgets them.
     SealAndExpire {
         /// The cut's epoch.
         epoch: Epoch,
         /// The floor to be.
         cut: Cut,
     },
-    /// From format 8: as [`Command::Seal`], for some queries whose diffs are to be dropped ahead of the floor.
+    /// As [`Command::Seal`], for some queries whose diffs are to be dropped ahead of the floor.
     SealQueries {
         /// Whose.
         tenant: String,
@@ -419,20 +419,20 @@ pub enum Command {
         /// Each query, with the last cut whose diff it is to lose.
         cuts: Vec<(QueryId, Cut)>,
     },
-    /// From format 8: lets the floor pass an answer that is to be saved later: [`Reply::Done`]. The leader refuses it, with
+    /// Lets the floor pass an answer that is to be saved later: [`Reply::Done`]. The leader refuses it, with
     /// [`Reply::Overloaded`], while the logs have room for the floor to wait.
     Postpone(AnswerId),
-    /// From format 8: saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
+    /// Saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
     /// A first piece that has come before is answered with where to go on.
     SaveGapAnswer(GapAnswerPiece),
-    /// From format 8: drops a tenant's gap answers at a cut: [`Reply::Done`].
+    /// Drops a tenant's gap answers at a cut: [`Reply::Done`].
     DropGapAnswers {
         /// Whose.
         tenant: String,
         /// The last cut before their gap.
         cut: Cut,
     },
-    /// From format 8: records the work with which a live query has grown, unless more is known: [`Reply::Done`].
+    /// Records the work with which a live query has grown, unless more is known: [`Reply::Done`].
     RecordWork {
         /// Whose.
         tenant: String,
@@ -441,7 +441,7 @@ pub enum Command {
         /// How much.
         work: u64,
     },
-    /// From format 8: as [`Command::SetCatalog`], but of any version, and only for a registry that has no catalog.
+    /// As [`Command::SetCatalog`], but of any version, and only for a registry that has no catalog.
     ResumeCatalog(CatalogChange),
 }
 
@@ -564,7 +564,7 @@ pub enum Overload {
     Disk,
     /// A program or a query evaluator keeps falling further behind.
     Lag,
-    /// From format 8: a transaction that has ended waits for other producers to release the source, so no new hold may begin.
+    /// A transaction that has ended waits for other producers to release the source, so no new hold may begin.
     Held,
     /// The source's log has yet to declare the relations by which the write was encoded, or has others.
     Undeclared,

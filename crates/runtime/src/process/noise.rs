@@ -12,7 +12,7 @@
 //! believes nothing before the third. The prologue binds the cluster's fingerprint, the listener's id and the [`Protection`],
 //! so a handshake cannot be passed on to another node, nor downgraded.
 //!
-//! Since format 8 a node's [`Claim`] follows its dialect, which an earlier build does not read.
+//! A node's [`Claim`] follows its dialect. Builds before format 8 send none, and are read far enough to be refused by their dialect.
 //!
 //! Each Noise message travels as a *frame*: its length in two bytes, and then itself. Frames are numbered implicitly, so one that
 //! is altered, replayed, reordered or preceded by a lost one does not decrypt.
