@@ -10,11 +10,11 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+import harness
 import httpx
 from cutwater import Client
 
-ROOT = Path(__file__).parent.parent.resolve()
-BINARY = (ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/cutwater").resolve()
+ROOT, BINARY = harness.ROOT, Path(harness.BINARY).resolve()
 PORTS = range(8100, 8400)
 """Below the ports that the kernel hands out, and apart from those of the tests in Rust."""
 PORTS_PER_CLUSTER = 20
