@@ -14,6 +14,7 @@ The others are a virtual generated column, which no option publishes, and on any
 | **Check before publishing, and again every 200 ms and at each start** | Chosen. One query, `harms.sql`, serves all three. |
 
 **What is left:** statements within those 200 ms, in the migration's own transaction, or while no feed runs, and a publication that the feed's user does not own. The manual says how to migrate without them.
+The query took 0.1 ms of CPU for one table, and 25 ms for 1,000 partitions on a busy machine, so the pause grows with it, up to 2 s.
 Stored generated columns have no window, as the publication always has `publish_generated_columns`.
 
 Two more harms were found by looking. A first snapshot that stopped at a bad row left its slot, which kept the log until the disk was full; it is now dropped. And `CREATE PUBLICATION` waited for its lock while it held a snapshot,
@@ -23,7 +24,7 @@ which can deadlock with `CREATE INDEX CONCURRENTLY`; it now waits in turns that 
 
 Postgres streams a commit before a synchronous standby has it. A slot for failover mends that only from version 17 on, and only with `synchronized_standby_slots`. The feed now asks for one, but also has a rule for every version:
 no write leaves until `pg_current_snapshot()` sees its transactions. That is one more column of the query that ran before each write anyway. If the feed may itself be the synchronous standby it must not wait, or both would.
-**Not covered:** a commit that waits for its standby just as a snapshot is taken.
+A slot's snapshot is made from the log too, and can have such a commit. We first left that out as too narrow to test; two open transactions make it happen every time, so a snapshot waits as well.
 
 ## Columns that are not fed
 

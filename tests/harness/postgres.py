@@ -5,7 +5,8 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -67,6 +68,15 @@ class Postgres:
         return sorted(
             tuple(int(it) if it.isdigit() else it for it in line.split("\t")) for line in printed.splitlines()
         )
+
+    @contextmanager
+    def open_transaction(self) -> Iterator[int]:
+        """Gives the id of one that has done nothing, and that is rolled back at the end of a `with` block."""
+        command, pipe = [str(self.bin / "psql"), "-XqAt", self.url + "?application_name=open"], subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as psql:
+            assert psql.stdout
+            print("BEGIN; SELECT txid_current();", file=psql.stdin, flush=True)
+            yield int(psql.stdout.readline())
 
 
 class Feed:

@@ -6,8 +6,9 @@
 
 use std::{borrow::Cow, collections::BTreeMap};
 
+use bytes::Bytes;
 use cutwater_api::Written;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 
 use crate::{
     Client, Error, Trail, Transaction,
@@ -89,14 +90,20 @@ impl Client {
         if transaction.producer.is_none() || transaction.seq.is_none() {
             return self.write(source, transaction.clone());
         }
-        let path = ["sources", source, "transactions"];
         let mut transaction = Cow::Borrowed(transaction);
         if let (None, Some(history)) = (&transaction.history, self.history_of(&transaction.follows)) {
             transaction.to_mut().history = Some(history);
         }
-        let written = self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(&transaction));
-        let written = written.inspect_err(|error| self.sightings.note_failure(&transaction.follows, error))?;
-        let Written { position, history } = parse(written)?;
+        let written = self.write_encoded(source, serde_json::to_vec(&transaction)?.into());
+        written.inspect_err(|error| self.sightings.note_failure(&transaction.follows, error))
+    }
+
+    /// The same for one that is JSON already, to which nothing is added. It must have its own `producer` and `seq`.
+    pub fn write_encoded(&self, source: &str, json: Bytes) -> Result<u64, Error> {
+        let path = ["sources", source, "transactions"];
+        let complete = |request: RequestBuilder| request.header(CONTENT_TYPE, "application/json").body(json.clone());
+        let Written { position, history } =
+            parse(self.change(Method::POST, &path, &mut Trail::default(), complete)?)?;
         self.sightings.note(&history, 1);
         Ok(position)
     }

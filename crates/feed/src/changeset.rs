@@ -7,11 +7,14 @@ use std::collections::BTreeMap;
 
 use cutwater_api::{Row, Transaction};
 use foldhash::HashMap;
+use serde::Serialize;
+use serde_json::Value;
 
 use crate::Relation;
 
 /// What a value takes in JSON beyond its text, at most.
 const VALUE_BYTES: usize = 21;
+const INFALLIBLE: &str = "rows and names are always JSON";
 
 #[derive(Default)]
 pub(crate) struct Changeset {
@@ -25,6 +28,8 @@ struct RelationChanges {
     is_cleared: bool,
     /// Each changed key, in the form that deletes its row, and the row that it has now.
     rows: HashMap<Row, Option<Row>>,
+    /// The rows that were [loaded](Changeset::load), as JSON with a comma after each.
+    loaded: Vec<u8>,
 }
 
 impl Changeset {
@@ -38,13 +43,28 @@ impl Changeset {
     }
 
     pub(crate) fn set(&mut self, relation: &Relation, key: Row, row: Option<Row>) {
-        let values = row.as_ref().unwrap_or(&key).iter();
-        self.bytes += values.map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum::<usize>();
+        self.bytes += bytes_of(row.as_ref().unwrap_or(&key));
         self.relations.entry(relation.name.clone()).or_default().rows.insert(key, row);
+    }
+
+    /// Adds a row whose key nothing else changes. It is encoded while it is in the cache, and is never hashed.
+    pub(crate) fn load(&mut self, relation: &Relation, row: &Row) {
+        let loaded = match self.relations.get_mut(&relation.name) {
+            Some(changes) => &mut changes.loaded,
+            None => &mut self.relations.entry(relation.name.clone()).or_default().loaded,
+        };
+        push(loaded, row, b',');
+        self.bytes += bytes_of(row);
+    }
+
+    /// Whether it takes changes that come after its own.
+    pub(crate) fn can_append(&self) -> bool {
+        self.relations.values().all(|changes| changes.loaded.is_empty())
     }
 
     /// Adds changes that came after its own.
     pub(crate) fn append(&mut self, later: Changeset) {
+        assert!(self.can_append(), "nothing changes a row that was loaded");
         self.bytes += later.bytes;
         for (name, changes) in later.relations {
             let own = self.relations.entry(name).or_default();
@@ -52,24 +72,77 @@ impl Changeset {
                 *own = changes;
             } else {
                 own.rows.extend(changes.rows);
+                own.loaded = changes.loaded;
             }
         }
     }
 
-    pub(crate) fn into_transaction(self) -> Transaction {
-        let mut transaction = Transaction::default();
-        for (name, RelationChanges { is_cleared, rows }) in self.relations {
-            let (mut deletes, mut inserts) = (Vec::new(), Vec::new());
+    /// The JSON of a transaction with these changes, and with the other fields of `head`.
+    pub(crate) fn encode(self, mut head: Transaction) -> Vec<u8> {
+        let mut json = Vec::with_capacity(self.bytes);
+        json.extend(br#"{"insert":{"#);
+        for (name, RelationChanges { is_cleared, rows, mut loaded }) in self.relations {
             for (key, row) in rows {
                 match row {
-                    Some(row) => inserts.push(row),
-                    None => deletes.push(key),
+                    Some(row) => push(&mut loaded, &row, b','),
+                    None => head.delete.entry(name.clone()).or_default().push(key),
                 }
             }
-            transaction.clear.extend(is_cleared.then(|| name.clone()));
-            transaction.delete.extend((!deletes.is_empty()).then(|| (name.clone(), deletes)));
-            transaction.insert.extend((!inserts.is_empty()).then(|| (name.clone(), inserts)));
+            if let Some(rows) = loaded.strip_suffix(b",") {
+                push(&mut json, &name, b':');
+                [b"[", rows, b"],"].into_iter().for_each(|part| json.extend(part));
+            }
+            head.clear.extend(is_cleared.then_some(name));
         }
-        transaction
+        json.pop_if(|last| *last == b',');
+        json.push(b'}');
+        let Ok(Value::Object(fields)) = serde_json::to_value(head) else { unreachable!("a transaction is an object") };
+        for (name, value) in fields.iter().filter(|(name, _)| *name != "insert") {
+            json.push(b',');
+            push(&mut json, name, b':');
+            serde_json::to_writer(&mut json, value).expect(INFALLIBLE);
+        }
+        json.push(b'}');
+        json
+    }
+}
+
+/// What a row counts for in a write. Narrow rows count for more than their JSON, which bounds how many a write has.
+pub(crate) fn bytes_of(row: &Row) -> usize {
+    row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum()
+}
+
+fn push(json: &mut Vec<u8>, value: &impl Serialize, separator: u8) {
+    serde_json::to_writer(&mut *json, value).expect(INFALLIBLE);
+    json.push(separator);
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::{Column, ColumnType};
+
+    #[test]
+    fn it_encodes_the_transaction_that_has_its_net_effect() {
+        let column = Column { name: "name".into(), kind: ColumnType::Symbol, is_key: true };
+        let [a, b, c] =
+            ["a", "b", "c"].map(|it| Relation { name: it.into(), columns: vec![column.clone()], has_key: true });
+        let (head, row) = (Transaction { seq: Some(7), ..Transaction::default() }, |text: &str| vec![json!(text)]);
+        let decode = |changes: Changeset| serde_json::from_slice::<Transaction>(&changes.encode(head.clone())).unwrap();
+        assert_eq!(decode(Changeset::default()), head);
+
+        let (mut changes, mut later) = (Changeset::default(), Changeset::default());
+        changes.set(&b, row("x"), Some(row("x")));
+        changes.set(&c, row("y"), Some(row("y")));
+        later.set(&b, row("x"), None);
+        later.clear(&a);
+        ["\"],", "\n"].into_iter().for_each(|text| later.load(&a, &row(text)));
+        changes.append(later);
+        assert!(!changes.can_append());
+        let insert = json!({"a": [["\"],"], ["\n"]], "c": [["y"]]});
+        let expected = json!({"seq": 7, "clear": ["a"], "delete": {"b": [["x"]]}, "insert": insert});
+        assert_eq!(decode(changes), serde_json::from_value(expected).unwrap());
     }
 }

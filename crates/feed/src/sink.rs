@@ -18,6 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use cutwater_api::{ProducerState, Transaction};
 use cutwater_client::{Client, Error, ErrorCode, Row};
 
@@ -198,6 +199,13 @@ impl Sink {
         self.send_part_if_full()
     }
 
+    /// Inserts a row of a snapshot, which costs less. The transaction must have cleared the relation, and nothing else in it
+    /// may have the row's key.
+    pub(crate) fn load(&mut self, relation: &Relation, row: &Row) -> Result<(), SinkError> {
+        self.open.load(relation, row);
+        self.send_part_if_full()
+    }
+
     /// Deletes a row. In a relation with a key, the other columns are ignored, and may be null.
     pub fn delete(&mut self, relation: &Relation, row: &Row) -> Result<(), SinkError> {
         self.open.set(relation, relation.key_of(row), None);
@@ -239,7 +247,7 @@ impl Sink {
         self.is_held = continued;
         let write = Write { changes: std::mem::take(&mut self.open), checkpoint: self.checkpoint.clone(), continued };
         // A part joins no whole transaction, which it would keep out of the cuts.
-        let joins = |last: &Write| !continued && last.changes.bytes() < WRITE_BYTES;
+        let joins = |last: &Write| !continued && last.changes.bytes() < WRITE_BYTES && last.changes.can_append();
         let mut queue =
             self.wait_until(|queue| queue.waiting.len() < QUEUED_WRITES || queue.waiting.back().is_some_and(joins))?;
         match queue.waiting.back_mut().filter(|last| joins(last)) {
@@ -339,7 +347,7 @@ impl Writer {
         for _ in 0..TAKEOVER_ATTEMPTS {
             (self.latest, self.confirmed) = (retry(|| self.state())?, Instant::now());
             let (checkpoint, continued) = (unmarked_checkpoint(&self.latest), self.latest.continued);
-            match self.write(Transaction { checkpoint: checkpoint.clone(), continued, ..Transaction::default() }) {
+            match self.write(Write { changes: Changeset::default(), checkpoint: checkpoint.clone(), continued }) {
                 Err(SinkError::Fenced(_) | SinkError::Rewound) => {}
                 written => return written.map(|_| ProducerState { checkpoint, ..self.latest.clone() }),
             }
@@ -356,7 +364,7 @@ impl Writer {
 
     fn serve(&mut self, shared: &Shared) -> Result<(), SinkError> {
         loop {
-            let Write { changes, checkpoint, continued } = match shared.next_task() {
+            let write = match shared.next_task() {
                 Task::Write(write) => write,
                 Task::Check if self.is_rewound().unwrap_or(false) => return Err(SinkError::Rewound),
                 Task::Check => {
@@ -366,21 +374,26 @@ impl Writer {
                 Task::Stop => return Ok(()),
             };
             shared.ask_guard()?;
-            let transaction = Transaction { checkpoint: checkpoint.clone(), continued, ..changes.into_transaction() };
-            let position = self.write(transaction)?;
+            let checkpoint = write.checkpoint.clone();
+            let position = self.write(write)?;
             shared.update(|queue| (queue.position, queue.checkpoint, queue.is_writing) = (position, checkpoint, false));
         }
     }
 
-    fn write(&mut self, transaction: Transaction) -> Result<u64, SinkError> {
-        let (producer, seq) = (Some(self.producer.clone()), Some(self.latest.seq + 1));
-        let mut transaction = Transaction { producer, seq, consecutive: true, ..transaction };
-        let checkpoint = transaction.checkpoint.as_deref().unwrap_or_default();
-        if transaction.continued && checkpoint.len() + MARK_BYTES <= CHECKPOINT_BYTES {
-            transaction.checkpoint = Some(format!("{checkpoint}{BEFORE_MARK}{:016x}", self.mark));
+    fn write(&mut self, Write { changes, mut checkpoint, continued }: Write) -> Result<u64, SinkError> {
+        let unmarked = checkpoint.as_deref().unwrap_or_default();
+        if continued && unmarked.len() + MARK_BYTES <= CHECKPOINT_BYTES {
+            checkpoint = Some(format!("{unmarked}{BEFORE_MARK}{:016x}", self.mark));
         }
-        if let Some(position) = retry(|| self.attempt(&transaction))? {
-            let Transaction { checkpoint, continued, .. } = transaction;
+        let json = Bytes::from(changes.encode(Transaction {
+            producer: Some(self.producer.clone()),
+            seq: Some(self.latest.seq + 1),
+            consecutive: true,
+            checkpoint: checkpoint.clone(),
+            continued,
+            ..Transaction::default()
+        }));
+        if let Some(position) = retry(|| self.attempt(&json))? {
             self.latest =
                 ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued, ..Default::default() };
             return Ok(position);
@@ -390,12 +403,12 @@ impl Writer {
     }
 
     /// Sends a write. `None` if it does not directly follow the producer's latest.
-    fn attempt(&mut self, transaction: &Transaction) -> Result<Option<u64>, Error> {
+    fn attempt(&mut self, json: &Bytes) -> Result<Option<u64>, Error> {
         if self.confirmed.elapsed() >= TRUSTED_FOR && self.is_rewound()? {
             return Ok(None);
         }
         let sent = Instant::now();
-        match self.client.write_as_is(&self.source, transaction) {
+        match self.client.write_encoded(&self.source, json.clone()) {
             Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
             Ok(position) => {
                 self.confirmed = sent;

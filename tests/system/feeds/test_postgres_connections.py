@@ -4,6 +4,7 @@ import os
 import shutil
 import socket
 import subprocess
+from contextlib import ExitStack
 
 import pytest
 from harness import PORT, Cluster, Feed, Postgres, eventually, network
@@ -160,23 +161,14 @@ def test_a_variable_that_protects_the_connection_is_heeded():
 
 def test_no_timeout_of_the_database_ends_a_snapshot(new_postgres):
     new_postgres.sql(ROW)
-    with (
-        Cluster(RULES) as cluster,
-        subprocess.Popen(
-            [new_postgres.bin / "psql", "-XqAt", new_postgres.url],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        ) as other,
-    ):
+    with Cluster(RULES) as cluster, ExitStack() as other:
         # A snapshot waits for the transactions that are open.
-        print("BEGIN; SELECT txid_current();", file=other.stdin, flush=True)
-        other.stdout.readline()
+        other.enter_context(new_postgres.open_transaction())
         names = ["transaction", "statement", "lock", "idle_session", "idle_in_transaction_session"]
         options = " ".join(f"-c {name}_timeout=1s" for name in names)
         with Feed(cluster, new_postgres, PGOPTIONS=options) as feed:
             waited = "SELECT 1 FROM pg_locks WHERE waitstart < now() - interval '2s'"
             eventually(lambda: new_postgres.sql(waited) or feed.has_stopped() or "again" in feed.log())
-            other.communicate()
+            other.close()
             feed.await_rows(cluster, "rule", [(1,)])
             assert "again" not in feed.log()

@@ -3,8 +3,9 @@
 import shutil
 import signal
 import subprocess
+from contextlib import ExitStack
 
-from harness import PORT, Cluster, Feed, Postgres, eventually, network, rows, wait_for
+from harness import PORT, Cluster, Feed, Postgres, eventually, network, rows, settled, wait_for
 
 VMS = network("vm(id: number)")
 
@@ -50,3 +51,31 @@ def test_a_feed_goes_on_at_the_promoted_standby_without_a_snapshot(new_postgres)
         standby.sql("DELETE FROM vm WHERE id = 0; INSERT INTO vm VALUES (1000)")
         feed.await_rows(cluster, "vm", standby.sql("TABLE vm"))
         assert feed.log().count("taking a snapshot") == 1
+
+
+def test_nor_does_a_snapshot_show_a_commit_that_waits():
+    def awaits(session):
+        return postgres.sql(f"SELECT 1 FROM pg_locks WHERE NOT granted AND transactionid = '{session}'")
+
+    with Postgres() as postgres, Cluster(VMS) as cluster, ExitStack() as first, ExitStack() as second:
+        postgres.sql("CREATE TABLE vm (id int PRIMARY KEY); CREATE PUBLICATION cutwater_db FOR TABLE vm")
+        postgres.sql("ALTER SYSTEM SET synchronous_standby_names = 'away'")
+        postgres.stop()
+        postgres.start()
+        # A new slot waits twice for the transactions that are open. One that begins after that is not waited for.
+        id = first.enter_context(postgres.open_transaction())
+        with Feed(cluster, postgres) as feed:
+            eventually(lambda: awaits(id))
+            id = second.enter_context(postgres.open_transaction())
+            first.close()
+            eventually(lambda: awaits(id))
+            with subprocess.Popen([postgres.bin / "psql", "-Xqc", "INSERT INTO vm VALUES (1)", postgres.url]):
+                try:
+                    eventually(lambda: postgres.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+                    second.close()
+                    eventually(lambda: "waiting for a" in feed.log() or "following Postgres" in feed.log())
+                    assert settled(cluster, "vm") == []
+                finally:
+                    postgres.sql("ALTER SYSTEM RESET synchronous_standby_names")
+                    postgres.sql("SELECT pg_reload_conf()")
+            feed.await_rows(cluster, "vm", [(1,)])

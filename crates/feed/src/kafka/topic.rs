@@ -16,10 +16,8 @@ use super::{
     debezium::{self, Event},
     spelling::Spelling,
 };
-use crate::{Column, ColumnType, Relation, Sink};
+use crate::{Column, ColumnType, Relation, Sink, changeset::bytes_of};
 
-/// What a value takes in a write beyond its text, at most.
-const VALUE_BYTES: usize = 21;
 /// The first byte of what the serializers of a schema registry write.
 const REGISTRY_MAGIC: u8 = 0;
 
@@ -255,11 +253,10 @@ impl Topic {
 impl Change {
     /// No less than the sink counts for it.
     pub(super) fn bytes(&self) -> usize {
-        let bytes = |row: &Row| row.iter().map(|value| VALUE_BYTES + value.as_str().map_or(0, str::len)).sum();
         match self {
-            Change::Upsert(row) | Change::Delete(row) => bytes(row),
-            Change::Move { from, to } => bytes(from) + bytes(to),
-            Change::Truncate => VALUE_BYTES,
+            Change::Upsert(row) | Change::Delete(row) => bytes_of(row),
+            Change::Move { from, to } => bytes_of(from) + bytes_of(to),
+            Change::Truncate => 1,
         }
     }
 }

@@ -179,6 +179,24 @@ pub(super) fn create_slot(replication: &mut Connection, slot: &str) -> Result<Ls
     lsn.parse()
 }
 
+/// Waits until all sessions see the commits of a slot's snapshot, which is made from the log. Till then a failover may undo them.
+pub(super) fn await_commits(sql: &mut Connection, snapshot: &str) -> Result<()> {
+    let unseen = format!(
+        "SELECT 1 FROM CAST({} AS pg_snapshot) s,
+             generate_series(pg_snapshot_xmin(s)::text::bigint, pg_snapshot_xmax(s)::text::bigint - 1) id
+         WHERE pg_visible_in_snapshot(id::text::xid8, s)
+         AND NOT pg_visible_in_snapshot(id::text::xid8, pg_current_snapshot())",
+        literal(snapshot)
+    );
+    if sql.exists(&unseen)? {
+        tracing::warn!("waiting for a transaction that waits for a standby");
+        while sql.exists(&unseen)? {
+            thread::sleep(STANDBY_POLL);
+        }
+    }
+    Ok(())
+}
+
 /// Has standbys copy a slot that was made without that, where Postgres can.
 pub(super) fn enable_failover(replication: &mut Connection, slot: &str) -> Result<()> {
     let lacks = format!("SELECT 1 FROM pg_replication_slots WHERE slot_name = {} AND NOT failover", literal(slot));

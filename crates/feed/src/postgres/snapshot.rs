@@ -38,7 +38,8 @@ impl Session<'_> {
         let lsn = catalog::create_slot(&mut self.replication, slot)?;
         tracing::info!(slot, "taking a snapshot at {lsn}");
 
-        let [snapshot] = self.replication.query("SELECT pg_export_snapshot()")?.remove(0);
+        let [snapshot, ids] = self.replication.query("SELECT pg_export_snapshot(), pg_current_snapshot()")?.remove(0);
+        catalog::await_commits(&mut self.sql, &ids)?;
         let mut reader = Reader::open(&self.conninfo, &snapshot)?;
         for table in &self.tables {
             let Definition { name, leaves, .. } = &table.definition;
@@ -77,7 +78,8 @@ impl Session<'_> {
                         self.replication.execute("SELECT 1")?;
                     }
                     large_values.keep(table, |column| cells[column]);
-                    table.upsert(self.sink, |column| cells[column])
+                    let Some(row) = table.row(&|column| cells[column])? else { return Ok(()) };
+                    Ok(self.sink.load(&table.relation, &row)?)
                 })?;
             }
             tracing::info!(rows, "has read {}", table.definition.name);

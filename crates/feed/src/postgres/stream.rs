@@ -28,6 +28,9 @@ use super::{
 
 /// How often the feed looks whether a change of a table has made the publication harmful.
 const PROTECT_EVERY: Duration = Duration::from_millis(200);
+/// With very many partitions it looks less often: it pauses so many times as long as a look takes, up to a limit.
+const PROTECT_PAUSES: u32 = 40;
+const PROTECT_AT_LEAST_EVERY: Duration = Duration::from_secs(2);
 /// How often Postgres is told what is durable.
 const FEEDBACK_EVERY: Duration = Duration::from_secs(1);
 /// How often an idle checkpoint is moved, so that the slot does not keep other tables' log.
@@ -71,7 +74,7 @@ impl Session<'_> {
 
     fn follow(&mut self, mut progress: Progress) -> Result<Infallible> {
         let (mut parser, mut layouts) = (LogicalReplicationParser::with_protocol_version(1), Layouts::default());
-        let [mut last_feedback, mut last_heartbeat, mut last_protected] = [Instant::now(); 3];
+        let [mut last_feedback, mut last_heartbeat, mut next_protection] = [Instant::now(); 3];
         let mut asked_since = None;
         loop {
             let mut asked = None;
@@ -93,9 +96,11 @@ impl Session<'_> {
                 Received::End => bail!(Interrupted("Postgres has ended the stream".into())),
                 Received::Data(_) | Received::Nothing => {}
             }
-            if last_protected.elapsed() >= PROTECT_EVERY {
+            let now = Instant::now();
+            if now >= next_protection {
                 publication::protect(&mut self.sql, &self.options.slot, &self.tables)?;
-                last_protected = Instant::now();
+                next_protection =
+                    Instant::now() + (now.elapsed() * PROTECT_PAUSES).clamp(PROTECT_EVERY, PROTECT_AT_LEAST_EVERY);
             }
             // Postgres does not shut down until all that it has sent is confirmed, and asks until then.
             if (asked.is_some() || last_heartbeat.elapsed() >= HEARTBEAT_EVERY) && progress.advance_idle() {

@@ -147,16 +147,24 @@ impl Table {
 
     /// Inserts or replaces a row, given a cell for each column of the relation.
     pub(super) fn upsert<'a>(&self, sink: &mut Sink, cell: impl Fn(usize) -> Cell<'a>) -> Result<()> {
+        match self.row(&cell)? {
+            Some(row) => Ok(sink.insert(&self.relation, row)?),
+            None => self.delete(sink, cell),
+        }
+    }
+
+    /// `None` if it does not fit, and is left out.
+    pub(super) fn row<'a>(&self, cell: &impl Fn(usize) -> Cell<'a>) -> Result<Option<Row>> {
         let row = (0..self.places.len()).map(|index| self.convert(index, cell(index))).collect::<Result<Row>>();
         match row.and_then(|row| self.relation.check_size(&row).map(|()| row)) {
-            Ok(row) => Ok(sink.insert(&self.relation, row)?),
+            Ok(row) => Ok(Some(row)),
             Err(error) if self.skip_bad_rows => {
-                tracing::warn!("leaving out {}: {error}", self.describe_row(&cell));
-                self.delete(sink, cell)
+                tracing::warn!("leaving out {}: {error}", self.describe_row(cell));
+                Ok(None)
             }
             Err(error) => Err(anyhow!(
                 "{}: {error}. To go on, leave the row out with --skip-bad-rows, or mend it and {RESNAPSHOT}",
-                self.describe_row(&cell)
+                self.describe_row(cell)
             )),
         }
     }
