@@ -136,6 +136,20 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 - [The crates, and the names that cross them](crates-and-names.md), with a table of the old names
 
+## Version 0.6: removing the roots
+
+- [The clients guess at no retry](clients-guess-no-retry.md)
+- [Debezium's and Kafka Connect's records](debezium.md)
+- [A sum that does not fit is an error, and errors are rows](errors-are-rows.md)
+- [History never goes back within one cluster](history-never-goes-back.md)
+- [Connecting to Postgres with libpq](libpq.md)
+- [A negated range](negated-ranges.md)
+- [One reader for users' files](one-reader-for-files.md)
+- [One spoken format, with tagged fields](one-spoken-format.md)
+- [Positions name their history](positions-name-their-history.md)
+- [Postgres as people have it](postgres-as-people-have-it.md)
+- [Three things that were passed over in silence](unknown-parameters-and-two-instances.md)
+
 ## Bugs
 
 Each says how the bug showed, who found it, what caused it, how it was fixed and at what cost, and which test shows it.
@@ -393,3 +407,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 250: an old disk that has heard both hosts that were left takes itself for a put-back](bug-250-an-old-disk-takes-itself-for-a-put-back.md)
 - [Bug 251: stalls of the cut log's leader keep a log server on a dead host](bug-251-stalls-keep-a-log-server-on-a-dead-host.md)
 - [Bug 252: the floor and a gap's answers can wait for each other](bug-252-the-floor-and-a-gaps-answers-wait-for-each-other.md)
+- [Bug 253: a replica whose disk hung spoiled the elections of the other two](bug-253-a-hung-disk-spoils-elections.md)
