@@ -209,7 +209,8 @@ class Cluster:
     def access(self) -> dict[str, str]:
         """The environment in which a command of `cutwater` uses this cluster."""
         secret = str(self.folder / "secret")
-        return os.environ | {"CUTWATER_URL": ",".join(self.urls()), "CUTWATER_SECRET_FILE": secret, "NO_COLOR": "1"}
+        gateways = {"CUTWATER_URL": urls} if (urls := ",".join(self.urls())) else {}
+        return os.environ | gateways | {"CUTWATER_SECRET_FILE": secret, "NO_COLOR": "1"}
 
     def cli(self, *words: object, timeout: float = 120, **how: Any) -> subprocess.CompletedProcess[str]:
         """Runs a command of `cutwater` against it. `how` is for `subprocess.run`."""

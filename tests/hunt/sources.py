@@ -2,10 +2,10 @@
 """sources.py BINARY PORT SEED ERAS [FLAGS FOR UP]: sources and relations come and go under load and faults, and the
 registry is put back.
 
-An era ends when all three hosts crash. The cut log's folders are then put back from an earlier era, as a rule. The
-sources' folders never are, so each source has one history, of which nothing may be lost. Backups are taken two at a
-time, and some are restored in the end. It needs nft. With `SABOTAGE=1` it must fail. With `PATIENT=1` nothing is
-applied in the first seconds of an era.
+An era ends when all three hosts crash. The cut log's folders are then often put back from an earlier era, and a new
+cluster is made by `recover`, with the first network. The sources' folders never are, so each source has one history, of
+which nothing may be lost. Backups are taken two at a time, and some are restored in the end. It needs nft. With
+`SABOTAGE=1` it must fail. With `PATIENT=1` nothing is applied in the first seconds of an era.
 """
 
 import http.client
@@ -21,6 +21,7 @@ from datetime import datetime
 from unittest.mock import ANY
 
 from harness import events, wait_for
+from harness.recovery import launch, recover, restore
 from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, problems, verdict
 from script import BINARY, PORT, Cluster
 
@@ -317,14 +318,17 @@ with Hosts(FIRST, *FLAGS) as cluster:
             break
         for node in registry:
             shutil.copytree(node["dir"], cluster.folder / f"copy-{era}" / node["name"])
-        if era and dice.random() < 0.75:
-            put_back_in, copy = era + 1, cluster.folder / f"copy-{dice.randrange(max(0, era - 3), era)}"
+        if era > put_back_in and dice.random() < 0.75:
+            put_back_in, copy = era + 1, cluster.folder / f"copy-{dice.randrange(max(put_back_in, era - 3), era)}"
             print("putting back", copy.name, flush=True)
             counts["put-backs"] += 1
             for node in registry:
                 shutil.rmtree(node["dir"])
                 shutil.copytree(copy / node["name"], node["dir"])
-        for host in dice.sample([1, 2, 3], 3):
+            launch(cluster)
+            recover(cluster)
+            restore(cluster, *cluster.flags, hosts=3)
+        for host in dice.sample([1, 2, 3], 3) if not cluster.ups else []:
             cluster.launch(host)
             time.sleep(dice.choice([0, 0, 1]))
     if not problems:

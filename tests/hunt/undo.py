@@ -3,11 +3,11 @@
 
     undo.py BINARY PORT SEED ERAS [FLAGS FOR UP]
 
-An era ends when all three hosts crash. Some or all log servers' folders are then put back from a copy, or two hosts'
-disks are trusted, or nothing is done. Within an era nodes are killed and paused. Each transaction names the one before
-it, so an answer shows which history it is of. It exits with 0 (held), 1 (broken) or 2 (could not tell). With SABOTAGE=1
-the record forgets that anything was undone, and it must fail. When only the sources went back, the old history is
-served for some seconds, until they take writes. That fails the run only with STRICT=1.
+An era ends when all three hosts crash. Some or all log servers' folders are then put back from a copy, or two disks
+are lost, or nothing is done. The cluster must then wait, until the operator brings the latest folders back or runs
+`recover` and `restore`. Within an era nodes are killed and paused. Each transaction names the one before it, so an
+answer shows which history it is of. It exits with 0 (held), 1 (broken) or 2 (could not tell). With SABOTAGE=1 the
+record forgets that anything was undone, and it must fail.
 """
 
 import contextlib
@@ -16,7 +16,6 @@ import os
 import random
 import shutil
 import signal
-import subprocess
 import sys
 import threading
 import time
@@ -25,7 +24,8 @@ from collections import Counter, namedtuple
 from pathlib import Path
 
 from harness import events, wait_for
-from script import BINARY, Cluster, broken, holds, unclear
+from harness.recovery import launch, recover, restore
+from script import Cluster, broken, holds, unclear
 
 SEED, ERAS, FLAGS = int(sys.argv[3]), int(sys.argv[4]), sys.argv[5:] or ["--log-servers", 6, "--retention", "20s"]
 SOURCES, WINDOW, PATIENCE = ["a", "b", "c", "d"], 12, 90
@@ -58,9 +58,6 @@ class Era:
         """`kept` has a write of each source that must still be there."""
         self.number, self.beginning, self.kept = number, beginning, kept
         self.acknowledged, self.seen, self.reached = {s: [] for s in SOURCES}, {s: {} for s in SOURCES}, {}
-        self.is_noticed = os.environ.get("STRICT") or not beginning.startswith(
-            "some"
-        )  # Or the old history may be served, until a source takes a write.
 
     def judge(self):
         """All that was acknowledged, read or resumed from is of one history."""
@@ -160,7 +157,7 @@ class Reader:
         )
         is_acked, before = 0.1 <= dice < 0.25 and self.acked, starts[0]
         after = "&after=acked" if is_acked else f"&after={before.cursor}" if before else rng.choice(["", "&stale=ok"])
-        began, written = time.time(), {source for source in SOURCES if era.acknowledged[source] or era.is_noticed}
+        began = time.time()
         response = cluster.open(
             self.subject,
             "GET",
@@ -192,17 +189,12 @@ class Reader:
                             f"{self.name}{after}: after {starts[0] and starts[0]._replace(rows=0)}, the {kind} {event}",
                         )
                     self.place = Place(cursor, event["cut"], event["positions"], fits[0][1], era.number)
-                    is_new = any(
-                        id in era.acknowledged[source]
-                        for source, id in self.heads(self.place.rows, self.place.positions).items()
-                    )
                     for place in [self.place, *[fits[0][0]] * bool(before)]:
                         for source, id in self.heads(place.rows, place.positions).items():
-                            if source in written or is_new:
-                                era.seen[source][id] = (
-                                    f"the {kind} at cut {event['cut']} of {self.name}{after}, "
-                                    f"asked at {began:.3f}, come at {time.time():.3f}"
-                                )
+                            era.seen[source][id] = (
+                                f"the {kind} at cut {event['cut']} of {self.name}{after}, "
+                                f"asked at {began:.3f}, come at {time.time():.3f}"
+                            )
                     starts, era.reached[self.name], counts["events"] = (
                         [self.place],
                         event["positions"],
@@ -265,10 +257,14 @@ def whole_logs():
     return len(found) == len(logs) and not any(float(line.split()[-1]) for line in found)
 
 
-def put_back(copy, nodes):
-    for node in nodes:
-        shutil.rmtree(node["dir"])
-        shutil.copytree(copy / node["name"], node["dir"])
+def expect_a_wait(nodes):
+    """Each request would get a 4xx from a log that served, and change nothing."""
+    skipping = {"producer": "probe", "seq": 9, "consecutive": True}
+    sources = {source for node in nodes for source in node["sources"]}
+    requests = [(f"source:{s}", "POST", f"/v1/sources/{s}/transactions", skipping) for s in sorted(sources)[:1]]
+    for request in requests or [("tenant:t0", "GET", "/v1/queries/none/answer")]:
+        if (outcome := cluster.call(*request, patience=3, timeout=3))[0] not in (None, 503):
+            complain("B2", f"logs that have gone back answer {outcome}")
 
 
 rng, copies = random.Random(SEED), []
@@ -279,7 +275,7 @@ with Cluster(FILES, *FLAGS, hosts=3) as cluster:
         [node for node in logs if node["sources"] == sources]
         for sources in map(list, sorted({tuple(node["sources"]) for node in logs}))
     ]
-    era, absent = Era(0, "new", dict.fromkeys(SOURCES, 0)), None
+    era = Era(0, "new", dict.fromkeys(SOURCES, 0))
     while True:
         is_over.clear()
         threads = [
@@ -291,10 +287,6 @@ with Cluster(FILES, *FLAGS, hosts=3) as cluster:
             "checker", "".join(traceback.format_exception(failure.exc_value))[-500:]
         )
         [thread.start() for thread in threads]
-        if absent:  # Until it is back, a restart would stop the logs again.
-            catch_up()
-            rng.random() < 0.5 and shutil.rmtree(cluster.data(absent))
-            cluster.launch(absent)
         disturb(rng, rng.choice([0, 2, 6]))
         problems or catch_up()
         problems or wait_for(whole_logs, PATIENCE) or complain("I5a", "some replica does not catch up")
@@ -304,35 +296,45 @@ with Cluster(FILES, *FLAGS, hosts=3) as cluster:
         print(f"era {era.number} ({era.beginning}) is over at {time.time():.3f}", flush=True)
         if problems or era.number == ERAS:
             break
-        kept, absent = {source: ids[-1] for source, ids in era.acknowledged.items()}, None
+        kept = {source: ids[-1] for source, ids in era.acknowledged.items()}
         copies.append((cluster.folder / f"copy-{era.number}", dict(kept)))
         for node in logs:
             shutil.copytree(node["dir"], copies[-1][0] / node["name"])
-        beginning = (
-            rng.choice(["a restart", "trust", "all logs"] + ["some logs"] * 3 * (len(groups) > 1))
-            if era.number
-            else "a restart"
-        )
+        beginning = rng.choice(["a restart", "two disks", "all logs"] + ["some logs"] * 3 * (len(groups) > 1))
+        beginning, latest = beginning if len(copies) > 1 else "a restart", copies[-1][0]
         if beginning.endswith("logs"):
             (copy, had), nodes = rng.choice(copies[-4:-1]), logs if beginning == "all logs" else rng.choice(groups)
-            put_back(copy, nodes)
-            kept |= {
-                source: had[source]
-                for node in nodes
-                for source in node["sources"]
-                if source in had and not os.environ.get("SABOTAGE")
-            }
+            for node in nodes:
+                os.rename(node["dir"], latest / f"own-{node['name']}")
+                shutil.copytree(copy / node["name"], node["dir"])
             beginning += f" from {copy.name}: {[node['name'] for node in nodes]}"
-        if beginning == "trust":
-            absent, kept = rng.randint(1, 3), dict.fromkeys(SOURCES, 0)
-            for node in [node for node in logs if node["host"] != f"127.0.0.{absent}"]:
-                subprocess.run(
-                    [BINARY, "trust-disk", node["name"], "--yes", "--data", cluster.data(int(node["host"][-1]))],
-                    capture_output=True,
-                    check=True,
-                )
+        if beginning == "two disks":
+            had, left = dict.fromkeys(SOURCES, 0), f"127.0.0.{rng.randint(1, 3)}"
+            for node in (nodes := [node for node in logs if node["host"] != left]):
+                os.rename(node["dir"], latest / f"own-{node['name']}")
+        if beginning != "a restart":
+            launch(cluster)
+            expect_a_wait(nodes)
+            if rng.random() < 0.3:
+                cluster.crash()
+                for node in nodes:
+                    shutil.rmtree(node["dir"])
+                    os.rename(latest / f"own-{node['name']}", node["dir"])
+                beginning += ", and the latest folders"
+            else:
+                recovered = {source["name"]: source["position"] for source in recover(cluster)["sources"]}
+                lost = {source for node in nodes for source in node["sources"] if not os.environ.get("SABOTAGE")}
+                kept |= {source: had[source] for source in lost}
+                problems += [
+                    f"B2: {s} is recovered at {recovered}"
+                    for s in kept
+                    if kept[s] and recovered[s] < writes[kept[s]].seq
+                ]
+                restore(cluster, *FLAGS, hosts=3)
+                beginning, copies = f"{beginning}, and recover", []
+                counts["recoveries"] += 1
         era = Era(era.number + 1, beginning, kept)
-        for host in rng.sample([host for host in (1, 2, 3) if host != absent], 2 if absent else 3):
+        for host in rng.sample([1, 2, 3], 3) if not cluster.ups else []:
             cluster.launch(host), time.sleep(rng.choice([0, 0, 2]))
     problems += [
         f"panic: {line}" for host in (1, 2, 3) for line in cluster.log(host).splitlines() if "panicked" in line

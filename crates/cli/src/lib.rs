@@ -16,6 +16,7 @@ mod logging;
 mod node;
 mod plan;
 mod private;
+mod recover;
 mod remote;
 mod reseal;
 mod restore;
@@ -65,6 +66,7 @@ enum Command {
     Backup(remote::TakeBackup),
     Restore(restore::Restore),
     Reseal(reseal::Reseal),
+    Recover(recover::Recover),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
     Completions {
         shell: clap_complete::Shell,
@@ -129,6 +131,7 @@ impl Command {
             Command::Backup(backup) => backup.run(),
             Command::Restore(restore) => restore.run(),
             Command::Reseal(reseal) => reseal.run(),
+            Command::Recover(recover) => recover.run(),
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "cutwater", &mut script);

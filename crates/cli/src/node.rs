@@ -32,7 +32,14 @@ use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_sign
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Allocator, data_dir::DataDir, gateway::GatewayFlags, init::Permit, label::Label, logging::Logging, saver::Saver,
+    Allocator,
+    data_dir::DataDir,
+    gateway::GatewayFlags,
+    init::Permit,
+    label::Label,
+    logging::Logging,
+    recover::{ServingFiles, Stopped},
+    saver::Saver,
     shared_catalog::SharedCatalog,
 };
 
@@ -171,6 +178,7 @@ impl RunNode {
             NodeKind::Log { .. } => {
                 match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs(Permit(&data).is_granted())) {
                     Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
+                    Err(stop @ Fatal::NeedsRecovery(_)) => Box::new(Stopped::by(&stop)),
                     server => Box::new(server?),
                 }
             }
@@ -194,6 +202,7 @@ impl RunNode {
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
+        let role = if labelled.is_some() { Box::new(ServingFiles::new(role, data.node_dir(&self.name))) } else { role };
         let mut role = Following { role, catalogs: read_catalogs(shared, data, labelled, process.waker())? };
         let stop = process.run(&mut role);
         // To drop a role or its process might be to wait for their threads.

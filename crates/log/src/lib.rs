@@ -14,6 +14,7 @@
 //! | `cutter` | how `cutwater-sequencer` and `cutwater-control` meet the cut log's replica |
 //! | `admission` | whether the disks have space for a request |
 //! | `backup` | how the logs of a new cluster are made from a backup |
+//! | `recover` | how a backup is made from the folders of servers that cannot go on |
 //! | `salvage` | what to do about files that the disk fails to read |
 //! | `server` | the loop that drives them all |
 
@@ -29,6 +30,7 @@ mod golden;
 mod head_notifier;
 mod machine;
 mod recorded_relations;
+mod recover;
 mod replica;
 mod salvage;
 mod server;
@@ -38,6 +40,8 @@ mod supervisors;
 
 pub use backup::{Backup, Summary};
 pub use consensus::{Seal, identify, read_history, reseal};
+pub use recover::{Finding, Folder, Recovered, Recovery, RecoveryError};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
 pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog};
+pub use storage::survey::is_worth_copying;

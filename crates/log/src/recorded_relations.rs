@@ -9,7 +9,7 @@ use cutwater_runtime::{Disk, Fatal};
 use cutwater_topology::{Catalog, Declaration, RelationTable};
 use serde::Deserialize;
 
-use crate::storage::small_file;
+use crate::{startup::SOURCE, storage::small_file};
 
 const FILE: &str = "source-relations";
 /// The key of the sources that have been in force, of whichever server. Each other key is the name of one of the folder's logs.
@@ -33,7 +33,7 @@ impl RecordedRelations {
     pub(crate) fn read(disk: &dyn Disk) -> io::Result<Self> {
         let mut recorded = RecordedRelations::default();
         for (key, json) in small_file::read::<BTreeMap<String, Vec<u8>>>(disk, FILE)?.unwrap_or_default() {
-            if let Some(source) = key.strip_prefix("source-") {
+            if let Some(source) = key.strip_prefix(SOURCE) {
                 recorded
                     .own
                     .push(RelationTable { source: source.to_owned(), relations: serde_json::from_slice(&json)? });
@@ -43,6 +43,16 @@ impl RecordedRelations {
             }
         }
         Ok(recorded)
+    }
+
+    /// What the rows of a source mean, which a catalog that is `known` says only if they were never recorded.
+    pub(crate) fn table_of(self, source: &str, known: Option<RelationTable>) -> Option<RelationTable> {
+        let Some(recorded) = self.own.into_iter().chain(self.in_force).find(|table| table.source == source) else {
+            return known;
+        };
+        // The record stopped at the upgrade.
+        let continues = |known: &RelationTable| recorded.iter().all(|(index, old)| known.get(index) == Some(old));
+        known.filter(continues).or(Some(recorded))
     }
 
     /// Refuses a catalog that lacks a relation which has been in force, or that has given a recorded index to another.

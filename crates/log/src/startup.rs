@@ -15,8 +15,10 @@ use crate::{
     storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, survey, write_source_names},
 };
 
-/// What the files of the registry's log begin with.
-const REGISTRY: &str = "registry";
+/// What the files of each kind of log begin with. A source's name follows.
+pub(crate) const REGISTRY: &str = "registry";
+pub(crate) const CUTS: &str = "cuts";
+pub(crate) const SOURCE: &str = "source-";
 
 /// Whether a log server has ever started on this folder. One that was only filled from a backup has no write-ahead log.
 pub fn has_run(disk: &dyn Disk) -> io::Result<bool> {
@@ -210,7 +212,7 @@ fn open(log: Publisher, files: LogFiles, outlet: &mut Outlet) -> Result<(LogStor
 }
 
 /// A log's snapshot and archive.
-fn read_log(log: Publisher, files: LogFiles) -> io::Result<(LogStore, State)> {
+pub(crate) fn read_log(log: Publisher, files: LogFiles) -> io::Result<(LogStore, State)> {
     let (snapshot, state) = Snapshot::recover(&files, State::decode)?.unzip();
     let state = state.unwrap_or_else(|| State::new(log));
     Ok((LogStore::recover(files, snapshot.map(|snapshot| (snapshot, state.head.end)))?, state))
@@ -225,10 +227,10 @@ fn unknown_log(log: Publisher) -> io::Error {
 
 pub(crate) fn name(catalog: &Catalog, log: Publisher) -> String {
     match log {
-        Publisher::Cuts => "cuts".to_owned(),
+        Publisher::Cuts => CUTS.to_owned(),
         Publisher::Registry => REGISTRY.to_owned(),
         Publisher::Source(source) => {
-            format!("source-{}", catalog.source_name(source).expect("a source that has a log"))
+            format!("{SOURCE}{}", catalog.source_name(source).expect("a source that has a log"))
         }
         Publisher::Program(_) => panic!("a program has no log"),
     }

@@ -17,6 +17,7 @@
 
 pub mod catalog;
 pub mod examine;
+pub mod files;
 mod gap;
 mod history;
 mod ids;

@@ -294,6 +294,23 @@ impl Registry {
         Reply::Done
     }
 
+    /// For a catalog with other ids: gives each live query the views that `bind` finds for its tenant and its text, or else ends it.
+    /// Returns how many queries there are, and those that it has ended.
+    pub fn bind_views(&mut self, bind: impl Fn(&str, &str) -> Option<Vec<ViewId>>) -> (usize, Vec<QueryName>) {
+        let mut ended = Vec::new();
+        for id in Vec::from_iter(self.queries.keys().copied()) {
+            let query = self.queries.get_mut(&id).expect("a query that exists");
+            let views = bind(&query.tenant, &query.text);
+            query.known.views = views.clone().unwrap_or_default();
+            if views.is_none() && query.known.failure.is_none() {
+                let tenant = query.tenant.clone();
+                ended.push((tenant.clone(), query.name.clone()));
+                self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), &mut Effects::default());
+            }
+        }
+        (self.queries.len(), ended)
+    }
+
     /// The live queries that read any but these views.
     fn broken_by(&self, views: &[ViewId]) -> impl Iterator<Item = &Registered> {
         self.queries.values().filter(|query| query.known.failure.is_none() && !are_among(&query.known.views, views))

@@ -55,6 +55,8 @@ pub enum Service {
     Doubts,
     /// A gateway that hears no cuts asks the log servers what they wait for.
     Waiting,
+    /// `cutwater recover` copies a log server's folder.
+    Files,
 }
 
 /// One connection between two nodes, as one of them sees it.

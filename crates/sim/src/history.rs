@@ -48,6 +48,7 @@ pub(crate) struct History {
     pub(crate) restores: usize,
     /// How often the cluster has waited for its operator, and then gone on.
     pub(crate) waits: usize,
+    pub(crate) recoveries: usize,
     /// The most forks of tenants that the evaluators have told of at once. A restart forgets them.
     pub(crate) forks: usize,
     /// A cut of a cluster at rest, and the programs that its status named as failed.
@@ -178,6 +179,7 @@ impl History {
         let events = |kind| self.events.iter().filter(|event| event.kind == kind).count();
         let counts = [
             ("faults", self.faults),
+            ("recoveries", self.recoveries),
             ("restores", self.restores),
             ("waits for the operator", self.waits),
             ("writes", self.acknowledged_writes()),

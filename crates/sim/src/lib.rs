@@ -40,6 +40,7 @@ mod promises;
 mod random_network;
 #[cfg(test)]
 mod rebuilds;
+mod recovery;
 #[cfg(test)]
 mod restarts;
 mod restore;

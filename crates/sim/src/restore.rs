@@ -17,7 +17,7 @@ use crate::{
     cluster::{Cluster, RECORDER},
     history::Outage,
     nemesis::Nemesis,
-    promises,
+    promises, recovery,
     scenario::{fail_on_timeout, random_duration},
     subscriber::Subscriber,
     transport::retry,
@@ -88,6 +88,7 @@ pub(crate) async fn roll_back_one_set(rng: &mut Rng, mut writer: Writer<'_>, mut
     roll_back(cluster, old);
     stopped.iter().for_each(|&node| cluster.start(node));
     expect_a_wait(cluster, rng, set).await;
+    recovery::check(cluster, &[], false);
     roll_back(cluster, latest);
     set.into_iter().for_each(|server| cluster.start(server));
     write_and_follow(rng, 20, &mut writer, &mut subscriber).await;
@@ -104,6 +105,7 @@ pub(crate) async fn lose_two_folders(nemesis: &Nemesis<'_>, rng: &mut Rng) {
         return;
     }
 
+    recovery::check(cluster, &lost[..1], true);
     tracing::info!("the folders of {lost:?} are lost");
     lost.iter().for_each(|&server| cluster.world().kill(server));
     let (latest, are_only_moved) = (snapshot(cluster, lost), rng.u8(..3) == 0);
@@ -118,6 +120,7 @@ pub(crate) async fn lose_two_folders(nemesis: &Nemesis<'_>, rng: &mut Rng) {
     }
     lost.iter().for_each(|&server| cluster.start(server));
     expect_a_wait(cluster, rng, set).await;
+    recovery::check(cluster, &[], are_only_moved);
     if are_only_moved {
         lost.iter().for_each(|&server| _ = reseal(cluster.world().disk(server)).expect("a healthy disk"));
     } else {

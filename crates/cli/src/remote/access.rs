@@ -6,14 +6,22 @@
 use std::{
     env, fs,
     path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
+use cutwater_runtime::Secrets;
+use cutwater_topology::{Catalog, Layout};
 use reqwest::{Certificate, Url};
 
 use crate::data_dir::{ClusterRecord, DataDir, read_secret};
+
+/// A gateway whose logs wait takes some seconds to go by its own catalog.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Where the cluster's secret is.
 #[derive(clap::Args)]
@@ -75,10 +83,8 @@ impl SecretFlags {
             let data = DataDir(path.clone());
             return Ok(data.with_latest_layout(data.started()?));
         }
-        let mut found: Vec<(DataDir, ClusterRecord)> = (DataDir::in_use().into_iter())
-            .filter_map(|data| Some((data.clone(), data.with_latest_layout(data.record().ok()??))))
-            .filter(|(_, record)| gateways.iter().all(|url| record.gateways().contains(url)))
-            .collect();
+        let mut found =
+            Vec::from_iter(running().filter(|(_, record)| gateways.iter().all(|url| record.gateways().contains(url))));
         match found.len() {
             1 => Ok(found.remove(0).1),
             0 if gateways.is_empty() => {
@@ -111,6 +117,30 @@ impl Access {
         Ok(Client::new(gateways, credential, self.ca_cert.as_deref().map(read_certificate).transpose()?)?)
     }
 
+    /// Where the log servers are or have been, and the secret by which they answer. A gateway is asked only if no folder here says.
+    pub fn layouts_and_secrets(&self) -> Result<(Vec<Arc<Layout>>, Secrets)> {
+        let is_named = |record: &ClusterRecord| record.gateways().iter().any(|url| self.url.contains(url));
+        let records: Vec<_> = match self.keys.data.is_some() || self.url.is_empty() {
+            true => vec![self.keys.record(&[])?],
+            false => running().map(|(_, record)| record).filter(is_named).collect(),
+        };
+        ensure!(
+            !self.environment_overrides_data() || records.iter().all(is_named),
+            "--data names one cluster and CUTWATER_URL another; leave one of them out"
+        );
+        let file = self.keys.secret_file.as_ref().or(records.first().map(|record| &record.secret_file));
+        let secrets =
+            Secrets::only(read_secret(file.context("log servers answer only to the secret: give --secret-file")?)?);
+        if !records.is_empty() {
+            return Ok((records.into_iter().map(|record| Arc::new(record.layout)).collect(), secrets));
+        }
+        let client = self.client(Subject::Operator)?.with_timeout(GATEWAY_TIMEOUT);
+        let membership = self.url.iter().find_map(|url| client.membership(url.host_str()?).ok());
+        let catalog =
+            membership.context("no gateway says where the log servers are: run this on a host, with --data")?.catalog;
+        Ok((vec![Catalog::decode(&BASE64_STANDARD.decode(catalog)?, None)?.layout], secrets))
+    }
+
     /// Whether `--data` is on the command line, and would count for nothing beside the environment's gateways.
     fn environment_overrides_data(&self) -> bool {
         let inherited: Option<Vec<Url>> =
@@ -118,6 +148,11 @@ impl Access {
         let has_credential = self.token.is_some() || self.keys.secret_file.is_some();
         self.keys.has_data_flag() && has_credential && inherited.as_ref() == Some(&self.url)
     }
+}
+
+/// The folder of each `up` on this machine, and its record with the latest layout.
+fn running() -> impl Iterator<Item = (DataDir, ClusterRecord)> {
+    DataDir::in_use().into_iter().filter_map(|data| Some((data.clone(), data.with_latest_layout(data.record().ok()??))))
 }
 
 fn is_inherited(path: &Path, variable: &str) -> bool {

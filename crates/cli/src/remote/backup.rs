@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_api::Subject;
+use cutwater_log::Summary;
 use tempfile::NamedTempFile;
 
 use super::{access::Access, print_json};
@@ -27,14 +28,23 @@ pub struct TakeBackup {
 impl TakeBackup {
     pub fn run(self) -> Result<()> {
         let client = self.access.client(Subject::Operator)?;
-        let folder = self.file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-        let cannot_write = || format!("cannot write {}", self.file.display());
-        let mut draft = NamedTempFile::new_in(folder).with_context(cannot_write)?;
-        client.backup(&mut draft).context("no backup was saved")?;
-        draft.as_file().sync_all().and_then(|()| draft.rewind()).with_context(cannot_write)?;
-        let summary = verify(draft.as_file()).context("no backup was saved; take it again")?;
-        draft.persist(&self.file).with_context(cannot_write)?;
-        File::open(folder).and_then(|folder| folder.sync_all()).with_context(cannot_write)?;
+        let ((), summary) = save_backup(&self.file, |draft| Ok(client.backup(draft)?))?;
         print_json(&summary)
     }
+}
+
+/// Replaces a file with the backup that `write` makes.
+pub fn save_backup<T>(file: &Path, write: impl FnOnce(&mut NamedTempFile) -> Result<T>) -> Result<(T, Summary)> {
+    let cannot_write = || format!("cannot write {}", file.display());
+    let mut draft = NamedTempFile::new_in(folder_of(file)).with_context(cannot_write)?;
+    let written = write(&mut draft).context("no backup was saved")?;
+    draft.as_file().sync_all().and_then(|()| draft.rewind()).with_context(cannot_write)?;
+    let summary = verify(draft.as_file()).context("no backup was saved; take it again")?;
+    draft.persist(file).with_context(cannot_write)?;
+    File::open(folder_of(file)).and_then(|folder| folder.sync_all()).with_context(cannot_write)?;
+    Ok((written, summary))
+}
+
+pub fn folder_of(file: &Path) -> &Path {
+    file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."))
 }

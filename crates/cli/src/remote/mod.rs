@@ -34,9 +34,9 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 
 pub use self::{
-    access::read_certificate,
+    access::{Access, read_certificate},
     apply::{Apply, Rollback},
-    backup::TakeBackup,
+    backup::{TakeBackup, folder_of, save_backup},
     feed::Feed,
     hosts::{Drain, Reshard},
     profile::ShowProfile,

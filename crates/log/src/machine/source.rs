@@ -164,7 +164,7 @@ impl Source {
     fn declare(&mut self, table: RelationTable) -> Reply {
         // One that was emptied before format 10 may have another key than its index is to have.
         self.keyed_relations.retain(|_, keyed| keyed.rows() > 0);
-        match relations::extend(&self.table, &self.relations_with_rows(), table) {
+        match relations::extend(&self.table, &self.rows_by_relation().into_keys().collect(), table) {
             Ok(table) => self.table = Arc::new(table),
             Err(why) => return Reply::Contradicted(why),
         }
@@ -205,10 +205,11 @@ impl Source {
         self.marks.reach(mark, head)
     }
 
-    fn relations_with_rows(&self) -> BTreeSet<usize> {
+    /// How many rows there are at each index that has any.
+    pub(crate) fn rows_by_relation(&self) -> BTreeMap<usize, u64> {
         let plain = self.relations.iter().map(|(&index, set)| (index, set.rows()));
         let keyed = self.keyed_relations.iter().map(|(&index, keyed)| (index, keyed.rows()));
-        plain.chain(keyed).filter_map(|(index, rows)| (rows > 0).then_some(index)).collect()
+        plain.chain(keyed).filter(|&(_, rows)| rows > 0).collect()
     }
 
     pub(super) fn rows(&self) -> u64 {

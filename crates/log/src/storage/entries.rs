@@ -34,7 +34,7 @@ impl EntryRange {
     }
 
     /// Reads the range that fills `bytes`. Its entries share the buffer.
-    pub(super) fn decode(bytes: &Bytes) -> postcard::Result<EntryRange> {
+    pub(crate) fn decode(bytes: &Bytes) -> postcard::Result<EntryRange> {
         let (after, entries): (EntryId, Vec<(u64, &[u8])>) = postcard::from_bytes(bytes)?;
         let entries = entries.into_iter().map(|(term, data)| Entry { term, data: bytes.slice_ref(data) });
         Ok(EntryRange { after, entries: entries.collect() })

@@ -56,10 +56,15 @@ pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
 }
 
 fn is_relied_on(name: &str) -> bool {
+    is_worth_copying(name) && !DISPENSABLE.contains(&name)
+}
+
+/// Whether a file of a log server's folder is neither derived, nor unfinished, nor set aside.
+pub fn is_worth_copying(name: &str) -> bool {
     let is_draft = [".draft", ".new"].iter().any(|end| name.ends_with(end));
     let is_ignored =
         [STREAM, SEAL, REFILLING, SET_ASIDE, UNIDENTIFIED, SUPERSEDED].iter().any(|start| name.starts_with(start));
-    !(is_draft || is_ignored || DISPENSABLE.contains(&name))
+    !(is_draft || is_ignored)
 }
 
 fn read_through(file: &dyn File) -> io::Result<()> {

@@ -271,7 +271,7 @@ fn a_registry_that_is_behind_a_hosts_catalog_waits() {
 }
 
 /// Takes every volume back, which nobody can notice, and writes. Gives the volumes, once they know those writes to be committed.
-fn branch_off(cluster: &mut Cluster, from: &[(NodeId, Snapshot)], writes: usize) -> Vec<(NodeId, Snapshot)> {
+pub fn branch_off(cluster: &mut Cluster, from: &[(NodeId, Snapshot)], writes: usize) -> Vec<(NodeId, Snapshot)> {
     // Its checker would take what is undone for broken promises.
     cluster.world.kill(cluster.client);
     cluster.roll_back(from);

@@ -19,6 +19,7 @@ mod identity;
 mod moves;
 mod parking;
 mod random;
+mod recover;
 mod recovery;
 mod registry;
 mod slowness;

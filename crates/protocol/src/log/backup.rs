@@ -5,6 +5,7 @@
 //! ```
 //!
 //! All but the magic bytes are checksummed records. The pages are opaque here. This layout is part of the stored format.
+//! The pages of a source that `recover` has found held have the entries since the hold began, beside the state.
 //! Since format 9 a source that was only staged may have no pages. In any format it may be beyond the header's count.
 
 use bytes::Bytes;

@@ -17,6 +17,7 @@ mod digests;
 mod extension;
 mod hosts;
 mod numbering;
+mod recovering;
 mod restoring;
 mod stored;
 

@@ -88,6 +88,13 @@ impl SourceTable {
         table
     }
 
+    /// One whose relations may all have rows.
+    pub(super) fn recovered(tables: Vec<RelationTable>) -> SourceTable {
+        let known =
+            |RelationTable { source, relations }| KnownSource { name: source, put_back: relations.len(), relations };
+        SourceTable(tables.into_iter().map(known).collect())
+    }
+
     pub(super) fn name(&self, source: SourceId) -> Option<&str> {
         Some(&self.0.get(source.0)?.name)
     }

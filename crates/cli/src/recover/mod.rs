@@ -1,0 +1,153 @@
+//! `cutwater recover`: makes a backup from the folders of log servers that cannot go on.
+//!
+//! It asks the servers themselves, since no gateway may be able to. Each folder is copied beside the backup, and its label tells of
+//! further servers. [`cutwater_log::Recovery`] does the rest.
+
+mod copy;
+mod serve;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{BufWriter, Write},
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::SystemTime,
+};
+
+use anyhow::{Context, Result, ensure};
+use cutwater_log::{Finding, Folder, Recovery};
+use cutwater_runtime::{Address, NodeId, Secrets, process::FileDisk};
+use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind};
+
+use self::copy::Copy;
+pub use self::serve::{ServingFiles, Stopped};
+use crate::{
+    data_dir::DataDir,
+    label::Label,
+    remote::{Access, folder_of, print_json, save_backup},
+};
+
+/// No more findings are told in words. The JSON has all.
+const FINDINGS_TOLD: usize = 50;
+
+/// Make a backup from log servers that wait, or whose cluster has lost two disks of three, and say what is lost
+///
+/// It changes nothing at the servers. Then stop all hosts, and `restore` the backup into empty folders. If the folders that
+/// are missing can be brought back, do that instead, which loses nothing.
+#[derive(clap::Args)]
+pub struct Recover {
+    /// The network that the new cluster is to run. Relations are matched with it by name
+    network: PathBuf,
+    /// Where to save the backup. A file that is there is replaced once the new one is whole
+    file: PathBuf,
+    /// Where replicas have forked, keep the history of this log server, given as SERVER or SERVER@HOST
+    #[arg(long, value_name = "SERVER")]
+    choose: Vec<String>,
+    /// Read this folder of a log server, such as DIR/nodes/log-0, and ask no server. Give it once for each
+    #[arg(long, value_name = "DIR")]
+    folder: Vec<PathBuf>,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// The copies so far.
+struct Copies {
+    scratch: DataDir,
+    folders: Vec<Folder>,
+    findings: Vec<Finding>,
+}
+
+impl Recover {
+    pub fn run(self) -> Result<()> {
+        let network = Network::check_new(&Definition::read(&self.network)?)?;
+        let scratch = tempfile::tempdir_in(folder_of(&self.file));
+        let scratch = scratch.with_context(|| format!("cannot write beside {}", self.file.display()))?;
+        let mut copies =
+            Copies { scratch: DataDir(scratch.path().to_owned()), folders: Vec::new(), findings: Vec::new() };
+        if self.folder.is_empty() {
+            let (layouts, secrets) = self.access.layouts_and_secrets()?;
+            copies.ask_servers(layouts, &secrets)?;
+        }
+        for (number, folder) in self.folder.iter().enumerate() {
+            let copy = Copy::of_folder(folder, &copies.scratch.node_dir(&number.to_string()));
+            let copy = copy.with_context(|| format!("cannot copy {}", folder.display()))?;
+            copies.add(folder.display().to_string(), &number.to_string(), copy)?;
+        }
+        let id = getrandom::u64().map_err(anyhow::Error::msg)?;
+        let recovery = Recovery { network: &network, chosen: &self.choose, id, now: SystemTime::now() };
+        let (mut recovered, _) = save_backup(&self.file, |draft| {
+            let mut draft = BufWriter::new(draft);
+            let recovered = recovery.run(copies.folders, &mut draft)?;
+            Ok(draft.flush().map(|()| recovered)?)
+        })?;
+        recovered.findings.splice(..0, copies.findings);
+        recovered.findings.iter().take(FINDINGS_TOLD).for_each(|finding| eprintln!("{finding}"));
+        match recovered.findings.len() {
+            0 => eprintln!("nothing is known to be lost"),
+            1..=FINDINGS_TOLD => {}
+            all => eprintln!("and {} more, which the JSON has", all - FINDINGS_TOLD),
+        }
+        print_json(&recovered)
+    }
+}
+
+impl Copies {
+    /// Asks the log servers of these layouts, and those of the layouts in their folders, at every address that one has had.
+    fn ask_servers(&mut self, mut layouts: Vec<Arc<Layout>>, secrets: &Secrets) -> Result<()> {
+        let (mut asked, mut unheard) = (BTreeSet::new(), Vec::new());
+        let mut latest = BTreeMap::new();
+        while !layouts.is_empty() {
+            let mut servers: Vec<(NodeId, String, Address, String)> = Vec::new();
+            for (id, node) in
+                layouts.iter().flat_map(|it| it.iter()).filter(|(_, it)| matches!(it.kind, NodeKind::Log { .. }))
+            {
+                latest.entry(id).and_modify(|it| *it = node.incarnation.max(*it)).or_insert(node.incarnation);
+                if asked.insert((id, node.host.clone(), node.port)) {
+                    servers.push((id, format!("{}@{}", node.name, node.host), node.address(), asked.len().to_string()));
+                }
+            }
+            let copies = thread::scope(|scope| {
+                let start = |(id, _, address, place): &(NodeId, _, Address, String)| {
+                    let (id, address, to) = (*id, address.clone(), self.scratch.node_dir(place));
+                    scope.spawn(move || Copy::of_server(id, &address, secrets.clone(), &to))
+                };
+                Vec::from_iter(
+                    Vec::from_iter(servers.iter().map(start)).into_iter().map(|it| it.join().expect("no panic")),
+                )
+            });
+            let known = self.folders.len();
+            for ((id, name, address, place), copy) in servers.into_iter().zip(copies) {
+                match copy.with_context(|| format!("cannot copy the folder of {name}"))? {
+                    Some(copy) => self.add(name, &place, copy)?,
+                    None => unheard.push((id, address.incarnation, name)),
+                }
+            }
+            layouts = self.folders[known..].iter().filter_map(|it| Some(it.catalog.as_ref()?.layout.clone())).collect();
+        }
+        ensure!(
+            !self.folders.is_empty(),
+            "no log server answers to this secret. Start `cutwater up` on the hosts that are left, or name their folders with --folder"
+        );
+        let unheard = unheard.into_iter().filter(|(id, incarnation, _)| latest[id] == *incarnation);
+        self.findings.extend(unheard.map(|(.., server)| Finding::ServerUnheard { server }));
+        Ok(())
+    }
+
+    fn add(&mut self, name: String, place: &str, copy: Copy) -> Result<()> {
+        self.findings
+            .extend(copy.unreadable.into_iter().map(|file| Finding::FileUnreadable { folder: name.clone(), file }));
+        let catalog = Label::read(&self.scratch, place).map(catalog_in).transpose();
+        let catalog = catalog.with_context(|| format!("cannot read the catalog of {name}"))?;
+        self.folders.push(Folder { name, disk: Arc::new(FileDisk::open(&self.scratch.node_dir(place))?), catalog });
+        Ok(())
+    }
+}
+
+/// Before format 10, a label had only the text of version 0.
+fn catalog_in(Label { catalog, record, .. }: Label) -> Result<Catalog> {
+    if catalog.bytes.is_empty() {
+        return Ok(Arc::unwrap_or_clone(Catalog::first(Network::check(&record.definition)?, record.layout)));
+    }
+    Ok(Catalog::decode(&catalog.bytes, None)?)
+}

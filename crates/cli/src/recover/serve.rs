@@ -1,0 +1,130 @@
+//! Lets `recover` read a log server's folder, whatever the server is doing or waiting for. Nothing is changed.
+//!
+//! A listing opens all files between two turns of the server. They only grow at their ends, and can be read after they are
+//! removed, so the copy is what a crash at that moment would have left.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    fs::File,
+    io, mem,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use cutwater_protocol::files::{FileReply, FileRequest};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, Service, decode};
+use cutwater_topology::{Catalog, Reconfigure};
+
+const PAGE_BYTES: u64 = 1 << 20;
+
+/// The files that a folder had at one moment, each with its size then. One that could not be opened has neither.
+#[derive(Default)]
+pub struct OpenFolder(BTreeMap<String, Option<(File, u64)>>);
+
+impl OpenFolder {
+    pub fn open(folder: &Path) -> io::Result<OpenFolder> {
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if cutwater_log::is_worth_copying(&name) && !entry.path().is_dir() {
+                match File::open(entry.path()).and_then(|file| Ok((file.metadata()?.len(), file))) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    opened => _ = files.insert(name, opened.ok().map(|(size, file)| (file, size))),
+                }
+            }
+        }
+        Ok(OpenFolder(files))
+    }
+
+    pub fn answer(&self, request: FileRequest) -> FileReply {
+        let FileRequest::Read { name, offset } = request else {
+            return FileReply::Listing(self.0.keys().cloned().collect());
+        };
+        let Some(Some((file, size))) = self.0.get(&name) else { return FileReply::Unreadable };
+        let mut page = vec![0; size.saturating_sub(offset).min(PAGE_BYTES) as usize];
+        let Ok(read) = file.read_at(&mut page, offset) else { return FileReply::Unreadable };
+        page.truncate(read);
+        FileReply::Page(page.into())
+    }
+}
+
+/// A log server's role, and beside it the links of `Service::Files`.
+pub struct ServingFiles {
+    role: Box<dyn Reconfigure>,
+    folder: PathBuf,
+    readers: BTreeMap<Link, OpenFolder>,
+}
+
+impl ServingFiles {
+    pub fn new(role: Box<dyn Reconfigure>, folder: PathBuf) -> Self {
+        ServingFiles { role, folder, readers: BTreeMap::new() }
+    }
+}
+
+impl Role for ServingFiles {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        match (link.service, event) {
+            (Service::Files, Event::Closed) => _ = self.readers.remove(&link),
+            (Service::Files, Event::Received(message)) => {
+                let request = decode(&message)?;
+                if let FileRequest::List = request {
+                    self.readers.remove(&link);
+                    self.readers.extend(OpenFolder::open(&self.folder).map(|folder| (link, folder)));
+                }
+                match self.readers.get(&link) {
+                    Some(folder) => io.send(link, &folder.answer(request)),
+                    None => io.close(link),
+                }
+            }
+            (_, event) => return self.role.handle(io, link, event),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        match self.role.poll(io) {
+            Err(reason @ Fatal::NeedsRecovery(_)) => {
+                // To drop it might be to wait for its threads.
+                mem::forget(mem::replace(&mut self.role, Box::new(Stopped::by(&reason))));
+                Ok(Instant::NEVER)
+            }
+            polled => polled,
+        }
+    }
+}
+
+impl Reconfigure for ServingFiles {
+    fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.role.reconfigure(io, catalog)
+    }
+}
+
+/// In place of a log server that has failed with [`Fatal::NeedsRecovery`], until another catalog comes.
+pub struct Stopped;
+
+impl Stopped {
+    pub fn by(reason: &Fatal) -> Stopped {
+        tracing::error!("{reason}");
+        Stopped
+    }
+}
+
+impl Role for Stopped {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, _: Event) -> Result<(), Fatal> {
+        io.close(link);
+        Ok(())
+    }
+
+    fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
+        Ok(Instant::NEVER)
+    }
+}
+
+impl Reconfigure for Stopped {
+    fn reconfigure(&mut self, _: &mut dyn Io, _: &Arc<Catalog>) -> Result<(), Fatal> {
+        Err(Fatal::Salvaged("another catalog has come"))
+    }
+}

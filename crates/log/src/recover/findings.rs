@@ -1,0 +1,79 @@
+//! What `recover` tells the operator.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// Something that a backup lacks, or that the operator should know before it is restored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each is explained by its text")]
+pub enum Finding {
+    ServerUnheard { server: String },
+    FileUnreadable { folder: String, file: String },
+    HistoryLeftOut { log: String, folder: String },
+    FewReplicas { log: String, replicas: usize },
+    NoLog { source: String },
+    WritesLost { source: String, first: u64, last: u64 },
+    WritesReplaced { source: String, through: u64 },
+    QueriesLost { all: bool },
+    QueryEnded { tenant: String, query: String },
+    FollowsLost { source: String, position: u64, follows: String, follows_position: u64 },
+    Held { source: String, after: u64, producers: Vec<String> },
+    RowsWithoutPlace { source: String, relation: Option<String>, rows: u64 },
+    OtherNetwork { revision: u64 },
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Finding::ServerUnheard { server } => write!(f, "{server} did not answer, and may have later writes"),
+            Finding::FileUnreadable { folder, file } => write!(f, "{folder} can read only the start of {file}"),
+            Finding::HistoryLeftOut { log, folder } => {
+                write!(f, "{folder} has another history of {log}, whose writes are left out")
+            }
+            Finding::FewReplicas { log, replicas } => {
+                write!(
+                    f,
+                    "{log} is left at {replicas} of three servers, so writes may be lost that nothing here knows of"
+                )
+            }
+            Finding::NoLog { source } => write!(f, "no folder has a log of `{source}`, which begins empty"),
+            Finding::WritesLost { source, first, last } => {
+                write!(f, "`{source}` has lost its positions {first} to {last}, and perhaps later ones")
+            }
+            Finding::WritesReplaced { source, through } => {
+                write!(f, "`{source}` has other writes than cuts have named, up to its position {through}")
+            }
+            Finding::QueriesLost { all: true } => f.write_str("no folder has the registry, so all queries are lost"),
+            Finding::QueriesLost { all: false } => {
+                f.write_str("the registry has lost changes: queries may be missing, and deleted ones may be back")
+            }
+            Finding::QueryEnded { tenant, query } => {
+                write!(
+                    f,
+                    "the query `{query}` of `{tenant}` reads a view that this network lacks, and ends with an error"
+                )
+            }
+            Finding::FollowsLost { source, position, follows, follows_position } => {
+                write!(f, "`{source}` at {position} follows `{follows}` at {follows_position}, which is lost")
+            }
+            Finding::Held { source, after, producers } => {
+                write!(
+                    f,
+                    "the writes to `{source}` after {after} stay out of all answers until released by {producers:?}"
+                )
+            }
+            Finding::RowsWithoutPlace { source, relation: Some(relation), rows } => write!(
+                f,
+                "the network lacks `{source}.{relation}`; its {rows} rows are kept, and return when a revision adds it"
+            ),
+            Finding::RowsWithoutPlace { source, relation: None, rows } => {
+                write!(f, "`{source}` has {rows} rows of a relation whose name no folder knows, which no view can show")
+            }
+            Finding::OtherNetwork { revision } => {
+                write!(f, "the network differs from revision {revision}, which is the latest that a folder knows")
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Opens the folders, leaves out the histories that were not chosen, and finds each log's furthest replica.
+//!
+//! A log is known by its name, never by its id, which another history may have given to another source.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
+
+use cutwater_protocol::{ClusterId, EntryId, History, LogEnd};
+use cutwater_runtime::Disk;
+use cutwater_topology::{Catalog, Publisher, RelationTable, SourceId};
+
+use super::{Finding, RecoveryError};
+use crate::{
+    consensus::{cluster_of, read_history},
+    recorded_relations::RecordedRelations,
+    startup::{self, CUTS, REGISTRY, SOURCE},
+    storage::{LogFiles, LogStore, SourceNames, Wal, read_source_names},
+};
+
+/// With fewer replicas of a log than this, a confirmed write may be at none of them.
+const MAJORITY: usize = 2;
+
+/// A copy of a log server's folder.
+pub struct Folder {
+    /// What the operator knows it by: `SERVER@HOST`, or its path.
+    pub name: String,
+    /// Its files.
+    pub disk: Arc<dyn Disk>,
+    /// The catalog that its server had last.
+    pub catalog: Option<Catalog>,
+}
+
+struct Opened {
+    folder: Folder,
+    cluster: Option<ClusterId>,
+    history: History,
+    /// Those that have entries, by name.
+    logs: BTreeMap<String, LogStore>,
+}
+
+/// The folders of one history.
+pub(super) struct Survivors(Vec<Opened>);
+
+/// The replica of a log that has all that the others have.
+#[derive(Clone, Copy)]
+pub(super) struct Furthest<'a> {
+    pub(super) folder: &'a Folder,
+    pub(super) store: &'a LogStore,
+}
+
+impl Survivors {
+    pub(super) fn read(
+        folders: Vec<Folder>,
+        chosen: &[String],
+        findings: &mut Vec<Finding>,
+    ) -> Result<Self, RecoveryError> {
+        let mut all = folders.into_iter().map(Opened::new).collect::<io::Result<Vec<_>>>()?;
+        for choice in chosen {
+            let kept = all.swap_remove(find(&all, choice)?);
+            for other in all.extract_if(.., |other| kept.fork_with(other).is_some()) {
+                let left_out = |log| Finding::HistoryLeftOut { log, folder: other.folder.name.clone() };
+                findings.extend(other.logs.into_keys().map(left_out));
+            }
+            all.push(kept);
+        }
+        for (index, one) in all.iter().enumerate() {
+            if let Some((other, log)) = all[..index].iter().find_map(|other| Some((other, one.fork_with(other)?))) {
+                return Err(RecoveryError::Forked { log: log.to_owned(), sides: [other.describe(), one.describe()] });
+            }
+        }
+        let survivors = Survivors(all);
+        let logs = BTreeSet::from_iter(survivors.logs());
+        for &log in logs.iter().filter(|&&log| log != CUTS) {
+            if let replicas @ ..MAJORITY = survivors.logs().filter(|&it| it == log).count() {
+                findings.push(Finding::FewReplicas { log: log.to_owned(), replicas });
+            }
+        }
+        if logs.is_empty() { Err(RecoveryError::Empty) } else { Ok(survivors) }
+    }
+
+    /// The name of the log of each replica.
+    pub(super) fn logs(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().flat_map(|opened| opened.logs.keys()).map(String::as_str)
+    }
+
+    pub(super) fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
+        self.0.iter().filter_map(|opened| opened.folder.catalog.as_ref())
+    }
+
+    /// By Raft's rule for elections (§5.4.1), it has every committed entry that any of them has.
+    pub(super) fn furthest(&self, log: &str) -> Option<Furthest<'_>> {
+        let replicas = self.0.iter().filter_map(|it| Some(Furthest { folder: &it.folder, store: it.logs.get(log)? }));
+        replicas.max_by_key(|replica| replica.store.end())
+    }
+}
+
+fn find(all: &[Opened], choice: &str) -> Result<usize, RecoveryError> {
+    let is_meant = |name: &str| name == choice || name.split(['@', '/']).any(|part| part == choice);
+    match Vec::from_iter((0..all.len()).filter(|&at| is_meant(&all[at].folder.name) && !all[at].logs.is_empty()))[..] {
+        [at] => Ok(at),
+        _ => {
+            let names = Vec::from_iter(all.iter().filter(|it| !it.logs.is_empty()).map(|it| &*it.folder.name));
+            Err(RecoveryError::BadChoice(choice.to_owned(), names.join(", ")))
+        }
+    }
+}
+
+/// Whether a log that reaches back to an entry does not have it.
+pub(super) fn lacks(store: &LogStore, entry: EntryId) -> bool {
+    entry.index >= store.base().index && !store.contains(entry)
+}
+
+impl Opened {
+    fn new(folder: Folder) -> io::Result<Opened> {
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", folder.name));
+        let (ids, logs) = read_logs(&folder).map_err(named)?;
+        let sources = ids.iter().map(|(&id, name)| (Publisher::Source(id), &**name));
+        let ends =
+            sources.chain([(Publisher::Cuts, CUTS), (Publisher::Registry, REGISTRY)]).filter_map(|(log, name)| {
+                let store = logs.get(name)?;
+                Some((log, LogEnd { end: store.end(), committed: store.archived(), term: store.vote.term }))
+            });
+        let history = History { logs: ends.collect(), ..read_history(&*folder.disk) };
+        Ok(Opened { cluster: cluster_of(&*folder.disk).map_err(named)?, history, folder, logs })
+    }
+
+    /// A log of which the two have different histories, if there is one.
+    fn fork_with<'a>(&'a self, other: &'a Opened) -> Option<&'a str> {
+        let are_strangers = self.cluster.zip(other.cluster).is_some_and(|(own, theirs)| own != theirs);
+        let have_forked = self.history.is_forked_from(&other.history);
+        let mut logs = self.logs.iter().filter(|_| !other.logs.is_empty());
+        let forked = logs.find(|&(log, own)| {
+            // A folder from before format 10 has no branches.
+            let conflicts = |theirs: &LogStore| {
+                let (behind, ahead) = if own.end() < theirs.end() { (own, theirs) } else { (theirs, own) };
+                lacks(ahead, behind.at(behind.archived()).expect("the last entry that is known to be committed"))
+            };
+            are_strangers || other.logs.get(log).is_some_and(|theirs| have_forked || conflicts(theirs))
+        });
+        forked.map(|(log, _)| &**log)
+    }
+
+    fn describe(&self) -> String {
+        let reach = |(name, store): (&String, &LogStore)| {
+            let (log, furthest) = (kind_of(name), Furthest { folder: &self.folder, store });
+            let state = super::replay::to_end(log, furthest).ok()?;
+            Some(match (name.strip_prefix(SOURCE), log) {
+                (Some(source), _) => format!("`{source}` at {}", state.head.position.0),
+                (None, Publisher::Cuts) => format!("cut {}", super::as_cuts(&state).cut),
+                (None, _) => format!("{} changes of the registry", state.head.position.0),
+            })
+        };
+        let cluster = self.cluster.map(|cluster| format!(", of cluster {cluster},")).unwrap_or_default();
+        format!("{}{cluster} has {}", self.folder.name, Vec::from_iter(self.logs.iter().filter_map(reach)).join(", "))
+    }
+}
+
+impl Folder {
+    /// The relations of a source whose log has declared none, as it is from before format 10.
+    pub(super) fn undeclared_table(&self, source: &str) -> io::Result<Option<RelationTable>> {
+        let known = self.catalog.as_ref().and_then(|it| Some(it.relation_table(it.source_named(source)?)));
+        Ok(RecordedRelations::read(&*self.disk)?.table_of(source, known))
+    }
+}
+
+fn kind_of(log: &str) -> Publisher {
+    match log {
+        CUTS => Publisher::Cuts,
+        REGISTRY => Publisher::Registry,
+        _ => Publisher::Source(SourceId(0)),
+    }
+}
+
+/// The ids by which a folder knows its sources; and every log that has entries, also one that its server's catalog lacks.
+fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, BTreeMap<String, LogStore>)> {
+    let mut ids = read_source_names(&**disk)?;
+    for (id, catalog) in catalog.iter().flat_map(|catalog| catalog.source_ids().map(move |id| (id, catalog))) {
+        ids.entry(id).or_insert_with(|| startup::name(catalog, Publisher::Source(id)));
+    }
+    let files = disk.list()?;
+    let stored = files.iter().filter_map(|file| Some(file.split_once('.')?.0)).filter(|log| log.starts_with(SOURCE));
+    let mut logs = BTreeMap::new();
+    for name in BTreeSet::from_iter(stored.chain(ids.values().map(String::as_str)).chain([CUTS, REGISTRY])) {
+        let files = LogFiles { disk: disk.clone(), log: name.to_owned() };
+        let (mut store, _) = startup::read_log(kind_of(name), files.clone())?;
+        let id = ids.iter().find(|(_, known)| *known == name).map(|(&id, _)| id);
+        for parked in id.map(|id| LogFiles::of_unnamed(disk.clone(), id)).into_iter().chain([files]) {
+            parked.replay_parked(|vote, range| store.replay(vote, range))?;
+        }
+        logs.insert(name.to_owned(), store);
+    }
+    Wal::recover(disk.clone(), |log, vote, range| {
+        let name = match log {
+            Publisher::Cuts => Some(CUTS),
+            Publisher::Source(id) => ids.get(&id).map(String::as_str),
+            _ => Some(REGISTRY),
+        };
+        let store = name.and_then(|name| logs.get_mut(name));
+        let unnamed = || io::Error::other("it does not name its sources; start `up` on it once, which makes it do so");
+        store.ok_or_else(unnamed)?.replay(vote, range);
+        Ok(())
+    })?;
+    logs.retain(|_, store| store.end().index > 0);
+    Ok((ids, logs))
+}

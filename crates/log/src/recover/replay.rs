@@ -1,0 +1,137 @@
+//! Replays a replica to its end.
+//!
+//! A source that is held there cannot be cut there. The backup has its state from before the hold, and the entries since, so
+//! that its producers go on where they were.
+
+use std::{collections::BTreeMap, io};
+
+use bytes::Bytes;
+use cutwater_protocol::{Position, log::batch::Preamble};
+use cutwater_topology::{Network, Publisher, RelationTable, SourceId};
+
+use super::{Finding, SourceSummary, folders::Furthest};
+use crate::{
+    backup,
+    machine::{Effects, Head, State, StateMachine, slices::Part},
+    storage::{EntryRange, LogStore},
+};
+
+const READ_BYTES: usize = cutwater_runtime::mib(1);
+
+#[derive(Default)]
+pub(super) struct RecoveredSource {
+    pub(super) table: RelationTable,
+    /// Where a cut can end.
+    pub(super) stable: Head,
+    /// That of its last transaction.
+    pub(super) position: Position,
+    /// Its part of the backup. It is empty if no replica is left.
+    pub(super) encoded: Bytes,
+    from: Option<String>,
+    /// By index, at the end.
+    rows: BTreeMap<usize, u64>,
+    holders: Vec<String>,
+    /// The last position of each write that follows another source, and what it follows.
+    follows: Vec<(Position, SourceId, Position)>,
+}
+
+/// Applies the entries up to an index. `applied` is shown the state after each, and a write that has taken positions.
+fn replay(
+    log: Publisher,
+    store: &LogStore,
+    through: u64,
+    mut applied: impl FnMut(&State, Option<&[u8]>),
+) -> io::Result<State> {
+    let mut state = store.snapshot().map_or(Ok(State::new(log)), |snapshot| snapshot.read(State::decode))?;
+    applied(&state, None);
+    while state.head.end.index < through {
+        let mut effects = Effects::default();
+        for (end, data) in store.read(state.head.end.index, through, READ_BYTES)?.iter() {
+            let sliced = matches!(Part::of(data), Part::EndMarker(_)).then(|| state.partial_entry.clone());
+            let before = state.head.position;
+            state.apply(end, data, &mut effects);
+            applied(&state, (state.head.position > before).then(|| sliced.as_deref().unwrap_or(data)));
+        }
+    }
+    Ok(state)
+}
+
+/// Slices that have no end are left out, as a new leader would void them.
+pub(super) fn to_end(log: Publisher, Furthest { store, .. }: Furthest) -> io::Result<State> {
+    Ok(State { partial_entry: Vec::new(), ..replay(log, store, store.end().index, |_, _| {})? })
+}
+
+pub(super) fn source(
+    id: SourceId,
+    name: String,
+    furthest: Option<Furthest>,
+    network: &Network,
+) -> io::Result<RecoveredSource> {
+    let mut source = RecoveredSource::default();
+    source.table.source = name;
+    let Some(Furthest { folder, store }) = furthest else { return Ok(source) };
+    let log = Publisher::Source(id);
+    let last = replay(log, store, store.end().index, |state, write| {
+        source.stable = if state.is_stable() { state.head } else { source.stable };
+        let follows = write.and_then(|write| Preamble::decode(write).ok()).map(|write| write.header.follows);
+        source.follows.extend(follows.into_iter().flatten().map(|(other, at)| (state.head.position, other, at)));
+    })?;
+    let StateMachine::Source(machine) = &last.machine else { panic!("a source's state") };
+    (source.position, source.rows, source.from) =
+        (last.head.position, machine.rows_by_relation(), Some(folder.name.clone()));
+    source.holders = last.holders().iter().flat_map(|holders| holders.names.iter().cloned()).collect();
+    source.table.relations = match last.table().filter(|table| !table.relations.is_empty()) {
+        Some(declared) => declared.relations.clone(),
+        None => folder.undeclared_table(&source.table.source)?.unwrap_or_default().relations,
+    };
+    let used = source.rows.keys().last().map_or(0, |last| last + 1);
+    source.table.relations.resize(source.table.relations.len().max(used), None);
+    source.encoded = if last.is_stable() {
+        source.release_unused_names(network);
+        backup::encode_source(&last, EntryRange::empty(last.head.end))
+    } else {
+        drop(last);
+        let (stable, end) = (source.stable.end.index, store.end().index);
+        backup::encode_source(&replay(log, store, stable, |_, _| {})?, store.read(stable, end, usize::MAX)?)
+    };
+    Ok(source)
+}
+
+impl RecoveredSource {
+    /// Lets the network give other columns to a relation without rows, which may only have been staged.
+    fn release_unused_names(&mut self, network: &Network) {
+        let Some(named) = network.source_named(&self.table.source).map(|id| network.sources[id.0].table()) else {
+            return;
+        };
+        for (_, relation) in self.table.relations.iter_mut().enumerate().filter(|(at, _)| !self.rows.contains_key(at)) {
+            relation.take_if(|old| named.iter().any(|(_, new)| new.name == old.name && new != old));
+        }
+    }
+
+    pub(super) fn summary(&self) -> Option<SourceSummary> {
+        let (name, rows) = (self.table.source.clone(), self.rows.values().sum());
+        Some(SourceSummary { name, position: self.position.0, rows, from: self.from.clone()? })
+    }
+
+    /// Tells of its rows that no query can read, and of its writes that follow what `all` sources no longer have.
+    pub(super) fn report(&self, all: &[RecoveredSource], network: &Network, findings: &mut Vec<Finding>) {
+        let source = || self.table.source.clone();
+        let named = network.source_named(&self.table.source).map(|id| &network.sources[id.0]);
+        for (&index, &rows) in &self.rows {
+            let relation = self.table.get(index).map(|relation| relation.name.clone());
+            if named.zip(relation.as_ref()).is_none_or(|(source, name)| source.relation_named(name).is_none()) {
+                findings.push(Finding::RowsWithoutPlace { source: source(), relation, rows });
+            }
+        }
+        if !self.holders.is_empty() {
+            let (after, producers) = (self.stable.position.0, self.holders.clone());
+            findings.push(Finding::Held { source: source(), after, producers });
+        }
+        for &(Position(position), SourceId(id), at) in &self.follows {
+            if all.get(id).is_none_or(|followed| followed.stable.position < at) {
+                let follows = all.get(id).map_or(format!("source {id}"), |followed| followed.table.source.clone());
+                findings.push(Finding::FollowsLost { source: source(), position, follows, follows_position: at.0 });
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+# `recover` makes a backup from what is left
+
+## The problem
+`trust-disk` let one replica go on by force, within the same cluster. Positions, terms and ids were then used twice under one name, and every link had to tell the two apart.
+It said nothing of what was lost, and after the loss of the registry it brought back the first network, in which a view might be public again.
+Now a cluster whose history has gone back only waits, and the way on must make another cluster.
+
+## How the logs are read
+| option | |
+|---|---|
+| through a gateway, as `backup` does | That needs a leader of each log, and a cut. A cluster that waits has neither. |
+| each server sends the states of its replicas | It has none if it cannot read a file, or if its catalog lacks the source, which are the very cases. |
+| **each server sends its files** | A hundred lines beside whatever role the process has. The copies are opened by the readers of a start, and `--folder` comes for free. |
+
+The price is to copy all three replicas, where one is used. A listing opens every file between two turns of the server, and files only grow, so a copy is what a crash would have left.
+
+## What is taken
+The furthest replica by term and index, with its uncommitted end. With one replica of three, nothing says which entries were acknowledged, and a client cannot count on
+a write that had no answer being absent. The cut is a new one at the ends of all logs, and not the last that is left, which would drop confirmed writes to keep a `follows`. Each broken `follows` is reported instead.
+
+A source that is held cannot be cut at its end. To release the hold would show half a transaction, and to cut before it would lose confirmed writes. So its part of the backup has the
+entries since the hold beside the state, and `restore` puts them in the archive. Other backups have the same bytes as before.
+
+## The catalog is made anew
+The first plan was to apply the operator's network to the surviving registry's catalog. That catalog may be missing, or lack sources, or have version 0, which the registry does not store.
+So the sources' tables come from their logs, the ids of programs and views are fresh, and each query is compiled again by the names of its views. A query thus outlasts a view that has become private.
+
+That the operator names the network does not by itself keep a view private: the file at hand is often the one that `up` was first given. So the network is refused if it shows more than the
+latest catalog in any folder, staged revisions included. There is no flag against that, since an `apply` afterwards does the same in the open.
+
+## Forks
+Comparing committed entries finds too few. A follower learns what is committed from the cuts and records it only at a checkpoint, so a short undone history looked like an uncommitted end:
+the test of two forks printed "nothing is known to be lost". The branches in each folder decide it. The comparison stays for folders from before format 10.
+
+## Figures
+A million rows of about 55 bytes, in 1,000 writes, on three hosts of one machine. Development build, four cores shared with the cluster, at a load of 80. `recover` and `backup` were run in turn.
+
+| | |
+|---|---|
+| `recover`, three folders of 98 MB with their streams | 3.18, 3.12 and 3.35 s; 350 MB of memory; a file of 36 MB |
+| `backup` of the same cluster | 2.72, 2.76 and 2.85 s |
+| `recover` with two hosts dead | 5.4 s, of which it waits 3 for them |
+| `restore` and `up`, until ready | 6.1 s, with every row |
