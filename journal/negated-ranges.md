@@ -19,3 +19,15 @@ the count's own, and not an error. So each part that has no range is computed ou
 **A wrong guess.** The first comparison with clingo failed on `count : { …, !(range(…) != range(…)) }`. The test was wrong: that double negation is a positive range, which within a count has a way for each of its numbers, as it always had.
 
 **The tests.** `engine/tests/language.rs` has cases that were worked out without the front end, for five evaluators, and all steps over the edges of the numbers. `tests/system/language/test_negated_range.py` compares 500 random formulas with clingo.
+
+**What is stored.** The first plan was a line in the changelog. But a new build evaluates the retained history with the new meaning, so a subscriber that resumed would keep its wrong rows, and get diffs against other ones.
+
+| option | |
+|---|---|
+| keep the old meaning for stored rules | Their answers would stay wrong, and two meanings would live for ever. |
+| mark the cursors that the new build signs | `after=acked` has no cursor to look at. |
+| begin an epoch at the upgrade | It voids every cursor, of which nearly all are good. |
+| **have the cut log remember the last cut of an earlier format** | Chosen. Its state machine tells that from the entries' own encoding, so all replicas agree. An evaluator refuses a start up to there, but only for a query that depends on a negated range in the revision of that cut. |
+
+A stored program that is no longer accepted compiles to a plan with its relations and one rule, which derives an [error](errors-are-rows.md). So the folder opens, the program has a gap, and a revision can mend it.
+`tests/system/upgrades/test_changed_meaning.py` opens a folder of 0.5.0 with each case, and with sums that overflow and that did so earlier.

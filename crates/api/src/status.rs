@@ -241,7 +241,7 @@ pub struct Program {
     pub pace: Pace,
 }
 
-/// Where a program has outgrown its `memory`, or its limit of work.
+/// Where a program has outgrown its `memory` or its limit of work, or has met an error.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ProgramFailure {
     /// The first cut that it could not evaluate.
@@ -252,9 +252,12 @@ pub struct ProgramFailure {
     /// Whether that cut took too much work, and not too much memory.
     #[serde(default)]
     pub out_of_work: bool,
-    /// Its largest relation at that cut, or that on which it was working.
+    /// If a rule has met an error, such as a sum that does not fit: what is wrong, and in which rule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// Its largest relation at that cut, that on which it was working, or that of the rule.
     pub relation: String,
-    /// How much of the memory that relation had taken, in bytes. It is 0 if the program ran out of work.
+    /// How much of the memory that relation had taken, in bytes. It is 0 unless the program ran out of memory.
     pub relation_bytes: u64,
     /// Its `memory` in bytes, or less if the system limits its process to less.
     pub memory: u64,

@@ -11,7 +11,7 @@ use cutwater_protocol::{
     Cut, Epoch,
     catalog::CatalogChange,
     log::{Command, Reply, Request},
-    report::Report,
+    report::{Cause, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_sequencer::Cuts;
@@ -176,16 +176,16 @@ impl Reports<'_> {
                 .filter(|_| self.is_staged(Publisher::Program(program)))?;
             let failure = self.of(id)?.report.failure.as_ref()?;
             let (name, memory, relation) = (&new.name, ByteSize(new.memory), &failure.relation);
-            if failure.is_of_work() {
-                return Some(format!(
-                    "the program `{name}` took too much work for cut {}, in `{relation}`",
-                    failure.cut
-                ));
-            }
-            Some(format!(
-                "the program `{name}` outgrew its memory of {memory} at cut {}, most of all in `{relation}`",
-                failure.cut
-            ))
+            let cut = failure.cut;
+            Some(match &failure.cause {
+                Cause::Work => format!("the program `{name}` took too much work for cut {cut}, in `{relation}`"),
+                Cause::Memory { .. } => {
+                    format!(
+                        "the program `{name}` outgrew its memory of {memory} at cut {cut}, most of all in `{relation}`"
+                    )
+                }
+                Cause::Error { message } => format!("the program `{name}` failed at cut {cut}, as {message}"),
+            })
         })
     }
 

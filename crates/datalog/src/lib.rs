@@ -11,6 +11,7 @@ pub mod ambiguity;
 mod check;
 mod cidr;
 mod diagnostic;
+pub mod earlier;
 mod explain;
 mod limits;
 mod lower;
@@ -28,7 +29,7 @@ mod syntax;
 pub mod transfer;
 pub mod value;
 
-use check::Role;
+use check::{Ranges, Role};
 pub use diagnostic::{Diagnostic, Diagnostics, File};
 pub use limits::{MAX_COLUMNS, MAX_QUERY_BYTES};
 pub use plan::Plan;
@@ -73,7 +74,7 @@ pub fn warnings(files: &[File]) -> Vec<Diagnostic> {
 fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, Diagnostics> {
     let mut report = Report::default();
     let text = syntax::parse(files, role.limits(), &mut report);
-    let program = check::check(&text, role, &mut report);
+    let program = check::check(&text, role, Ranges::Whole, &mut report);
     if report.is_empty() { Ok(program) } else { Err(report.diagnostics(files)) }
 }
 

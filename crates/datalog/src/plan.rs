@@ -30,6 +30,8 @@ pub struct Plan {
     /// If a rule can meet an error, the relation that has a row for each that does. It is no output. While it has any row the
     /// outputs mean nothing, and an evaluator reports the [`RuleError`](crate::RuleError) in their place.
     pub errors: Option<RelationId>,
+    /// Whether its text does, and so had [another meaning](crate::earlier).
+    pub negates_range: bool,
 }
 
 impl Plan {

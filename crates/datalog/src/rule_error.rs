@@ -8,7 +8,7 @@ use std::fmt;
 use cutwater_rows::{Changes, Sign, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{Constant, Term};
+use crate::plan::{Column, Constant, Relation, Term};
 
 /// The most that is quoted of a rule.
 const QUOTED_BYTES: usize = 240;
@@ -23,8 +23,11 @@ pub struct RuleError {
 }
 
 impl RuleError {
-    /// Of the relation of errors: a rank, and the two fields.
-    pub(crate) const COLUMNS: [Type; 3] = [Type::Number, Type::Symbol, Type::Symbol];
+    /// The relation of errors, which has a rank and the two fields. Its costs count as those of a declared one.
+    pub(crate) fn relation(declared: &str) -> Relation {
+        let columns = [Type::Number, Type::Symbol, Type::Symbol].map(|kind| Column { name: String::new(), kind });
+        Relation::internal(format!("{declared}#errors"), columns.into())
+    }
 
     pub(crate) fn overflowing_sum(relation: &str, rule: &str) -> RuleError {
         let quoted = &rule[..rule.floor_char_boundary(QUOTED_BYTES)];

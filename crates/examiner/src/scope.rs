@@ -67,9 +67,10 @@ impl<'n> Scope<'n> {
         Ok(Scope { rules, inputs, budget, input_bytes: VIEW_BYTES, is_query: true, search_work: budget.work })
     }
 
-    pub fn of_program(network: &'n Network, id: ProgramId) -> Self {
+    pub fn of_program(network: &'n Network, id: ProgramId) -> Result<Self, Failure> {
         let program = &network.programs[&id];
-        let rules = Rules::of_program(network.definition.rules_of(&program.name)).expect("rules that have compiled");
+        // Stored rules that are no longer accepted have failed at every cut.
+        let rules = Rules::of_program(network.definition.rules_of(&program.name)).map_err(|_| Failure::InGap)?;
         let input = |(input, from): &(RelationId, Vec<Output>)| {
             let wanted = from.iter().map(|&output| Wanted { output, having: None });
             (program.plan.relations[input.0].name.clone(), wanted.collect())
@@ -77,14 +78,14 @@ impl<'n> Scope<'n> {
         // An examiner is one process, so it has the memory of one worker: that of all may be more than its host has.
         let budget = Budget { rows: u64::MAX, bytes: program.memory, work: u64::MAX };
         let search_work = network.quotas.of(Shard::OPERATOR).work;
-        Scope {
+        Ok(Scope {
             rules,
             inputs: program.inputs.iter().map(input).collect(),
             budget,
             input_bytes: u64::MAX,
             is_query: false,
             search_work,
-        }
+        })
     }
 
     /// The same, for the operator, who may ask about views of any size.

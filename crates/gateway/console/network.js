@@ -108,7 +108,8 @@ function summary({ nodes: all, overloaded }, parts) {
   return ["healthy", `All ${nodes.length} nodes keep up`];
 }
 
-function describeFailure({ cut, relation, out_of_work }) {
+function describeFailure({ cut, relation, out_of_work, error }) {
+  if (error) return `has failed at cut ${cut}, as ${error}`;
   if (out_of_work) return `has taken too much work for cut ${cut}, in the rules of ${relation}`;
   return `has outgrown its memory at cut ${cut}. Its largest relation is ${relation}`;
 }

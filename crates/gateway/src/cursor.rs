@@ -92,7 +92,7 @@ mod tests {
     fn tip(first: u64, id: u64) -> Tip {
         let mut lineage = Lineage::default();
         lineage.push(Cut(first), BranchId(id));
-        Tip { epoch: EPOCH, cut: Cut(50), lineage }
+        Tip { epoch: EPOCH, cut: Cut(50), lineage, last_earlier: None }
     }
 
     #[test]

@@ -207,4 +207,6 @@ pub enum EndReason {
     InGap,
     /// All the queries have an answer at the cut of a [`Start::Check`].
     Checked,
+    /// The query had another meaning in the release that served the cursor.
+    Reinterpreted(usize),
 }

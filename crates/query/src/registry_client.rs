@@ -357,7 +357,9 @@ impl RegistryClient {
                 }
                 self.complete(&pending);
             }
-            (PendingRequest::Tip, Reply::Tip(tip)) => tenants.backlog.replayed = tip.cut,
+            (PendingRequest::Tip, Reply::Tip(tip)) => {
+                (tenants.backlog.replayed, tenants.backlog.last_earlier) = (tip.cut, tip.last_earlier);
+            }
             (PendingRequest::Forgo(answer), Reply::Done) => tenants.give_up_gap_answers(answer.tenant),
             (PendingRequest::Forgo(_), _) => {}
             (pending, Reply::Done | Reply::Gone) | (pending @ PendingRequest::Postpone(_), _) => {

@@ -28,6 +28,9 @@ pub struct CutEntry {
     pub floor: Cut,
     /// Whether writes are to be refused for overload.
     pub lagging: bool,
+    /// Whether it was stored in a format before 10.
+    #[serde(skip)]
+    pub is_earlier: bool,
 }
 
 /// What a cut is the first of.
@@ -78,6 +81,9 @@ pub struct Cuts {
     pub lineage: Lineage,
     /// The programs that have gaps.
     pub failed: BTreeMap<ProgramId, ProgramGaps>,
+    /// See [`Tip::last_earlier`].
+    #[serde(default)]
+    pub last_earlier: Option<Cut>,
 }
 
 impl Cuts {
@@ -113,6 +119,7 @@ impl Cuts {
             }
         }
         self.entry = end;
+        self.last_earlier = entry.is_earlier.then_some(self.cut).or(self.last_earlier);
         self.time = self.time.max(entry.time);
         self.floor = self.floor.max(entry.floor);
         self.failed.retain(|_, failed| {
@@ -143,7 +150,9 @@ impl Cuts {
 
     /// The reply to [`Request::Tip`](cutwater_protocol::log::Request::Tip).
     pub fn tip(&self) -> Reply {
-        let tip = |epoch| Reply::Tip(Tip { epoch, cut: self.cut, lineage: self.lineage.clone() });
+        let tip = |epoch| {
+            Reply::Tip(Tip { epoch, cut: self.cut, lineage: self.lineage.clone(), last_earlier: self.last_earlier })
+        };
         self.epoch.map_or(Reply::Unknown, tip)
     }
 

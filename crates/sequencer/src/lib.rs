@@ -135,7 +135,7 @@ impl Sequencer {
         // Only the first cut of an epoch has no branch, by which programs tell that the floor has not risen.
         let has_branch = term == cuts.entry.term && cuts.lineage.branch_at(cuts.cut).is_some();
         let begins = if has_branch { take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
-        CutEntry { begins, time, heads: self.moved_heads(cuts).collect(), floor, lagging }
+        CutEntry { begins, time, heads: self.moved_heads(cuts).collect(), floor, lagging, is_earlier: false }
     }
 
     /// It has been proposed, as this entry.

@@ -47,7 +47,7 @@ pub struct Cuts5(Cuts4, BTreeMap<ProgramId, (Gaps, Failure, u64)>);
 impl From<Cuts3> for Cuts {
     fn from(Cuts3 { epoch, cut, entry, time, heads, floor, lagging }: Cuts3) -> Self {
         let heads = heads.into_iter().map(Into::into).collect();
-        Cuts { epoch, cut, entry, time, heads, floor, lagging, ..Cuts::default() }
+        Cuts { epoch, cut, entry, time, heads, floor, lagging, last_earlier: Some(cut), ..Cuts::default() }
     }
 }
 
@@ -116,6 +116,6 @@ impl From<CutEntry> for cuts::CutEntry {
             Begins::Fence(program, failure, id) => cuts::Begins::Fence(program, failure.into(), id),
         };
         let heads = heads.into_iter().map(|(slot, head)| (slot, head.into())).collect();
-        cuts::CutEntry { begins, time, heads, floor, lagging }
+        cuts::CutEntry { begins, time, heads, floor, lagging, is_earlier: true }
     }
 }

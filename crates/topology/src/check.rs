@@ -31,7 +31,7 @@ impl Network {
 
         let schema = |files: &[File]| cutwater_datalog::schema(files).map(Arc::<[_]>::from);
         let schemas = compile(definition, sources.iter().map(|source| &source.schema), schema, &mut report);
-        let plan = |files: &[File]| cutwater_datalog::compile(files).map(Arc::new);
+        let plan = |files: &[File]| cutwater_datalog::earlier::compile(files).map(Arc::new);
         let plans = compile(definition, programs.iter().map(|program| &program.rules), plan, &mut report);
 
         let mut offers = Offers::default();

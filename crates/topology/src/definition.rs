@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cutwater_datalog::{Diagnostic, Diagnostics, File, ambiguity};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, ambiguity, earlier};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -95,7 +95,7 @@ impl Definition {
     }
 
     /// Refuses what only a cluster that has it already may go on with: a view or an atom that has the name of a test and
-    /// of a relation, or a comment that swallows lines. See [`ambiguity`].
+    /// of a relation, or a comment that swallows lines. See [`ambiguity`], and for ranges [`earlier`].
     pub fn admit(&self) -> Result<(), Diagnostics> {
         let file = self.network_file();
         let mut report = Errors::new(&file);
@@ -108,6 +108,7 @@ impl Definition {
         let files = self.files.keys().filter_map(|path| self.file(path).ok());
         files.filter_map(|file| ambiguity::check_comments(&file).err()).for_each(|it| report.add(it));
         self.rule_sets().iter().filter_map(|files| ambiguity::check_program(files).err()).for_each(|it| report.add(it));
+        self.rule_sets().iter().filter_map(|files| earlier::check_program(files).err()).for_each(|it| report.add(it));
         report.finish()
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Diagnostics, ambiguity,
+    Diagnostics, ambiguity, earlier,
     plan::{Column, Plan, Relation, RelationId},
     provenance::Rules,
 };
@@ -104,6 +104,23 @@ impl Network {
         let is_lost = |id: &ViewId| !next.views.contains_key(id);
         let may_name_one = self.views.iter().any(|(id, view)| is_lost(id) && text.contains(&view.name));
         may_name_one.then(|| self.views_named_in(text, is_operator))?.into_iter().find(is_lost)
+    }
+
+    /// Whether a query, or any program that it depends on, negates a `range`. Its answers then differed in [`earlier`] releases.
+    pub fn depends_on_negated_range(&self, text: &str, is_operator: bool) -> bool {
+        let is_behind = |from: &[Output], programs: &BTreeSet<ProgramId>| {
+            from.iter().any(|output| matches!(output.publisher, Publisher::Program(id) if programs.contains(&id)))
+        };
+        let mut programs = BTreeSet::new();
+        for (&id, program) in &self.programs {
+            if program.plan.negates_range || program.inputs.iter().any(|(_, from)| is_behind(from, &programs)) {
+                programs.insert(id);
+            }
+        }
+        (earlier::may_negate_range(text) || !programs.is_empty())
+            && self.compile_query(text, is_operator).is_ok_and(|(plan, views)| {
+                plan.negates_range || views.iter().any(|view| is_behind(&self.views[view].from, &programs))
+            })
     }
 
     /// As [`Network::compile_query`], for a query that is not registered yet, which must have no [`ambiguity`].

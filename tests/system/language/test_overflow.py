@@ -53,7 +53,7 @@ def test_a_program_has_a_gap_until_its_facts_are_corrected(workers):
 
         cluster.write("s", insert={"load": [[1, MAX], [2, 2000]]})
         failed = eventually(lambda: failure(cluster))
-        assert failed["relation"] == "total"
+        assert failed["relation"] == "total" and RULE in failed["error"] and RULE in cluster.cli("status").stdout
         position = cluster.write("s", delete={"load": [[1, MAX]]})
         diff = next(document for kind, _, document in stream if kind in ("diff", "error"))
         assert diff["merged"] and diff["changes"] == {"q": {"insert": [[2, 2000]], "delete": []}}
@@ -83,6 +83,9 @@ def test_previews_and_explanations_name_the_rule(workers):
 
         cluster.define(network(workers))
         assert (refused := preview()).returncode == 1 and RULE in refused.stderr
+        assert (
+            refused := cluster.cli("apply", cluster.folder / "network.toml")
+        ).returncode == 1 and RULE in refused.stderr
         cluster.define(network(workers, copying % "x > 0"))
         [broken] = json.loads(preview().stdout)["broken"]
         assert rule in broken["reason"]

@@ -8,7 +8,7 @@ import pytest
 from harness import events, eventually
 from harness.stored import FIXTURES, Stored
 
-NAMES = sorted(file.name.removesuffix(".tar.xz") for file in FIXTURES.iterdir())
+NAMES = sorted(file.name.removesuffix(".tar.xz") for file in FIXTURES.glob("*.tar.xz"))
 
 
 def assert_goes_on(cluster):

@@ -67,12 +67,13 @@ impl Status {
         let more = if all { "" } else { "; --all lists the healthy programs too" };
         writeln!(out, "\n{healthy} of {} nodes are healthy at cut {cut}, taken {time}{more}", nodes.len())?;
         for program in &programs {
-            if let Some(ProgramFailure { cut, out_of_work, relation, memory, .. }) = &program.failure {
-                let cause = match out_of_work {
-                    true => format!("its limit of work; it was working on {relation}"),
-                    false => format!("its memory of {}; its largest relation is {relation}", ByteSize(*memory)),
+            if let Some(ProgramFailure { cut, out_of_work, error, relation, memory, .. }) = &program.failure {
+                let cause = match error {
+                    Some(error) => format!("as {error}"),
+                    None if *out_of_work => format!("beyond its limit of work; it was working on {relation}"),
+                    None => format!("beyond its memory of {}; its largest relation is {relation}", ByteSize(*memory)),
                 };
-                writeln!(out, "the program {} has failed at cut {cut}, beyond {cause}", program.name)?;
+                writeln!(out, "the program {} has failed at cut {cut}, {cause}", program.name)?;
             }
         }
         writeln!(out, "revision {revision} is in force")?;

@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::Type;
 
-use super::{Atom, Clause, Expression, Form, Literal, Role};
+use super::{Atom, Clause, Expression, Form, Literal, Ranges, Role};
 use crate::{
     limits::Budget,
     plan::{Column, Relation, RelationId, Variable},
     problem::{Problem, Report, Span},
-    syntax,
-    syntax::{Declaration, Name, Text, TypeDeclaration},
+    syntax::{self, Declaration, Name, Text, TypeDeclaration},
     transfer::{Direction, Transfer},
 };
 
 pub(super) struct Declarations<'t, 'v> {
     pub role: Role<'v>,
+    pub ranges: Ranges,
+    /// Whether any rule so far does.
+    pub negates_range: bool,
     pub relations: Vec<Relation>,
     pub transfers: Vec<Transfer>,
     /// The clauses that `eqrel` stands for.
@@ -27,9 +29,11 @@ pub(super) struct Declarations<'t, 'v> {
 }
 
 impl<'t, 'v> Declarations<'t, 'v> {
-    pub fn new(text: &Text<'t>, role: Role<'v>, budget: &mut Budget, report: &mut Report) -> Self {
+    pub fn new(text: &Text<'t>, (role, ranges): (Role<'v>, Ranges), budget: &mut Budget, report: &mut Report) -> Self {
         let mut this = Declarations {
             role,
+            ranges,
+            negates_range: false,
             relations: Vec::new(),
             transfers: Vec::new(),
             implied: Vec::new(),

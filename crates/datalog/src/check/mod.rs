@@ -51,6 +51,14 @@ impl Role<'_> {
     }
 }
 
+/// What a `range` under a negation means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ranges {
+    Whole,
+    /// As in [earlier](crate::earlier) releases.
+    Enumerated,
+}
+
 /// A checked text. Unlike in a plan, an input may be an output, and may have clauses.
 #[derive(Clone, Debug)]
 pub(crate) struct Program {
@@ -59,6 +67,7 @@ pub(crate) struct Program {
     pub subsumptions: Subsumptions,
     pub strata: Strata,
     pub transfers: Vec<Transfer>,
+    pub negates_range: bool,
 }
 
 impl Program {
@@ -88,9 +97,9 @@ impl Program {
 }
 
 /// The program is of use only if the report stays empty.
-pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, report: &mut Report) -> Program {
+pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report: &mut Report) -> Program {
     let mut budget = Budget::new(role.limits());
-    let mut declarations = Declarations::new(text, role, &mut budget, report);
+    let mut declarations = Declarations::new(text, (role, ranges), &mut budget, report);
     let mut clauses = std::mem::take(&mut declarations.implied);
     let mut subsumptions = Subsumptions::new();
     for rule in &text.rules {
@@ -105,7 +114,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, report: &mut Report) ->
             report.add(problem);
         }
     }
-    let Declarations { relations, transfers, .. } = declarations;
+    let Declarations { relations, transfers, negates_range, .. } = declarations;
     let strata = stratify(&relations, &clauses, report);
     for clause in &mut clauses {
         if let Err(problem) = monotonicity::check(clause, &subsumptions, &strata) {
@@ -116,7 +125,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, report: &mut Report) ->
         let help = "declare a relation for the answer, and name it in an `.output` line";
         report.add(Problem::new(Span::default(), "the query has no output").help(help));
     }
-    Program { relations, clauses, subsumptions, strata, transfers }
+    Program { relations, clauses, subsumptions, strata, transfers, negates_range }
 }
 
 /// An error that is returned ends the checking of the rule; one that is reported does not.

@@ -69,7 +69,8 @@ pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<
         errors = lowering.derive_errors(&program.needed_clauses(), files).map_err(|it| report.add(it)).ok().flatten();
     }
     if report.is_empty() {
-        Ok(assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role))
+        let plan = assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role);
+        Ok(Plan { negates_range: program.negates_range, ..plan })
     } else {
         Err(report)
     }

@@ -18,7 +18,7 @@ use crate::{
     File, RuleError,
     check::{self, Aggregate, Clause, dependents},
     limits::Budget,
-    plan::{Atom, Column, Fold, Literal, Relation, RelationId, Rule, Term, Test, Variable},
+    plan::{Atom, Fold, Literal, RelationId, Rule, Term, Test, Variable},
     problem::Problem,
     syntax::{self, Summary},
 };
@@ -51,8 +51,7 @@ impl Lowering<'_> {
             self.recursion = None;
             let name = self.relations[self.head.0].name.clone();
             let relation = *errors.get_or_insert_with(|| {
-                let columns = RuleError::COLUMNS.map(|kind| Column { name: String::new(), kind });
-                self.relations.push(Relation::internal(format!("{name}#errors"), columns.into()));
+                self.relations.push(RuleError::relation(&name));
                 RelationId(self.relations.len() - 1)
             });
             let text = syntax::on_one_line(&files[clause.rule.file as usize].text[clause.rule.bytes()]);

@@ -49,7 +49,7 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
             let id = program_named(network, name).ok_or_else(unknown)?;
             (
                 Place::Program(id),
-                Scope::of_program(network, id),
+                Scope::of_program(network, id)?,
                 network.programs[&id].sources.iter().copied().collect(),
             )
         }
@@ -69,7 +69,7 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
         return Err(not_there(cluster, &root.name));
     }
     while let Some(place @ Place::Program(id)) = explainer.tree.next_place() {
-        explainer.explain(place, &Scope::of_program(network, id)).await?;
+        explainer.explain(place, &Scope::of_program(network, id)?).await?;
     }
     let mut tree = explainer.tree;
     let positions = writers::find(cluster, tree.facts()).await;

@@ -518,6 +518,10 @@ impl WatchState {
                 ErrorCode::Unavailable,
                 "a program that the query reads has failed, and no earlier answer is within the retention",
             )),
+            EndReason::Reinterpreted(query) => Err(gone(&format!(
+                "the cursor is from before the upgrade, and the query `{}` depends on a negated `range`, whose meaning has been corrected",
+                self.request.queries[query]
+            ))),
             EndReason::Checked => unreachable!("a check that has passed is no refusal"),
             _ if is_check => {
                 Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))

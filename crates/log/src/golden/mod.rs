@@ -199,7 +199,14 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     };
     let mut cuts = vec![
         CutEntry { begins: Begins::Epoch(EPOCH.nonce), time: EPOCH.began, ..CutEntry::default() },
-        CutEntry { begins: Begins::Nothing, time: EPOCH.began + 18, heads, floor: Cut(1), lagging: true },
+        CutEntry {
+            begins: Begins::Nothing,
+            time: EPOCH.began + 18,
+            heads,
+            floor: Cut(1),
+            lagging: true,
+            is_earlier: false,
+        },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
         CutEntry { begins: Begins::Recovery(ProgramId(300)), ..CutEntry::default() },
@@ -332,7 +339,8 @@ fn entries_of_every_format_decode_to_the_same_values() {
             }
         }
         check(&stored, "registry", commands(FORMAT));
-        check(&stored, "cuts", cuts(FORMAT));
+        let is_earlier = golden().last().is_some_and(|latest| latest != stored);
+        check(&stored, "cuts", cuts(FORMAT).into_iter().map(|entry| CutEntry { is_earlier, ..entry }).collect());
     }
 }
 

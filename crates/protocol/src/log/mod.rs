@@ -553,6 +553,9 @@ pub struct Tip {
     pub cut: Cut,
     /// The branches of all cuts of the epoch, even of those below the floor.
     pub lineage: Lineage,
+    /// The last cut that was taken in a format before 10, if any was. Up to there, a negated `range` was served with another meaning.
+    #[serde(default)]
+    pub last_earlier: Option<Cut>,
 }
 
 /// Why requests are refused for now.

@@ -51,6 +51,8 @@ pub(crate) struct Backlog {
     pub(crate) registry: Cut,
     /// The last cut that may have been taken before the evaluator started. Until the cut log has said, any may.
     pub(crate) replayed: Cut,
+    /// The last cut that an earlier format has taken, if any. Until the cut log has said, it is the greatest.
+    pub(crate) last_earlier: Option<Cut>,
     /// A tenant before this cut is too slow to hold the floor.
     pub(crate) released: Cut,
     /// The cut to which the floor is about to rise, or has risen.
@@ -80,6 +82,7 @@ impl Backlog {
             is_operators: false,
             registry: Cut(0),
             replayed: Cut(u64::MAX),
+            last_earlier: Some(Cut(u64::MAX)),
             released: Cut(0),
             sealed: Cut(0),
             views: HashMap::default(),

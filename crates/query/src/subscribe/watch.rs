@@ -155,7 +155,19 @@ impl Watch {
             state: State::Reading(PieceKind::Snapshot),
         });
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
-        let first = since.max(subscription.not_before);
+        let mut first = since.max(subscription.not_before);
+        let (from, is_cursor) =
+            if let Start::After(cursor) = subscription.start { (cursor, true) } else { (reached.max(first), false) };
+        // A subscriber at such a cut has rows that no diff leads on from. So no new one is left there.
+        if let Some(last) = tenants.backlog.last_earlier.filter(|&last| from <= last)
+            && let Some(query) = queries.iter().position(|it| it.is_reinterpreted(&tenants.revisions.at(from).network))
+        {
+            match last {
+                Cut(u64::MAX) => return Ok(Admission::Defer),
+                _ if is_cursor => return Ok(Admission::Reject(EndReason::Reinterpreted(query))),
+                _ => first = last.next(),
+            }
+        }
         let ids = watch.queries.clone();
         let cursor = match subscription.start {
             Start::After(cursor) => cursor,

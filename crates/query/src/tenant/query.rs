@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Weak};
 use cutwater_log_client::registry::QueryAttribute;
 use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, Sign};
+use cutwater_topology::Network;
 
 use super::compiled::QueryText;
 
@@ -56,6 +57,11 @@ impl Saved {
 }
 
 impl Query {
+    /// Whether an earlier release gave it other answers in a network.
+    pub(crate) fn is_reinterpreted(&self, network: &Network) -> bool {
+        self.text.as_ref().is_some_and(|text| network.depends_on_negated_range(&text.rules, text.is_operator))
+    }
+
     /// The acknowledged cut, unless the answer there has been saved.
     pub(crate) fn unsaved(&self) -> Option<Cut> {
         self.acked.filter(|_| self.saved.is_none() && self.failure.is_none())

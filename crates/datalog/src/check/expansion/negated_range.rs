@@ -9,11 +9,10 @@ use std::collections::BTreeSet;
 
 use super::{AGGREGATE_TERMS, Expander};
 use crate::{
-    check::{Aggregate, Expression, Form, Literal},
+    check::{Aggregate, Expression, Form, Literal, Ranges},
     plan::{Constant, Functor, Test},
     problem::{Problem, Span},
-    syntax,
-    syntax::{Condition, Summary},
+    syntax::{self, Condition, Summary},
 };
 
 impl<'t> Expander<'_, 't, '_> {
@@ -32,9 +31,10 @@ impl<'t> Expander<'_, 't, '_> {
             }
             Condition::Truth(..) => return Ok(None),
         };
-        if !is_negative || !operands.iter().any(has_range) {
+        if !is_negative || !operands.iter().any(has_range) || self.declarations.ranges == Ranges::Enumerated {
             return Ok(None);
         }
+        self.declarations.negates_range = true;
         if let Condition::Test(Test::Equal | Test::NotEqual, sides) = condition
             && let [syntax::Expression { form: syntax::Form::Range(bounds), .. }, number]
             | [number, syntax::Expression { form: syntax::Form::Range(bounds), .. }] = &**sides

@@ -28,7 +28,7 @@ pub fn rewrite_within(plan: &Plan, public: Option<BTreeSet<RelationId>>, meter: 
     let (relations, (strata, members, rules, projections)) = (plan.relations.clone(), Default::default());
     let mut rewriter = Rewriter { meter, public, relations, strata, members, rules, projections };
     plan.strata.iter().try_for_each(|stratum| rewriter.stratum(stratum))?;
-    Ok(Plan { relations: rewriter.relations, strata: rewriter.strata, errors: plan.errors })
+    Ok(Plan { relations: rewriter.relations, strata: rewriter.strata, ..*plan })
 }
 
 struct Rewriter<'a> {

@@ -21,7 +21,7 @@ use cutwater_api::{
 use cutwater_protocol::{
     Cut, Waiting, log,
     log::NodeStatus,
-    report::{Progress, SourceReport},
+    report::{Cause, Progress, SourceReport},
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
@@ -161,11 +161,8 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
             time: format_time(*since),
             relation: failure.relation.clone(),
             out_of_work: failure.is_of_work(),
-            relation_bytes: if let cutwater_protocol::report::Cause::Memory { bytes } = failure.cause {
-                bytes
-            } else {
-                0
-            },
+            error: if let Cause::Error { message } = &failure.cause { Some(message.clone()) } else { None },
+            relation_bytes: if let Cause::Memory { bytes } = failure.cause { bytes } else { 0 },
             memory: failure.memory,
         });
         programs.insert(id, describe_program(network, program, failure, &programs, &nodes, &copies));

@@ -1,0 +1,49 @@
+//! Stored rules that negate a `range`, which releases before 0.6.0 enumerated outside the negation.
+//!
+//! They now have the present meaning, and [`Plan::negates_range`] says whose subscribers hold rows of the other. A few are no longer
+//! accepted. A cluster that has such a program must open all the same, so the program compiles to one that fails, until a revision mends it.
+
+use crate::{
+    Diagnostics, File, Plan, RuleError,
+    check::{self, Ranges, Role},
+    lower,
+    plan::{Atom, RelationId, Rule, Stratum},
+    problem::Report,
+    syntax,
+};
+
+/// As [`compile`](crate::compile), for a program that a cluster may have already.
+pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
+    crate::compile(files).or_else(|errors| failing(files, &errors).ok_or(errors))
+}
+
+/// Refuses a program that would only compile to one that fails.
+pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
+    if !files.iter().any(|file| may_negate_range(&file.text)) {
+        return Ok(());
+    }
+    crate::compile(files).err().filter(|errors| failing(files, errors).is_some()).map_or(Ok(()), Err)
+}
+
+/// False of most texts that do not, and far cheaper than compiling.
+pub fn may_negate_range(text: &str) -> bool {
+    text.contains("range")
+}
+
+/// A plan with the relations that the program had, if it was accepted, and no rule but one that derives an error.
+fn failing(files: &[File], errors: &Diagnostics) -> Option<Plan> {
+    let mut report = Report::default();
+    let text = syntax::parse(files, Role::Program.limits(), &mut report);
+    let program = check::check(&text, Role::Program, Ranges::Enumerated, &mut report);
+    let mut plan = lower::lower(Some(program).filter(|_| report.is_empty())?, Role::Program, files).ok()?;
+    let (first, relation) = (errors.0.first()?, plan.outputs().next()?.1.name.clone());
+    let message =
+        format!("a rule with a negated `range` has to be changed: {}:{}: {}", first.file, first.line, first.message);
+    let id = RelationId(plan.relations.len());
+    plan.relations.push(RuleError::relation(&relation));
+    let head = Atom { relation: id, terms: RuleError { relation, message }.terms(0) };
+    let rules = vec![Rule { head, body: Vec::new(), variables: Vec::new(), origin: None }];
+    plan.relations.iter_mut().for_each(|relation| relation.pruning = None);
+    let strata = vec![Stratum { relations: vec![id], rules, recursive: false }];
+    Some(Plan { strata, errors: Some(id), negates_range: true, ..plan })
+}
