@@ -6,7 +6,7 @@
 
 use cutwater_rows::Type;
 use cutwater_store::{
-    symbols::Symbols,
+    symbols::{Symbols, temporaries::Temporaries},
     table::{IndexId, IntervalColumns, Table, hash::RowId},
 };
 use smallvec::SmallVec;
@@ -60,12 +60,11 @@ pub trait Reads: Sync {
 
 /// The same record, for the one query that runs.
 pub trait Recorder: Reads {
-    /// Records a search, and first fetches its rows into the store if it must. Sets `has_fetched` if there were any.
+    /// Records a search, and first fetches its rows into the store if it must. Those may hold any of the temporary symbols.
     fn record(
         &mut self,
         search: &KeySearch,
-        into: (&mut Store, &mut Symbols),
-        has_fetched: &mut bool,
+        into: (&mut Store, &mut Symbols, &mut Temporaries),
         meter: &mut Meter,
     ) -> Metered;
 

@@ -7,7 +7,7 @@ use cutwater_engine::{
 };
 use cutwater_store::{
     parallel::{Parallelism, parallel_map},
-    symbols::Symbols,
+    symbols::{Symbols, temporaries::Temporaries},
     table::{
         Table,
         hash::RowId,
@@ -157,15 +157,16 @@ impl Recorder for QueryRecorder<'_> {
     fn record(
         &mut self,
         search: &KeySearch,
-        (store, symbols): (&mut Store, &mut Symbols),
-        has_fetched: &mut bool,
+        (store, symbols, temporaries): (&mut Store, &mut Symbols, &mut Temporaries),
         meter: &mut Meter,
     ) -> Metered {
         let read = self.all().hash(search, symbols, meter)?;
         if self.all().needs_fetch(&read) {
             let before = self.views.fetched_rows;
             let fetched = self.views.fetch(store, (read.path, &[read.hash]), symbols, meter);
-            *has_fetched = self.views.fetched_rows > before;
+            if self.views.fetched_rows > before {
+                temporaries.keep_all();
+            }
             fetched?;
         }
         self.add([read], meter)

@@ -140,6 +140,7 @@ impl Partitions {
     }
 
     /// A list of rows. If they are many, it needs more than a morsel however little each takes.
+    #[inline]
     pub fn of_rows(length: usize, parallelism: Parallelism) -> Partitions {
         Partitions { is_large: length > 2 * parallelism.rows(), ..Partitions::new(length) }
     }

@@ -136,6 +136,7 @@ impl Table {
     }
 
     /// The memory in use.
+    #[inline]
     pub fn bytes(&self) -> usize {
         let slots = self.rows.bytes() + self.indexes.iter().map(Index::bytes).sum::<usize>();
         size_of::<Table>() + size_of::<u32>() * (self.records.len() + self.touched.len()) + slots

@@ -338,19 +338,22 @@ impl Join<'_, '_> {
     }
 
     /// Records a read, or leaves that to the caller. Returns false if the key needs a fetch that this join cannot make.
-    #[inline(never)]
+    #[inline(always)]
     fn read(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
-        let Scratch { registers, reads, is_dry_run, unfetched, temporaries, .. } = self.scratch;
+        let Some(Reader { store, recorder, .. }) = &mut self.reader else {
+            return self.read_shared(path, key, trigger);
+        };
+        let Scratch { registers, temporaries, .. } = self.scratch;
         let search =
             &KeySearch { path, key: self.code.numbers(key), registers, trigger, change: self.pass.change as i32 };
-        if let Some(Reader { store, recorder, .. }) = &mut self.reader {
-            let mut has_fetched = false;
-            let recorded = recorder.record(search, (store, &mut self.context.symbols), &mut has_fetched, self.meter);
-            if has_fetched {
-                temporaries.keep_all();
-            }
-            return recorded.map(|()| true);
-        }
+        recorder.record(search, (store, &mut self.context.symbols, temporaries), self.meter).map(|()| true)
+    }
+
+    #[inline(never)]
+    fn read_shared(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
+        let Scratch { registers, reads, is_dry_run, unfetched, .. } = self.scratch;
+        let search =
+            &KeySearch { path, key: self.code.numbers(key), registers, trigger, change: self.pass.change as i32 };
         let Some(Shared { symbols, reader: Some(reader) }) = self.shared else { unreachable!("a query reads views") };
         if *is_dry_run && !reader.reads.is_public(path) {
             return Ok(true);
