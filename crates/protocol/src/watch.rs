@@ -177,7 +177,7 @@ impl RowRun {
         let runs = Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.runs));
         let list = |runs: &[RowRun]| {
             let bytes = Vec::from_iter(runs.iter().map(|run| &run.bytes[..])).concat();
-            (runs[0].query, runs[0].sign, Changes::from_bytes(bytes.into()))
+            (runs[0].query, runs[0].sign, Changes::unpack(bytes.into()))
         };
         runs.chunk_by(|one, next| (one.query, one.sign) == (next.query, next.sign)).map(list).collect()
     }

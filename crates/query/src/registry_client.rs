@@ -23,7 +23,6 @@ use cutwater_protocol::{
     Cut, Epoch, QueryId,
     log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request},
 };
-use cutwater_rows::Changes;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_topology::Catalog;
 
@@ -176,7 +175,7 @@ impl RegistryClient {
         self.stalled.remove(&tenant);
         let answer = SavedAnswer { tenant, query, cut };
         let pending = if as_of == cut {
-            let bytes = parts.first().map(|part| Changes::clone(&part.rows).into_bytes()).unwrap_or_default();
+            let bytes = parts.first().map(|part| part.rows.pack()).unwrap_or_default();
             PendingRequest::Save(reason, answer, bytes, None)
         } else if reason == Reason::Acked {
             PendingRequest::Expire(answer)

@@ -1,14 +1,16 @@
-//! A list of rows of one relation, each inserted or deleted, packed in one buffer.
+//! A list of rows of one relation, each inserted or deleted.
 //!
-//! An entry is a header, which holds the row's length and its sign, and then the row. So two lists joined end to end
-//! are a list, and a list can be split between any two entries.
+//! Only this file knows how one is held in memory: at present, in its [packed] encoding. Whoever stores or sends a list asks for that.
 
 use std::{fmt, ops::Neg};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Row, Value, varint};
+use crate::{
+    Row, Value,
+    packed::{self, Packer, take_entry},
+};
 
 /// Whether a row comes or goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,27 +48,18 @@ impl Neg for Sign {
 pub struct Changes(Bytes);
 
 impl Changes {
-    /// The list whose [`Changes::as_bytes`] these are.
-    pub fn from_bytes(bytes: Bytes) -> Self {
+    /// The list that has this [packed] encoding.
+    pub fn unpack(bytes: Bytes) -> Self {
         Changes(bytes)
     }
 
-    /// The encoding.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+    /// Its [packed] encoding. Callers must not count on that costing nothing.
+    #[inline]
+    pub fn pack(&self) -> Bytes {
+        self.0.clone()
     }
 
-    /// The encoding, without a copy.
-    pub fn into_bytes(self) -> Bytes {
-        self.0
-    }
-
-    /// The sign of the first entry, given no more of an encoding than its first byte.
-    pub fn first_sign(bytes: &[u8]) -> Sign {
-        if bytes[0] & 1 == 1 { Sign::Insert } else { Sign::Delete }
-    }
-
-    /// The size of the encoding, in bytes.
+    /// The size of that encoding, in bytes.
     pub fn size(&self) -> usize {
         self.0.len()
     }
@@ -79,13 +72,7 @@ impl Changes {
     /// The entries.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (Sign, Row<'_>)> + Clone {
-        Changes::iter_bytes(&self.0)
-    }
-
-    /// The entries of an encoding that lies within something else.
-    #[inline]
-    pub fn iter_bytes(mut rest: &[u8]) -> impl Iterator<Item = (Sign, Row<'_>)> + Clone {
-        std::iter::from_fn(move || (!rest.is_empty()).then(|| take_entry(&mut rest)))
+        packed::entries(&self.0)
     }
 
     /// The entries whose rows are wanted. If that is all of them, nothing is copied.
@@ -125,13 +112,6 @@ impl Changes {
     }
 }
 
-#[inline]
-fn take_entry<'a>(bytes: &mut &'a [u8]) -> (Sign, Row<'a>) {
-    let header = varint::take(bytes);
-    let sign = if header & 1 == 1 { Sign::Insert } else { Sign::Delete };
-    (sign, Row::from_bytes(bytes.split_off(..header as usize / 2).expect("a whole row")))
-}
-
 impl<'a> FromIterator<(Sign, Row<'a>)> for Changes {
     fn from_iter<I: IntoIterator<Item = (Sign, Row<'a>)>>(entries: I) -> Self {
         let mut changes = ChangesBuilder::default();
@@ -152,66 +132,39 @@ impl fmt::Debug for Changes {
 
 /// [`Changes`] under construction.
 #[derive(Clone, Debug, Default)]
-pub struct ChangesBuilder {
-    entries: Vec<u8>,
-    header: Vec<u8>,
-}
+pub struct ChangesBuilder(Packer);
 
 impl ChangesBuilder {
     /// Adds an encoded row.
     #[inline]
     pub fn push(&mut self, sign: Sign, row: Row<'_>) {
-        varint::put(&mut self.entries, 2 * row.as_bytes().len() as u64 + u64::from(sign == Sign::Insert));
-        self.entries.extend_from_slice(row.as_bytes());
+        self.0.push(sign, row);
     }
 
     /// Adds the row that has these values.
     #[inline]
     pub fn push_values<'a>(&mut self, sign: Sign, values: impl IntoIterator<Item = Value<'a>>) {
-        // The row is written in place, after room for the one byte of header that a short row has.
-        let start = self.entries.len();
-        self.entries.push(0);
-        for value in values {
-            value.encode(&mut self.entries);
-        }
-        let header = 2 * (self.entries.len() - start - 1) as u64 + u64::from(sign == Sign::Insert);
-        if header < 0x80 {
-            self.entries[start] = header as u8;
-        } else {
-            self.header.clear();
-            varint::put(&mut self.header, header);
-            self.entries.splice(start..=start, self.header.iter().copied());
-        }
+        self.0.push_values(sign, values);
     }
 
     /// Adds every entry of another list.
     pub fn append(&mut self, changes: &Changes) {
-        self.entries.extend_from_slice(changes.as_bytes());
+        self.0.append(changes);
     }
 
-    /// The size so far, in bytes.
+    /// The [size](Changes::size) so far.
     pub fn size(&self) -> usize {
-        self.entries.len()
+        self.0.size()
     }
 
     /// Whether there is no row yet.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    /// The encoding so far.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.entries
-    }
-
-    /// Starts again from nothing, in the same buffer.
-    pub fn clear(&mut self) {
-        self.entries.clear();
+        self.0.is_empty()
     }
 
     /// The list so far. The builder starts again from nothing.
     pub fn finish(&mut self) -> Changes {
-        Changes(std::mem::take(&mut self.entries).into())
+        Changes(self.0.finish())
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod changes;
 mod effects;
+pub mod packed;
 mod partition;
 mod row;
 mod tally;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
-use cutwater_rows::{Changes, ChangesBuilder, Partition, Sign, Value};
+use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
 use cutwater_topology::{Publisher, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -96,7 +96,10 @@ impl Chunk {
     /// If it is such a chunk, records what it says.
     pub(crate) fn note_mark(&self, gaps: &mut Gaps) {
         if self.relation == GAP {
-            gaps.set(self.cut, Changes::first_sign(self.changes.clone().into_changes().as_bytes()) == Sign::Insert);
+            gaps.set(
+                self.cut,
+                self.changes.clone().into_changes().iter().next().is_some_and(|(sign, _)| sign == Sign::Insert),
+            );
         }
     }
 

@@ -7,7 +7,7 @@
 //! Which form some rows have changes nothing that a reader is given, but for their order.
 
 use bytes::Bytes;
-use cutwater_rows::{Changes, ChangesBuilder, Row, Value};
+use cutwater_rows::{Changes, Row, Value, packed::Packer};
 use cutwater_topology::Shard;
 use serde::{Deserialize, Serialize};
 
@@ -55,9 +55,9 @@ impl Payload {
     pub fn compress(lists: &[Changes], sharding: Option<Sharding>) -> Vec<Payload> {
         let Some(Sharding { column, shards }) = sharding else {
             let lists = lists.iter().cloned().map(Payload::from).flat_map(Payload::split);
-            return lists.map(|list| compress(list.into_changes().as_bytes(), None)).collect();
+            return lists.map(|list| compress(&list.into_changes().pack(), None)).collect();
         };
-        let (mut chunks, mut unfinished) = (Vec::new(), Vec::<(Shard, ChangesBuilder)>::new());
+        let (mut chunks, mut unfinished) = (Vec::new(), Vec::<(Shard, Packer)>::new());
         // Neighbouring rows tend to be one tenant's.
         let (mut last_tenant, mut index) = (None, 0);
         for (sign, row) in lists.iter().flat_map(Changes::iter) {
@@ -65,7 +65,7 @@ impl Payload {
             if last_tenant.replace(tenant) != Some(tenant) {
                 let shard = Shard::of(tenant, shards);
                 index = unfinished.iter().position(|&(other, _)| other == shard).unwrap_or_else(|| {
-                    unfinished.push((shard, ChangesBuilder::default()));
+                    unfinished.push((shard, Packer::default()));
                     unfinished.len() - 1
                 });
             }
@@ -109,7 +109,7 @@ impl Payload {
             Form::Plain(changes) => changes,
             Form::Compressed(compressed) => {
                 let bytes = lz4_flex::block::decompress(&compressed.bytes, compressed.size);
-                Changes::from_bytes(bytes.expect("a chunk that has passed its checksum").into())
+                Changes::unpack(bytes.expect("a chunk that has passed its checksum").into())
             }
         }
     }
@@ -160,6 +160,8 @@ fn tenant(row: Row<'_>, column: usize) -> Option<&[u8]> {
 #[cfg(test)]
 mod tests {
     use cutwater_rows::Sign;
+
+    use cutwater_rows::ChangesBuilder;
 
     use super::*;
 

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::{
-    Position, log,
+    Position,
     log::{
-        PAGE_BYTES,
+        self, PAGE_BYTES,
         pages::{Item, PageToken, Parser},
     },
 };
-use cutwater_rows::{Changes, Sign};
+use cutwater_rows::{Sign, packed};
 use cutwater_topology::SourceId;
 
 use crate::task::Cluster;
@@ -130,7 +130,7 @@ impl Scan {
         }
         if let Some((relation, rows)) = inserting.take() {
             let wanted = self.wanted.get_mut(&relation).expect("a relation that is wanted");
-            for (_, row) in Changes::iter_bytes(&rows) {
+            for (_, row) in packed::entries(&rows) {
                 wanted.get_mut(row.as_bytes()).into_iter().for_each(|found| *found = Some(*position));
             }
         }

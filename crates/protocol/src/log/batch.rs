@@ -18,7 +18,10 @@
 use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
+use cutwater_rows::{
+    Changes, Row, Sign,
+    packed::{self, Packer},
+};
 use cutwater_topology::{SourceId, TableDigest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
@@ -184,7 +187,7 @@ impl Preamble {
             for sign in [Sign::Delete, Sign::Insert] {
                 for _ in 0..take::<usize>(&mut rest) {
                     let (relation, rows) = take(&mut rest);
-                    Changes::iter_bytes(rows).for_each(|(_, row)| visit(number, Change { relation, sign, row }));
+                    packed::entries(rows).for_each(|(_, row)| visit(number, Change { relation, sign, row }));
                 }
             }
         }
@@ -320,7 +323,7 @@ pub struct BatchBuilder {
     instance: Option<NonZeroU64>,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
     lists: Vec<List>,
-    rows: ChangesBuilder,
+    rows: Packer,
 }
 
 /// The rows that a transaction deletes from one relation, or inserts into it.
@@ -363,7 +366,7 @@ impl BatchBuilder {
     }
 
     /// Adds a list to the open transaction, with the rows that `fill` pushes. Lists may come in any order.
-    pub fn push_list<T>(&mut self, sign: Sign, relation: usize, fill: impl FnOnce(&mut ChangesBuilder) -> T) -> T {
+    pub fn push_list<T>(&mut self, sign: Sign, relation: usize, fill: impl FnOnce(&mut Packer) -> T) -> T {
         let start = self.rows.size();
         let result = fill(&mut self.rows);
         self.lists.push(List { sign, relation, rows: start..self.rows.size() });

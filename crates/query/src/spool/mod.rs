@@ -190,7 +190,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// Adds an entry, of the queue's last cut or a later one.
     pub(crate) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
-        self.push_bytes(key, cut, rows.into_bytes(), false);
+        self.push_bytes(key, cut, rows.pack(), false);
     }
 
     /// The same, but split into several entries if it has a long row, so that a reader can hold a part of that row.
@@ -199,7 +199,8 @@ impl<K: Copy + Hash + Eq> Spool<K> {
             return self.push(key, cut, rows);
         }
         // The parts are copied, or the last one in memory would keep the whole buffer alive.
-        let mut parts = rows.as_bytes().chunks(UNSPLIT_BYTES / 2).peekable();
+        let packed = rows.pack();
+        let mut parts = packed.chunks(UNSPLIT_BYTES / 2).peekable();
         while let Some(part) = parts.next() {
             self.push_bytes(key, cut, Bytes::copy_from_slice(part), parts.peek().is_some());
         }

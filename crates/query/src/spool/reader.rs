@@ -49,7 +49,7 @@ impl SpoolReader {
                 }
                 bytes = std::mem::take(&mut joined).into();
             }
-            take(&Changes::from_bytes(bytes));
+            take(&Changes::unpack(bytes));
         }
         Ok(())
     }

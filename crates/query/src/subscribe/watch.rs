@@ -16,7 +16,7 @@ use cutwater_protocol::{
     Cut, Gaps, QueryId,
     watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Start, Subscription},
 };
-use cutwater_rows::{Changes, Sign};
+use cutwater_rows::{Changes, Sign, packed};
 use cutwater_runtime::Instant;
 
 use crate::{
@@ -217,11 +217,8 @@ impl Watch {
     /// changed.
     pub(crate) fn receive(&mut self, ReadResult { cut, parts, .. }: ReadResult) {
         let State::Reading(kind) = self.state else { panic!("rows for a watch that requested none") };
-        let run = |SignedRows { query, sign, rows }: &SignedRows| RowRun {
-            query: *query,
-            sign: *sign,
-            bytes: Changes::clone(rows).into_bytes(),
-        };
+        let run =
+            |SignedRows { query, sign, rows }: &SignedRows| RowRun { query: *query, sign: *sign, bytes: rows.pack() };
         let runs = parts.iter().map(run).collect();
         let held = parts.into_iter().map(|part| part.rows).collect();
         self.state = State::Sending { kind, cut, runs, held };
@@ -358,7 +355,7 @@ impl Watch {
             if room == 0 {
                 break;
             }
-            let sign = at.sign.unwrap_or_else(|| Changes::first_sign(&entry.bytes));
+            let sign = at.sign.unwrap_or_else(|| packed::first_sign(&entry.bytes));
             let (length, end) = (entry.bytes.len(), entry.bytes.len().min(at.offset + room));
             let bytes = if end - at.offset == length { entry.bytes } else { entry.bytes.slice(at.offset..end) };
             room = room.saturating_sub(runs.push_mut(RowRun { query: at.query, sign, bytes }).weight());

@@ -14,7 +14,7 @@ use cutwater_protocol::{
         batch::{Batch, BatchBuilder, Change, Header},
     },
 };
-use cutwater_rows::{ChangesBuilder, Row, Sign, Type, Value};
+use cutwater_rows::{Row, Sign, Type, Value, packed::Packer};
 use cutwater_topology::{ByteSize, Network, Source, SourceId};
 use serde::{
     Deserialize, Deserializer,
@@ -384,7 +384,7 @@ struct Rows<'a> {
     relation: &'a Relation,
     key: Option<&'a [usize]>,
     sign: Sign,
-    list: &'a mut ChangesBuilder,
+    list: &'a mut Packer,
     row: &'a mut Vec<u8>,
 }
 

@@ -180,7 +180,7 @@ pub(crate) mod tests {
         for mut rng in (0..1000).map(Rng::with_seed) {
             let (changes, expected) = any_rows(&mut rng, Sign::Insert);
             let (mut rows, mut out) = (RowEncoder::default(), b"[".to_vec());
-            for part in any_split(&mut rng, changes.into_bytes()) {
+            for part in any_split(&mut rng, changes.pack()) {
                 rows.feed(part);
                 let mut fragment = Vec::new();
                 while rows.render(&mut fragment, 0) {
