@@ -215,3 +215,21 @@ fn looking_for_errors_derives_no_row_again_and_reads_no_more_of_a_view() {
         assert!(tenant.usage().rows < 110 && tenant.usage().view_rows < 110, "{rule}: {:?}", tenant.usage());
     }
 }
+
+#[test]
+fn no_order_of_a_recursive_rules_literals_is_refused_if_another_is_taken() {
+    let literals = ["answer(n)", "hop(n, _)", "hop(x, n)", "before = count : { r(y, _), y < n }", "before < 3"];
+    let stops = [[1, 0], [2, 0], [3, 0], [4, 0]];
+    let mut orders = vec![vec![]];
+    for literal in literals {
+        let insert = |order: &Vec<_>, at| [&order[..at], &[literal], &order[at..]].concat();
+        orders = orders.iter().flat_map(|order| (0..=order.len()).map(|at| insert(order, at))).collect();
+    }
+    assert_eq!(orders.len(), 120);
+    for order in orders {
+        // Only the first column of `hop` has values that are known beforehand.
+        let start = ".decl hop(at: number, hops: number) hop(x, 1) :- r(x, _). answer(n) :- hop(_, n).";
+        let rules = format!("{start} hop(x, n + 1) :- {}.", order.join(", "));
+        assert_eq!(evaluate(&rules, &stops, &[]), Ok(BTreeSet::from([1, 2, 3, 4])), "{rules}");
+    }
+}

@@ -6,7 +6,8 @@
 //! loosened: a `min` or `max` may be any of its targets, a recursive atom is a domain for each column that is needed,
 //! and whatever can then not be run is left out.
 //!
-//! A loosened rule might run for ever where the rule itself stops. Unless it plainly does stop, the text is refused.
+//! A loosened rule might run for ever where the rule itself stops. Unless it plainly does stop, the text is lowered
+//! again with the domains of other columns, and is refused if there are none.
 
 use super::{Lowering, expression, variables, variables::Part};
 use crate::{
@@ -16,9 +17,12 @@ use crate::{
     problem::{Problem, Span},
 };
 
+/// A column of a recursive relation.
+pub(super) type RecursiveColumn = (RelationId, usize);
+
 #[derive(Clone, Copy)]
 pub(super) struct Domain {
-    of: (RelationId, usize),
+    of: RecursiveColumn,
     pub relation: RelationId,
     /// The aggregate that first needed it.
     needed_by: Span,
@@ -41,7 +45,8 @@ impl Lowering<'_> {
                 }
             }
         }
-        // Each column needs a domain, which may be refused, so as few are kept as will do.
+        // Each column needs a domain, which may be refused, so as few are kept as will do. The last go first.
+        columns.sort_by_key(|(of, _)| self.avoided.contains(of));
         for index in (0..columns.len()).rev() {
             let spare = columns.remove(index);
             let terms = columns.iter().map(|&(_, variable)| Term::Variable(variable)).collect();
@@ -64,7 +69,7 @@ impl Lowering<'_> {
         Ok(ordered.body.into_iter().zip(parts).filter(|(_, part)| *part == Some(Part::Wanted)).map(|it| it.0).collect())
     }
 
-    fn domain(&mut self, of: (RelationId, usize), like: Variable, needed_by: Span) -> Result<RelationId, Problem> {
+    fn domain(&mut self, of: RecursiveColumn, like: Variable, needed_by: Span) -> Result<RelationId, Problem> {
         self.budget.spend(0, self.domains.len() / 8, self.span)?;
         if let Some(domain) = self.domains.iter().find(|domain| domain.of == of) {
             return Ok(domain.relation);
@@ -75,19 +80,27 @@ impl Lowering<'_> {
     }
 
     /// Adds the rules of every domain that has been asked for, and of those that they ask for.
-    pub(super) fn derive_domains(&mut self, clauses: &[Clause]) -> Result<(), Problem> {
+    ///
+    /// With a problem comes the column to avoid next, if any is left: that of the domain at fault, or of one before it.
+    pub(super) fn derive_domains(&mut self, clauses: &[Clause]) -> Result<(), (Problem, Option<RecursiveColumn>)> {
         let mut derived = 0;
         while let Some(&domain) = self.domains.get(derived) {
-            if self.relations[domain.of.0.0].input {
-                return Err(unbounded(domain.needed_by));
-            }
-            self.budget.spend(0, clauses.len() / 8, domain.needed_by)?;
-            for clause in clauses.iter().filter(|clause| clause.head.relation == domain.of.0) {
-                self.derive_domain(domain, clause)?;
-            }
             derived += 1;
+            self.derive_all_rules(domain, clauses).map_err(|problem| {
+                let mut columns = self.domains[..derived].iter().map(|domain| domain.of);
+                (problem, columns.rfind(|column| !self.avoided.contains(column)))
+            })?;
         }
         Ok(())
+    }
+
+    fn derive_all_rules(&mut self, domain: Domain, clauses: &[Clause]) -> Result<(), Problem> {
+        if self.relations[domain.of.0.0].input {
+            return Err(unbounded(domain.needed_by));
+        }
+        self.budget.spend(0, clauses.len() / 8, domain.needed_by)?;
+        let mut rules = clauses.iter().filter(|clause| clause.head.relation == domain.of.0);
+        rules.try_for_each(|clause| self.derive_domain(domain, clause))
     }
 
     fn derive_domain(&mut self, domain: Domain, clause: &Clause) -> Result<(), Problem> {

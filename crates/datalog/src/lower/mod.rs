@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_rows::{Type, Value};
 
+use self::domains::RecursiveColumn;
 pub(crate) use self::subsumption::candidates_of;
 use crate::{
     File, check,
@@ -34,12 +35,39 @@ use crate::{
 };
 
 pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<Plan, Report> {
-    let origins = if role.is_query() { BTreeMap::new() } else { origins(&program) };
-    let Program { relations, clauses, subsumptions, strata, .. } = &program;
+    let (mut budget, mut avoided, mut first_refusal) = (Budget::new(role.limits()), BTreeSet::new(), None);
+    loop {
+        let Refusal { report, retry } = match attempt(&program, role, files, budget, &avoided) {
+            Ok(plan) => return Ok(plan),
+            Err(refusal) => *refusal,
+        };
+        let report = first_refusal.take().unwrap_or(report);
+        let Some((column, left)) = retry else { return Err(report) };
+        avoided.insert(column);
+        (budget, first_refusal) = (left, Some(report));
+    }
+}
+
+/// Why an attempt has failed.
+struct Refusal {
+    report: Report,
+    /// A column whose domain may be the cause, and what is left of the budget to try without it.
+    retry: Option<(RecursiveColumn, Budget)>,
+}
+
+fn attempt(
+    program: &Program,
+    role: Role<'_>,
+    files: &[File],
+    budget: Budget,
+    avoided: &BTreeSet<RecursiveColumn>,
+) -> Result<Plan, Box<Refusal>> {
+    let origins = if role.is_query() { BTreeMap::new() } else { origins(program) };
+    let Program { relations, clauses, subsumptions, strata, .. } = program;
     let mut lowering = Lowering {
         is_query: role.is_query(),
         limits: role.limits(),
-        budget: Budget::new(role.limits()),
+        budget,
         most_rules: role.limits().rules,
         strata,
         origins,
@@ -47,6 +75,7 @@ pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<
         relations: relations.clone(),
         rules: Vec::with_capacity(clauses.len()),
         domains: Vec::new(),
+        avoided,
         prefixed: BTreeSet::new(),
         head: RelationId(0),
         recursion: None,
@@ -58,12 +87,13 @@ pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<
         if let Err(problem) = lowering.clause(clause) {
             report.add(problem);
             if lowering.budget.is_spent() || lowering.rules.len() >= lowering.limits.rules {
-                return Err(report);
+                return Err(Box::new(Refusal { report, retry: None }));
             }
         }
     }
-    let mut errors = None;
-    if let Err(problem) = lowering.derive_domains(clauses) {
+    let (mut errors, mut suspect) = (None, None);
+    if let Err((problem, column)) = lowering.derive_domains(clauses) {
+        suspect = column.filter(|_| report.is_empty() && !lowering.budget.is_spent());
         report.add(problem);
     } else if report.is_empty() {
         errors = lowering.derive_errors(&program.needed_clauses(), files).map_err(|it| report.add(it)).ok().flatten();
@@ -72,7 +102,7 @@ pub(crate) fn lower(program: Program, role: Role<'_>, files: &[File]) -> Result<
         let plan = assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role);
         Ok(Plan { negates_range: program.negates_range, ..plan })
     } else {
-        Err(report)
+        Err(Box::new(Refusal { report, retry: suspect.map(|column| (column, lowering.budget)) }))
     }
 }
 
@@ -88,6 +118,8 @@ struct Lowering<'p> {
     relations: Vec<Relation>,
     rules: Vec<Rule>,
     domains: Vec<domains::Domain>,
+    /// The columns that get a domain only if no other will do.
+    avoided: &'p BTreeSet<RecursiveColumn>,
     /// The relations that have the keys of a join on `cidr_contains`.
     prefixed: BTreeSet<RelationId>,
     /// The head of the clause at hand.
