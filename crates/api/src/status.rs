@@ -154,7 +154,7 @@ pub enum Version {
 pub enum Health {
     /// It keeps up.
     Healthy,
-    /// It is loading its snapshots.
+    /// It is loading its snapshots, or rebuilding its tenants from them.
     Loading,
     /// It is late, and the lag is its own.
     Lagging,

@@ -41,6 +41,8 @@ pub struct Report {
     pub prepared: Option<RevisionId>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
+    /// Whether a query evaluator has yet to bring some tenant to where it would have been, but for its start.
+    pub is_rebuilding: bool,
     /// The earliest cut at which a gateway, or a replica of the cut log, has the floor held.
     pub floor_hold: Option<FloorHold>,
     /// What only a log server has.

@@ -74,8 +74,34 @@ pub struct QueryEvaluator {
     lag: LagLimit,
     /// Whether it has said that it is ready while a tenant was loading. It does not take that back at the load's next task.
     has_long_load: bool,
+    startup: Startup,
     next_heartbeat: Instant,
     next_report: Instant,
+}
+
+/// How far the tenants have come since the evaluator started. It only moves on: a tenant that is slow later is no fault
+/// of this copy, and is as slow at the other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Startup {
+    /// They are on their way to the cut at which it started.
+    Rebuilding,
+    /// They are on their way to this cut, which was the latest when they reached that one.
+    CatchingUp(Cut),
+    /// This copy can stand in for the other.
+    Done,
+}
+
+impl Startup {
+    fn next(self, tenants: &Tenants, ingested: Option<Cut>) -> Self {
+        let is_reached = |cut| ingested >= Some(cut) && !tenants.has_work_before(cut);
+        match (self, ingested) {
+            (Startup::Rebuilding, Some(latest)) if is_reached(tenants.backlog.replayed) => {
+                Startup::CatchingUp(latest).next(tenants, ingested)
+            }
+            (Startup::CatchingUp(cut), _) if is_reached(cut) => Startup::Done,
+            _ => self,
+        }
+    }
 }
 
 impl QueryEvaluator {
@@ -95,6 +121,7 @@ impl QueryEvaluator {
             deferral: Deferral::default(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
             has_long_load: false,
+            startup: Startup::Rebuilding,
             tenants,
             watches: Watches::default(),
             registry_client: RegistryClient::new(io, &catalog),
@@ -195,7 +222,17 @@ impl QueryEvaluator {
         let waiting_for = self.inputs.waiting_for(stream, self.tenants.applied());
         let (in_force, prepared) =
             (self.inputs.origin().map(|_| self.tenants.revisions.latest()), self.inputs.prepared());
-        Ok(Report { progress, waiting_for, in_force, prepared, slowest_tenant, counters, ..Report::default() })
+        let is_rebuilding = self.startup != Startup::Done;
+        Ok(Report {
+            progress,
+            waiting_for,
+            in_force,
+            prepared,
+            slowest_tenant,
+            is_rebuilding,
+            counters,
+            ..Report::default()
+        })
     }
 }
 
@@ -247,7 +284,12 @@ impl Role for QueryEvaluator {
             self.tenants.maintain()?;
         }
         let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
-        if std::mem::replace(&mut self.reported, revisions) != revisions || is_due {
+        let startup = self.startup;
+        // That may look at every tenant, so it is not done at each poll while some are at work.
+        if startup != Startup::Done && (is_due || !self.tenants.has_more() && self.tenants.slowest_busy().is_none()) {
+            self.startup = startup.next(&self.tenants, self.tenants.backlog.slowest().0);
+        }
+        if std::mem::replace(&mut self.reported, revisions) != revisions || self.startup != startup || is_due {
             self.reporter.expedite();
             let report = self.report(io)?;
             self.next_report = self.reporter.poll(io, || report);

@@ -231,6 +231,11 @@ impl Tenants {
         busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)
     }
 
+    /// Whether any tenant has work to do before it reaches a cut, however long that takes.
+    pub(crate) fn has_work_before(&self, cut: Cut) -> bool {
+        self.tenants.values().any(|tenant| tenant.cut < cut && (tenant.is_scheduled || tenant.is_in_task()))
+    }
+
     /// Whether a tenant has yet to reach a cut and waits for no thread, or else is in a long rebuild.
     pub(crate) fn is_working_towards(&self, id: TenantId, cut: Cut) -> bool {
         self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id) || self.pool.is_rebuilding(id)

@@ -409,6 +409,33 @@ fn restart_at_floor(harness: &mut Harness, latencies: Latencies) {
 }
 
 #[test]
+fn a_copy_reports_that_it_rebuilds_until_its_last_tenant_has_caught_up() {
+    let mut harness = Harness::with_quotas(11, Quotas { work: 1_000_000, ..Quotas::default() });
+    let query = harness.register("ann", "links(_, x), i = range(strlen(x), 200000), i * i = 4");
+    restart_at_floor(harness.write(LINKS, "+ann:x"), SLOW_JOBS);
+    harness.settle().world.run_for(SLOW_JOBS.job.start / 2);
+    harness.write(LINKS, "+ann:y").cut().settle();
+    let report = harness.report(COPIES[0]);
+    assert_eq!(report.progress.unwrap().cut, harness.cut, "nothing else tells it from a copy that keeps up");
+    assert!(report.is_rebuilding && !harness.report(COPIES[1]).is_rebuilding);
+
+    let watch = harness.subscribe(COPIES[0], harness.subscription("ann", &[query], Start::Answer));
+    for _ in 0..300 {
+        if harness.report(COPIES[0]).is_rebuilding {
+            harness.world.run_for(Duration::from_secs(1));
+        }
+    }
+    let report = harness.report(COPIES[0]);
+    assert_eq!((report.is_rebuilding, report.slowest_tenant.as_deref()), (false, None));
+    assert!(harness.lines(watch).iter().any(|line| line.contains("+0:y")));
+
+    // A tenant that is slow from then on is as slow at the other copy.
+    harness.write(LINKS, "+ann:z").cut().settle();
+    let report = harness.report(COPIES[0]);
+    assert_eq!((report.is_rebuilding, report.slowest_tenant.as_deref()), (false, Some("ann")));
+}
+
+#[test]
 fn a_rebuild_does_not_wait_for_the_longer_attempts_of_runaways() {
     let mut harness = Harness::with_quotas(11, Quotas { work: 500, ..Quotas::default() });
     let names = Vec::from_iter((0..16).map(|n| format!("t{n}")));

@@ -233,6 +233,7 @@ fn describe_node(
         Some(reported) if reported.report.failure.is_some() => Health::Failed,
         Some(reported) if reported.report.progress.is_none() => Health::Loading,
         Some(reported) if disk_wait(reported) > MAX_LAG => Health::Lagging,
+        Some(reported) if reported.lag <= MAX_LAG && reported.report.is_rebuilding => Health::Loading,
         Some(reported) if reported.lag <= MAX_LAG => Health::Healthy,
         Some(reported) if reported.report.waiting_for.is_some() => Health::Waiting,
         Some(_) => Health::Lagging,
@@ -308,10 +309,10 @@ fn floor_holders(nodes: &Nodes, status: &log::Status) -> Vec<FloorHolder> {
         let tenant = status.of(*node).and_then(|reported| reported.report.slowest_tenant.clone());
         let reason = match nodes[node].health {
             Health::Silent => Hold::Silent,
+            Health::Healthy | Health::Loading if tenant.is_some() => Hold::Tenant,
             Health::Loading => Hold::Loading,
             Health::Waiting => Hold::Waiting,
             Health::Failed => Hold::Failed,
-            Health::Healthy if tenant.is_some() => Hold::Tenant,
             Health::Healthy | Health::Lagging => Hold::Lagging,
         };
         let tenant = tenant.filter(|tenant| reason == Hold::Tenant && tenant != Shard::OPERATOR);
