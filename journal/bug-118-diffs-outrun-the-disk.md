@@ -12,4 +12,4 @@
 
 **The cost.** Such a tenant advances no faster than the disk takes its diffs. It is not held back while the disk is full.
 
-**The test.** `a_tenant_makes_diffs_no_faster_than_they_go_to_the_disk` in `crates/compute/tests/query/disk.rs`.
+**The test.** `a_tenant_makes_diffs_no_faster_than_they_go_to_the_disk` in `crates/query/tests/query/disk.rs`.

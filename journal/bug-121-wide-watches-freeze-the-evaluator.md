@@ -12,4 +12,4 @@ everything else, and subscriptions are validated in the same portions.
 
 **The cost.** Eight bytes for each watched query.
 
-**The test.** `a_watch_of_very_many_queries_has_one_event_at_a_time_between_those_of_other_tenants` in `crates/compute/tests/query/isolation.rs`.
+**The test.** `a_watch_of_very_many_queries_has_one_event_at_a_time_between_those_of_other_tenants` in `crates/query/tests/query/isolation.rs`.

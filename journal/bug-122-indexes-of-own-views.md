@@ -14,4 +14,4 @@
 
 **A later attack on the fix** made 30 indexes on an empty view and kept only the last. The links of the others stayed in each row, uncharged, and a million rows took the evaluator to
 660 MiB in place of 218. An index's links no longer have to be at the place of its number, so those of any dropped index are shed, at the latest with the next change once there are more than four.
-That costs a copy of the table. Its test is `a_dropped_index_leaves_nothing_in_the_records_though_a_later_one_stays` in `crates/engine/src/table/index.rs`.
+That costs a copy of the table. Its test is `a_dropped_index_leaves_nothing_in_the_records_though_a_later_one_stays` in `crates/store/src/table/index.rs`.

@@ -11,6 +11,6 @@ If a gap begins at the next, they enter it without taking another step, and so n
 
 **The cost.** That copy loads again.
 
-**The test.** `a_worker_that_has_halted_does_not_wait_for_one_that_has_entered_a_gap` in `compute/src/program/group.rs`. The seed passed with the fix, at the commit at which it had failed.
+**The test.** `a_worker_that_has_halted_does_not_wait_for_one_that_has_entered_a_gap` in `program/src/group.rs`. The seed passed with the fix, at the commit at which it had failed.
 
 **A sibling, from reading.** A peer that entered the program's own gap said so only by its first trial, which waits while an input is in a gap too. It now says so at once. No test shows that case.

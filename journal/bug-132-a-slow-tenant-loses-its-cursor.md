@@ -12,7 +12,7 @@ the acknowledged cut, and saves the answer there. Answers that wait for their te
 **The cost.** Format 8. Until it is saved, a postponed answer can be worked out only by a copy that started below its cut. If both restart in that time, the cursor answers `410`.
 That cannot be helped while the floor is to pass: the rows of that cut are then gone from every log.
 
-**The test.** `an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it` in `crates/compute/tests/query/registry.rs`.
+**The test.** `an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_it` in `crates/query/tests/query/registry.rs`.
 
 **A second fix, which was undone.** 2893613 had the floor wait for such an answer for as long as the logs had room, so that no restart lost the cursor. That worked. But one tenant with thousands of heavy
 queries could then hold the whole cluster's floor for hours, and fill the disks of programs and evaluators, which stops every tenant. Two fault tests had to be weakened for it. That is worse than one slow tenant's

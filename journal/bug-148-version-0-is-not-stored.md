@@ -23,7 +23,7 @@ is put back from a copy of version 0 when no first host is left, as that is no n
 
 **A later attack.** A tester of the fixes of the logs found that after `ResumeCatalog` no query was answered again, for good. The new epoch may begin before that entry, and its first cuts
 then name no revision. An evaluator took that for the first revision, which the catalog had collected, and exited at every start, while it held the floor. Now, if the catalog has a revision that came
-into force in another epoch, an evaluator starts at the first cut that names a revision (`compute/src/query/ingest/mod.rs`). To have the epoch wait instead could stop the cluster: a registry that lacks what
+into force in another epoch, an evaluator starts at the first cut that names a revision (`query/src/ingest/mod.rs`). To have the epoch wait instead could stop the cluster: a registry that lacks what
 a cut names takes no entry until the epoch has begun. Queries wait for up to the 10 s. The test is `evaluators_start_where_a_registry_that_was_lost_…`, in `sim/src/moves.rs`.
 
 **Still open.** The two cases under the cost that need a backup. Their tests are expected to fail: `known_issue_a_registry_that_is_put_back_…` in `sim/src/moves.rs`, and

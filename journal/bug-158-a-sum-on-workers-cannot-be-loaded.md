@@ -11,7 +11,7 @@ The tester's variant without a fault still fails, rightly: from its 110th write 
 
 **The cost.** None was measured.
 
-**The test.** `a_load_needs_no_room_for_all_the_pairs_…` in `engine/src/dataflow/tests.rs`.
+**The test.** `a_load_needs_no_room_for_all_the_pairs_…` in `dataflow/src/tests.rs`.
 
 **A later attack**, by a tester of the fixes of queries and programs, found that only the pairs of a loop's round 0 were enumerated as they came. Those of later rounds took 140 MB for a state of 1.8 MB.
 A sibling: so did the pairs of a join that another rule enumerates. Now the circuit knows whose rows are *final* in a load, and those never wait (`dataflow/rule.rs`). An operator that is behind with them pauses the joins and ranges

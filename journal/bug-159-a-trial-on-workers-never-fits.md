@@ -13,7 +13,7 @@
 **The test.** `tests/bugs/159_trial_on_workers_never_fits.py`.
 
 **A later attack**, by the same kind of tester: 16 rules with a `range` over one input each held all of it until the load's end, so a program at 38% of its `memory` never recovered.
-Such rows no longer wait: see the later attack on bug 158. The test is `a_load_needs_no_room_for_its_input_in_each_rule_with_a_range` in `engine/src/dataflow/tests.rs`.
+Such rows no longer wait: see the later attack on bug 158. The test is `a_load_needs_no_room_for_its_input_in_each_rule_with_a_range` in `dataflow/src/tests.rs`.
 
 **A third attack**, by a tester of the fixes of queries and programs, found a regression. The `Consolidate` of that fix came before a rule's filters, so all updates of a relation with a count or a negation waited there,
 in every transaction, where only those that passed had waited before. A program at 57% of its `memory` failed at each write of one row, and one with three such relations never recovered from a bad row.

@@ -16,4 +16,4 @@ It would have been simpler to let every view go on up to the furthest. But in a 
 **The cost.** Up to a quarter more than `unspilled_bytes` in memory, and the diffs of one round. On a disk without room, a watch of both a waiting query and another has to resume from its gap answers.
 If those were refused, or before format 8, its cursor expires once it is older than the retention.
 
-**The test.** The last three of `crates/compute/tests/query/disk.rs`. The middle one passed before too: it holds the reserve to its bound.
+**The test.** The last three of `crates/query/tests/query/disk.rs`. The middle one passed before too: it holds the reserve to its bound.

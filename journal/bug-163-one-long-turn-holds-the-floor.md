@@ -13,4 +13,4 @@ as in bug 132, and its gap answers are given up.
 **The cost.** The floor may wait twice `tenant_lag`, as for a slow tenant: once for the tenant, and then for its answer. A tenant whose gap answers were
 given up has waiting cursors that last only while one copy of its evaluator does. Before format 8, a stalled tenant's acknowledged cursors expire after `tenant_lag`, as those of a slow one do.
 
-**The test.** `a_tenant_that_is_stuck_after_its_cursor…`, twice, in `crates/compute/tests/query/registry.rs`, and `a_tenant_that_is_stuck_with_its_gap_answers_unread…` in `isolation.rs`.
+**The test.** `a_tenant_that_is_stuck_after_its_cursor…`, twice, in `crates/query/tests/query/registry.rs`, and `a_tenant_that_is_stuck_with_its_gap_answers_unread…` in `isolation.rs`.

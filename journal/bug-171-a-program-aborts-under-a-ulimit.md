@@ -28,7 +28,7 @@ A worker that had been held up then still aborted now and then, as it unpacked a
 **The cost.** A large load or step takes more turns. What is yet to be sent is not counted, and is there once.
 
 **The test.** `tests/bugs/171_many_readers_abort_a_worker_under_a_ulimit.py`.
-For the exchange, `a_worker_that_was_held_up_unpacks_its_backlog_a_part_at_a_time` in `engine/src/dataflow/tests.rs`.
+For the exchange, `a_worker_that_was_held_up_unpacks_its_backlog_a_part_at_a_time` in `dataflow/src/tests.rs`.
 
 ## Many readers of an input, a join or a negation
 
@@ -43,4 +43,4 @@ An exchange cannot have it, as it must keep up with all who send to it. It divid
 
 **The cost.** A program with many operators and little `memory` takes more steps for a large cut. That has not been measured. In a deep loop each further turn also counts as work. The graph is unchanged.
 
-**The test.** `many_readers_get_their_copies_of_a_load_a_part_at_a_time` in `engine/src/dataflow/tests.rs`, and `tests/bugs/171_many_readers_of_an_input_abort_a_worker.py`, which also takes `join` or `negation`.
+**The test.** `many_readers_get_their_copies_of_a_load_a_part_at_a_time` in `dataflow/src/tests.rs`, and `tests/bugs/171_many_readers_of_an_input_abort_a_worker.py`, which also takes `join` or `negation`.

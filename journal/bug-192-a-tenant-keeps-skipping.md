@@ -10,7 +10,7 @@
 
 **The cost.** A tenant that cannot keep up is behind by up to two more of its rebuilds, and its backlog is kept for as long.
 
-**The test.** `a_tenant_that_has_skipped_catches_up_though_the_floor_rises_during_each_task` in `compute/tests/query/isolation.rs`.
+**The test.** `a_tenant_that_has_skipped_catches_up_though_the_floor_rises_during_each_task` in `query/tests/query/isolation.rs`.
 
 **A later attack.** A tester of the fix found that a tenant with a costly query and then a cheap one took its whole backlog in one task, and so had no diff for minutes, and never came to skip.
 A task ends once it has done some work, but counted that anew in each turn, and the turn that finished a cut had only the cheap query. One that has paused now ends with that cut.

@@ -10,7 +10,7 @@
 
 **The cost.** A gateway may be ready while that tenant's requests still wait. Gateways prefer the copy whose tenants are further, as before.
 
-**The test.** `an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebuilt` in `compute/tests/query/isolation.rs`.
+**The test.** `an_evaluator_is_ready_before_a_tenant_with_many_costly_queries_has_been_rebuilt` in `query/tests/query/isolation.rs`.
 
 **A later attack.** A tester of the fix found that a gateway which had just started stayed with the copy that was still loading such a tenant, though the other had it. That copy now names no streams until it is done, and so trails the other, as it did before.
 

@@ -10,7 +10,7 @@
 
 **The cost.** None was measured. A backlog of cheap cuts is taken in one step as before.
 
-**The test.** `a_backlog_of_costly_cuts_takes_several_steps` in `compute/src/program/runner.rs`.
+**The test.** `a_backlog_of_costly_cuts_takes_several_steps` in `program/src/runner.rs`.
 
 ## With workers and a deep recursion
 
@@ -20,7 +20,7 @@
 
 **The cause.** Workers had up to 64 cuts in flight. In a loop those advance together, so the first was complete only when nearly all were.
 
-**The fix.** The window of cuts in flight is 32,768 divided by the steps that a cut has lately taken, from 2 to 64 (`compute/src/program/window.rs`). It doubles again with each quick cut. The first `503` now comes after 5 or 6 s.
+**The fix.** The window of cuts in flight is 32,768 divided by the steps that a cut has lately taken, from 2 to 64 (`program/src/window.rs`). It doubles again with each quick cut. The first `503` now comes after 5 or 6 s.
 Only to start the cuts of a window together, so that they share their rounds, was tried first, and did not help.
 
 **The cost.** Cuts of over 512 steps overlap less. Where the workers are far apart and every cut is that deep, a program may keep up with fewer of them. That has not been measured.

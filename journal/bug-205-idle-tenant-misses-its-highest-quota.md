@@ -7,7 +7,7 @@ the preview had foretold its diff, and a copy of the evaluator that had restarte
 
 **The cause.** A tenant's engine remembers the highest budget that it has been given, and is given one only when the tenant has something to do. So it missed a revision that came and went in between.
 
-**The fix.** Whenever a tenant takes the quotas of a later revision, it also takes the highest of all earlier ones, as a new tenant does (`compute/src/query/revisions.rs`).
+**The fix.** Whenever a tenant takes the quotas of a later revision, it also takes the highest of all earlier ones, as a new tenant does (`query/src/revisions.rs`).
 
 **The cost.** None.
 

@@ -6,7 +6,7 @@
 
 **The cause.** Caches and indexes grow before any query runs, and the verdict knew only what runs and summaries had added.
 
-**The fix.** What they have gained is the growth of the queries that need it at the verdict (`engine/src/tenant/blame.rs`). That is every reader of a row that a cache has gained, whoever fetched it,
+**The fix.** What they have gained is the growth of the queries that need it at the verdict (`tenant/src/blame.rs`). That is every reader of a row that a cache has gained, whoever fetched it,
 and the users of a view's last charged index. Rows that a reader's keys have lost are set against that, but only to rank it: a query that has gained anything can be ended, once those that have grown are gone.
 
 **The cost.** One more entry in a hash table for each row that a cache gains or loses, until the verdict. During an upgrade, a copy of an earlier version can still end the bystander, and the tenant then loses both.

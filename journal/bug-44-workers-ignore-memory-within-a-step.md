@@ -6,13 +6,13 @@
 
 **Cause.** Memory is checked between steps of the dataflow. Differential dataflow's join makes all pairs of a key in one step, and a `range` made all its numbers.
 
-**Fix.** No step is large now. The join is our own (`engine/src/dataflow/join.rs`), and can yield between any two pairs. Ranges can yield between any two numbers, and a map
+**Fix.** No step is large now. The join is our own (`dataflow/src/join.rs`), and can yield between any two pairs. Ranges can yield between any two numbers, and a map
 once it has made enough symbols (`rule.rs`). To stop emitting in the middle of a step was the other way. It would have left a dataflow with half a result, and
 could not have ended the pairs of a key that derive nothing.
 
 **Cost.** A large cut takes more steps, each of about 50,000 rows for an operator. The graph of operators and its messages are the same, so workers of both builds can be in one copy.
 
-**Test.** `no_step_goes_far_beyond_the_memory_for_one_key_or_one_range`, in `engine/src/dataflow/tests.rs`. The cross-check now has operators yield after a few rows.
+**Test.** `no_step_goes_far_beyond_the_memory_for_one_key_or_one_range`, in `dataflow/src/tests.rs`. The cross-check now has operators yield after a few rows.
 
 **A later attack on the fix** found two more ways for one `range` to take any amount of memory, both by a long symbol, which is one word in the dataflow.
 An output encoded its text for each row, and a `min` or `max` copied it for each group: 400 rows took 400 MiB of a worker with 16. An output is now charged

@@ -11,4 +11,4 @@ have changed the workers' messages, and made every update larger.
 
 **Cost.** One load in 2^32 cuts.
 
-**Test.** `a_worker_outlives_four_billion_cuts`, in `compute/src/program/worker.rs`.
+**Test.** `a_worker_outlives_four_billion_cuts`, in `program/src/worker.rs`.

@@ -11,4 +11,4 @@ little memory, its new plans are small, and it builds no large index. A fetch is
 
 **The cost.** Rewriting has the quota `work` to itself, and a query that needs more is ended. A tenant that has read over 50,000 keys has its small changes applied in the pool.
 
-**The test.** `rewriting_is_metered` in `crates/engine/tests/delta/sharing.rs`; `a_query_that_has_read_many_keys_is_not_deleted_on_the_shared_thread` in `crates/compute/tests/query/isolation.rs`.
+**The test.** `rewriting_is_metered` in `crates/engine/tests/delta/sharing.rs`; `a_query_that_has_read_many_keys_is_not_deleted_on_the_shared_thread` in `crates/query/tests/query/isolation.rs`.

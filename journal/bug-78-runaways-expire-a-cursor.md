@@ -11,4 +11,4 @@ query, and the answer is worked out by undoing what it has done so far. `tenant_
 
 **The cost.** The floor may wait for one run of one query, which its quota `work` bounds, even beyond `tenant_lag`.
 
-**The test.** The last two of `crates/compute/tests/query/registry.rs`. The one before them had a tenant stuck after the acknowledged cut lose its cursor, which is this bug. That tenant is now stuck before the cut.
+**The test.** The last two of `crates/query/tests/query/registry.rs`. The one before them had a tenant stuck after the acknowledged cut lose its cursor, which is this bug. That tenant is now stuck before the cut.

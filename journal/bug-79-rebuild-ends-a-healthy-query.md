@@ -9,7 +9,7 @@ Siblings: a run that was short of fuel, or of its share of memory, started from 
 
 **Fix.**
 - The floor waits for every verdict, so a query has passed the cut at which an evaluator starts, unless an epoch begins there. That holds when both copies restart, and needs no record.
-  Its rebuild makes attempts with 8 times more work each (`engine/src/tenant/rebuild.rs`). Those after the first run on four threads of their own.
+  Its rebuild makes attempts with 8 times more work each (`tenant/src/rebuild.rs`). Those after the first run on four threads of their own.
 - An abandoned run is *rewound*: the query is rebuilt at the cut before, and then makes its step, which is judged like any other.
 - The cuts that were taken before the evaluator started have 12 quotas of work.
 - A symbol that no row takes is freed as soon as its register gets the next (`symbols/temporaries.rs`).
@@ -24,7 +24,7 @@ A runaway that comes while both copies are down gets 12 quotas. A rewind adds a 
 - After a tenant's long rebuild, its next query made the evaluator tell the gateways again that it had not loaded.
 - The plans of restored queries had no limit at all, though a tenant that has let the floor pass has them unjudged. They have that of a rebuild's memory. No test comes near those 2 GiB.
 
-Each mechanism was then disabled in turn. No test needed the work of a replay, or that a deletion reaches the run. Both now have one, in `compute/tests/query`.
+Each mechanism was then disabled in turn. No test needed the work of a replay, or that a deletion reaches the run. Both now have one, in `query/tests/query`.
 
 **Two more ways in** were mended later.
 - An evaluator that started while the logs were down found no replica to survey, and so replayed with no margin of work. To repeat the survey would not do, as a replica that has just started may offer less than was served.
@@ -40,7 +40,7 @@ The allowance for pairs of rows now follows the query's rules: the rows of the l
 The cost is that a runaway with many atoms reaches that end with fewer rows, and its own tenant waits for that. The test is `a_rebuild_may_take_a_higher_power_of_the_work_of_growing_where_nobody_has_judged`.
 A join that takes more than 1,036 quotas from scratch is still ended at such a cut, unless it has been rebuilt before.
 
-**Tests.** `engine/tests/delta/rebuilds.rs`, whose last test grows random queries to their very limits, and `a_long_rebuild_at_both_copies_ends_no_query` in `compute/tests/query/isolation.rs`.
+**Tests.** `engine/tests/delta/rebuilds.rs`, whose last test grows random queries to their very limits, and `a_long_rebuild_at_both_copies_ends_no_query` in `query/tests/query/isolation.rs`.
 Two tests of `budgets.rs` expected trials, and now expect none. The runaway of `the_symbols_of_a_runaway_are_freed_however_full_its_tenant_is` now stores its symbols.
 
 ## Costly filters, and thousands of quotas

@@ -20,7 +20,7 @@ The profile and `cutwater_program_memory_bytes` include it.
 **Cause.** No two evaluations count quite alike, and a copy that starts did not know which cuts had been served. Nobody does: a copy may finish a cut and die before its next report.
 Workers also counted an output's rows only while they waited, which is all of them in a load, and blamed the first incomplete cut for the rows of later ones.
 
-**Fix.** Only a cut that is later than a process's first notice is held to the limits (`compute/src/program/limits.rs`). Earlier ones are replayed with a margin, and a load at a cut that is known
+**Fix.** Only a cut that is later than a process's first notice is held to the limits (`program/src/limits.rs`). Earlier ones are replayed with a margin, and a load at a cut that is known
 to have been finished has a wide one. The floor is such a cut unless it is the first of its epoch. To tell that, an epoch's second cut now begins a branch.
 
 A gap needs either a failure of every copy, or one beyond the margin. So while a copy is silent, the leader has the other replay the cut at which it failed. That part needs format 8 in force.

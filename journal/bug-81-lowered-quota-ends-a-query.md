@@ -12,4 +12,4 @@ At a cut that the query has passed it has twice those, or twice the defaults, wh
 **Cost.** The catalog has a new field, which an earlier build drops. A tenant that is beyond its `memory` has its symbols swept at each cut that adds any.
 
 **Test.** `a_lowered_budget_ends_only_a_query_that_grows_however_it_is_rebuilt` in `engine/tests/delta/rebuilds.rs`.
-A later attack on the fix added tests of the plan (`compute/tests/query/isolation.rs`) and of what the catalog remembers (`topology/tests/checking.rs`).
+A later attack on the fix added tests of the plan (`query/tests/query/isolation.rs`) and of what the catalog remembers (`topology/tests/checking.rs`).

@@ -8,7 +8,7 @@
 
 **Cause.** The verdict counted the memory that was taken at any moment: the tombstones of heaps, vacant records, symbols that waited for a sweep, and the rows that a later query was about to give up.
 
-**Fix.** The verdict comes once all queries have run, and counts what their present rows need (`engine/src/tenant/verdict.rs`). Symbols are swept before any query is ended.
+**Fix.** The verdict comes once all queries have run, and counts what their present rows need (`tenant/src/verdict.rs`). Symbols are swept before any query is ended.
 Those that have grown most end first. Until then the meter only stops a runaway.
 
 **Cost.** Within a cut a full tenant can take 2¼ times its quota, and between cuts its garbage counts against nothing: at most as much again for tables, and twice as much for heaps.

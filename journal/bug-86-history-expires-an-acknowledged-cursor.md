@@ -11,4 +11,4 @@ answers that are acknowledged below the seal, and only then drops the diffs. If 
 
 **The cost.** Format 8; until that is in force, trimming is as it was. A history stays beyond its quota for as long as the saving takes, or the registry does not answer.
 
-**The test.** `the_quota_of_history_spares_an_acknowledged_cursor` and the next, in `crates/gateway/tests/gateway/cursors.rs`. A test in `crates/compute/tests/query/registry.rs` had asserted this bug; its answer is now beyond `saved_answers` too.
+**The test.** `the_quota_of_history_spares_an_acknowledged_cursor` and the next, in `crates/gateway/tests/gateway/cursors.rs`. A test in `crates/query/tests/query/registry.rs` had asserted this bug; its answer is now beyond `saved_answers` too.

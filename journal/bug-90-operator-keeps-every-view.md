@@ -10,4 +10,4 @@
 
 **The cost.** That query waits for a snapshot of the view.
 
-**The test.** `the_operator_lets_go_of_a_view_with_its_last_reader_and_can_read_it_again` in `crates/compute/tests/query/cuts.rs`.
+**The test.** `the_operator_lets_go_of_a_view_with_its_last_reader_and_can_read_it_again` in `crates/query/tests/query/cuts.rs`.

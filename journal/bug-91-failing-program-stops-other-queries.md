@@ -17,7 +17,7 @@ So the fork is simply dropped when the tenant has caught up, or made anew when o
 **Cost.** The other queries wait for about a second, and for their evaluation from scratch. While it lasts, a tenant takes up to twice its memory and history, and those queries
 are evaluated twice. That also happens in a storm in which a program takes more than a second. No format changes.
 
-**Tests.** `crates/compute/tests/query/forks.rs`, and `the_same_holds_while_views_lag_for_long_enough_that_tenants_are_forked`, which checks every event of random runs against a model.
+**Tests.** `crates/query/tests/query/forks.rs`, and `the_same_holds_while_views_lag_for_long_enough_that_tenants_are_forked`, which checks every event of random runs against a model.
 
 **A later attack on the fix** found no wrong event, and these faults. Each but the last has a test.
 

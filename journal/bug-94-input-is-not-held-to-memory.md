@@ -9,7 +9,7 @@
 **Fix, of the second half.** The evaluator counts its input in pieces, and takes in no more once its memory is full.
 
 **Fix, of the first.** The multiplexer releases a program's snapshot early, as it does a large cut, and asks for no more of either while the reader has not taken it. Only the net effect of a
-snapshot and the deltas after it may count, and a worker cannot take rows back. So such rows wait in `compute/src/program/staging.rs`, and beyond an eighth of `memory` on disk, in buckets that are added up one at a time.
+snapshot and the deltas after it may count, and a worker cannot take rows back. So such rows wait in `program/src/staging.rs`, and beyond an eighth of `memory` on disk, in buckets that are added up one at a time.
 
 **Cost.** A load of more than that is written and read once more, and needs the room on the program's disk. If an input changes copy within its snapshot, the others send theirs again too.
 

@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**The test.** `a_quota_of_memory_may_be_the_greatest_number` in `crates/compute/tests/query/isolation.rs`.
+**The test.** `a_quota_of_memory_may_be_the_greatest_number` in `crates/query/tests/query/isolation.rs`.

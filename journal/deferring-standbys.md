@@ -19,7 +19,7 @@ Each row is one run of `ledger.py --storm` at scale 1 with `--batch 1000`: 16 s 
 | 1, 2 and 3 below | 2.40 / 1.80 | 82 / 370 | 170 | 1,440 |
 | **1 to 4** | 2.20 / 1.57 | 90 / 351 | 162 | 1,210 |
 
-1. **A standby that nobody reads does large work only after a window in which a third of its host's cores was idle** (`compute/src/deferral.rs`).
+1. **A standby that nobody reads does large work only after a window in which a third of its host's cores was idle** (`runtime/src/deferral.rs`).
    With one length of window and one limit, hundreds of standbys began in the same instant and filled the machine again. So both are random: 0.1 to 0.4 s, and 2 to 4 s.
 2. **A bulk count runs from inside the engine's pool.** Tenants do use the parallel phases, but the largest spent 0.65 s in them on the full machine, against 0.17 s
    when its rows were replayed alone. Each of its hundreds of phases had to wake a thread, and then its caller. It is now about 0.4 s, by the samples of two runs.

@@ -10,7 +10,7 @@ Options 1 and 2 were weighed on paper.
    come, and panics when one goes. A peer proves nothing and nothing is encrypted, while every other link between hosts is. Its queues have no
    limit. And the simulation, which runs a whole cluster in one thread from a seed, could not run it.
 2. **The same, through a proxy that has the secret.** That mends the security, at two more copies of every byte, and nothing else.
-3. **Taken: timely's workers, scheduling and progress tracking, over our links** (`engine/src/dataflow/transport.rs`). A worker is stepped by its
+3. **Taken: timely's workers, scheduling and progress tracking, over our links** (`dataflow/src/transport.rs`). A worker is stepped by its
    node's event loop, and its messages go out on links of `Service::Group`. So it proves the secret as any node does, is held back by a full link,
    and runs unchanged under `cutwater-sim --workers`.
 
