@@ -32,6 +32,10 @@ latest catalog in any folder, staged revisions included. There is no flag agains
 Comparing committed entries finds too few. A follower learns what is committed from the cuts and records it only at a checkpoint, so a short undone history looked like an uncommitted end:
 the test of two forks printed "nothing is known to be lost". The branches in each folder decide it. The comparison stays for folders from before format 10.
 
+## What is lost
+The first version compared the logs only with the last cut that was left. Where the cut log had gone back with the registry, or all three folders were old copies, nothing differed, and it printed
+"nothing is known to be lost" beside servers that knew better. It now repeats each server's own reason for waiting, and compares the registry with the cuts and catalogs that other servers have heard of.
+
 ## Figures
 A million rows of about 55 bytes, in 1,000 writes, on three hosts of one machine. Development build, four cores shared with the cluster, at a load of 80. `recover` and `backup` were run in turn.
 

@@ -6,7 +6,7 @@
 
 mod clients;
 mod peers;
-mod waiting;
+pub(crate) mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

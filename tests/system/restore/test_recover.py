@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, Cluster, eventually
+from harness.folders import copy_aside, swap, why_it_waits
 from harness.recovery import Snapshot, findings, is_healthy, launch, log_folders, recover, restore
 from harness.stored import Stored
 
@@ -72,7 +73,7 @@ def test_one_disk_of_three_gives_back_rows_producers_and_queries_and_no_cursor(r
         assert {finding["log"] for finding in findings(recovered, "few_replicas")} == {"registry", "source-s"}
         assert replaced or len(findings(recovered, "server_unheard")) == 2
 
-        restore(cluster, hosts=3)
+        restore(cluster, "--retention", "2s", hosts=3)
         assert answer(cluster, "s:2") == [2, 3]
         producer = cluster.ok("source:s", "GET", "/v1/sources/s/producers/p")
         assert (producer["seq"], producer["checkpoint"]) == (7, "lsn 9")
@@ -81,6 +82,37 @@ def test_one_disk_of_three_gives_back_rows_producers_and_queries_and_no_cursor(r
         assert cluster.call("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": cursor})[0] == 410
         assert cluster.write("s", producer="p", seq=8, insert=items(4)) == 3
         assert answer(cluster, "s:3") == [2, 3, 4]
+        cut = cluster.ok("operator", "GET", "/v1/status")["cut"]
+        eventually(lambda: cluster.ok("operator", "GET", "/v1/status")["floor"] > cut)
+        assert cluster.call("tenant:t", "GET", "/v1/watch?queries=q&after=acked", timeout=5)[0] == 410
+
+
+def test_old_copies_and_a_file_that_cannot_be_read_are_told_though_no_log_shows_a_loss():
+    with Cluster(FILES) as cluster:
+        cluster.write("s", insert=items(1))
+        folders = [*map(Path, log_folders(cluster, "s"))]
+        cluster.stop()
+        swap(copy_aside(folders, cluster.folder / "copies"))
+        launch(cluster)
+        why_it_waits(cluster)
+        (loop := folders[0] / "source-s.00000000000000000009.entries").symlink_to(loop)
+        recovered = recover(cluster)
+        assert any("is a copy" in finding["reason"] for finding in findings(recovered, "server_waits"))
+        assert findings(recovered, "file_unreadable") == [{"folder": "log-0@127.0.0.1", "file": loop.name}]
+        assert positions(recovered) == {"s": 1}
+
+
+def test_a_query_that_grew_slowly_outlives_a_recovery():
+    files = FILES | {"network.toml": NETWORK + "[quotas.default]\nwork = 100000\n"}
+    with Cluster(files) as cluster:
+        cluster.register("t", "q", QUERY.replace("item(n).", "item(n), x = range(0, 4000), x * (x + n) = 0."))
+        for number in range(1, 401):
+            answer(cluster, f"s:{cluster.write('s', insert=items(number))}")
+        cut = cluster.ok("operator", "GET", "/v1/status")["cut"]
+        eventually(lambda: cluster.ok("operator", "GET", "/v1/status")["cut"] > cut + 2)
+        recover(cluster)
+        restore(cluster)
+        assert answer(cluster, "s:400") == [*range(1, 401)]
 
 
 def test_the_furthest_replica_is_taken_whichever_server_has_it():

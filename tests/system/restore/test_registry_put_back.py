@@ -77,7 +77,9 @@ def test_rows_keep_their_relations_whatever_the_order_and_those_without_a_place_
     cluster.write("s", insert={name: [["acme", name]] for name in ("vm", "zone", "port", "denied")})
     put_back(cluster, older)
     cluster.define(files("allowed", "port", "zone"))
-    assert findings(recover(cluster), "rows_without_place") == [{"source": "s", "relation": "denied", "rows": 1}]
+    recovered = recover(cluster)
+    assert findings(recovered, "rows_without_place") == [{"source": "s", "relation": "denied", "rows": 1}]
+    assert findings(recovered, "queries_lost") == [{"all": False}]
     restore(cluster)
     assert rows(cluster, "allowed") == []
     apply(cluster, files("later", "allowed", "denied", "port", "zone"))

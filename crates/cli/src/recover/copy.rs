@@ -9,7 +9,10 @@ use std::{
 };
 
 use anyhow::Result;
-use cutwater_protocol::files::{FileReply, FileRequest};
+use cutwater_protocol::{
+    Waiting,
+    files::{FileReply, FileRequest},
+};
 use cutwater_runtime::{
     Address, AddressBook, Clock, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Role, Secrets, Service,
     decode,
@@ -32,11 +35,13 @@ pub struct Copy {
     offset: u64,
     /// The files of which only the start could be read.
     pub unreadable: Vec<String>,
+    /// Why its server waits for the operator. That shows losses which the files do not, as of a folder that is a copy.
+    pub reason: Option<String>,
 }
 
 impl Copy {
     fn new(folder: &Path) -> Copy {
-        Copy { folder: folder.to_owned(), left: Vec::new(), offset: 0, unreadable: Vec::new() }
+        Copy { folder: folder.to_owned(), left: Vec::new(), offset: 0, unreadable: Vec::new(), reason: None }
     }
 
     pub fn of_folder(from: &Path, to: &Path) -> Result<Copy> {
@@ -62,9 +67,10 @@ impl Copy {
             sockets: to.to_owned(),
         })?;
         let link = ReconnectingLink::new(server, Service::Files);
-        let mut download = Download { copy: Copy::new(to), link, heard: process.now(), outcome: None };
+        let mut download =
+            Download { copy: Copy::new(to), link, heard: process.now(), is_whole: false, has_ended: false };
         let stop = process.run(&mut download);
-        Ok(download.outcome.ok_or(stop)?.then_some(download.copy))
+        if download.has_ended { Ok(download.is_whole.then_some(download.copy)) } else { Err(stop.into()) }
     }
 
     /// Takes a reply, and gives the next request unless the copy is whole. A listing begins it anew.
@@ -96,28 +102,42 @@ struct Download {
     copy: Copy,
     link: ReconnectingLink,
     heard: Instant,
-    /// Whether the copy is whole, once it has ended.
-    outcome: Option<bool>,
+    is_whole: bool,
+    has_ended: bool,
 }
 
 impl Role for Download {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        let Event::Received(message) = event else {
-            self.link.on_closed();
-            self.outcome = self.outcome.or((io.now() - self.heard >= REFUSED_FOR).then_some(false));
-            return Ok(());
-        };
-        self.heard = io.now();
-        match self.copy.take(decode(&message)?)? {
-            Some(request) => io.send(link, &request),
-            None => self.outcome = Some(true),
+        match (link.service, event) {
+            (Service::Files, Event::Received(message)) => {
+                self.heard = io.now();
+                if let Some(request) = self.copy.take(decode(&message)?)? {
+                    io.send(link, &request);
+                } else {
+                    self.is_whole = true;
+                    let link = io.connect(link.peer, Service::Waiting);
+                    io.send(link, &());
+                }
+            }
+            (Service::Files, Event::Closed) => {
+                self.link.on_closed();
+                self.has_ended |= self.is_whole || io.now() - self.heard >= REFUSED_FOR;
+            }
+            (_, event) => {
+                if let Event::Received(message) = event
+                    && let Some(Waiting::ForOperator(reason)) = decode(&message)?
+                {
+                    self.copy.reason = Some(reason);
+                }
+                self.has_ended = true;
+            }
         }
         Ok(())
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        self.outcome = self.outcome.or((io.now() - self.heard >= SILENT_FOR).then_some(false));
-        if self.outcome.is_some() {
+        self.has_ended |= io.now() - self.heard >= SILENT_FOR;
+        if self.has_ended {
             return Err(Fatal::config("the copy has ended"));
         }
         if let Some(link) = self.link.dial(io) {

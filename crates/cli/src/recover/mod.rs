@@ -137,6 +137,8 @@ impl Copies {
     fn add(&mut self, name: String, place: &str, copy: Copy) -> Result<()> {
         self.findings
             .extend(copy.unreadable.into_iter().map(|file| Finding::FileUnreadable { folder: name.clone(), file }));
+        let reason = copy.reason.map(|reason| Finding::ServerWaits { reason });
+        self.findings.extend(reason.filter(|reason| !self.findings.contains(reason)));
         let catalog = Label::read(&self.scratch, place).map(catalog_in).transpose();
         let catalog = catalog.with_context(|| format!("cannot read the catalog of {name}"))?;
         self.folders.push(Folder { name, disk: Arc::new(FileDisk::open(&self.scratch.node_dir(place))?), catalog });

@@ -9,6 +9,7 @@ use serde::Serialize;
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is explained by its text")]
 pub enum Finding {
+    ServerWaits { reason: String },
     ServerUnheard { server: String },
     FileUnreadable { folder: String, file: String },
     HistoryLeftOut { log: String, folder: String },
@@ -27,6 +28,7 @@ pub enum Finding {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Finding::ServerWaits { reason } => write!(f, "a log server says: {reason}"),
             Finding::ServerUnheard { server } => write!(f, "{server} did not answer, and may have later writes"),
             Finding::FileUnreadable { folder, file } => write!(f, "{folder} can read only the start of {file}"),
             Finding::HistoryLeftOut { log, folder } => {
@@ -47,7 +49,7 @@ impl fmt::Display for Finding {
             }
             Finding::QueriesLost { all: true } => f.write_str("no folder has the registry, so all queries are lost"),
             Finding::QueriesLost { all: false } => {
-                f.write_str("the registry has lost changes: queries may be missing, and deleted ones may be back")
+                f.write_str("the registry has gone back: queries may be missing, and deleted ones may be back")
             }
             Finding::QueryEnded { tenant, query } => {
                 write!(

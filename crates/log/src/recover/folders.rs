@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_protocol::{ClusterId, EntryId, History, LogEnd};
+use cutwater_protocol::{ClusterId, Cut, EntryId, History, LogEnd};
 use cutwater_runtime::Disk;
 use cutwater_topology::{Catalog, Publisher, RelationTable, SourceId};
 
@@ -16,6 +16,7 @@ use super::{Finding, RecoveryError};
 use crate::{
     consensus::{cluster_of, read_history},
     recorded_relations::RecordedRelations,
+    server::waiting::latest_cut,
     startup::{self, CUTS, REGISTRY, SOURCE},
     storage::{LogFiles, LogStore, SourceNames, Wal, read_source_names},
 };
@@ -88,6 +89,11 @@ impl Survivors {
 
     pub(super) fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
         self.0.iter().filter_map(|opened| opened.folder.catalog.as_ref())
+    }
+
+    /// Whether a server knows of a later cut or catalog than these.
+    pub(super) fn know_beyond(&self, cut: Cut, version: u64) -> bool {
+        self.0.iter().any(|it| latest_cut(&*it.folder.disk) > cut) || self.catalogs().any(|it| it.version > version)
     }
 
     /// By Raft's rule for elections (§5.4.1), it has every committed entry that any of them has.

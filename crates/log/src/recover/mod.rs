@@ -13,8 +13,7 @@ use std::{collections::BTreeSet, io, io::Write, time::SystemTime};
 
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
-    Position,
-    catalog::CatalogChange,
+    catalog::{CatalogChange, StoredCatalog},
     log::{Command, backup::Header},
 };
 use cutwater_topology::{Catalog, Network, Publisher, RelationTable, Shard, SourceId, StageError};
@@ -120,7 +119,7 @@ impl Recovery<'_> {
         };
         let names = self.source_names(latest.as_ref(), &survivors);
         let sources = names.into_iter().enumerate().map(recover).collect::<io::Result<Vec<_>>>()?;
-        report_losses(&survivors, (as_cuts(&cuts), registry.head.position), &sources, &mut findings);
+        report_losses(&survivors, (as_cuts(&cuts), &registry), &sources, &mut findings);
         sources.iter().for_each(|source| source.report(&sources, self.network, &mut findings));
 
         let time = self.now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
@@ -153,8 +152,7 @@ impl Recovery<'_> {
         registry: &State,
         findings: &mut Vec<Finding>,
     ) -> Result<Option<Catalog>, RecoveryError> {
-        let StateMachine::Registry(registry) = &registry.machine else { panic!("the registry's state") };
-        let stored = Catalog::decode(&registry.catalog.stored.bytes, None).ok();
+        let stored = Catalog::decode(&stored_catalog(registry).bytes, None).ok();
         let known = Vec::from_iter(survivors.catalogs().chain(&stored));
         let Some(&latest) = known.iter().max_by_key(|it| (it.present().number, it.version)) else { return Ok(None) };
         let revision = latest.present().number;
@@ -182,15 +180,22 @@ fn as_cuts(state: &State) -> &Cuts {
     cuts
 }
 
-/// Compares each log with the last cut that is left, which is all that shows what is lost.
+fn stored_catalog(state: &State) -> &StoredCatalog {
+    let StateMachine::Registry(registry) = &state.machine else { panic!("the registry's state") };
+    &registry.catalog.stored
+}
+
+/// Compares each log with the last cut that is left, and the registry with what other servers have heard of.
 fn report_losses(
     survivors: &Survivors,
-    (cuts, registry): (&Cuts, Position),
+    (cuts, registry): (&Cuts, &State),
     sources: &[RecoveredSource],
     findings: &mut Vec<Finding>,
 ) {
     let named = cuts.head(slot(Publisher::Registry)).position;
-    if survivors.furthest(REGISTRY).is_none() || named > registry {
+    let has_gone_back =
+        named > registry.head.position || survivors.know_beyond(cuts.cut, stored_catalog(registry).tag.version);
+    if survivors.furthest(REGISTRY).is_none() || has_gone_back {
         findings.push(Finding::QueriesLost { all: survivors.furthest(REGISTRY).is_none() });
     }
     for (id, source) in sources.iter().enumerate() {

@@ -28,9 +28,14 @@ pub(super) struct LatestCut {
     wanted: Cut,
 }
 
+/// That in a folder. A file that is damaged counts as missing.
+pub(crate) fn latest_cut(disk: &dyn Disk) -> Cut {
+    small_file::read(disk, LATEST_CUT_FILE).ok().flatten().unwrap_or_default()
+}
+
 impl LatestCut {
     pub(super) fn recover(disk: &dyn Disk) -> Self {
-        let wanted = small_file::read(disk, LATEST_CUT_FILE).ok().flatten().unwrap_or_default();
+        let wanted = latest_cut(disk);
         LatestCut { file: Writer::new(LATEST_CUT_FILE, wanted), wanted }
     }
 
