@@ -87,8 +87,14 @@ impl Settings {
     }
 
     /// What the host first says of itself.
-    pub fn host_report(&self) -> HostReport {
-        HostReport { build: self.build(), ends_holds: self.max_format >= Some(FORMAT), ..HostReport::default() }
+    pub fn host_report(&self, has_joined: bool) -> HostReport {
+        let retention = if has_joined { self.retention } else { Some(self.for_logs(false).retention) };
+        HostReport {
+            build: self.build(),
+            ends_holds: self.max_format >= Some(FORMAT),
+            retention,
+            ..HostReport::default()
+        }
     }
 
     fn for_logs(&self, may_found: bool) -> cutwater_log::Settings {
@@ -110,10 +116,6 @@ impl NodeConfig {
     /// The configuration for this process's children.
     pub fn new(secrets: Secrets, settings: Settings, catalog: &SharedCatalog) -> NodeConfig {
         NodeConfig { supervisor: std::process::id(), catalog: catalog.descriptor(), secrets, settings }
-    }
-
-    pub fn host_report(&self) -> HostReport {
-        self.settings.host_report()
     }
 
     /// Ties this process's life to its supervisor's, and waits to hear from it.

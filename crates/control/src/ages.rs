@@ -22,7 +22,7 @@ const MAX_SAMPLES: u32 = 2048;
 const SPARE_RECORDS: usize = 64;
 
 pub(super) struct Ages {
-    retention: Duration,
+    pub(super) retention: Duration,
     epoch: Epoch,
     /// An instant, and the time that had been lived by then.
     origin: (Instant, Duration),

@@ -53,6 +53,12 @@ pub(super) struct Floor {
 }
 
 impl Floor {
+    pub(super) fn set_retention(&mut self, retention: Duration) {
+        if std::mem::replace(&mut self.retention, retention) != retention {
+            (self.ages.retention, self.next_step) = (retention, Instant::START);
+        }
+    }
+
     pub(super) fn new(disk: &dyn Disk, now: Instant, retention: Duration, epoch: Epoch) -> Self {
         Floor {
             retention,

@@ -18,6 +18,7 @@ mod gaps;
 mod health;
 mod hosts;
 mod moves;
+mod retention;
 mod rollout;
 mod ulimits;
 mod upgrade;
@@ -80,6 +81,8 @@ impl Controller {
             |program| !catalog.network().programs.contains_key(&program) && catalog.program(program).is_some();
         self.health.reconfigure(&catalog.layout, is_of_another_revision);
         self.rollout.reconfigure(catalog.clone());
+        self.retention = catalog.retention.unwrap_or(self.retention);
+        self.floor.iter_mut().for_each(|floor| floor.set_retention(self.retention));
     }
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
@@ -131,6 +134,7 @@ impl Controller {
 
     /// A host's supervisor has said how many processes it has, and how it is.
     pub fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: HostReport) {
+        self.rollout.retentions.on_supervisor(now, host, report.retention);
         self.rollout.builds.on_supervisor(now, host, &report);
         self.mover.hosts.on_supervisor(now, host, processes, report);
     }

@@ -20,6 +20,7 @@ use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId
 use super::{
     declarations::{Declarations, Verdict},
     health::{FRESH, Health, LastReport},
+    retention::Retentions,
     upgrade::{self, Builds},
 };
 
@@ -35,6 +36,7 @@ pub(super) struct Rollout {
     declarations: Declarations,
     pub(super) catalog: Arc<Catalog>,
     pub(super) builds: Builds,
+    pub(super) retentions: Retentions,
     /// When this node first heard of the staged revision.
     staged_since: Option<(RevisionId, Instant)>,
     /// A staged revision whose commit the registry has refused, and why.
@@ -56,6 +58,7 @@ impl Rollout {
             registry_digest: None,
             catalog,
             builds: Builds::default(),
+            retentions: Retentions::default(),
             staged_since: None,
             refused: None,
             next_look: Instant::START,
@@ -142,7 +145,7 @@ impl Rollout {
         let next = reports.first_cut().map(|cut| catalog.record_cut((floor.0, cut))).or_else(|| catalog.collect(floor));
         let next =
             next.or_else(|| upgrade::next_step(now, catalog, &self.builds, |node| Some(&reports.of(node)?.report)));
-        next.as_ref().map(CatalogChange::to)
+        next.or_else(|| self.retentions.next_step(now, catalog)).as_ref().map(CatalogChange::to)
     }
 }
 

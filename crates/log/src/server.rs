@@ -49,7 +49,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// How a log server is to run. All servers of a cluster should agree.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// For how long history is kept.
+    /// For how long history is kept, unless [the catalog](Catalog::retention) says so.
     pub retention: Duration,
     /// The least time between two cuts. If not given, it follows the size of the network and the CPU that is to spare.
     pub pace: Option<Duration>,
@@ -114,6 +114,7 @@ pub struct LogServer {
 impl LogServer {
     /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
+        let settings = Settings { retention: catalog.retention.unwrap_or(settings.retention), ..settings };
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
         check_not_retired(io)?;
         let identity = Identity::recover(io)?;

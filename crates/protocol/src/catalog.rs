@@ -13,6 +13,8 @@
 //! No catalog goes from one cluster to another. A supervisor names the [`ClusterId`] of its catalog, and only one of the replica's own
 //! cluster is asked for it. A replica tells each supervisor its own id, ahead of any catalog.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cutwater_runtime::{Build, Incarnation, NodeId};
 use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
@@ -67,6 +69,8 @@ pub struct HostReport {
     pub taken_ports: Vec<TakenPort>,
     /// What is free on the disk of its data folder, if that is known.
     pub free_bytes: Option<u64>,
+    /// Its `--retention`, or the default; but none if it has joined without that flag.
+    pub retention: Option<Duration>,
 }
 
 /// A node cannot start, as something else has its port.

@@ -1,6 +1,7 @@
 """First hosts that come back, on empty or old folders, after the log servers have left them."""
 
 import signal
+import time
 
 import pytest
 from harness import eventually
@@ -101,3 +102,26 @@ def test_an_old_disk_catches_up_though_its_host_has_since_been_given_another_log
             cluster.launch(host)
         cluster.add()
         cluster.assert_serves_all(1)
+
+
+@pytest.mark.bug(245)
+def test_hosts_that_have_joined_follow_a_retention_that_is_raised_on_the_first():
+    with Hosts("--retention", "2s") as cluster:
+        for host in 2, 3:
+            cluster.settle()
+            cluster.empty(host)
+            cluster.launch(host, join=True)
+            cluster.add(host)
+        cluster.stop()
+        cluster.flags[-1] = "1h"
+        cluster.launch(2, join=True), cluster.launch(3, join=True)
+        eventually(lambda: all(cluster.log(host).count("started") == 2 for host in (2, 3)))
+        cluster.launch(1)
+        eventually(lambda: cluster.ok("operator", "GET", "/v1/hosts/127.0.0.2")["retention_ms"] == 3_600_000)
+        cursor = cluster.ok("tenant:t", "GET", "/v1/queries/q/answer")["cursor"]
+        cluster.stop(1)
+        outlasted = time.monotonic() + 5 * 2  # Five times the earlier retention.
+        while time.monotonic() < outlasted:
+            cluster.add(2)
+            time.sleep(0.5)
+        assert cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}", url=cluster.url(2)).status == 200

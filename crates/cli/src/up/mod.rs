@@ -26,6 +26,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cutwater_api::Subject;
 use cutwater_client::{Client, Credential};
 use cutwater_membership::{Known, Origin, State};
+use cutwater_protocol::catalog::HostReport;
 use cutwater_runtime::{AddressBook, Secrets};
 use cutwater_topology::{Catalog, Definition, Layout, Network, Node};
 use reqwest::Url;
@@ -193,6 +194,8 @@ impl Up {
         restoring.map_or(Ok(()), |restoring| restoring.finish(data, &host, origin))?;
         let _sockets = preflight::make_sockets(data, &here)?;
 
+        let report = HostReport { free_bytes: Some(0), ..self.settings.host_report(network.is_none()) };
+        *heartbeat.lock().expect("no thread panics") = Some((0, report));
         self.settings.retention = self.settings.retention.or(retention);
         let shared = SharedCatalog::new().context("cannot share the catalog")?;
         let node_config = NodeConfig::new(secrets, self.settings, &shared);

@@ -96,10 +96,8 @@ impl Supervisor {
         let (packed, files) = (PackedCatalog::new(&catalog), Files::new(&data)?);
         shared.write(&packed, &catalog, false).context("cannot share the catalog")?;
         files.packed.save(packed);
-        let report = node_config.host_report();
         let node_config = format!("{}\n", serde_json::to_string(node_config)?).into_bytes();
-        let build = report.build.clone();
-        *heartbeat.lock().expect("no thread panics") = Some((0, HostReport { free_bytes: Some(0), ..report }));
+        let build = update(&heartbeat, |_, report| report.build.clone());
         let mut supervisor = Supervisor {
             data,
             host,
@@ -303,7 +301,7 @@ impl Drop for Supervisor {
 
 fn update<T>(heartbeat: &Heartbeat, change: impl FnOnce(&mut usize, &mut HostReport) -> T) -> T {
     let mut heartbeat = heartbeat.lock().expect("no thread panics");
-    let (processes, report) = heartbeat.as_mut().expect("the supervisor has started");
+    let (processes, report) = heartbeat.as_mut().expect("`up` has made its first report");
     change(processes, report)
 }
 

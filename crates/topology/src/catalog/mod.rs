@@ -65,6 +65,9 @@ pub struct Catalog<N = Arc<Network>> {
     /// What each host ran when it was last heard, while hosts differ or one is held to an earlier format. Otherwise it is empty.
     #[serde(default)]
     pub builds: BTreeMap<String, Build>,
+    /// For how long history is kept, once a host has joined that was not told so by a flag.
+    #[serde(default)]
+    pub retention: Option<Duration>,
     /// Every node that is to run.
     pub layout: Arc<Layout>,
     /// The log servers that are about to move, from which the other replicas of their logs are to take over. At most one of a log.
@@ -220,6 +223,7 @@ impl Catalog {
             cluster,
             format: FORMAT,
             builds: BTreeMap::new(),
+            retention: None,
             layout,
             leaving,
             revisions,
@@ -523,6 +527,7 @@ impl<N> Catalog<N> {
             cluster,
             format,
             builds: self.builds.clone(),
+            retention: self.retention,
             layout,
             leaving: self.leaving.clone(),
             revisions,

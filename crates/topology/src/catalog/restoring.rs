@@ -32,6 +32,7 @@ impl Catalog {
         next.past.restaged.clear();
         next.leaving.clear();
         next.builds.clear();
+        next.retention = None;
         let digest =
             Sha256::new_with_prefix(packed::digest(&present.network, &layout)).chain_update(backup.to_le_bytes());
         Catalog { cluster: digest.finalize().into(), layout: Arc::new(layout), ..next }
