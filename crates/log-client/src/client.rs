@@ -138,7 +138,7 @@ impl<T> Client<T> {
                 self.reroute(io);
             }
             Notice::Reply { id, reply } => self.finish(id, reply),
-            Notice::Cluster(_) => return Err(Fatal::protocol("a notice that is for supervisors")),
+            Notice::Cluster(..) => return Err(Fatal::protocol("a notice that is for supervisors")),
             Notice::Deposed { id } => {
                 let Some(pending) = self.pending.get_mut(&id) else { return Ok(()) };
                 if let Some(deposed) = pending.sent_to.take_if(|leader| leader.link == link) {

@@ -489,13 +489,13 @@ impl Role for LogServer {
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
         if let Some(registry) = self.find(Publisher::Registry) {
-            self.supervisors.name_cluster(io, self.peers.cluster());
+            self.supervisors.name_cluster(io, self.peers.cluster(), self.peers.history());
             let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
             self.cutter.iter_mut().for_each(|cutter| cutter.controller.set_registry_digest(digest));
             // Only the founder's word makes a cluster of blank servers.
             let has_entries = self.replicas[registry].group.store().end().index > 0;
             if self.peers.cluster().is_some() || has_entries || self.settings.may_found {
-                self.supervisors.poll(io, &mut self.replicas[registry], &self.catalog, ticked);
+                self.supervisors.poll(io, &mut self.replicas[registry], (&self.catalog, self.peers.history()), ticked);
             }
         }
         self.compact(io, ticked && !is_halted)?;

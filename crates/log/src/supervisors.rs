@@ -7,7 +7,7 @@ use std::{
 
 use cutwater_control::Controller;
 use cutwater_protocol::{
-    ClusterId,
+    ClusterId, History,
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, Request, envelope::Notice},
 };
@@ -28,8 +28,8 @@ pub(crate) struct Supervisors {
     cluster: Option<ClusterId>,
     /// Those that have yet to get an answer.
     waiting: BTreeMap<Link, Follow>,
-    /// Those that have been told this server's cluster.
-    told: BTreeSet<Link>,
+    /// Those that have been told this server's cluster and history, and a count that changes with its branches.
+    told: (BTreeSet<Link>, usize),
     /// Those that have handed on the catalog of another network or history.
     foreign: BTreeSet<Link>,
     /// The catalog with which they were last compared, unless one has asked since.
@@ -56,7 +56,7 @@ impl Supervisors {
     ) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             self.waiting.remove(&link);
-            self.told.remove(&link);
+            self.told.0.remove(&link);
             self.foreign.remove(&link);
             return Ok(());
         };
@@ -82,13 +82,17 @@ impl Supervisors {
     }
 
     /// Tells the supervisors this server's cluster, once it has one. Call it before each [`Supervisors::poll`].
-    pub(crate) fn name_cluster(&mut self, io: &mut dyn Io, cluster: Option<ClusterId>) {
+    pub(crate) fn name_cluster(&mut self, io: &mut dyn Io, cluster: Option<ClusterId>, history: &History) {
+        let branches = history.branches.iter().flatten().map(|(_, branch)| 1 + usize::from(branch.is_taken)).sum();
+        if self.told.1 != branches {
+            (self.told, self.compared) = ((BTreeSet::new(), branches), None);
+        }
         let Some(cluster) = cluster.filter(|_| self.cluster.is_none() || self.compared.is_none()) else { return };
         if self.cluster.replace(cluster).is_none() {
             self.relayed = StoredCatalog::default();
         }
-        for &link in self.waiting.keys().filter(|&&link| self.told.insert(link)) {
-            io.send(link, &Notice::Cluster(cluster));
+        for &link in self.waiting.keys().filter(|&&link| self.told.0.insert(link)) {
+            io.send(link, &Notice::Cluster(cluster, history.clone()));
         }
     }
 
@@ -111,8 +115,14 @@ impl Supervisors {
     }
 
     /// Answers those whose catalog is not the one in this server's replica of the registry: at each tick, and when either changes.
-    /// `own` is this host's catalog.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io, registry: &mut Replica, own: &Catalog, ticked: bool) {
+    /// `own` is this host's catalog, and `history` this server's.
+    pub(crate) fn poll(
+        &mut self,
+        io: &mut dyn Io,
+        registry: &mut Replica,
+        (own, history): (&Catalog, &History),
+        ticked: bool,
+    ) {
         let Some(StateMachine::Registry(state)) = registry.machine() else { return };
         if self.compared.replace(state.catalog.stored.tag) == self.compared && !ticked {
             return;
@@ -127,6 +137,7 @@ impl Supervisors {
             let is_ahead = has.is_some_and(|has| has.version > version);
             let is_ours = cluster == self.cluster && !self.foreign.contains(&link);
             if version > 0 && has.is_none_or(|has| has.version < version) {
+                self.cluster.inspect(|&cluster| io.send(link, &Notice::Cluster(cluster, history.clone())));
                 asker.reply(io, Reply::Catalog(stored.clone()));
             } else if has.is_none() && own.version == 0 {
                 asker.reply(io, Reply::Catalog(self.first.get_or_insert_with(|| StoredCatalog::new(own)).clone()));

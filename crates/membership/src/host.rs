@@ -92,7 +92,13 @@ impl<E: Environment> Host<E> {
             let Some(offer) = replica.offer.as_ref().filter(|_| self.has_heard_enough(io.now(), replica)) else {
                 continue;
             };
-            let judge = Judge { host: &self.name, state: &self.state, logs: &self.logs, majority };
+            let judge = Judge {
+                host: &self.name,
+                state: &self.state,
+                logs: &self.logs,
+                majority,
+                witnesses: &self.search.witnesses,
+            };
             let (is_final, reason) = match judge.judge(replica, offer)? {
                 Verdict::Take(known) => {
                     self.change(io, known, Origin::Cluster);
@@ -168,7 +174,9 @@ impl<E: Environment> Role for Host<E> {
         if let Event::Received(_) = event {
             self.logs = self.world.logs(self.state.catalog());
         }
-        self.registry.handle(io, link, event, &self.state)
+        self.registry.handle(io, link, event, &self.state)?;
+        self.note_witnesses();
+        Ok(())
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {

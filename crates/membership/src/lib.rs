@@ -21,7 +21,7 @@ mod registry;
 mod state;
 mod verdict;
 
-use cutwater_protocol::{ClusterId, catalog::HostReport};
+use cutwater_protocol::{ClusterId, History, catalog::HostReport};
 use cutwater_topology::Catalog;
 
 pub use self::{
@@ -39,6 +39,8 @@ pub struct HostLogs {
     pub cluster: Option<ClusterId>,
     /// Whether any has an entry.
     pub have_entries: bool,
+    /// The branches of each.
+    pub histories: Vec<History>,
 }
 
 /// Where a catalog has come from.

@@ -3,7 +3,7 @@
 //! It only keeps what each replica has said last. While the catalog does not change, it costs nothing but the heartbeats.
 
 use cutwater_protocol::{
-    ClusterId,
+    ClusterId, History,
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, envelope::Notice},
 };
@@ -33,6 +33,8 @@ pub(crate) struct Replica {
     follow: Follow,
     /// The cluster that it has named on this link.
     pub(crate) cluster: Option<ClusterId>,
+    /// Which history of that it has.
+    pub(crate) history: History,
     /// Its latest, until that is judged for good.
     pub(crate) offer: Option<Offer>,
     /// Whether a refusal has been logged for this link.
@@ -60,6 +62,7 @@ impl Registry {
                 host: address.host.clone(),
                 follow: Follow::default(),
                 cluster: None,
+                history: History::default(),
                 offer: None,
                 is_reported: false,
             }));
@@ -100,9 +103,9 @@ impl Registry {
         };
         let has = replica.follow.has;
         match decode(&message)? {
-            Notice::Cluster(cluster) => {
-                replica.cluster = Some(cluster);
-                if replica.cluster != state.cluster() {
+            Notice::Cluster(cluster, history) => {
+                replica.history = history;
+                if replica.cluster.replace(cluster).is_none() && replica.cluster != state.cluster() {
                     replica.start_over(io, state);
                 }
             }

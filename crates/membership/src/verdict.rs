@@ -1,11 +1,12 @@
 //! Whether a host may take a catalog that a replica offers.
 //!
 //! A replica may be left over from another cluster, and so may the host. A host goes with its logs if they name a cluster, else
-//! with most of the replicas, and else with its catalog. Within that cluster it takes only a catalog that follows from its own.
+//! with most of the replicas, and else with its catalog. Within that cluster it takes only a catalog that follows from its own,
+//! and none from a replica whose [`History`] has forked from that of its logs or of the registry that it knows.
 
 use std::sync::Arc;
 
-use cutwater_protocol::ClusterId;
+use cutwater_protocol::{ClusterId, History};
 use cutwater_runtime::Fatal;
 use cutwater_topology::Catalog;
 
@@ -42,9 +43,17 @@ pub(crate) struct Judge<'a> {
     pub(crate) logs: &'a HostLogs,
     /// The cluster that two replicas name.
     pub(crate) majority: Option<ClusterId>,
+    /// Those of the replicas that the host goes with.
+    pub(crate) witnesses: &'a [(ClusterId, History)],
 }
 
 impl Judge<'_> {
+    fn is_forked(&self, replica: &Replica) -> bool {
+        let witnesses =
+            self.witnesses.iter().filter(|(cluster, _)| Some(*cluster) == replica.cluster).map(|(_, it)| it);
+        self.logs.histories.iter().chain(witnesses).any(|own| own.is_forked_from(&replica.history))
+    }
+
     pub(crate) fn judge(&self, replica: &Replica, offer: &Offer) -> Result<Verdict, Fatal> {
         let (own, named) = (self.state.catalog(), replica.cluster);
         let is_alike = offer.digest == Some(own.cluster);
@@ -54,7 +63,7 @@ impl Judge<'_> {
             (Some(_), None) => return Ok(Verdict::Wait),
             // Two restores of one backup have one digest.
             (None, Some(_)) if has_unnamed_entries && is_alike => return Ok(Verdict::Wait),
-            _ if offer.is_behind => return Ok(Verdict::Refuse(OF_ANOTHER_HISTORY)),
+            _ if offer.is_behind || self.is_forked(replica) => return Ok(Verdict::Refuse(OF_ANOTHER_HISTORY)),
             // A backup is restored beside what is left of the cluster that it was taken of.
             _ if !is_alike && (has_unnamed_entries || own.is_restored()) => {
                 return Ok(Verdict::Refuse(OF_ANOTHER_CLUSTER));
@@ -71,7 +80,7 @@ impl Judge<'_> {
         Ok(match earlier {
             _ if catalog.version < offer.stored.tag.version => Verdict::Refuse(PASSING_OVER),
             // A version before 0.6.0 may have guessed version 0 from a later network file.
-            Some(_) if own.version > 0 && !catalog.continues(own) || catalog.undoes_moves_of(own) => {
+            Some(_) if own.version > 0 && !catalog.continues(own) || undoes_a_move(&catalog, own) => {
                 Verdict::Refuse(OF_ANOTHER_HISTORY)
             }
             // The logs of a restored cluster begin with the backup on every host.
@@ -84,4 +93,8 @@ impl Judge<'_> {
             _ => Verdict::Take(Known { catalog, stored: offer.stored.clone() }.of(named)),
         })
     }
+}
+
+fn undoes_a_move(next: &Catalog, own: &Catalog) -> bool {
+    own.layout.iter().any(|(id, node)| next.layout.nodes.get(&id).is_some_and(|it| it.incarnation < node.incarnation))
 }

@@ -11,7 +11,8 @@
 //! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on.
 //!
 //! No catalog goes from one cluster to another. A supervisor names the [`ClusterId`] of its catalog, and only one of the replica's own
-//! cluster is asked for it. A replica tells each supervisor its own id, ahead of any catalog.
+//! cluster is asked for it. A replica tells each supervisor its own id and its [`History`](crate::History): at first, at each new branch,
+//! and ahead of each catalog.
 
 use std::time::Duration;
 

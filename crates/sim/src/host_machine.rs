@@ -4,7 +4,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
-use cutwater_log::identify;
+use cutwater_log::{identify, read_history};
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
 use cutwater_protocol::catalog::HostReport;
 use cutwater_runtime::{AddressBook, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
@@ -63,7 +63,8 @@ impl Environment for Surroundings {
     fn logs(&mut self, _: &Catalog) -> HostLogs {
         let folder = self.folder.borrow();
         let found = Vec::from_iter(folder.log_disks.values().map(|disk| identify(&**disk).unwrap_or((None, true))));
-        HostLogs { cluster: found.iter().find_map(|it| it.0), have_entries: found.iter().any(|it| it.1) }
+        let histories = folder.log_disks.values().map(|disk| read_history(&**disk)).collect();
+        HostLogs { cluster: found.iter().find_map(|it| it.0), have_entries: found.iter().any(|it| it.1), histories }
     }
 
     fn send(&mut self, host: &str, _: u16, call: &Call) {

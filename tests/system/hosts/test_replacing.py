@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness import eventually
-from harness.hosts import Hosts
+from harness.hosts import QUICK, Hosts
 
 NO_WRITE_FOR = 8
 """Seconds. A second cluster used to take its first write within two."""
@@ -64,8 +64,50 @@ def test_two_empty_hosts_make_no_cluster_with_one_that_was_left_and_rejoin_when_
         cluster.assert_serves_all(1, 2, 3)
 
 
+@pytest.mark.bug(177)
+def test_two_empty_hosts_make_no_cluster_with_one_that_was_frozen_through_the_moves():
+    with Hosts() as cluster:
+        cluster.urls = lambda: [cluster.url(3)]
+        cluster.add()
+        cluster.settle()
+        cluster.signal_host(1, signal.SIGSTOP)
+        time.sleep(14)  # Until its links have ended, so that no later catalog waits in them.
+        cluster.join(4, 5)
+        for moved in 1, 2:
+            eventually(lambda moved=moved: len(cluster.nodes("log", 4) + cluster.nodes("log", 5)) == moved, 90)
+            cluster.settle()
+            cluster.add()
+            if moved == 1:
+                cluster.crash(2)
+        cluster.crash(4, 5)
+        cluster.empty(2, 3)
+        cluster.launch(2), cluster.launch(3)
+        cluster.signal_host(1, signal.SIGCONT)
+        assert_takes_no_write(cluster, 3)
+        cluster.join(4, 5)
+        cluster.add(3)
+        cluster.assert_serves_all(1, 2, 3)
+
+
+@pytest.mark.bug(177)
+def test_one_lost_disk_and_a_loss_of_power_during_a_drain_need_no_operator():
+    with Hosts() as cluster:
+        cluster.add()
+        cluster.join(4)
+        cluster.ok("operator", "POST", "/v1/hosts/127.0.0.1/drain")
+        eventually(lambda: any(node.get("pid") for node in cluster.nodes("log", 4)), 90, 0.001)
+        cluster.signal_host(4, signal.SIGSTOP)
+        cluster.crash()
+        cluster.empty(3)
+        for host in 1, 2, 3:
+            cluster.launch(host)
+        cluster.launch(4, *QUICK, join=True)
+        cluster.add(2)
+
+
 @pytest.mark.bug(249, 250)
-@pytest.mark.parametrize(("second", "later_hosts"), [("empty", "run on"), ("left", "run on"), ("left", "start too")])
+@pytest.mark.parametrize("later_hosts", ["run on", "start too"])
+@pytest.mark.parametrize("second", ["empty", "left"])
 def test_an_old_disk_beside_hosts_that_were_left_catches_up(second, later_hosts):
     with Hosts() as cluster:
         cluster.add()
@@ -125,3 +167,12 @@ def test_hosts_that_have_joined_follow_a_retention_that_is_raised_on_the_first()
             cluster.add(2)
             time.sleep(0.5)
         assert cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}", url=cluster.url(2)).status == 200
+
+
+def test_a_log_server_that_has_stopped_is_not_healthy_by_its_last_report():
+    with Hosts() as cluster:
+        cluster.settle()
+        cluster.stop(3)
+        cluster.add(1)
+        nodes = cluster.ok("operator", "GET", "/v1/status")["nodes"]
+        assert [node["health"] for node in nodes if node["name"] == "log-2"] != ["healthy"]

@@ -126,11 +126,14 @@ impl Environment for Machine {
 
 /// A folder that cannot be read is for its server to report.
 fn read_logs(folders: &[PathBuf]) -> HostLogs {
-    let identify = |folder: &PathBuf| FileDisk::open(folder).and_then(|disk| cutwater_log::identify(&disk));
-    let found = Vec::from_iter(folders.iter().filter(|it| it.exists()).map(|it| identify(it).unwrap_or((None, true))));
+    let disks =
+        Vec::from_iter(folders.iter().filter(|folder| folder.exists()).map(|folder| FileDisk::open(folder).ok()));
+    let identify = |disk: &Option<FileDisk>| cutwater_log::identify(disk.as_ref()?).ok();
+    let found = Vec::from_iter(disks.iter().map(|disk| identify(disk).unwrap_or((None, true))));
     let named = || found.iter().filter_map(|&(cluster, _)| cluster);
     HostLogs {
         cluster: named().max_by_key(|&cluster| named().filter(|&other| other == cluster).count()),
         have_entries: found.iter().any(|&(_, has_entries)| has_entries),
+        histories: disks.iter().flatten().map(|disk| cutwater_log::read_history(disk)).collect(),
     }
 }

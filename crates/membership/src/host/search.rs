@@ -4,6 +4,7 @@
 
 use std::{net::IpAddr, time::Duration};
 
+use cutwater_protocol::{ClusterId, History};
 use cutwater_runtime::{AddressBook, Instant, Io};
 
 use super::Host;
@@ -26,6 +27,8 @@ pub(super) struct Search {
     pub(super) has_refused: bool,
     /// The places at which a visit has ended so.
     refused: Vec<AddressBook>,
+    /// The histories that it has last heard at home: of a majority, or else of its own replica.
+    pub(super) witnesses: Vec<(ClusterId, History)>,
 }
 
 impl Search {
@@ -37,7 +40,20 @@ impl Search {
 impl<E: Environment> Host<E> {
     pub(super) fn go_home(&mut self, io: &mut dyn Io) {
         self.registry.dial_at(io, self.home());
-        self.search = Search { refused: std::mem::take(&mut self.search.refused), ..Search::default() };
+        (self.search.visit_ends, self.search.called_since, self.search.has_refused) = (None, None, false);
+    }
+
+    /// A lone replica on another host may be what is left of another history, and so may one that has forked from the other two.
+    pub(super) fn note_witnesses(&mut self) {
+        let replicas = || self.registry.replicas.iter().filter(|it| it.cluster.is_some() && self.search.is_at_home());
+        let agree = |one: &Replica, other: &Replica| {
+            one.cluster == other.cluster && !one.history.is_forked_from(&other.history)
+        };
+        let counts = |it: &&Replica| it.host == self.name || replicas().filter(|other| agree(it, other)).count() > 1;
+        let heard = Vec::from_iter(replicas().filter(counts).filter_map(|it| Some((it.cluster?, it.history.clone()))));
+        if !heard.is_empty() {
+            self.search.witnesses = heard;
+        }
     }
 
     pub(super) fn visit(&mut self, io: &mut dyn Io, places: AddressBook) {

@@ -7,7 +7,7 @@ use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId,
+    ClusterId, History,
     log::{Reply, Request},
 };
 
@@ -47,6 +47,6 @@ pub enum Notice {
         /// The request's number.
         id: u64,
     },
-    /// The cluster that it belongs to. Only for a supervisor that has [named its own](crate::catalog).
-    Cluster(ClusterId),
+    /// For [a supervisor](crate::catalog): the cluster that it belongs to, and which history of that it has.
+    Cluster(ClusterId, History),
 }

@@ -1,0 +1,69 @@
+"""The first hosts go on from snapshots of their volumes, from before their log servers moved to later hosts."""
+
+import pytest
+from harness import eventually
+from harness.folders import reseal
+from harness.hosts import Hosts
+
+FIRST, LATER = (1, 2, 3), (4, 5, 6)
+REFUSES = "has another history of this cluster"
+
+
+def go_on_from_before_the_moves(cluster):
+    cluster.add()
+    cluster.stop()
+    for host in FIRST:
+        cluster.copy(host)
+    cluster.start()
+    cluster.join(*LATER)
+    cluster.outlast(*FIRST)
+    cluster.stop()
+
+    for host in FIRST:
+        cluster.put_back(host)
+    reseal(cluster, *FIRST)
+    cluster.keys, cluster.flags[1] = [1], "1h"
+    cluster.start()
+    cluster.add()
+
+
+@pytest.mark.bug(167, 213)
+def test_no_host_takes_the_catalog_of_the_other_history():
+    with Hosts() as cluster:
+        go_on_from_before_the_moves(cluster)
+        cluster.stop()
+
+        # Alone beside all the later hosts, it has heard of their moves and of nothing else.
+        cluster.join(*LATER)
+        cluster.launch(1)
+        cluster.await_warning(1, REFUSES)
+        assert cluster.nodes("log", 1)
+        assert cluster.once("tenant:t", "GET", "/v1/queries/q/answer", url=cluster.url(1), timeout=5)[0] in (None, 503)
+
+        cluster.launch(2), cluster.launch(3)
+        for host in 2, 3:
+            cluster.await_warning(host, REFUSES)
+        cluster.add(2)
+        cluster.assert_serves_all(*FIRST)
+
+        # An empty replacement hears both, and goes with those at the places that it was told.
+        cluster.settle()
+        cluster.empty(1)
+        cluster.launch(1)
+        eventually(lambda: cluster.nodes("log", 1))
+        cluster.add(1)
+        cluster.assert_serves_all(*FIRST)
+        assert all(cluster.nodes("log", host) for host in FIRST + LATER)
+
+
+@pytest.mark.bug(167)
+def test_an_empty_host_follows_no_lone_leftover_of_the_other_history():
+    with Hosts() as cluster:
+        go_on_from_before_the_moves(cluster)
+        cluster.settle()
+        cluster.empty(1)
+        cluster.join(4)
+        cluster.launch(1)
+        cluster.add(1)
+        cluster.assert_serves_all(1)
+        assert cluster.nodes("log", 1)
