@@ -89,6 +89,12 @@ impl Health {
     }
 
     /// Takes a report from a node that lags by so much.
+    pub(super) fn forget_progress(&mut self, node: NodeId) {
+        if let Some(Some(last)) = self.nodes.get_mut(&node) {
+            last.report.progress = None;
+        }
+    }
+
     pub(super) fn on_report(&mut self, now: Instant, node: NodeId, report: Report, lag: Duration) {
         let Some(last) = self.nodes.get_mut(&node) else { return };
         let later = last.as_ref().map(|last| last.latest);

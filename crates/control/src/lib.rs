@@ -23,7 +23,7 @@ mod rollout;
 mod ulimits;
 mod upgrade;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
@@ -53,6 +53,8 @@ pub struct Controller {
     rollout: Rollout,
     mover: Mover,
     retention: Duration,
+    /// The open links on which log servers have reported.
+    log_links: BTreeSet<Link>,
     health: Health,
     /// `None` until the first cut.
     floor: Option<Floor>,
@@ -67,6 +69,7 @@ impl Controller {
             rollout: Rollout::new(io, catalog.clone()),
             mover: Mover::new(move_after),
             retention,
+            log_links: BTreeSet::new(),
             health: Health::new(&catalog.layout),
             floor: None,
             gaps: GapKeeper::new(io.now()),
@@ -100,6 +103,7 @@ impl Controller {
     pub fn on_report(&mut self, now: Instant, link: Link, report: Report, lag_at: impl Fn(Progress) -> Duration) {
         let (node, Report { incarnation, progress, .. }) = (link.peer, &report);
         self.note_holds(now, node, &report);
+        self.log_links.extend(report.log.map(|_| link));
         let lag = progress.map(&lag_at).unwrap_or_default();
         let lag_of_need = progress.map(|progress| lag_at(Progress { cut: progress.needs, ..progress }));
         let (catalog, log) = (&self.rollout.catalog, report.log.unwrap_or_default());
@@ -147,6 +151,10 @@ impl Controller {
     /// A link on which reports came has closed.
     pub fn on_closed(&mut self, link: Link) {
         self.gaps.on_closed(link);
+        // Or a log server that has just been restarted would pass for healthy, and the operator would restart the next.
+        if self.log_links.remove(&link) && !self.log_links.iter().any(|open| open.peer == link.peer) {
+            self.health.forget_progress(link.peer);
+        }
     }
 
     /// The earliest cut at which this replica has been asked to hold the floor.
