@@ -29,3 +29,5 @@ a cut names takes no entry until the epoch has begun. Queries wait for up to the
 **Still open.** The two cases under the cost that need a backup. Their tests are expected to fail: `known_issue_a_registry_that_is_put_back_…` in `sim/src/moves.rs`, and
 `known_issue_a_registry_that_is_lost_before_format_8_…` in `log/src/supervisors.rs`. Format 7 has no entry that skips versions. For the other, the registry would have to begin a generation of its own accord,
 which has not been tried.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -51,3 +51,5 @@ The test is `a_host_that_was_put_back_follows_no_replica_that_has_moved_on_since
 **What is left of it.** The times say nothing if the later hosts ran a version before 0.5.0 until the put-back hosts last started, or have had 48 moves since. The caller's times are then the later, as they are for a host that has really missed the moves.
 An empty replacement that hears a majority of the later hosts, and nothing at the first places, has nothing to tell the histories apart by, and joins them. A name that a resolver's own cache
 keeps at the old address for longer than the founder listens counts as a cluster that is cut off.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -63,3 +63,5 @@ A tester who held a record to the promises found that the first form of this wai
 The exception for a move mends that. The test is `tests/bugs/177_a_drain_a_lost_disk_and_a_loss_of_power.py`.
 
 **Since then.** What is told above of the time after 0.5.0 was never released. Those fixes and their scripts were dropped for the designs that remove the root: explicit founding, a history that never goes back, and relations that are declared in their own log.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -11,3 +11,5 @@
 **The cost.** A restore starts a second later. To restore a backup a second time, the hosts of its first restore have to be stopped. Three restored hosts that hear no call still begin a cluster, as in [bug 167](bug-167-replaced-first-hosts-found-a-second-cluster.md).
 
 **The test.** `tests/bugs/179_host_replaced_by_restore_rejoins.py`. Its `MODE=all` was run by hand.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -13,3 +13,5 @@ That host went back to another version 0 than the rest, and no cut was taken. Wi
 **The cost.** Such a host counts as no first host, so what is open of bug 148 applies if all are such.
 
 **The test.** `tests/bugs/197_*.py`, also with `REPLACED=123`.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -16,3 +16,5 @@ already recorded a guess goes on once both its mates have the real relations.
 **The test.** `tests/bugs/214_replaced_host_records_its_guess_at_version_0.py`.
 
 **Still open.** Before format 9, a folder in which 0.4.0 has recorded a guess still stops its server. That is the stop of [bug 113](bug-113-relations-after-a-restored-registry.md), and has no script of its own.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -15,3 +15,5 @@
 **The test.** `tests/bugs/242_*.py`, and `tests/bugs/open/242_*.py` for what is left.
 
 **Since then.** The fix and the scripts that are named above were never released. They were dropped for the designs that remove this bug's root: one spoken format, explicit founding, and a history that never goes back.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

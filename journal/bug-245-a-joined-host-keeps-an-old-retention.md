@@ -13,3 +13,5 @@ The way on is to give `--retention` to the joined hosts too, where it overrides 
 **The cost.** None.
 
 **The test.** `tests/bugs/open/245_a_joined_host_keeps_an_old_retention.py` is expected to fail.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -18,3 +18,5 @@
 The test is `tests/bugs/by-hand/248_*.py`, which has to stop a process as it starts.
 
 **Since then.** The fix and the scripts that are named above were never released. They were dropped for the designs that remove this bug's root: one spoken format, explicit founding, and a history that never goes back.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

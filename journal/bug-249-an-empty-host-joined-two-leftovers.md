@@ -21,3 +21,5 @@ No wait can close it, as the later hosts may start later still. One of 5 s, for 
 **The tests.** `tests/bugs/249_*.py`. `tests/bugs/open/249_*.py` is expected to fail.
 
 **Since then.** The fix and the scripts that are named above were never released. They were dropped for the designs that remove this bug's root: one spoken format, explicit founding, and a history that never goes back.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.

@@ -15,3 +15,5 @@ If that one were then alone with the later hosts, it would follow them, and thos
 **The test.** `tests/bugs/open/250_*.py` is expected to fail. It has a race, and does so in about one run of three.
 
 **Since then.** The fix and the scripts that are named above were never released. They were dropped for the designs that remove this bug's root: one spoken format, explicit founding, and a history that never goes back.
+
+**Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.
