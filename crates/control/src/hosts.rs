@@ -12,6 +12,7 @@
 //! nodes would make it worse. Kubernetes stops evicting pods for the same reason.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -292,8 +293,16 @@ impl Hosts {
         self.trailing.retain(|_, trailing| now - trailing.last_seen < TRAILING_GAP);
     }
 
+    /// How the least lag of the nodes beside a worker compares with [`TRAILING`]; `Equal` if there are only other workers.
+    fn host_lag(&self, now: Instant, layout: &Layout, worker: NodeId) -> Ordering {
+        let beside = layout.nodes_on(&layout.node(worker).host).filter(|(_, node)| node.kind.partition().of == 1);
+        let least = beside.filter_map(|(node, _)| self.lag(now, layout, &[node])).min();
+        least.map_or(Ordering::Equal, |lag| lag.cmp(&(TRAILING + layout.slack)))
+    }
+
     /// Workers report at different times, so each of a copy that moves in bursts is now and then seen behind the others.
-    /// The one that holds them up has the longest lag on average.
+    /// The one that holds them up has the longest lag on average. But one whose messages are slow is ahead by as much as its reports
+    /// are late, so among those that lag about alike, it is the one whose host's other nodes are late too.
     fn find_held_up(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
         let earlier = std::mem::take(&mut self.workers_lags);
         self.held_up.clear();
@@ -303,7 +312,9 @@ impl Hosts {
                 let lag = self.lag(now, layout, &[worker]);
                 self.workers_lags.insert(worker, lag.map_or(mean, |lag| moving_average(mean, lag)));
             }
-            let slowest = workers.iter().max_by_key(|worker| self.workers_lags[worker]);
+            let longest = workers.iter().map(|worker| self.workers_lags[worker]).max().unwrap_or_default();
+            let alike = workers.iter().filter(|&worker| self.workers_lags[worker] + TRAILING + longest / 4 >= longest);
+            let slowest = alike.max_by_key(|&&worker| (self.host_lag(now, layout, worker), self.workers_lags[&worker]));
             self.held_up.extend(workers.iter().filter(|&worker| Some(worker) != slowest));
         }
     }
