@@ -55,14 +55,20 @@ the catalog is judged on the link: by the cluster's id, by whether it follows fr
 - That the catalogs alone would tell two histories apart, without branches. With the sightings deleted, a put-back host alone beside the later hosts took their catalog, and answered without a confirmed row. `test_two_histories.py` has that case.
 - That every old layout names its hosts. Formats 3 and 4 do not, and are still laid out anew from the flags.
 - That an offer which is no later than the last one shows another history. It does only if the last one was the host's own.
+- That a host which has a catalog may start at once. Three hosts that went back by snapshots to before a drain confirmed a position again, though the host that had taken the log server ran on and called them: its
+  server has the highest id, and dials nobody. The first log host to start now listens for half a second.
+
+## Found on the way
+
+- `status` called a log server healthy by the report of the process before it, for up to 3 s. Tests that waited for health and then stopped the next host stopped the logs, as an operator's script would. A closed link now ends that report.
+- In 1 schedule of 16, `first_copies_leave_a_host_that_stays_slow` had the healthy host of a worker taken for slow. A worker whose messages are delayed is ahead of the others by just as much as its reports are late, so their lags do not tell
+  who holds up whom. The other nodes on their hosts now decide a near tie: 0 of 16. Hosts that have nothing but workers can still be mistaken, which costs moves and no answer.
 
 ## What is left
 
 - `init` on the replacement of the first host, with all other log hosts of the first layout empty too, founds a second cluster if the real one is down or out of reach. That is what the order says. So does a `restore` on all of them.
 - An empty host that hears only the hosts of an undone history joins them.
 - A leftover folder at a first start makes the empty hosts join its cluster, which then waits. All have to be emptied.
-- With the handshake in the simulation, one schedule of `first_copies_leave_a_host_that_stays_slow` had the healthy host of a worker taken for slow. A worker whose messages are delayed is ahead of the others by just as much as its reports are late, so
-  the lags do not tell who holds up whom. It costs moves, and no answer.
 
 ## The tests
 

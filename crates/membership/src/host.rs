@@ -33,6 +33,8 @@ pub struct Host<E> {
     calls: Calls,
     search: Search,
     started: Instant,
+    /// Whether it has yet to say by which catalog its nodes are to start.
+    is_starting: bool,
     ticks: u64,
     next_tick: Instant,
     next_heartbeat: Instant,
@@ -49,6 +51,7 @@ impl<E: Environment> Host<E> {
             calls: Calls::new(name.clone(), io.random()),
             search: Search::default(),
             started: io.now(),
+            is_starting: true,
             ticks: 0,
             next_tick: io.now(),
             next_heartbeat: io.now(),
@@ -72,6 +75,7 @@ impl<E: Environment> Host<E> {
 
     fn change(&mut self, io: &mut dyn Io, known: Known, origin: Origin) {
         self.state.change(known.clone(), origin, &self.logs);
+        self.is_starting = false;
         self.world.go_by(known, origin);
         self.go_home(io);
         self.registry.follow(io, &self.state);
@@ -136,6 +140,10 @@ impl<E: Environment> Host<E> {
             self.announce(announcement);
         }
         self.search(io);
+        if let Some(known) = self.state.known().filter(|_| self.is_starting && self.may_resume(io.now())) {
+            self.is_starting = false;
+            self.world.go_by(known.clone(), known.origin());
+        }
         let reason = self.try_founding(io);
         if io.now() >= self.next_warning && reason != self.last_warning {
             self.next_warning = io.now() + WARNING_INTERVAL;

@@ -69,6 +69,6 @@ pub trait Environment {
     /// How many processes it has, and how it is; `None` until it has started its nodes.
     fn heartbeat(&mut self) -> Option<(usize, HostReport)>;
 
-    /// Has the host save a catalog, and run its nodes by it.
+    /// Has the host save a catalog, and run its nodes by it. None starts before the first call, which may give the one that it has.
     fn go_by(&mut self, known: Known, origin: Origin);
 }

@@ -31,7 +31,7 @@ impl Known {
     }
 
     /// For one that was found in a folder: until its cluster has an id, the host may be the one that is founding that.
-    pub fn origin(&self) -> Origin {
+    pub(crate) fn origin(&self) -> Origin {
         if self.stored.cluster.is_some() { Origin::Cluster } else { Origin::Own }
     }
 

@@ -67,3 +67,24 @@ def test_an_empty_host_follows_no_lone_leftover_of_the_other_history():
         cluster.add(1)
         cluster.assert_serves_all(1)
         assert cluster.nodes("log", 1)
+
+
+def test_hosts_that_have_gone_back_to_before_a_drain_first_hear_the_host_that_runs_on():
+    """Its log server has the highest id, and so dials nobody."""
+    with Hosts() as cluster:
+        cluster.add()
+        cluster.join(4)
+        cluster.stop(*FIRST)
+        for host in FIRST:
+            cluster.copy(host), cluster.launch(host)
+        assert cluster.cli("drain", "127.0.0.3").returncode == 0
+        cluster.add()
+        cluster.settle()
+        cluster.crash(*FIRST)
+        for host in FIRST:
+            cluster.put_back(host)
+        reseal(cluster, *FIRST)
+        for host in FIRST:
+            cluster.launch(host)
+        status, answer = cluster.offer(3, 1, patience=20)
+        assert status == 503 or answer["position"] == 3, "a position is confirmed twice"

@@ -141,13 +141,11 @@ impl Up {
         let wakeups = Wakeups::listen()?;
         let heartbeat = environment::start(data, host, &secrets, state, told, self.placement.is_local(), &wakeups)?;
 
-        let (known, origin) = match (&held, network) {
-            (None, _) => wakeups.wait_for_catalog()?,
-            (Some(known), Some(network)) if !is_replanned => {
-                network_file::check(network, known, record.as_ref(), data, &log_folders, &wakeups)?
-            }
-            (Some(known), _) => (known.clone(), known.origin()),
-        };
+        let mut latest = wakeups.wait_for_catalog()?;
+        if let Some(network) = network.filter(|_| held.is_some() && !is_replanned) {
+            latest = network_file::check(network, latest, record.as_ref(), data, &log_folders, &wakeups)?;
+        }
+        let (known, origin) = latest;
         let (catalog, begins) = (&known.catalog, held.is_none() && origin == Origin::Own);
         let is_unfounded = begins || self.placement.is_local() && network.is_some() && origin == Origin::Own;
         let (is_planned, founds) =

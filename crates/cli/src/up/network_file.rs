@@ -20,7 +20,7 @@ const MAX_DIFFERENCES: usize = 50;
 /// Gives the catalog to start by, and says what of the network is not in force; or refuses the network.
 pub fn check(
     network: &Network,
-    held: &Known,
+    mut latest: (Known, Origin),
     record: Option<&ClusterRecord>,
     data: &DataDir,
     log_folders: &LogFolders,
@@ -28,7 +28,6 @@ pub fn check(
 ) -> Result<(Known, Origin)> {
     let mut own = record.into_iter().flat_map(|record| record.given.iter().chain([&record.definition]));
     let is_own = own.any(|definition| definition.describes(network));
-    let mut latest = (held.clone(), held.origin());
     while !is_own && !latest.0.catalog.has_had(network) {
         // The other hosts may have gone on to this network while this one was down.
         let catalog = &latest.0.catalog;

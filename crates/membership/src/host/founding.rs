@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use cutwater_runtime::Io;
-use cutwater_topology::{Layout, NodeKind, Placement};
+use cutwater_topology::{Layout, NodeKind};
 
 use super::Host;
 use crate::{Environment, Known, Origin, State};
@@ -79,9 +79,7 @@ impl<E: Environment> Host<E> {
                  `up` there with the same --hosts, --port and secret, and let UDP reach that port"
             ));
         }
-        // No other machine can have joined a cluster on the loopback address.
-        let is_local = catalog.layout.hosts.iter().map(|member| &member.host).eq(&Placement::default().hosts);
-        if is_local || self.has_listened(io.now()) {
+        if self.is_local() || self.has_listened(io.now()) {
             self.change(io, Known::new(catalog), Origin::Own);
         }
         None

@@ -6,6 +6,7 @@ use std::{net::IpAddr, time::Duration};
 
 use cutwater_protocol::{ClusterId, History};
 use cutwater_runtime::{AddressBook, Instant, Io};
+use cutwater_topology::{NodeKind, Placement};
 
 use super::Host;
 use crate::{Environment, State, calls::Announcement, registry::Replica};
@@ -14,6 +15,8 @@ use crate::{Environment, State, calls::Announcement, registry::Replica};
 const LISTENING_TIME: Duration = Duration::from_secs(1);
 /// The same for a host that is given by name, which the callers have to look up again.
 const NAMED_LISTENING_TIME: Duration = Duration::from_secs(3);
+/// For how long a log host that has a catalog listens as it starts: for two announcements.
+const RESUMING_TIME: Duration = Duration::from_millis(500);
 /// How long a visit lasts, and for how long a host that has a catalog waits for the next one at home before it makes one.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -75,7 +78,12 @@ impl<E: Environment> Host<E> {
         }
         let Some(places) = self.better_places() else { return self.search.called_since = None };
         let waited = io.now() - *self.search.called_since.get_or_insert(io.now());
-        if waited >= if self.state.known().is_some() { PATIENCE } else { LISTENING_TIME } {
+        let patience = match self.state.known() {
+            None => LISTENING_TIME,
+            Some(_) if self.is_starting => Duration::ZERO,
+            Some(_) => PATIENCE,
+        };
+        if waited >= patience {
             self.visit(io, places);
         }
     }
@@ -101,6 +109,20 @@ impl<E: Environment> Host<E> {
         };
         let announced = self.announcements().map(|(_, it)| it).filter(|it| !self.search.refused.contains(&it.registry));
         announced.filter(is_better).max_by_key(|it| it.rank()).map(|it| it.registry.clone())
+    }
+
+    /// Whether a host may start its nodes by the catalog in its folder. Log hosts that have all gone back to before a move would go
+    /// on without what the newcomer has, so the first of them to start listens for that one's host. It waits for one visit at most.
+    pub(super) fn may_resume(&self, now: Instant) -> bool {
+        let (layout, waited) = (&self.state.catalog().layout, now - self.started);
+        let has_logs = layout.nodes_on(&self.name).any(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
+        let has_listened = waited >= RESUMING_TIME || self.registry.named().next().is_some();
+        !has_logs || self.is_local() || has_listened && self.search.is_at_home() || waited >= PATIENCE
+    }
+
+    /// No other machine can have joined a cluster on the loopback address.
+    pub(super) fn is_local(&self) -> bool {
+        self.state.catalog().layout.hosts.iter().map(|member| &member.host).eq(&Placement::default().hosts)
     }
 
     pub(super) fn has_listened(&self, now: Instant) -> bool {
