@@ -217,13 +217,14 @@ def test_a_cut_log_from_before_two_moves_waits_and_says_why():
         move_two_log_servers(cluster, joined)
         position = write(cluster, "later")
         urls = cluster.urls()
+        places = ", ".join(f"{name} on {cluster.node(name)['host']}" for name in ("log-0", "log-1"))
         cluster.stop()
         swap(copies)
         for host in range(1, 7):
             cluster.launch(host)
         # No server can tell whether the later hosts are gone for good.
         why = lambda: str(cluster.once("operator", "GET", "/v1/status")[1]) if cluster.urls() else ""  # noqa: E731
-        assert wait_for(lambda: "log-0 on 127.0.0.7, log-1 on 127.0.0.8" in why() and "cutwater recover" in why())
+        assert wait_for(lambda: places in why() and "cutwater recover" in why())
         assert_refuses_all(cluster)
 
         cluster.stop()
