@@ -120,6 +120,12 @@ def test_every_link_leads_somewhere(name):
         assert ((ROOT / name).parent / target).exists()
 
 
+def test_each_known_issue_of_a_test_is_listed():
+    listed = re.findall(r"^\| (\d+) \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("test_*.py"))
+    assert set(re.findall(r"mark\.known_issue\(\s*(\d+)", tests)) <= set(listed)
+
+
 def test_the_demo_s_three_things_work_and_it_leaves_nothing_behind(demo):
     watch, write, freeze = [line for line in demo.invitation if line.startswith((str(BINARY), "kill "))]
     reader, pids = Reader(demo.folder, None), [node["pid"] for node in demo.nodes()]
