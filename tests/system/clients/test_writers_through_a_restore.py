@@ -1,0 +1,57 @@
+"""A restore under a running writer leaves no cut with half of a transaction, and no checkpoint beyond what is there."""
+
+import json
+import subprocess
+from contextlib import suppress
+
+import cutwater
+import pytest
+from harness import BINARY, Cluster, network, settled
+from harness.steps import run
+
+pytestmark = pytest.mark.bug(141)
+
+
+@pytest.mark.parametrize(
+    ("producer", "first", "second"),
+    [("loader", 1, 2), ("loader", 0, 1), (".", 10, 20)],
+    ids=["its own producer", "seq from 0", "a producer named dot"],
+)
+def test_the_command_exits_with_1(producer, first, second):
+    def send(seq, **transaction):
+        print(json.dumps({"producer": producer, "seq": seq} | transaction), file=writer.stdin, flush=True)
+
+    with Cluster(network("route(id: number)")) as cluster:
+        cluster.write("db", insert={"route": [[100]]})
+        run(cluster, "backup", cluster.folder / "backup")
+        pipe = subprocess.PIPE
+        writer = subprocess.Popen([BINARY, "write", "db"], env=cluster.access(), stdin=pipe, stdout=pipe, text=True)
+        send(first, clear=["route"], insert={"route": [[1]]}, continued=True)
+        assert writer.stdout.readline(), "the first part was not written"
+        cluster.restore(cluster.folder / "backup")
+        send(second, insert={"route": [[2]]})
+        writer.communicate(timeout=90)
+        assert settled(cluster, "route") == [(100,)] and writer.returncode == 1
+
+
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["running", "resumed from its latest write"])
+def test_a_python_producer_does_not_write_on_top_of_it(is_resumed):
+    with Cluster(network("route(id: number)", "event(id: number)")) as cluster:
+        client = cutwater.Client(cluster.urls(), cluster.token("source:db"))
+        loader, agent = client.producer("db", "loader"), client.producer("db", "agent")
+        loader.write(insert={"route": [[100]]})
+        agent.write(insert={"event": [[1]]}, checkpoint="1")
+        run(cluster, "backup", cluster.folder / "backup")
+        agent.write(insert={"event": [[2]]}, checkpoint="2")
+        loader.write(clear=["route"], insert={"route": [[1]]}, continued=True)
+        if is_resumed:
+            loader = client.producer("db", "loader", seq=client.latest_write("db", "loader").seq)
+            agent = client.producer("db", "agent", seq=client.latest_write("db", "agent").seq)
+        cluster.stop()
+        receipts = [loader.send(insert={"route": [[2]]}), agent.send(insert={"event": [[3]]}, checkpoint="3")]
+        cluster.restore(cluster.folder / "backup")
+        for receipt in receipts:
+            with suppress(cutwater.Error):
+                receipt.result()
+        assert settled(cluster, "route") in ([(100,)], [(1,), (2,)])
+        assert len(settled(cluster, "event")) == int(client.latest_write("db", "agent").checkpoint)
