@@ -55,7 +55,7 @@ def test_the_metrics_pass_promtool_and_are_those_that_the_guide_and_the_rules_na
     served = set(re.findall(rf"# HELP ({METRIC})", text))
     documented = set(re.findall(METRIC, (ROOT / "docs/monitoring.md").read_text()))
     with_flags = {"identity_provider_up", "tls_reload_successful", "audit_log_lost_lines_total"}
-    # The next test and tests/bugs/174_… see these served.
+    # The next test and system/gateways/test_metrics.py see these served.
     after_a_failure = {"program_failure_cut", "program_failure_is_final"}
     under_a_ulimit = {"program_process_limit_bytes"}
     during_a_hold = {"floor_held_cut", "floor_held_seconds"}
