@@ -149,6 +149,12 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Positions name their history](positions-name-their-history.md)
 - [Postgres as people have it](postgres-as-people-have-it.md)
 - [Three things that were passed over in silence](unknown-parameters-and-two-instances.md)
+- [Six crates for the engine and the evaluators](crates-of-engine-and-queries.md)
+- [A source's log declares its relations](declared-relations.md)
+- [Founding a cluster, and what an empty host believes](founding.md)
+- [Checks side by side, each in its own namespaces](parallel-tests.md)
+- [`recover` makes a backup from what is left](recover.md)
+- [The first copy from Postgres](the-first-copy.md)
 
 ## Bugs
 
@@ -408,3 +414,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 251: stalls of the cut log's leader keep a log server on a dead host](bug-251-stalls-keep-a-log-server-on-a-dead-host.md)
 - [Bug 252: the floor and a gap's answers can wait for each other](bug-252-the-floor-and-a-gaps-answers-wait-for-each-other.md)
 - [Bug 253: a replica whose disk hung spoiled the elections of the other two](bug-253-a-hung-disk-spoils-elections.md)
+- [Bug 254: `status` called an evaluator healthy while it still rebuilt a large tenant](bug-254-healthy-while-rebuilding.md)

@@ -63,6 +63,8 @@ def test_a_program_has_a_gap_until_its_facts_are_corrected(workers):
         failed = eventually(lambda: (now := failure(cluster)) and now["cut"] > failed["cut"] and now)
         cluster.crash()
         cluster.start()
+        # A status is of the cut that it names, and a new leader's first ones may be of cuts that it replays.
+        eventually(lambda: cluster.ok("operator", "GET", "/v1/status")["cut"] >= failed["cut"])
         assert eventually(lambda: failure(cluster)) == failed
         position = cluster.write("s", delete={"armed": [[2]]})
         assert answer(cluster, "q", position)[1]["rows"] == [[1, 5000]]
