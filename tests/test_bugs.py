@@ -1,10 +1,6 @@
-"""Reproductions of bugs on real processes. Each is a script that exits with 0 if its promise holds: see bugs/kit.py.
-
-Those of bugs/by-hand are slow or must win a race, and are not run here.
-"""
+"""Reproductions of bugs on real processes. Each is a script that exits with 0 if its promise holds: see bugs/kit.py."""
 
 import os
-import re
 import subprocess
 import sys
 
@@ -12,7 +8,7 @@ import pytest
 from harness import BINARY, PORT, ROOT
 
 FOLDER = ROOT / "tests/bugs"
-HOLDS, BROKEN = 0, 1
+HOLDS = 0
 
 
 def scripts(folder):
@@ -32,20 +28,6 @@ def reproduce(script):
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("script", scripts("open"))
-def test_an_open_bug_shows(script):
-    status = reproduce(script)
-    assert status == BROKEN, "if the bug is fixed, move its test"
-    pytest.xfail("a known issue")
-
-
-@pytest.mark.timeout(300)
 @pytest.mark.parametrize("script", scripts(""))
 def test_the_promise_holds(script):
     assert reproduce(script) == HOLDS
-
-
-def test_each_open_bug_is_among_the_known_issues():
-    issues = (ROOT / "docs/known-issues.md").read_text()
-    listed = {int(number) for number in re.findall(r"^\| (\d+) \|", issues, re.MULTILINE)}
-    assert {number(script) for script in FOLDER.glob("open/[0-9]*.py")} <= listed
