@@ -71,6 +71,14 @@ impl History {
         self.refutes(other) || other.refutes(self)
     }
 
+    /// Whether it has gone on with an earlier incarnation of a server, whose folder is `other`. That move has then been undone.
+    pub fn has_undone_move(&self, other: &History, server: NodeId) -> bool {
+        let is_earlier =
+            |branch: &Branch| branch.seats.get(&server).is_some_and(|it| Some(it) < other.seats.get(&server));
+        let mut branches = self.branches.iter().flatten();
+        branches.any(|(&id, branch)| branch.is_taken && is_earlier(branch) && other.has_bypassed(id, branch))
+    }
+
     fn refutes(&self, other: &History) -> bool {
         let mut branches = self.branches.iter().flatten();
         branches.any(|(&id, branch)| (branch.is_taken || self.is_beyond(branch)) && other.has_bypassed(id, branch))

@@ -203,7 +203,7 @@ impl Peers {
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
             servers: BTreeMap::new(),
-            phase: Phase::Starting { obstacle: None, since: io.now() },
+            phase: Phase::Starting { obstacle: None, since: io.now(), is_undone: false },
             sealer: Sealer::recover(io, has_entries)?,
             own: OwnHistory::recover(&*io.disk(), me),
             holdings: Holdings::default(),

@@ -190,7 +190,7 @@ fn two_moves_that_a_put_back_has_undone_take_no_replica_from_it() {
 }
 
 #[test]
-fn an_empty_replica_rejoins_its_put_back_mates_and_believes_none_of_the_undone_moves() {
+fn an_empty_replica_rejoins_its_put_back_mates_though_it_hears_the_undone_moves_first() {
     let mut cluster = Cluster::small();
     let (newcomers, copies) = move_two_and_stop(&mut cluster);
     let first = [0, 1, 2].map(NodeId);
@@ -201,13 +201,10 @@ fn an_empty_replica_rejoins_its_put_back_mates_and_believes_none_of_the_undone_m
     newcomers.into_iter().for_each(|server| cluster.world.start(server));
     cluster.world.run_for(LINKS_CLOSE);
 
-    // It hears just one of its mates before the newcomers, which is too little to join.
-    newcomers.iter().chain(&first[..1]).for_each(|&server| cluster.world.pause(server));
+    first[..2].iter().for_each(|&server| cluster.world.pause(server));
     cluster.restart_on(first[2], None);
-    cluster.world.run_for(2 * SECOND);
-    newcomers.into_iter().for_each(|server| cluster.world.resume(server));
-    cluster.world.run_for(2 * SECOND);
-    cluster.world.resume(first[0]);
+    cluster.world.run_for(LINKS_CLOSE);
+    first[..2].iter().for_each(|&server| cluster.world.resume(server));
     cluster.world.run_for(LINKS_CLOSE);
     assert!(!cluster.world.disk(first[2]).image().contains_key("moved-servers"));
     cluster.world.run_until(have_recovered);

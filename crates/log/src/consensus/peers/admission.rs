@@ -45,6 +45,8 @@ pub(crate) struct Standing {
     /// That of its process, once it has one.
     tenure: Option<Tenure>,
     has_caught_up: bool,
+    /// Whether it knows that its move was undone.
+    is_undone: bool,
     /// Those that it knows of its mates.
     known: Tenures,
     /// For a server that cannot be admitted before it has found those that have moved.
@@ -192,6 +194,9 @@ impl Peers {
             let has_other = self.peers[&link.peer].holds_its_seat(io.now());
             io.send(link, &(&self.own_address, Standing { has_other, ..self.standing(link.peer) }));
         }
+        if let Phase::Starting { is_undone, .. } = &mut self.phase {
+            *is_undone |= is_forked && hello.standing.history.has_undone_move(&self.own.history, self.me);
+        }
         let peer = self.peers.get_mut(&link.peer).expect("a peer");
         if is_forked {
             io.flush();
@@ -240,6 +245,7 @@ impl Peers {
             seal: self.sealer.seal,
             tenure: self.tenure(),
             has_caught_up: self.has_caught_up(),
+            is_undone: self.is_undone(),
             known: self.tenures.clone(),
             moved: self.fence.moved().clone(),
             has_other: false,
@@ -256,7 +262,8 @@ impl Peers {
         if self.identity.is_blank {
             let others = self.peers.values().filter_map(Peer::greeted).filter(|it| it.is_with(greeted.identity()));
             let mut taken = others.flat_map(|it| it.standing.history.branches.iter().flatten());
-            return taken.any(|(&id, branch)| branch.is_taken && theirs.has_bypassed(id, branch));
+            return greeted.standing.is_undone
+                || taken.any(|(&id, branch)| branch.is_taken && theirs.has_bypassed(id, branch));
         }
         greeted.is_with(&self.identity) && self.history().is_forked_from(theirs)
     }

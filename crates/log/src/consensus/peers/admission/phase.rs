@@ -23,7 +23,12 @@ const OBSTACLE_LASTS: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub(crate) enum Phase {
     /// It has no admitted link. It has been kept from its tenure by an obstacle of this kind since then.
-    Starting { obstacle: Option<Obstacle>, since: Instant },
+    Starting {
+        obstacle: Option<Obstacle>,
+        since: Instant,
+        /// Whether it has heard of a history that went on with its predecessor. An empty folder may be meant for that one.
+        is_undone: bool,
+    },
     /// It has its seat, and its logs recover.
     CatchingUp(Tenure),
     /// They have, and its folder is sealed.
@@ -38,7 +43,7 @@ impl Peers {
 
     /// What has kept it from taking part for a while, if anything has.
     pub(crate) fn obstacle(&self, now: Instant) -> Option<&Obstacle> {
-        let Phase::Starting { obstacle, since } = &self.phase else { return None };
+        let Phase::Starting { obstacle, since, .. } = &self.phase else { return None };
         obstacle.as_ref().filter(|_| now - *since >= OBSTACLE_LASTS)
     }
 
@@ -47,6 +52,11 @@ impl Peers {
         let others = self.peers.values().filter(|peer| !peer.is_mate).filter_map(Peer::greeted);
         let mut told = others.filter(|it| self.is_witness(it)).filter_map(|it| it.standing.loss.as_ref());
         self.own_loss(now).or_else(|| told.next())
+    }
+
+    /// Whether it has no tenure, and has moved here in a history that another has gone on without.
+    pub(crate) fn is_undone(&self) -> bool {
+        matches!(self.phase, Phase::Starting { is_undone: true, .. })
     }
 
     pub(super) fn tenure(&self) -> Option<Tenure> {
@@ -102,7 +112,7 @@ impl Peers {
     pub(super) fn settle_tenure(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         let heard = Vec::from_iter(self.mates().flatten().filter(|it| it.is_with(&self.identity)));
         let latest = heard.iter().filter_map(|greeted| greeted.standing.known.of(self.me)).max();
-        let Phase::Starting { obstacle: before, since } = &self.phase else {
+        let Phase::Starting { obstacle: before, since, .. } = &self.phase else {
             // One that has moved is for its supervisor to stop.
             let is_succeeded = latest > self.tenure() && latest.is_some_and(|it| it.incarnation == io.incarnation());
             return if is_succeeded { Err(Fatal::Succeeded) } else { Ok(()) };
@@ -131,7 +141,7 @@ impl Peers {
         let obstacle = obstacle.filter(|_| !self.identity.is_blank || identities.any(|it| it.cluster.is_some()));
         let kind = |obstacle: &Option<Obstacle>| obstacle.as_ref().map(std::mem::discriminant);
         let since = if kind(before) == kind(&obstacle) { *since } else { io.now() };
-        self.enter(Phase::Starting { obstacle, since });
+        self.enter(Phase::Starting { obstacle, since, is_undone: self.is_undone() });
         Ok(())
     }
 
