@@ -29,7 +29,7 @@ impl Reseal {
             let found = found.with_context(|| format!("cannot seal {}", folder.display()))?;
             let outcome = match found {
                 Some(Seal::Broken) => "has been sealed",
-                Some(Seal::Intact) => "is no copy, and needs no new seal",
+                Some(Seal::Intact | Seal::Damaged) => "is no copy, and needs no new seal",
                 Some(Seal::Missing) => "began empty and has yet to catch up, so it cannot be sealed",
                 None => "has yet to be opened by this version, and needs no seal",
             };

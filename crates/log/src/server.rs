@@ -120,7 +120,8 @@ impl LogServer {
         let identity = Identity::recover(io)?;
         let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
-        let peers = Peers::new(io, &layout, me, identity, has_entries, settings.may_found)?;
+        let Doubts(damaged) = Doubts::of_files(&catalog, me, survey::refilling(&*io.disk())?.iter());
+        let peers = Peers::new(io, &layout, me, identity, has_entries, damaged, settings.may_found)?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         let mut server = LogServer {
@@ -232,9 +233,6 @@ impl LogServer {
         self.next_disk_check = io.now() + DISK_CHECK_INTERVAL;
         if self.cutter.is_none() {
             self.latest_cut.save(io, &self.cut_dispatcher)?;
-        }
-        if !self.is_recovering() {
-            survey::finish_refilling(&*io.disk())?;
         }
         let reserve: Reserve = self.replicas.iter_mut().map(Replica::reserve).sum();
         self.bytes_needed = reserve.total + self.replicas.iter().map(Replica::bytes_stored).sum::<u64>();

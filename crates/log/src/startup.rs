@@ -8,7 +8,7 @@ use cutwater_stream::{Outlet, Stream};
 use cutwater_topology::{Catalog, NodeKind, Publisher};
 
 use crate::{
-    consensus::{Group, Members},
+    consensus::{Group, Members, read_history},
     machine::{Effects, State, StateMachine},
     recorded_relations::RecordedRelations,
     replica::Replica,
@@ -53,6 +53,10 @@ pub(crate) fn recover(
     let names = read_source_names(&*disk)?;
     let stores = found.iter_mut().map(|(&log, (_, store, _))| (log, store));
     let mut wal = replay(&disk, catalog, &names, stores.collect())?;
+    wal.note_damage(read_history(&*disk).branches.is_some())?;
+    for (_, store, _) in found.values().filter(|(_, store, _)| store.has_lost_entries()) {
+        survey::note_damage(&*disk, &store.files.log)?;
+    }
     let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
     for (log, (members, store, state)) in found {
         let mut group = Group::new(log, members, me, store, catalog.layout.slack)?;
@@ -91,9 +95,6 @@ fn replay(
     let ids = BTreeMap::from_iter(stores.keys().map(|&log| (name(catalog, log), log)));
     let mut parking = Parking::default();
     let wal = Wal::recover(disk.clone(), |written, vote, range| {
-        if vote.term == 0 && range.entries.is_empty() {
-            return Ok(());
-        }
         let (log, name) = match (written_name(names, written), written) {
             (Some(name), _) => (ids.get(name).copied(), name.clone()),
             (None, _) if stores.contains_key(&written) => (Some(written), name(catalog, written)),

@@ -13,7 +13,10 @@
 
 mod admission;
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use bytes::Bytes;
 use cutwater_protocol::EntryId;
@@ -128,6 +131,8 @@ pub(crate) struct Peers {
     servers: BTreeMap<Publisher, Vec<NodeId>>,
     phase: Phase,
     sealer: Sealer,
+    /// The logs of which its folder has lost entries, until it has caught up.
+    damaged: BTreeSet<Publisher>,
     own: OwnHistory,
     holdings: Holdings,
     testimony: Testimony,
@@ -174,6 +179,7 @@ impl Peers {
         me: NodeId,
         identity: Identity,
         has_entries: bool,
+        damaged: BTreeSet<Publisher>,
         may_found: bool,
     ) -> io::Result<Self> {
         let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
@@ -205,6 +211,7 @@ impl Peers {
             servers: BTreeMap::new(),
             phase: Phase::Starting { obstacle: None, since: io.now(), is_undone: false },
             sealer: Sealer::recover(io, has_entries)?,
+            damaged,
             own: OwnHistory::recover(&*io.disk(), me),
             holdings: Holdings::default(),
             testimony: Testimony::default(),
@@ -445,7 +452,7 @@ mod tests {
             let layout = Layout { nodes: Layout::number(vec![node; 3]), ..Layout::default() };
             world.add("log", move |io| {
                 let identity = Identity::recover(io)?;
-                Ok(Server(Peers::new(io, &layout, NodeId(me), identity, true, true)?, Vec::new()))
+                Ok(Server(Peers::new(io, &layout, NodeId(me), identity, true, BTreeSet::new(), true)?, Vec::new()))
             })
         });
         world.run_for(Duration::from_secs(2));

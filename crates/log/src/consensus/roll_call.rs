@@ -3,7 +3,7 @@
 //! History never goes back within one cluster. A server that finds that it has, or may have, changes nothing and waits. Nothing
 //! times out: it goes on once the right folders are back. There are two checks.
 //!
-//! 1. Two of each log's three folders are [sealed](super::seal). Between them they have every write.
+//! 1. Two of each log's three folders are [sealed](super::seal), and have been found to lack nothing. Between them they have every write.
 //! 2. Unless both its mates have caught up since their own starts, seals are not enough, as snapshots of volumes keep them. The
 //!    server then hears two sealed servers of the cut log, and one of those hears two of every set. The logs must have every entry
 //!    that a cut names, and the cut log and the registry every cut and catalog that any of them knows, and each set
@@ -44,13 +44,24 @@ pub(crate) struct Testimony {
     pub(crate) catalog: u64,
 }
 
+/// How far a process has come, as it tells its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Stage {
+    /// It is starting, and knows that its move was undone.
+    Undone,
+    Starting,
+    /// From here on it has a tenure.
+    CatchingUp,
+    CaughtUp,
+}
+
 /// What one server has answered.
 #[derive(Clone, Copy)]
 pub(super) struct Answer<'a> {
     pub(super) seal: Seal,
+    pub(super) damaged: &'a BTreeSet<Publisher>,
     pub(super) incarnation: Incarnation,
-    pub(super) has_tenure: bool,
-    pub(super) has_caught_up: bool,
+    pub(super) stage: Stage,
     pub(super) history: &'a History,
     pub(super) holdings: Holdings,
     /// Its first on this link. A later one may be ahead of what the others have last said that they hold.
@@ -107,23 +118,25 @@ pub(super) struct RollCall<'a> {
 impl RollCall<'_> {
     /// Whether the server may go on.
     pub(super) fn check(&self) -> Result<(), Obstacle> {
-        let (sets, cut_servers) = (BTreeSet::from_iter(self.servers.values()), &self.servers[&Publisher::Cuts]);
-        let own_sets = || sets.iter().filter(|set| set.contains(&self.me));
-        let members = Vec::from_iter(BTreeSet::from_iter(own_sets().copied().flatten().copied()));
+        let cut_servers = &self.servers[&Publisher::Cuts];
+        let own_logs = || self.servers.iter().filter(|(_, servers)| servers.contains(&self.me));
+        let members = Vec::from_iter(BTreeSet::from_iter(own_logs().flat_map(|(_, servers)| servers).copied()));
         require_none(members.iter().filter(|server| !self.answers.contains_key(server)))?;
-        if let Some(set) = own_sets().find(|set| !self.has_two_sealed(set)) {
-            return Err(Obstacle::Loss(Loss::Unsealed(set.iter().map(|it| (*it, self.answers[it].seal)).collect())));
+        if let Some((&log, servers)) = own_logs().find(|&(&log, servers)| !self.has_two_sealed(log, servers)) {
+            let seals = self.heard(servers).map(|(server, answer)| (server, self.seal(log, server, answer)));
+            return Err(Obstacle::Loss(Loss::Unsealed(seals.collect())));
         }
-        if members.iter().all(|&server| server == self.me || self.answers[&server].has_caught_up) {
+        if members.iter().all(|&server| server == self.me || self.answers[&server].stage == Stage::CaughtUp) {
             return Ok(());
         }
         let holds_cuts = cut_servers.contains(&self.me);
-        let lacking = sets.iter().filter(|&&set| (holds_cuts || set == cut_servers) && !self.has_two_sealed(set));
-        require_none(lacking.copied().flatten().filter(|server| !self.is_sealed(server)))?;
+        let asked = self.servers.iter().filter(|&(&log, _)| holds_cuts || log == Publisher::Cuts);
+        let lacking = asked.filter(|&(&log, servers)| !self.has_two_sealed(log, servers));
+        require_none(lacking.flat_map(|(&log, servers)| servers.iter().filter(move |&&it| !self.is_sealed(log, it))))?;
         if let Some(loss) = self.find_loss(&members, cut_servers) {
             return Err(Obstacle::Loss(loss));
         }
-        let may_go_on = holds_cuts || self.heard(cut_servers).any(|(_, answer)| answer.has_tenure);
+        let may_go_on = holds_cuts || self.heard(cut_servers).any(|(_, answer)| answer.stage > Stage::Starting);
         require_none(cut_servers.iter().filter(|_| !may_go_on))
     }
 
@@ -132,7 +145,8 @@ impl RollCall<'_> {
         let mut branch = Branch { starts: BTreeMap::new(), seats: BTreeMap::new(), is_taken: false };
         for &log in self.answers[&self.me].history.logs.keys() {
             let replicas = || self.answers.iter().filter(|(_, answer)| answer.history.logs.contains_key(&log));
-            if replicas().count() == 3 && replicas().filter(|(_, answer)| !answer.has_tenure).count() >= 2 {
+            if replicas().count() == 3 && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
+            {
                 let ends = || replicas().map(|(_, answer)| answer.history.logs[&log]);
                 let (term, furthest) = ends().map(|it| it.term).max().zip(ends().map(|it| it.end).max())?;
                 branch.starts.insert(log, EntryId { term, index: furthest.index });
@@ -163,7 +177,7 @@ impl RollCall<'_> {
                 && logs.all(|(log, start, servers)| {
                     let ends_by_then =
                         |answer: &Answer| answer.history.logs.get(log).is_none_or(|it| it.end.index <= start.index);
-                    self.has_two_sealed(servers) && self.heard(servers).all(|(_, answer)| ends_by_then(answer))
+                    self.has_two_sealed(*log, servers) && self.heard(servers).all(|(_, answer)| ends_by_then(answer))
                 })
         };
         let lost_branch = || {
@@ -192,12 +206,24 @@ impl RollCall<'_> {
         servers.iter().filter_map(|server| Some((*server, self.answers.get(server)?)))
     }
 
-    fn has_two_sealed(&self, set: &[NodeId]) -> bool {
-        set.iter().filter(|server| self.is_sealed(server)).count() >= 2
+    fn has_two_sealed(&self, log: Publisher, servers: &[NodeId]) -> bool {
+        servers.iter().filter(|&&server| self.is_sealed(log, server)).count() >= 2
     }
 
-    fn is_sealed(&self, server: &NodeId) -> bool {
-        self.answers.get(server).is_some_and(|answer| answer.seal == Seal::Intact)
+    fn is_sealed(&self, log: Publisher, server: NodeId) -> bool {
+        self.answers.get(&server).is_some_and(|answer| self.seal(log, server, answer) == Seal::Intact)
+    }
+
+    /// A folder of an earlier format is sealed on sight, and has no branches. It is an old copy if its server has since taken one.
+    fn seal(&self, log: Publisher, server: NodeId, answer: &Answer) -> Seal {
+        let mut branches = self.answers.values().flat_map(|it| it.history.branches.iter().flat_map(|all| all.values()));
+        let is_outdated = answer.history.branches.is_none()
+            && branches.any(|branch| branch.is_taken && branch.seats.get(&server) == Some(&answer.incarnation));
+        if answer.seal == Seal::Intact && (is_outdated || answer.damaged.contains(&log)) {
+            Seal::Damaged
+        } else {
+            answer.seal
+        }
     }
 }
 

@@ -30,6 +30,8 @@ pub enum Seal {
     Broken,
     /// It began empty, and has yet to catch up.
     Missing,
+    /// It is known to lack some of what it has had. No file says so.
+    Damaged,
 }
 
 impl Seal {
@@ -44,7 +46,7 @@ impl Seal {
             return Ok(Some(Seal::Missing));
         }
         for seal in seals {
-            if seal != UNDATED && *seal != name_for(disk, seal)? {
+            if ![UNDATED, NONE_YET].contains(&seal.as_str()) && *seal != name_for(disk, seal)? {
                 return Ok(Some(Seal::Broken));
             }
         }
@@ -144,11 +146,15 @@ mod tests {
     fn no_loss_of_power_within_a_renewal_breaks_a_seal() {
         for (seed, operations) in (0..20).flat_map(|seed| (0..8).map(move |operations| (seed, operations))) {
             let disk = SimulatedDisk::new(seed);
-            renew(&disk).unwrap();
+            disk.open(NONE_YET).and_then(|_| disk.sync_names()).unwrap();
+            let before = if seed % 2 == 0 { Seal::Missing } else { renew(&disk).map(|()| Seal::Intact).unwrap() };
             disk.lose_power_after(operations);
             renew(&disk).ok();
             disk.lose_power();
-            assert_eq!(Seal::read(&disk).unwrap(), Some(Seal::Intact), "seed {seed}, after {operations} operations");
+            assert!(
+                [before, Seal::Intact].contains(&Seal::read(&disk).unwrap().unwrap()),
+                "seed {seed}, after {operations} operations"
+            );
         }
     }
 

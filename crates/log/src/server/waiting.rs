@@ -147,6 +147,7 @@ fn describe(catalog: &Catalog, loss: &Loss) -> String {
                 let state = match seal {
                     Seal::Intact => "sealed",
                     Seal::Broken => "a copy",
+                    Seal::Damaged => "damaged or outdated",
                     Seal::Missing => "empty, or not yet refilled",
                 };
                 format!("that of {} is {state}", name(catalog, server))

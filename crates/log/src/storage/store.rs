@@ -32,6 +32,8 @@ pub(crate) struct LogStore {
     archived: u64,
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    /// The furthest entry that a record has named, and that was missing when that was replayed.
+    missed: EntryId,
 }
 
 impl LogStore {
@@ -48,13 +50,27 @@ impl LogStore {
             archived = range.end().index;
         })?;
         let vote = Vote::default();
-        Ok(LogStore { files, vote, snapshot, terms, archive, archived, tail: VecDeque::new(), tail_bytes: 0 })
+        Ok(LogStore {
+            files,
+            vote,
+            snapshot,
+            terms,
+            archive,
+            archived,
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            missed: EntryId::default(),
+        })
     }
 
     /// Takes from a record of the write-ahead log what is new and fits.
     pub(crate) fn replay(&mut self, vote: Vote, range: EntryRange) {
         if vote.term >= self.vote.term {
             self.vote = vote;
+        }
+        // A checkpoint names the end of the archive, even if no entry follows that.
+        if range.after.index > self.end().index {
+            self.missed = self.missed.max(range.after);
         }
         let range = range.between(self.archived, u64::MAX);
         let known = range.iter().take_while(|&(end, _)| self.contains(end)).count() as u64;
@@ -71,6 +87,11 @@ impl LogStore {
                 "{log}: entries {first} to {last} follow one that is lost, and must come from other replicas"
             );
         }
+    }
+
+    /// Whether the replay has shown that entries are gone. Those that the archive has replaced with a later term's are not missed.
+    pub(crate) fn has_lost_entries(&self) -> bool {
+        self.missed > self.end()
     }
 
     pub(crate) fn snapshot(&self) -> Option<&Snapshot> {
@@ -252,6 +273,18 @@ mod tests {
             assert!(store.blocks_through(1000).unwrap().len() < 10);
             let read = store.read(499, 501, usize::MAX).unwrap();
             assert_eq!(Vec::from_iter(read.entries.into_iter().map(|entry| entry.data)), ["500", "501"]);
+        }
+    }
+
+    #[test]
+    fn entries_are_lost_only_if_no_later_term_has_replaced_them() {
+        for (archived_term, is_lost) in [(1, true), (2, false)] {
+            let files = LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() };
+            let mut store = LogStore::recover(files, None).unwrap();
+            let entries = vec![Entry { term: archived_term, data: Default::default() }];
+            store.append(EntryRange { after: EntryId::default(), entries });
+            store.replay(Vote::default(), EntryRange::empty(EntryId { term: 1, index: 2 }));
+            assert_eq!(store.has_lost_entries(), is_lost);
         }
     }
 

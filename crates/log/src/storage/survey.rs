@@ -16,6 +16,8 @@ pub(crate) const SEAL: &str = "seal-";
 /// What the name of a file begins with that has been set aside: until the server has caught up, and afterwards.
 const REFILLING: &str = "refilling.";
 const SET_ASIDE: &str = "unreadable.";
+/// What the name of an empty file ends with that stands for entries which a start has found to be lost.
+const DAMAGED: &str = ".damaged";
 /// And that of one which was not known to be of this cluster.
 pub(crate) const UNIDENTIFIED: &str = "unidentified-";
 /// And of one whose log gave way to another history, before format 10.
@@ -105,8 +107,17 @@ pub(crate) fn refilling(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(disk.list()?.iter().filter_map(|name| Some(name.strip_prefix(REFILLING)?.to_owned())).collect())
 }
 
+/// Records that a log has lost entries, or with the name of the write-ahead log that any may have, until the server has caught up.
+pub(crate) fn note_damage(disk: &dyn Disk, log: &str) -> io::Result<()> {
+    disk.open(&format!("{REFILLING}{log}{DAMAGED}"))?;
+    disk.sync_names()
+}
+
 /// Records that the server has caught up. The files stay, for the operator to remove.
 pub(crate) fn finish_refilling(disk: &dyn Disk) -> io::Result<()> {
-    let finish = |name: &String| disk.rename(&format!("{REFILLING}{name}"), &format!("{SET_ASIDE}{name}"));
-    refilling(disk)?.iter().try_for_each(finish)
+    for name in refilling(disk)? {
+        let (from, to) = (format!("{REFILLING}{name}"), format!("{SET_ASIDE}{name}"));
+        if name.ends_with(DAMAGED) { disk.remove(&from)? } else { disk.rename(&from, &to)? }
+    }
+    disk.sync_names()
 }

@@ -6,13 +6,17 @@
 //!
 //! A checkpoint starts a new file, and rewrites to it each log's vote and unarchived entries. The older files are
 //! removed once that file and the archives are durable.
+//!
+//! A loss of power may tear the last batch anywhere, and that was promised to nobody. Each batch begins with a *marker*, and only
+//! once the one before it is durable. So a marker beyond a bad record shows that promised records were damaged.
 
 use std::{io, sync::Arc, time::Duration};
 
+use cutwater_protocol::EntryId;
 use cutwater_runtime::{Disk, File, Instant, Io, Job, record};
 use cutwater_topology::Publisher;
 
-use super::{EntryRange, LogFiles, Vote, unreadable, valid_blocks};
+use super::{Entry, EntryRange, LogFiles, Vote, survey, unreadable, valid_blocks};
 
 const NAME: &str = "all";
 const KIND: &str = "ahead";
@@ -58,6 +62,8 @@ pub(crate) struct Wal {
     /// Since when, during this batch, other servers are known to have committed what this disk lacks.
     outrun_since: Option<Instant>,
     checkpoint: Checkpoint,
+    /// Whether records that had been durable could not be replayed.
+    is_damaged: bool,
 }
 
 enum Checkpoint {
@@ -93,15 +99,20 @@ impl Wal {
         mut replay: impl FnMut(Publisher, Vote, EntryRange) -> io::Result<()>,
     ) -> io::Result<Wal> {
         let files = LogFiles { disk, log: NAME.to_owned() };
-        let mut number = 0;
+        let (mut number, mut is_damaged) = (0, false);
         for name in files.list(KIND)? {
-            let file = files.disk.open(&name)?;
+            let (file, mut valid_bytes) = (files.disk.open(&name)?, 0);
             for scanned in valid_blocks(&file, &name) {
-                let (_, payload) = scanned?;
-                let ((log, vote), rest) = postcard::take_from_bytes(&payload).map_err(|why| unreadable(&name, why))?;
+                let (block, payload) = scanned?;
+                valid_bytes = block.end();
+                let ((log, vote), rest): ((_, Vote), _) =
+                    postcard::take_from_bytes(&payload).map_err(|why| unreadable(&name, why))?;
                 let range = EntryRange::decode(&payload.slice_ref(rest)).map_err(|why| unreadable(&name, why))?;
-                replay(log, vote, range)?;
+                if vote.term > 0 || !range.entries.is_empty() {
+                    replay(log, vote, range)?;
+                }
             }
+            is_damaged |= has_marker_after(&*file, valid_bytes)?;
             number = name.split('.').nth(1).and_then(|number| number.parse().ok()).unwrap_or(number) + 1;
         }
         let file = files.disk.create(DRAFT)?;
@@ -120,7 +131,14 @@ impl Wal {
             last_was_first: false,
             outrun_since: None,
             checkpoint: Checkpoint::Done,
+            is_damaged,
         })
+    }
+
+    /// Records it if the replay has met damage, or has found no file though the folder `has_run`. The first checkpoint leaves no trace of that.
+    pub(crate) fn note_damage(&self, has_run: bool) -> io::Result<()> {
+        let is_gone = has_run && self.number == 0;
+        if self.is_damaged || is_gone { survey::note_damage(&*self.files.disk, NAME) } else { Ok(()) }
     }
 
     /// Completes the first checkpoint, which the caller has written, and blocks until it is durable. What a killed
@@ -139,6 +157,9 @@ impl Wal {
 
     /// Adds a log's vote and any number of its entries to the next batch.
     pub(crate) fn write(&mut self, log: Publisher, vote: Vote, range: &EntryRange) -> Lsn {
+        if self.buffer.is_empty() {
+            put_marker(&mut self.buffer);
+        }
         let before = self.buffer.len();
         let mut after = range.after;
         let mut rest = &range.entries[..];
@@ -260,6 +281,24 @@ impl Wal {
             file.sync().map(|()| lsn)
         }));
     }
+}
+
+/// A record of nothing, which no other equals.
+fn put_marker(bytes: &mut Vec<u8>) {
+    let vote = Vote { term: 0, candidate: u64::MAX };
+    record::put_value(bytes, &(Publisher::Cuts, vote, EntryId::default(), &[] as &[Entry]));
+}
+
+fn has_marker_after(file: &dyn File, offset: u64) -> io::Result<bool> {
+    let mut marker = Vec::new();
+    put_marker(&mut marker);
+    for offset in (offset + 1..file.size()).step_by(RECORD_BYTES) {
+        let bytes = file.read(offset, (RECORD_BYTES + marker.len()).min((file.size() - offset) as usize))?;
+        if bytes.windows(marker.len()).any(|window| window == marker) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn starts_with(file: &dyn File, start: &dyn File) -> io::Result<bool> {

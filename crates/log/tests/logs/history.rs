@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_log::{LogServer, Settings, reseal};
+use cutwater_log::{LogServer, Settings, read_history, reseal};
 use cutwater_protocol::{
     Position, Waiting,
     catalog::CatalogChange,
@@ -84,6 +84,85 @@ fn two_lost_disks_are_not_refilled_from_a_third_that_is_behind() {
         assert_waits(&mut cluster, &set, "fewer than two");
         // One of the two is enough.
         assert_goes_on(&mut cluster, &latest[..1], 3);
+    }
+}
+
+/// Replaces the bytes of a server's files whose names end so, and keeps its seal.
+fn spoil(disk: &dyn Disk, end: &str, change: fn(&mut Vec<u8>)) {
+    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(end)) {
+        let file = disk.open(name).unwrap();
+        let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();
+        change(&mut bytes);
+        disk.remove(name).unwrap();
+        if !bytes.is_empty() {
+            disk.open(name).unwrap().append(&bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_has_lost_entries_counts_as_sealed_only_once_it_has_caught_up() {
+    let flip: fn(&mut Vec<u8>) = |bytes| {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+    };
+    let cases: [(_, _, fn(&mut Vec<u8>)); 4] =
+        [(0, ".ahead", flip), (0, ".ahead", Vec::clear), (10, ".entries", flip), (10, ".entries", Vec::clear)];
+    for (seconds, end, change) in cases {
+        let (mut cluster, [damaged, lost, behind]) = (Cluster::small(), OF_CUTS);
+        cluster.world.kill(behind);
+        cluster.write(SOURCE);
+        let checkpoint =
+            cluster.world.disk(damaged).list().unwrap().into_iter().find(|it| it.ends_with(".ahead")).unwrap();
+        cluster.world.run_until(|world| !world.disk(damaged).list().unwrap().contains(&checkpoint));
+        (0..20).for_each(|_| _ = cluster.write(SOURCE));
+        cluster.world.run_for(seconds * SECOND);
+        let latest = stop(&mut cluster, &[lost]);
+        cluster.world.kill(damaged);
+        spoil(cluster.world.disk(damaged), end, change);
+        // Its first start leaves nothing of the damage to be found again.
+        cluster.world.start(damaged);
+        cluster.world.restart(damaged);
+        cluster.restart_on(lost, None);
+        cluster.world.start(behind);
+        assert_waits(&mut cluster, &OF_CUTS, "damaged");
+
+        cluster.roll_back(&latest);
+        cluster.settle();
+        assert_eq!(cluster.write(SOURCE), Position(22));
+        cluster.world.restart(damaged);
+        cluster.restart_on(lost, None);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn copies_from_before_an_upgrade_are_not_sealed_beside_a_folder_that_has_gone_on() {
+    let (mut cluster, [behind, others @ ..]) = (Cluster::small(), OF_CUTS);
+    cluster.world.run_for(SECOND);
+    let mut copies = others.map(|server| cluster.world.disk(server).image());
+    copies.iter_mut().for_each(|copy| copy.retain(|name, _| !name.starts_with("seal") && name != "branches"));
+    cluster.world.kill(behind);
+    cluster.write(SOURCE);
+    let latest = stop(&mut cluster, &others);
+    others.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    cluster.world.start(behind);
+    assert_waits(&mut cluster, &OF_CUTS, "outdated");
+    cluster.roll_back(&latest);
+    assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+/// The hello of a server that dials names no tenure.
+#[test]
+fn a_server_that_restarts_alone_begins_no_branch() {
+    let mut cluster = Cluster::small();
+    let branches =
+        |world: &World, server| Vec::from_iter(read_history(world.disk(server)).branches.unwrap().into_keys());
+    for server in OF_CUTS {
+        let before = branches(&cluster.world, server);
+        cluster.world.restart(server);
+        cluster.settle();
+        assert_eq!(branches(&cluster.world, server), before);
     }
 }
 
@@ -343,7 +422,7 @@ fn an_old_disk_catches_up_with_branches_that_it_lacks_and_so_does_one_that_has_l
 fn a_branch_that_was_never_taken_forks_nothing() {
     for server in OF_CUTS {
         let mut cluster = Cluster::small();
-        let count = |world: &World, server| cutwater_log::read_history(world.disk(server)).branches.unwrap().len();
+        let count = |world: &World, server| read_history(world.disk(server)).branches.unwrap().len();
         let before = count(&cluster.world, server);
         OF_CUTS.into_iter().for_each(|server| cluster.world.restart(server));
         cluster.world.run_until(|world| OF_CUTS.iter().any(|&it| count(world, it) > before));

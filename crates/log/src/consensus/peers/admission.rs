@@ -10,7 +10,10 @@
 
 mod phase;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::{ClusterId, History, LogEnd};
 use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
@@ -22,9 +25,10 @@ use super::{Envelope, Peer, Peers};
 use crate::consensus::{
     Seal,
     identity::{Heard, Identity},
-    roll_call::{Answer, Holdings, Loss, Testimony},
+    roll_call::{Answer, Holdings, Loss, Stage, Testimony},
     tenure::{Tenure, Tenures},
 };
+use crate::storage::survey;
 
 /// A process keeps others from its seat until it has been silent for this long.
 const SEAT_HELD: Duration = Duration::from_secs(2);
@@ -42,11 +46,11 @@ const TICKS_BETWEEN_WARNINGS: u32 = 100;
 pub(crate) struct Standing {
     identity: Identity,
     seal: Seal,
-    /// That of its process, once it has one.
+    /// The logs of which its folder has lost entries, until it has caught up.
+    damaged: BTreeSet<Publisher>,
+    stage: Stage,
+    /// That of its process, once it has one. The hello of a dialer has none.
     tenure: Option<Tenure>,
-    has_caught_up: bool,
-    /// Whether it knows that its move was undone.
-    is_undone: bool,
     /// Those that it knows of its mates.
     known: Tenures,
     /// For a server that cannot be admitted before it has found those that have moved.
@@ -92,9 +96,8 @@ impl Greeted {
     }
 
     fn answer(&self) -> Answer<'_> {
-        let Standing { seal, tenure, has_caught_up, ref history, holdings, ref testimony, .. } = self.standing;
-        let (incarnation, has_tenure) = (self.address.incarnation, tenure.is_some());
-        Answer { seal, incarnation, has_tenure, has_caught_up, history, holdings, testimony }
+        let Standing { seal, ref damaged, stage, ref history, holdings, ref testimony, .. } = self.standing;
+        Answer { seal, damaged, incarnation: self.address.incarnation, stage, history, holdings, testimony }
     }
 }
 
@@ -148,6 +151,9 @@ impl Peers {
             && have_recovered
             && self.sealer.seal == Seal::Intact
         {
+            if !std::mem::take(&mut self.damaged).is_empty() {
+                survey::finish_refilling(&*io.disk())?;
+            }
             self.enter(Phase::CaughtUp(tenure));
             has_changed = true;
         }
@@ -244,8 +250,8 @@ impl Peers {
             identity: self.identity.clone(),
             seal: self.sealer.seal,
             tenure: self.tenure(),
-            has_caught_up: self.has_caught_up(),
-            is_undone: self.is_undone(),
+            damaged: self.damaged.clone(),
+            stage: self.stage(),
             known: self.tenures.clone(),
             moved: self.fence.moved().clone(),
             has_other: false,
@@ -262,7 +268,7 @@ impl Peers {
         if self.identity.is_blank {
             let others = self.peers.values().filter_map(Peer::greeted).filter(|it| it.is_with(greeted.identity()));
             let mut taken = others.flat_map(|it| it.standing.history.branches.iter().flatten());
-            return greeted.standing.is_undone
+            return greeted.standing.stage == Stage::Undone
                 || taken.any(|(&id, branch)| branch.is_taken && theirs.has_bypassed(id, branch));
         }
         greeted.is_with(&self.identity) && self.history().is_forked_from(theirs)
@@ -328,14 +334,18 @@ impl Peers {
     /// Closes a peer's link if that is no longer fit, and admits its pending one if that has become so.
     fn admit(&mut self, io: &mut dyn Io, node: NodeId) {
         let own_tenure = self.tenure();
-        let Peers { peers, identity, tenures, .. } = self;
+        let Peers { peers, identity, tenures, own, .. } = self;
         let peer = peers.get_mut(&node).expect("a peer");
         if peer.admitted.as_ref().is_some_and(|admitted| !admitted.is_with(identity)) {
             peer.shut_out(io);
             self.newly_shut_out.push(node);
         }
         let has_seat = |it: &Standing| own_tenure.and(it.tenure).is_some() && it.tenure >= tenures.of(node);
-        let Some(greeted) = peer.pending.take_if(|it| it.is_with(identity) && has_seat(&it.standing)) else { return };
+        // A branch that was begun on stale answers must be given up first, and only a pending link shows that it was.
+        let agrees =
+            |it: &Standing| !it.history.branches.iter().flatten().any(|(&id, it)| own.history.has_bypassed(id, it));
+        let is_fit = |it: &mut Greeted| it.is_with(identity) && has_seat(&it.standing) && agrees(&it.standing);
+        let Some(greeted) = peer.pending.take_if(is_fit) else { return };
         peer.shut_out(io);
         (peer.admitted, peer.heard, peer.saved) = (Some(greeted), io.now(), Tenures::default());
         peer.frames.clear();

@@ -12,7 +12,7 @@ use cutwater_runtime::{Fatal, Incarnation, Instant, Io, NodeId};
 use super::{Greeted, Peer, Peers, TICKS_TURNED_AWAY};
 use crate::consensus::{
     Seal,
-    roll_call::{Answer, Loss, Obstacle, RollCall},
+    roll_call::{Answer, Loss, Obstacle, RollCall, Stage},
     tenure::{Tenure, retire},
 };
 
@@ -57,6 +57,15 @@ impl Peers {
     /// Whether it has no tenure, and has moved here in a history that another has gone on without.
     pub(crate) fn is_undone(&self) -> bool {
         matches!(self.phase, Phase::Starting { is_undone: true, .. })
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        match self.phase {
+            Phase::Starting { is_undone: true, .. } => Stage::Undone,
+            Phase::Starting { .. } => Stage::Starting,
+            Phase::CatchingUp(_) => Stage::CatchingUp,
+            Phase::CaughtUp(_) => Stage::CaughtUp,
+        }
     }
 
     pub(super) fn tenure(&self) -> Option<Tenure> {
@@ -149,8 +158,8 @@ impl Peers {
         let own = Answer {
             seal: self.sealer.seal,
             incarnation: self.own_address.incarnation,
-            has_tenure: false,
-            has_caught_up: false,
+            damaged: &self.damaged,
+            stage: self.stage(),
             history: self.history(),
             holdings: self.holdings,
             testimony: &self.testimony,
