@@ -492,7 +492,7 @@ impl Role for LogServer {
             self.cutter.iter_mut().for_each(|cutter| cutter.controller.set_registry_digest(digest));
             // Only the founder's word makes a cluster of blank servers.
             let has_entries = self.replicas[registry].group.store().end().index > 0;
-            if self.peers.cluster().is_some() || has_entries || self.settings.may_found {
+            if (self.peers.cluster().is_some() || has_entries || self.settings.may_found) && !self.peers.is_undone() {
                 self.supervisors.poll(io, &mut self.replicas[registry], (&self.catalog, self.peers.history()), ticked);
             }
         }
