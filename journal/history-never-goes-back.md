@@ -53,6 +53,8 @@ about waiting. The first design put the roll call into each log's recovery. That
 | A hello says whether its sender has a tenure. | That of a dialer never does. So a server that two running mates had dialed began a branch while they committed. A simulated run then killed one before it had heard of that, and it was taken for a fork. | A standing names its phase. And no link is admitted while one end has a branch that the other is beyond. |
 | A seal speaks for its folder's contents. | One flipped byte in a write-ahead log, beside one lost disk, lost 15 of 21 writes. | A start that finds entries missing records that, and the folder counts as unsealed for those logs. A marker at the start of each batch tells damage from a torn write. |
 | A folder of 0.5.0 is sealed only once. | The copies that one takes before an upgrade were sealed whenever they were put back. | A folder without branches does not count if its server is known to have taken one. |
+| Only copies are old. | After a move to new disks the originals were still sealed, and two that came back lost a write. | A folder records its tenure, and does not count if a mate knows a later one. That finds most snapshots from before a restart too. |
+| Sealing takes less than the second after which a server raises the alarm. | On a loaded machine, a plain founding logged that writes may be lost. | Three founders that have never had a tenure raise none. |
 | A waiting server may serve its streams. | Servers of the undone history fed their cuts to the sources' servers of the other. | The cut log's servers need their tenure for that. |
 
 ## What it costs

@@ -5,19 +5,27 @@ use std::{collections::BTreeMap, io};
 use cutwater_protocol::{Branch, BranchId, Branches, EntryId, History};
 use cutwater_runtime::{Disk, Incarnation, NodeId};
 
+use super::tenure::Tenure;
 use crate::storage::small_file;
 
 pub(super) const FILE: &str = "branches";
 
-/// The branches in a log server's folder, and its seats, without its logs. A file that is damaged counts as missing.
+/// The branches in a log server's folder, and its seats, without its logs.
 pub fn read_history(disk: &dyn Disk) -> History {
-    let (branches, seats) = small_file::read(disk, FILE).ok().flatten().unzip();
-    History { branches, seats: seats.unwrap_or_default(), ..History::default() }
+    read(disk).0
+}
+
+/// A file that is damaged counts as missing.
+fn read(disk: &dyn Disk) -> (History, Option<Tenure>) {
+    let Ok(Some((branches, seats, tenure))) = small_file::read(disk, FILE) else { return Default::default() };
+    (History { branches: Some(branches), seats, ..History::default() }, tenure)
 }
 
 /// A server's own history. Each change of its branches waits for the disk, which they are rare enough for.
 pub(super) struct OwnHistory {
     pub(super) history: History,
+    /// The latest that a process has had in this folder. It is saved before any peer hears of it.
+    pub(super) last_tenure: Option<Tenure>,
     /// Those that it has heard of while it has no file. It does not claim to have all until it has heard both its mates.
     heard: Branches,
     me: NodeId,
@@ -25,7 +33,8 @@ pub(super) struct OwnHistory {
 
 impl OwnHistory {
     pub(super) fn recover(disk: &dyn Disk, me: NodeId) -> Self {
-        OwnHistory { history: read_history(disk), heard: Branches::new(), me }
+        let (history, last_tenure) = read(disk);
+        OwnHistory { history, last_tenure, heard: Branches::new(), me }
     }
 
     /// With only the branches that concern a peer.
@@ -57,18 +66,19 @@ impl OwnHistory {
         self.change(disk, news, &Vec::from_iter(bypassed.map(|(&id, _)| id))).map(drop)
     }
 
-    /// It runs beside these incarnations, having heard both its mates, and may have `begun` a branch.
+    /// It runs under a tenure beside these incarnations, having heard both its mates, and may have `begun` a branch.
     pub(super) fn run_beside(
         &mut self,
         disk: &dyn Disk,
+        tenure: Tenure,
         seats: BTreeMap<NodeId, Incarnation>,
         begun: Option<(BranchId, Branch)>,
     ) -> io::Result<()> {
-        if self.history.branches.is_some() && self.history.seats == seats && begun.is_none() {
+        if self.last_tenure == Some(tenure) && self.history.seats == seats {
             return Ok(());
         }
         self.history.branches.get_or_insert_with(|| std::mem::take(&mut self.heard)).extend(begun);
-        self.history.seats = seats;
+        (self.history.seats, self.last_tenure) = (seats, Some(tenure));
         self.save(disk)
     }
 
@@ -84,6 +94,6 @@ impl OwnHistory {
 
     fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         let History { branches, seats, .. } = &self.history;
-        branches.iter().try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats)))
+        branches.iter().try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats, self.last_tenure)))
     }
 }

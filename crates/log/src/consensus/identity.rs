@@ -106,9 +106,9 @@ impl Identity {
         Identity { is_blank: self.cluster.is_none() && !has_entries, ..self }
     }
 
-    /// Whether its cluster was founded with this very folder.
-    pub(super) fn is_founder(&self) -> bool {
-        self.founders.contains(&self.folder)
+    /// Whether its cluster was founded with that very folder.
+    pub(super) fn has_founder(&self, other: &Identity) -> bool {
+        self.founders.contains(&other.folder)
     }
 
     /// Whether two folders are of one cluster, or both of one that has yet to be founded.

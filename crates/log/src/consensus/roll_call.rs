@@ -20,7 +20,10 @@ use cutwater_runtime::{Incarnation, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
-use super::Seal;
+use super::{
+    Seal,
+    tenure::{Tenure, Tenures},
+};
 
 /// What a server has on its disk, beside the ends of its logs. Its entries count whether or not they are known to be committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,9 @@ pub(super) struct Answer<'a> {
     pub(super) damaged: &'a BTreeSet<Publisher>,
     pub(super) incarnation: Incarnation,
     pub(super) stage: Stage,
+    /// The latest that its folder knows of its own seat, and those of its mates.
+    pub(super) last_tenure: Option<Tenure>,
+    pub(super) known: &'a Tenures,
     pub(super) history: &'a History,
     pub(super) holdings: Holdings,
     /// Its first on this link. A later one may be ahead of what the others have last said that they hold.
@@ -214,16 +220,20 @@ impl RollCall<'_> {
         self.answers.get(&server).is_some_and(|answer| self.seal(log, server, answer) == Seal::Intact)
     }
 
-    /// A folder of an earlier format is sealed on sight, and has no branches. It is an old copy if its server has since taken one.
     fn seal(&self, log: Publisher, server: NodeId, answer: &Answer) -> Seal {
-        let mut branches = self.answers.values().flat_map(|it| it.history.branches.iter().flat_map(|all| all.values()));
-        let is_outdated = answer.history.branches.is_none()
-            && branches.any(|branch| branch.is_taken && branch.seats.get(&server) == Some(&answer.incarnation));
-        if answer.seal == Seal::Intact && (is_outdated || answer.damaged.contains(&log)) {
-            Seal::Damaged
-        } else {
-            answer.seal
-        }
+        let lacks_entries = || answer.damaged.contains(&log) || self.is_outdated(server);
+        if answer.seal == Seal::Intact && lacks_entries() { Seal::Damaged } else { answer.seal }
+    }
+
+    /// Whether a server is known to have run in another folder since it ran in this one, as in a copy that was resealed. One of an
+    /// earlier format does not say when that was, but lacks the branch that its server has taken since.
+    pub(super) fn is_outdated(&self, server: NodeId) -> bool {
+        let Answer { last_tenure, incarnation, .. } = self.answers[&server];
+        let is_its = |branch: &Branch| branch.is_taken && branch.seats.get(&server) == Some(&incarnation);
+        self.answers.values().any(|witness| match last_tenure {
+            Some(_) => witness.known.of(server) > last_tenure,
+            None => witness.history.branches.iter().flat_map(|all| all.values()).any(is_its),
+        })
     }
 }
 

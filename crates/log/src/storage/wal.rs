@@ -18,7 +18,6 @@ use cutwater_topology::Publisher;
 
 use super::{Entry, EntryRange, LogFiles, Vote, survey, unreadable, valid_blocks};
 
-const NAME: &str = "all";
 const KIND: &str = "ahead";
 /// The file of a start's checkpoint, until it is durable. So however many starts fail, they leave one file.
 pub(super) const DRAFT: &str = "all.draft";
@@ -74,9 +73,12 @@ enum Checkpoint {
 }
 
 impl Wal {
+    /// What the names of its files begin with.
+    pub(crate) const NAME: &str = "all";
+
     /// Whether a file of this name is part of a write-ahead log.
     pub(crate) fn owns(name: &str) -> bool {
-        name.split('.').next() == Some(NAME) && name.ends_with(KIND)
+        name.split('.').next() == Some(Wal::NAME) && name.ends_with(KIND)
     }
 
     /// Removes each file that only repeats the start of the one before it, and so adds nothing to a replay. Every start of
@@ -98,7 +100,7 @@ impl Wal {
         disk: Arc<dyn Disk>,
         mut replay: impl FnMut(Publisher, Vote, EntryRange) -> io::Result<()>,
     ) -> io::Result<Wal> {
-        let files = LogFiles { disk, log: NAME.to_owned() };
+        let files = LogFiles { disk, log: Wal::NAME.to_owned() };
         let (mut number, mut is_damaged) = (0, false);
         for name in files.list(KIND)? {
             let (file, mut valid_bytes) = (files.disk.open(&name)?, 0);
@@ -138,7 +140,7 @@ impl Wal {
     /// Records it if the replay has met damage, or has found no file though the folder `has_run`. The first checkpoint leaves no trace of that.
     pub(crate) fn note_damage(&self, has_run: bool) -> io::Result<()> {
         let is_gone = has_run && self.number == 0;
-        if self.is_damaged || is_gone { survey::note_damage(&*self.files.disk, NAME) } else { Ok(()) }
+        if self.is_damaged || is_gone { survey::note_damage(&*self.files.disk, Wal::NAME) } else { Ok(()) }
     }
 
     /// Completes the first checkpoint, which the caller has written, and blocks until it is durable. What a killed

@@ -87,8 +87,10 @@ fn two_lost_disks_are_not_refilled_from_a_third_that_is_behind() {
     }
 }
 
+type Change = fn(&mut Vec<u8>);
+
 /// Replaces the bytes of a server's files whose names end so, and keeps its seal.
-fn spoil(disk: &dyn Disk, end: &str, change: fn(&mut Vec<u8>)) {
+fn spoil(disk: &dyn Disk, end: &str, change: Change) {
     for name in disk.list().unwrap().iter().filter(|name| name.ends_with(end)) {
         let file = disk.open(name).unwrap();
         let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();
@@ -102,11 +104,11 @@ fn spoil(disk: &dyn Disk, end: &str, change: fn(&mut Vec<u8>)) {
 
 #[test]
 fn a_folder_that_has_lost_entries_counts_as_sealed_only_once_it_has_caught_up() {
-    let flip: fn(&mut Vec<u8>) = |bytes| {
+    let flip: Change = |bytes| {
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
     };
-    let cases: [(_, _, fn(&mut Vec<u8>)); 4] =
+    let cases: [(_, _, Change); 4] =
         [(0, ".ahead", flip), (0, ".ahead", Vec::clear), (10, ".entries", flip), (10, ".entries", Vec::clear)];
     for (seconds, end, change) in cases {
         let (mut cluster, [damaged, lost, behind]) = (Cluster::small(), OF_CUTS);
@@ -150,6 +152,43 @@ fn copies_from_before_an_upgrade_are_not_sealed_beside_a_folder_that_has_gone_on
     assert_waits(&mut cluster, &OF_CUTS, "outdated");
     cluster.roll_back(&latest);
     assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+/// One set, so no other server could know better.
+#[test]
+fn a_sealed_folder_does_not_count_once_its_server_has_run_in_another() {
+    let (mut cluster, [behind, others @ ..]) = (Cluster::small(), OF_CUTS);
+    let mut originals = Vec::new();
+    for server in others {
+        originals.extend(stop(&mut cluster, &[server]));
+        cluster.restart_on(server, Some(cluster.world.disk(server).image()));
+        cluster.settle();
+    }
+    cluster.world.kill(behind);
+    cluster.write(SOURCE);
+    let latest = stop(&mut cluster, &others);
+    cluster.roll_back(&originals);
+    cluster.world.start(behind);
+    assert_waits(&mut cluster, &OF_CUTS, "outdated");
+    cluster.roll_back(&latest[..1]);
+    assert_eq!(cluster.write(SOURCE), Position(2));
+    cluster.settle();
+}
+
+#[test]
+fn founders_with_slow_disks_raise_no_alarm() {
+    let mut cluster = Cluster::small();
+    cluster.world.kill(cluster.client);
+    stop(&mut cluster, &OF_CUTS);
+    for server in OF_CUTS {
+        cluster.world.delay_jobs(server, 3 * SECOND);
+        cluster.restart_on(server, None);
+    }
+    cluster.world.run_until(|world| {
+        let said = OF_CUTS.map(|server| world.role::<LogServer>(server).waiting());
+        assert!(!said.iter().any(|it| matches!(it, Some(Waiting::ForOperator(_)))), "{said:?}");
+        OF_CUTS.iter().all(|&server| Cluster::has_recovered(world, server))
+    });
 }
 
 /// The hello of a server that dials names no tenure.

@@ -163,7 +163,7 @@ fn a_replaced_machine_that_returns_makes_no_majority() {
 #[test]
 fn a_replacement_does_not_count_on_a_replica_that_has_since_forgotten_it() {
     let (mut cluster, [old, first, second]) = (Cluster::small(), [0, 1, 2].map(NodeId));
-    let backup = cluster.world.disk(first).image();
+    let volume = cluster.snapshot(&[first]);
     separate(&mut cluster, &[old, first], &[second]);
     separate(&mut cluster, &[old], &[first]);
     cluster.world.run_for(LINKS_CLOSE);
@@ -175,7 +175,7 @@ fn a_replacement_does_not_count_on_a_replica_that_has_since_forgotten_it() {
 
     // The first has answered the new machine. It forgets that, and recovers from the old one and the second.
     cluster.world.pause(new);
-    cluster.restart_on(first, Some(backup));
+    cluster.roll_back(&volume);
     cluster.world.heal();
     separate(&mut cluster, &[new], &[first, second]);
     cluster.world.run_until(|world| Cluster::has_recovered(world, first));

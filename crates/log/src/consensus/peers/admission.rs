@@ -51,6 +51,8 @@ pub(crate) struct Standing {
     stage: Stage,
     /// That of its process, once it has one. The hello of a dialer has none.
     tenure: Option<Tenure>,
+    /// The latest that its folder knows of its own seat.
+    last_tenure: Option<Tenure>,
     /// Those that it knows of its mates.
     known: Tenures,
     /// For a server that cannot be admitted before it has found those that have moved.
@@ -96,8 +98,19 @@ impl Greeted {
     }
 
     fn answer(&self) -> Answer<'_> {
-        let Standing { seal, ref damaged, stage, ref history, holdings, ref testimony, .. } = self.standing;
-        Answer { seal, damaged, incarnation: self.address.incarnation, stage, history, holdings, testimony }
+        let Standing { seal, ref damaged, stage, last_tenure, ref known, ref history, holdings, ref testimony, .. } =
+            self.standing;
+        Answer {
+            seal,
+            damaged,
+            incarnation: self.address.incarnation,
+            stage,
+            last_tenure,
+            known,
+            history,
+            holdings,
+            testimony,
+        }
     }
 }
 
@@ -252,6 +265,7 @@ impl Peers {
             tenure: self.tenure(),
             damaged: self.damaged.clone(),
             stage: self.stage(),
+            last_tenure: self.own.last_tenure,
             known: self.tenures.clone(),
             moved: self.fence.moved().clone(),
             has_other: false,
@@ -321,8 +335,8 @@ impl Peers {
                 succeeded.extend(mates.iter().filter(|&&seat| is_with && self.tenures.learn(seat, said(seat))));
             }
         }
-        if self.tenure().is_some() {
-            self.own.run_beside(&*io.disk(), self.seats(), None)?;
+        if let Some(tenure) = self.tenure() {
+            self.own.run_beside(&*io.disk(), tenure, self.seats(), None)?;
         }
         for node in succeeded {
             self.peers.get_mut(&node).expect("a mate").shut_out(io);

@@ -13,8 +13,9 @@ use super::{Greeted, Peer, Peers, TICKS_TURNED_AWAY};
 use crate::consensus::{
     Seal,
     roll_call::{Answer, Loss, Obstacle, RollCall, Stage},
-    tenure::{Tenure, retire},
+    tenure::{Tenure, Tenures, retire},
 };
+use crate::storage::{Wal, survey};
 
 /// A server tells of an obstacle once that has lasted for so long. By then no answer that it rests on is still on its way.
 const OBSTACLE_LASTS: Duration = Duration::from_secs(1);
@@ -114,7 +115,8 @@ impl Peers {
         mates.iter().all(|mate| last(mate) < Some(self.own_address.incarnation))
             && mates.iter().all(|mate| self.is_witness(mate))
             && self.sealer.seal != Seal::Intact
-            && (self.identity.is_founder() && self.sealer.seal == Seal::Missing || mates.iter().any(vouches))
+            && (self.identity.has_founder(&self.identity) && self.sealer.seal == Seal::Missing
+                || mates.iter().any(vouches))
     }
 
     /// Takes a tenure once the roll call and the mates let it, and stops when another process has a later one.
@@ -141,17 +143,38 @@ impl Peers {
             && let Some(tenure) = Tenure::after(io, latest)
         {
             let branch = roll_call.branch().map(|branch| (BranchId(io.random()), branch));
-            self.own.run_beside(&*io.disk(), self.seats(), branch)?;
+            // Its new tenure leaves no sign of that.
+            if roll_call.is_outdated(self.me) {
+                survey::note_damage(&*io.disk(), Wal::NAME)?;
+                self.damaged.extend(self.own.history.logs.keys());
+            }
+            self.own.run_beside(&*io.disk(), tenure, self.seats(), branch)?;
             self.enter(Phase::CatchingUp(tenure));
             return Ok(());
         }
-        // Empty folders that hear of no cluster have lost nothing. They wait to be founded.
-        let mut identities = self.peers.values().filter_map(Peer::greeted).map(Greeted::identity);
-        let obstacle = obstacle.filter(|_| !self.identity.is_blank || identities.any(|it| it.cluster.is_some()));
+        let obstacle =
+            obstacle.filter(|it| !(matches!(it, Obstacle::Loss(Loss::Unsealed(_))) && self.has_yet_to_begin()));
         let kind = |obstacle: &Option<Obstacle>| obstacle.as_ref().map(std::mem::discriminant);
         let since = if kind(before) == kind(&obstacle) { *since } else { io.now() };
         self.enter(Phase::Starting { obstacle, since, is_undone: self.is_undone() });
         Ok(())
+    }
+
+    /// Whether its set has had nothing to lose: it hears of no cluster, or its three founders have yet to seal their folders.
+    fn has_yet_to_begin(&self) -> bool {
+        let mut identities = self.peers.values().filter_map(Peer::greeted).map(Greeted::identity);
+        let is_new = |mate: Option<&Greeted>| {
+            mate.is_some_and(|it| {
+                self.identity.has_founder(it.identity())
+                    && it.standing.last_tenure.is_none()
+                    && it.standing.seal != Seal::Broken
+            })
+        };
+        let is_founder = self.identity.has_founder(&self.identity)
+            && self.own.last_tenure.is_none()
+            && self.sealer.seal != Seal::Broken;
+        self.identity.is_blank && identities.all(|it| it.cluster.is_none())
+            || is_founder && self.tenures == Tenures::default() && self.mates().all(is_new)
     }
 
     fn roll_call(&self) -> RollCall<'_> {
@@ -160,6 +183,8 @@ impl Peers {
             incarnation: self.own_address.incarnation,
             damaged: &self.damaged,
             stage: self.stage(),
+            last_tenure: self.own.last_tenure,
+            known: &self.tenures,
             history: self.history(),
             holdings: self.holdings,
             testimony: &self.testimony,
