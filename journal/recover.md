@@ -26,7 +26,8 @@ The first plan was to apply the operator's network to the surviving registry's c
 So the sources' tables come from their logs, the ids of programs and views are fresh, and each query is compiled again by the names of its views. A query thus outlasts a view that has become private.
 
 That the operator names the network does not by itself keep a view private: the file at hand is often the one that `up` was first given. So the network is refused if it shows more than the
-latest catalog in any folder, staged revisions included. There is no flag against that, since an `apply` afterwards does the same in the open.
+latest catalog in any folder, staged revisions included. Comparing audiences was not enough: a revision may point a public view at another relation, or filter it. So an
+earlier network's views must also be parts of the latest's, with the same rules behind them. To refuse every earlier network would have refused one that only lacks a relation. There is no flag against that, since an `apply` afterwards does the same in the open.
 
 ## Forks
 Comparing committed entries finds too few. A follower learns what is committed from the cuts and records it only at a checkpoint, so a short undone history looked like an uncommitted end:
@@ -35,6 +36,7 @@ the test of two forks printed "nothing is known to be lost". The branches in eac
 ## What is lost
 The first version compared the logs only with the last cut that was left. Where the cut log had gone back with the registry, or all three folders were old copies, nothing differed, and it printed
 "nothing is known to be lost" beside servers that knew better. It now repeats each server's own reason for waiting, and compares the registry with the cuts and catalogs that other servers have heard of.
+A random test then lost 13 of 26 writes without a finding, from two old copies and a third that was behind: any two replicas had counted as a majority. Only sealed, undamaged folders count now, one for each server.
 
 ## Figures
 A million rows of about 55 bytes, in 1,000 writes, on three hosts of one machine. Development build, four cores shared with the cluster, at a load of 80. `recover` and `backup` were run in turn.

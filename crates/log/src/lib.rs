@@ -40,7 +40,7 @@ mod supervisors;
 
 pub use backup::{Backup, Summary};
 pub use consensus::{Seal, identify, read_history, reseal};
-pub use recover::{Finding, Folder, Recovered, Recovery, RecoveryError};
+pub use recover::{Finding, Folder, Recovered, Recovery, RecoveryError, is_whole};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};
 pub use startup::{has_run, last_registry_catalog, make_room, registry_catalog};

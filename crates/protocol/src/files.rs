@@ -22,8 +22,13 @@ pub enum FileRequest {
 /// From the log server.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FileReply {
-    /// The names of the files.
-    Listing(Vec<String>),
+    /// What the folder has.
+    Listing {
+        /// The names of the files.
+        names: Vec<String>,
+        /// Whether it is sealed, and not known to be damaged.
+        is_whole: bool,
+    },
     /// Some bytes, or none at the file's end.
     Page(Bytes),
     /// The disk fails to read on from there.

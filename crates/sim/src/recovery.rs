@@ -21,7 +21,7 @@ pub(crate) fn check(cluster: &Cluster, silent: &[NodeId], are_latest: bool) {
     let copy = |server: NodeId| {
         let disk = SimulatedDisk::new(0);
         disk.restore(cluster.world().disk(server).image());
-        Folder { name: format!("{server:?}"), disk: Arc::new(disk), catalog: Some((*catalog).clone()) }
+        Folder { name: format!("{server:?}"), disk: Arc::new(disk), catalog: Some((*catalog).clone()), is_whole: true }
     };
     let network = Network::check(&catalog.network().definition).expect("a network that is in force");
     let (recovery, mut file) =

@@ -99,6 +99,7 @@ def test_old_copies_and_a_file_that_cannot_be_read_are_told_though_no_log_shows_
         recovered = recover(cluster)
         assert any("is a copy" in finding["reason"] for finding in findings(recovered, "server_waits"))
         assert findings(recovered, "file_unreadable") == [{"folder": "log-0@127.0.0.1", "file": loop.name}]
+        assert {"log": "source-s", "replicas": 0} in findings(recovered, "few_replicas")
         assert positions(recovered) == {"s": 1}
 
 
@@ -127,6 +128,7 @@ def test_the_furthest_replica_is_taken_whichever_server_has_it():
             recovered = recover(cluster, "network.toml", *(f"--folder={folder}" for folder in order))
             assert recovered["sources"] == [{"name": "s", "position": 2, "rows": 100_000, "from": str(folders[1])}]
             assert recovered["findings"] == []
+        assert findings(recover(cluster, "network.toml", *[f"--folder={folders[0]}"] * 2), "few_replicas")
 
 
 @pytest.mark.parametrize("before", [[], [1]])

@@ -35,13 +35,21 @@ pub struct Copy {
     offset: u64,
     /// The files of which only the start could be read.
     pub unreadable: Vec<String>,
+    pub is_of_whole_folder: bool,
     /// Why its server waits for the operator. That shows losses which the files do not, as of a folder that is a copy.
     pub reason: Option<String>,
 }
 
 impl Copy {
     fn new(folder: &Path) -> Copy {
-        Copy { folder: folder.to_owned(), left: Vec::new(), offset: 0, unreadable: Vec::new(), reason: None }
+        Copy {
+            folder: folder.to_owned(),
+            left: Vec::new(),
+            offset: 0,
+            unreadable: Vec::new(),
+            is_of_whole_folder: false,
+            reason: None,
+        }
     }
 
     pub fn of_folder(from: &Path, to: &Path) -> Result<Copy> {
@@ -76,10 +84,10 @@ impl Copy {
     /// Takes a reply, and gives the next request unless the copy is whole. A listing begins it anew.
     fn take(&mut self, reply: FileReply) -> Result<Option<FileRequest>, Fatal> {
         match (reply, self.left.last()) {
-            (FileReply::Listing(names), _) if names.iter().all(|name| !name.contains('/')) => {
+            (FileReply::Listing { names, is_whole }, _) if names.iter().all(|name| !name.contains('/')) => {
                 fs::create_dir_all(&self.folder).and_then(|()| fs::remove_dir_all(&self.folder))?;
                 fs::create_dir(&self.folder)?;
-                *self = Copy { left: names, ..Copy::new(&self.folder) };
+                *self = Copy { left: names, is_of_whole_folder: is_whole, ..Copy::new(&self.folder) };
             }
             (FileReply::Page(page), Some(name)) => {
                 OpenOptions::new().create(true).append(true).open(self.folder.join(name))?.write_all(&page)?;

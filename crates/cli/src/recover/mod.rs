@@ -55,6 +55,8 @@ pub struct Recover {
 struct Copies {
     scratch: DataDir,
     folders: Vec<Folder>,
+    /// The server and the host that each folder's label names.
+    seats: Vec<Option<(String, String)>>,
     findings: Vec<Finding>,
 }
 
@@ -63,8 +65,12 @@ impl Recover {
         let network = Network::check_new(&Definition::read(&self.network)?)?;
         let scratch = tempfile::tempdir_in(folder_of(&self.file));
         let scratch = scratch.with_context(|| format!("cannot write beside {}", self.file.display()))?;
-        let mut copies =
-            Copies { scratch: DataDir(scratch.path().to_owned()), folders: Vec::new(), findings: Vec::new() };
+        let mut copies = Copies {
+            scratch: DataDir(scratch.path().to_owned()),
+            folders: Vec::new(),
+            seats: Vec::new(),
+            findings: Vec::new(),
+        };
         if self.folder.is_empty() {
             let (layouts, secrets) = self.access.layouts_and_secrets()?;
             copies.ask_servers(layouts, &secrets)?;
@@ -74,6 +80,7 @@ impl Recover {
             let copy = copy.with_context(|| format!("cannot copy {}", folder.display()))?;
             copies.add(folder.display().to_string(), &number.to_string(), copy)?;
         }
+        copies.count_each_server_once();
         let id = getrandom::u64().map_err(anyhow::Error::msg)?;
         let recovery = Recovery { network: &network, chosen: &self.choose, id, now: SystemTime::now() };
         let (mut recovered, _) = save_backup(&self.file, |draft| {
@@ -134,14 +141,32 @@ impl Copies {
         Ok(())
     }
 
+    /// A folder that its server has left, or a second one of the same server, vouches for no write.
+    fn count_each_server_once(&mut self) {
+        let latest = self.folders.iter().filter_map(|it| it.catalog.as_ref()).max_by_key(|catalog| catalog.version);
+        let nodes = latest.into_iter().flat_map(|catalog| catalog.layout.nodes.values());
+        let mut vacant = BTreeSet::from_iter(nodes.map(|node| (node.name.clone(), node.host.clone())));
+        for (folder, seat) in self.folders.iter_mut().zip(&self.seats).filter(|(folder, _)| folder.is_whole) {
+            folder.is_whole = seat.as_ref().is_some_and(|seat| vacant.remove(seat));
+        }
+    }
+
     fn add(&mut self, name: String, place: &str, copy: Copy) -> Result<()> {
+        let is_whole = copy.is_of_whole_folder && copy.unreadable.is_empty();
         self.findings
             .extend(copy.unreadable.into_iter().map(|file| Finding::FileUnreadable { folder: name.clone(), file }));
         let reason = copy.reason.map(|reason| Finding::ServerWaits { reason });
         self.findings.extend(reason.filter(|reason| !self.findings.contains(reason)));
-        let catalog = Label::read(&self.scratch, place).map(catalog_in).transpose();
+        let label = Label::read(&self.scratch, place);
+        self.seats.push(label.as_ref().map(|label| (label.node.clone(), label.record.host.clone())));
+        let catalog = label.map(catalog_in).transpose();
         let catalog = catalog.with_context(|| format!("cannot read the catalog of {name}"))?;
-        self.folders.push(Folder { name, disk: Arc::new(FileDisk::open(&self.scratch.node_dir(place))?), catalog });
+        self.folders.push(Folder {
+            name,
+            disk: Arc::new(FileDisk::open(&self.scratch.node_dir(place))?),
+            catalog,
+            is_whole,
+        });
         Ok(())
     }
 }

@@ -14,14 +14,16 @@ use std::{
 };
 
 use cutwater_protocol::files::{FileReply, FileRequest};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, Service, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, Service, decode, process::FileDisk};
 use cutwater_topology::{Catalog, Reconfigure};
 
 const PAGE_BYTES: u64 = 1 << 20;
 
 /// The files that a folder had at one moment, each with its size then. One that could not be opened has neither.
-#[derive(Default)]
-pub struct OpenFolder(BTreeMap<String, Option<(File, u64)>>);
+pub struct OpenFolder {
+    files: BTreeMap<String, Option<(File, u64)>>,
+    is_whole: bool,
+}
 
 impl OpenFolder {
     pub fn open(folder: &Path) -> io::Result<OpenFolder> {
@@ -36,14 +38,14 @@ impl OpenFolder {
                 }
             }
         }
-        Ok(OpenFolder(files))
+        Ok(OpenFolder { files, is_whole: cutwater_log::is_whole(&FileDisk::open(folder)?) })
     }
 
     pub fn answer(&self, request: FileRequest) -> FileReply {
         let FileRequest::Read { name, offset } = request else {
-            return FileReply::Listing(self.0.keys().cloned().collect());
+            return FileReply::Listing { names: self.files.keys().cloned().collect(), is_whole: self.is_whole };
         };
-        let Some(Some((file, size))) = self.0.get(&name) else { return FileReply::Unreadable };
+        let Some(Some((file, size))) = self.files.get(&name) else { return FileReply::Unreadable };
         let mut page = vec![0; size.saturating_sub(offset).min(PAGE_BYTES) as usize];
         let Ok(read) = file.read_at(&mut page, offset) else { return FileReply::Unreadable };
         page.truncate(read);

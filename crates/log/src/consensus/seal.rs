@@ -36,7 +36,7 @@ pub enum Seal {
 
 impl Seal {
     /// `None` if this format has never run in the folder.
-    fn read(disk: &dyn Disk) -> io::Result<Option<Seal>> {
+    pub(crate) fn read(disk: &dyn Disk) -> io::Result<Option<Seal>> {
         let names = disk.list()?;
         let seals = Vec::from_iter(names.iter().filter(|name| name.starts_with(SEAL)));
         if seals.is_empty() {

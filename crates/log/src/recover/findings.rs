@@ -37,7 +37,7 @@ impl fmt::Display for Finding {
             Finding::FewReplicas { log, replicas } => {
                 write!(
                     f,
-                    "{log} is left at {replicas} of three servers, so writes may be lost that nothing here knows of"
+                    "{replicas} of three folders of {log} are known to be whole, and not copies or damaged, so writes may be lost that nothing here knows of"
                 )
             }
             Finding::NoLog { source } => write!(f, "no folder has a log of `{source}`, which begins empty"),

@@ -14,14 +14,14 @@ use cutwater_topology::{Catalog, Publisher, RelationTable, SourceId};
 
 use super::{Finding, RecoveryError};
 use crate::{
-    consensus::{cluster_of, read_history},
+    consensus::{Seal, cluster_of, read_history},
     recorded_relations::RecordedRelations,
     server::waiting::latest_cut,
     startup::{self, CUTS, REGISTRY, SOURCE},
-    storage::{LogFiles, LogStore, SourceNames, Wal, read_source_names},
+    storage::{LogFiles, LogStore, SourceNames, Wal, read_source_names, survey},
 };
 
-/// With fewer replicas of a log than this, a confirmed write may be at none of them.
+/// With fewer whole replicas of a log than this, a confirmed write may be at none of them.
 const MAJORITY: usize = 2;
 
 /// A copy of a log server's folder.
@@ -32,6 +32,15 @@ pub struct Folder {
     pub disk: Arc<dyn Disk>,
     /// The catalog that its server had last.
     pub catalog: Option<Catalog>,
+    /// Whether the original [`is_whole`], and is the one folder that counts for its server.
+    pub is_whole: bool,
+}
+
+/// Whether nothing says that a folder lacks what its server has promised. Ask of the original, as a copy breaks the seal.
+pub fn is_whole(disk: &dyn Disk) -> bool {
+    // The names change as a seal is renewed.
+    let is_sealed = (0..2).any(|_| matches!(Seal::read(disk), Ok(None | Some(Seal::Intact))));
+    is_sealed && survey::refilling(disk).is_ok_and(|damaged| damaged.is_empty())
 }
 
 struct Opened {
@@ -75,7 +84,9 @@ impl Survivors {
         let survivors = Survivors(all);
         let logs = BTreeSet::from_iter(survivors.logs());
         for &log in logs.iter().filter(|&&log| log != CUTS) {
-            if let replicas @ ..MAJORITY = survivors.logs().filter(|&it| it == log).count() {
+            if let replicas @ ..MAJORITY =
+                survivors.0.iter().filter(|it| it.folder.is_whole && it.logs.contains_key(log)).count()
+            {
                 findings.push(Finding::FewReplicas { log: log.to_owned(), replicas });
             }
         }
@@ -120,7 +131,7 @@ pub(super) fn lacks(store: &LogStore, entry: EntryId) -> bool {
 }
 
 impl Opened {
-    fn new(folder: Folder) -> io::Result<Opened> {
+    fn new(mut folder: Folder) -> io::Result<Opened> {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", folder.name));
         let (ids, logs) = read_logs(&folder).map_err(named)?;
         let sources = ids.iter().map(|(&id, name)| (Publisher::Source(id), &**name));
@@ -130,7 +141,10 @@ impl Opened {
                 Some((log, LogEnd { end: store.end(), committed: store.archived(), term: store.vote.term }))
             });
         let history = History { logs: ends.collect(), ..read_history(&*folder.disk) };
-        Ok(Opened { cluster: cluster_of(&*folder.disk).map_err(named)?, history, folder, logs })
+        let cluster = cluster_of(&*folder.disk).map_err(named)?;
+        folder.is_whole &=
+            survey::refilling(&*folder.disk)?.is_empty() && !logs.values().any(LogStore::has_lost_entries);
+        Ok(Opened { cluster, history, folder, logs })
     }
 
     /// A log of which the two have different histories, if there is one.
@@ -198,7 +212,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
         }
         logs.insert(name.to_owned(), store);
     }
-    Wal::recover(disk.clone(), |log, vote, range| {
+    let wal = Wal::recover(disk.clone(), |log, vote, range| {
         let name = match log {
             Publisher::Cuts => Some(CUTS),
             Publisher::Source(id) => ids.get(&id).map(String::as_str),
@@ -209,6 +223,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
         store.ok_or_else(unnamed)?.replay(vote, range);
         Ok(())
     })?;
+    wal.note_damage(true)?;
     logs.retain(|_, store| store.end().index > 0);
     Ok((ids, logs))
 }

@@ -19,7 +19,10 @@ use cutwater_protocol::{
 use cutwater_topology::{Catalog, Network, Publisher, RelationTable, Shard, SourceId, StageError};
 use serde::Serialize;
 
-pub use self::{findings::Finding, folders::Folder};
+pub use self::{
+    findings::Finding,
+    folders::{Folder, is_whole},
+};
 use self::{
     folders::{Furthest, Survivors},
     replay::RecoveredSource,
@@ -93,8 +96,8 @@ pub enum RecoveryError {
     BadChoice(String, String),
     /// The network is from before a view was hidden.
     #[error(
-        "this network would show tenants more of the view `{0}` than revision {1} did, and rows may have been written to it \
-         since. Name a network that shows no more, and `apply` this one afterwards if that is meant"
+        "this network could show tenants more of the view `{0}` than revision {1} did, and rows may have been written \
+         since. Name the network of that revision or one that shows no more, and `apply` this one afterwards if that is meant"
     )]
     Exposes(String, u64),
     /// The network gives a relation that has rows other columns or keys.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::SystemTime};
 
-use cutwater_log::{Backup, Finding, Folder, Recovered, Recovery, RecoveryError, Settings};
+use cutwater_log::{Backup, Finding, Folder, Recovered, Recovery, RecoveryError, Settings, is_whole};
 use cutwater_protocol::{
     Position,
     log::{Reply, Request, Transaction},
@@ -21,7 +21,12 @@ const ALL: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4),
 fn copy(cluster: &Cluster, server: NodeId) -> Folder {
     let disk = SimulatedDisk::new(0);
     disk.restore(cluster.world.disk(server).image());
-    Folder { name: format!("log-{}@host", server.0), disk: Arc::new(disk), catalog: None }
+    Folder {
+        name: format!("log-{}@host", server.0),
+        disk: Arc::new(disk),
+        catalog: None,
+        is_whole: is_whole(cluster.world.disk(server)),
+    }
 }
 
 fn copies(cluster: &Cluster, servers: &[NodeId]) -> Vec<Folder> {
@@ -64,6 +69,27 @@ fn any_two_folders_give_every_acknowledged_write_though_one_is_behind() {
 }
 
 #[test]
+fn a_folder_that_is_a_copy_or_is_damaged_vouches_for_no_write() {
+    let mut cluster = Cluster::small();
+    (0..20).for_each(|_| _ = cluster.write(SOURCE));
+    ALL[..3].iter().for_each(|&server| cluster.world.kill(server));
+    let warns = |cluster: &Cluster| {
+        let (recovered, _) = recover(copies(cluster, &ALL[..3]), &[]).unwrap();
+        recovered.findings.contains(&Finding::FewReplicas { log: "source-s0".to_owned(), replicas: 1 })
+    };
+    let copied = cluster.world.disk(ALL[0]);
+    copied.restore(copied.image());
+    assert!(!warns(&cluster));
+    let damaged = cluster.world.disk(ALL[1]);
+    let name = damaged.list().unwrap().into_iter().rfind(|name| name.ends_with(".ahead")).unwrap();
+    let file = damaged.open(&name).unwrap();
+    let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();
+    bytes[40] ^= 1;
+    damaged.create(&name).unwrap().append(&bytes).unwrap();
+    assert!(warns(&cluster));
+}
+
+#[test]
 fn a_write_that_follows_a_lost_position_is_kept_and_told() {
     let mut cluster = Cluster::in_sets(Settings::default());
     cluster.write(APART);
@@ -98,7 +124,9 @@ fn a_source_that_is_held_is_restored_with_its_hold_and_all_writes_behind_it() {
     let catalog = backup.catalog.next();
     backup.restore(&catalog, |_| vec![disk.clone() as Arc<dyn Disk>]).unwrap();
     disk.lose_power();
-    let (again, _) = recover(vec![Folder { name: "restored".to_owned(), disk, catalog: Some(catalog) }], &[]).unwrap();
+    let (again, _) =
+        recover(vec![Folder { name: "restored".to_owned(), disk, catalog: Some(catalog), is_whole: true }], &[])
+            .unwrap();
     let held = Finding::Held { source: "s0".to_owned(), after: 1, producers: vec!["loader".to_owned()] };
     assert!(again.findings.contains(&held), "{again:?}");
     assert_eq!(position(&again, SOURCE), 3);

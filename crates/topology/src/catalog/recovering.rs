@@ -3,10 +3,10 @@
 //! The registry's own may be lost, or be older than the rows. So it decides nothing, and the latest catalog that is left
 //! only lends its revision's number and its quotas, and says who may see which view.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::{Catalog, Revision, RevisionId, StageError, numbering::SourceTable};
-use crate::{Audience, Cut, Epoch, Layout, Network, RelationTable};
+use crate::{Audience, Cut, Epoch, Layout, Network, Output, Program, Publisher, RelationTable, View};
 
 impl Catalog {
     /// A catalog whose sources have these `tables`, by their ids, and whose one revision is a network that has just been `checked`.
@@ -33,21 +33,52 @@ impl Catalog {
         Ok(catalog)
     }
 
-    /// A view of which a network that has just been `checked` would show tenants more than this catalog does. Rows may have been
-    /// written to it since it was hidden or removed. A staged revision counts, as it may have been committed.
+    /// A view of which a network that has just been `checked` could show tenants more than this catalog does. Rows may have been
+    /// written since it was hidden, removed or given other contents. A staged revision counts, as it may have been committed.
+    ///
+    /// A network that it has never had may be a later one that is lost. Only its audiences are compared.
     pub fn view_exposed_by<'a>(&self, checked: &'a Network) -> Option<&'a str> {
-        let audience = |network: &Network, name: &str| Some(network.views[&network.view_named(name)?].audience);
-        let is_earlier = self.has_had(checked);
-        let staged = self.staged.as_ref().map(|staged| &staged.revision.network);
-        let mut views = checked.views.values().filter(|view| view.audience != Audience::Operator);
-        let exposed = views.find(|view| {
-            let hides = |known| known != Audience::Public && known != view.audience;
-            let present = audience(self.network(), &view.name);
-            let staged = staged.and_then(|network| audience(network, &view.name));
-            present.map_or(is_earlier && staged.is_none(), hides) || staged.is_some_and(hides)
+        let staged = self.staged.as_ref().map(|staged| &staged.revision);
+        let is_earlier = self.has_had(checked) && !staged.is_some_and(|staged| staged.is_like(checked));
+        let exposed = checked.views.values().filter(|view| view.audience != Audience::Operator).find(|view| {
+            let shows_less = |known: &Network| {
+                let own = known.view_named(&view.name).map(|id| &known.views[&id]);
+                let hides = |own: &View| own.audience != Audience::Public && own.audience != view.audience;
+                own.is_some_and(hides) || is_earlier && own.is_none_or(|own| !is_part_of((checked, view), (known, own)))
+            };
+            shows_less(self.network()) || staged.is_some_and(|staged| shows_less(&staged.network))
         });
         exposed.map(|view| &*view.name)
     }
+}
+
+/// Whether a view of one network is a union of relations that a view of another has too, derived by the same rules.
+fn is_part_of((network, view): (&Network, &View), (other, whole): (&Network, &View)) -> bool {
+    let mut differing = BTreeSet::new();
+    let are_same =
+        |from: &[Output], differing: &BTreeSet<Publisher>| from.iter().all(|it| !differing.contains(&it.publisher));
+    for (&id, program) in &network.programs {
+        let is_same = |theirs: &Program| {
+            let mut inputs = program.inputs.iter().zip(&theirs.inputs);
+            (&theirs.name, &theirs.plan) == (&program.name, &program.plan)
+                && inputs
+                    .all(|((_, own), (_, from))| are_same(own, &differing) && names(network, own) == names(other, from))
+        };
+        if !other.programs.values().any(is_same) {
+            differing.insert(Publisher::Program(id));
+        }
+    }
+    are_same(&view.from, &differing) && names(network, &view.from).is_subset(&names(other, &whole.from))
+}
+
+/// Those of each publisher and its relation.
+fn names<'a>(network: &'a Network, outputs: &[Output]) -> BTreeSet<(&'a str, &'a str)> {
+    let name = |&Output { publisher, relation }: &Output| match publisher {
+        Publisher::Source(id) => (&*network.sources[id.0].name, &*network.sources[id.0].relations[relation].name),
+        Publisher::Program(id) => (&*network.programs[&id].name, &*network.programs[&id].plan.relations[relation].name),
+        Publisher::Cuts | Publisher::Registry => unreachable!("no pattern matches a built-in log"),
+    };
+    outputs.iter().map(name).collect()
 }
 
 #[cfg(test)]
@@ -85,6 +116,31 @@ mod tests {
         assert_eq!(exposing(staged(BY_T)), [true, false, true, false, false]);
         assert_eq!(exposing(staged(HIDDEN).commit()), [true, true, true, false, false]);
         assert_eq!(exposing(staged("").commit()), [true, false, false, false, false]);
+    }
+
+    #[test]
+    fn an_earlier_network_is_refused_if_a_view_has_since_lost_a_relation_or_has_other_rules_behind_it() {
+        let network = |(from, condition): (&str, &str)| {
+            let text = format!(
+                "sources.s.schema = 's.dl'\nviews.v = {{ from = {from}, public = true }}
+                 programs.p = {{ rules = 'p.dl', inputs.i = 's.a' }}\nprograms.q = {{ rules = 'q.dl', inputs.i = 'p.o' }}"
+            );
+            let rules = |condition| format!(".decl i, o(x: number) .input i .output o o(x) :- i(x){condition}.");
+            let files = [("s.dl", ".decl a, b(x: number)"), ("p.dl", &rules(condition)), ("q.dl", &rules(""))];
+            Network::check(&Definition::new(&text, files)).unwrap()
+        };
+        for (earlier, later, is_exposed) in [
+            (("'s.a'", ""), ("'s.b'", ""), true),
+            (("'s.a'", ""), ("['s.a', 's.b']", ", x > 0"), false),
+            (("'q.o'", ""), ("'q.o'", ", x > 0"), true),
+            (("'q.o'", ""), ("['q.o', 's.b']", ""), false),
+        ] {
+            let (earlier, options) = (network(earlier), StageOptions { breaks_queries: false, timeout: Duration::MAX });
+            let first = Catalog::first(earlier.clone(), Layout::plan(&earlier, &Placement::default()).unwrap());
+            let latest = first.stage(&network(later), AT, options).unwrap().commit();
+            assert_eq!(latest.view_exposed_by(&earlier).is_some(), is_exposed, "{later:?}");
+            assert_eq!(latest.view_exposed_by(&network(later)), None);
+        }
     }
 
     #[test]
