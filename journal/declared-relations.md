@@ -32,6 +32,11 @@ declared counts as in use, and is handed over before a move like any other.
 missing or an index has changed hands. Rows that neither explains get a hole, so that their index is not given again. To refuse those would have kept a source of version 0.2.0 from ever
 taking a write. A restored backup needs nothing: it is declared like any cluster that starts.
 
+## What is left of bug 176
+Its last script restarts two of a source's servers while the registry is down and the third has missed an `apply`. That passed once the log checked the writes, and fails again since the roll call:
+two servers that have restarted beside one that is behind cannot be told from two volumes that have gone back, so they wait for the cut log. No catalog has a part in that. The test now requires the wait,
+and then that the third server, which still has the old catalog, leads and takes the new relation with the registry down.
+
 ## Wrong guess
 That nothing needs to compare the log's table with the host's catalog any more. A test that starts servers on the folders of another network showed rows being published
 under the wrong name: writes are checked, but readers are not. One history cannot come to that, but the check is ten lines and runs only when either table changes, so a server that finds it stops.

@@ -44,8 +44,8 @@ def elections(cluster, host):
     return cluster.log(host).count("is elected leader")
 
 
-def signal_host(cluster, host, number):
-    for pid in [cluster.ups[host].pid, *(node["pid"] for node in cluster.nodes(host=host))]:
+def signal_host(cluster, host, number, with_supervisor=True):
+    for pid in [*[cluster.ups[host].pid] * with_supervisor, *(node["pid"] for node in cluster.nodes(host=host))]:
         os.kill(pid, number)
 
 
@@ -86,11 +86,19 @@ def test_a_host_that_was_cut_off_during_an_apply_leads_while_the_registry_is_dow
     cut_links(cluster.nodes("log", 4)[0]["pid"])
     add_relation(cluster)
     cluster.crash(1, 2, 3)
+    before = elections(cluster, 4)
     if mates_restart:
         restart(cluster, "log", 5)
         restart(cluster, "log", 6)
-    before = elections(cluster, 4)
-    signal_host(cluster, 4, signal.SIGCONT)
+    signal_host(cluster, 4, signal.SIGCONT, with_supervisor=not mates_restart)
+    if mates_restart:
+        # Their volumes may have gone back, which only the cut log can tell. Host 4 still hears of no catalog.
+        eventually(lambda: "waits to hear from" in cluster.log(5))
+        assert not takes_the_new_relation(cluster)
+        for host in 1, 2, 3:
+            cluster.launch(host)
+        eventually(lambda: takes_the_new_relation(cluster))
+        cluster.crash(1, 2, 3)
     eventually(lambda: elections(cluster, 4) > before, 90)
     restart(cluster, "gateway", 6)
     assert wait_for(lambda: takes_the_new_relation(cluster), 15)
