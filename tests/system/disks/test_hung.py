@@ -9,6 +9,7 @@ import pytest
 from harness import Cluster, eventually, wait_for
 from harness.command import start
 from harness.faults import library
+from harness.steps import run
 
 pytestmark = pytest.mark.timeout(300)
 
@@ -48,6 +49,26 @@ def make(cluster, name, state):
 
 def takes_a_write(cluster, **how):
     return cluster.once("source:s", "POST", "/v1/sources/s/transactions", {}, **how)[0] == 200
+
+
+@pytest.mark.bug(134)
+def test_writes_and_revisions_go_on_when_one_disk_hangs_and_another_server_restarts():
+    files = {
+        "s.dl": ".decl item(key: number, value: symbol)\n",
+        "network.toml": """sources.s = { schema = "s.dl", keys.item = ["key"] }
+            sources.t.schema = "s.dl"
+            views.item = { from = "t.item", public = true }""",
+    }
+    with with_faulty_syncs(Cluster(files, "--shards", 1, "--retention", "5s")) as cluster:
+        cluster.write("s")
+        time.sleep(5)  # The leaders settle.
+        make(cluster, "log-0", "data-hung")
+        cluster.write("s")
+        cluster.signal("log-1")
+        time.sleep(2)
+        assert wait_for(lambda: takes_a_write(cluster), 30, pause=1)
+        cluster.define({"s.dl": files["s.dl"] + ".decl more(key: number)"})
+        run(cluster, "apply", cluster.folder / "network.toml", timeout=60)
 
 
 @pytest.mark.bug(134)
