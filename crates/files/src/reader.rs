@@ -26,6 +26,10 @@ pub struct RowReader<'a> {
     record: Record,
     /// Known from the first record on.
     layout: Option<Layout>,
+    /// How many fields the first record had.
+    first_width: usize,
+    /// Whether the latest record was the header.
+    follows_header: bool,
     warning: Option<Remark>,
 }
 
@@ -33,7 +37,18 @@ impl<'a> RowReader<'a> {
     /// A reader at the beginning of a file.
     pub fn new(file: impl Read + 'a, columns: &'a [Column<'a>], syntax: Syntax<'a>, header: Header) -> Self {
         let (lines, record) = (Lines::new(file), Record::default());
-        RowReader { lines, columns, syntax, header, csv: None, record, layout: None, warning: None }
+        RowReader {
+            lines,
+            columns,
+            syntax,
+            header,
+            csv: None,
+            record,
+            layout: None,
+            first_width: 0,
+            follows_header: false,
+            warning: None,
+        }
     }
 
     /// The next row, or none at the end of the file.
@@ -43,6 +58,7 @@ impl<'a> RowReader<'a> {
             if is_first && self.take_header()? {
                 continue;
             }
+            self.check_that_it_is_no_markup()?;
             self.check_that_it_is_a_row(is_first)?;
             return self.values().map(Some).map_err(|mut fault| {
                 if is_first && self.header == Header::Unknown && self.csv.is_some() {
@@ -112,9 +128,29 @@ impl<'a> RowReader<'a> {
     fn take_header(&mut self) -> Result<bool, Remark> {
         let header = if self.header == Header::Unknown && self.csv.is_none() { Header::Absent } else { self.header };
         let named = Layout::of(&self.record, self.columns, header)?;
-        let is_header = named.is_some();
+        (self.first_width, self.follows_header) = (self.record.len(), named.is_some());
         self.layout = Some(named.unwrap_or_else(|| Layout::in_order(self.columns)));
-        Ok(is_header)
+        Ok(self.follows_header)
+    }
+
+    /// Refuses what joining files or printing a table leaves among the rows.
+    fn check_that_it_is_no_markup(&mut self) -> Result<(), Remark> {
+        let fault = if self.record.field(0).starts_with('\u{feff}') {
+            "this begins with a byte order mark, as where two files were joined. Give each file by itself"
+        } else if std::mem::take(&mut self.follows_header) && self.csv.is_some() && self.record.is_underline() {
+            "this only underlines the header. Remove it, or export CSV; if it is a row, put its values in quotes"
+        } else {
+            return Ok(());
+        };
+        Err(self.record.remark(0, fault))
+    }
+
+    /// Whether the record is wider than the first, and an empty last field could be its last column's, after a value with a delimiter.
+    fn may_have_split_a_value(&self) -> bool {
+        let Layout { places, width } = self.layout.as_ref().expect("a first record");
+        let ends_in_a_number =
+            self.columns.iter().zip(places).any(|(column, place)| place + 1 == *width && column.kind == Type::Number);
+        self.record.len() > self.first_width.max(*width) && !ends_in_a_number
     }
 
     /// Refuses, or warns of, a record that fits the relation and may yet be something else.
@@ -142,7 +178,7 @@ impl<'a> RowReader<'a> {
         let (record, Layout { places, width }) = (&self.record, self.layout.as_ref().expect("a first record"));
         let has_its_width = record.len() >= *width && record.fields().skip(*width).all(str::is_empty);
         let is_empty_row = *width == 0 && record.fields().eq([EMPTY_ROW]);
-        if !has_its_width && !is_empty_row {
+        if (!has_its_width || self.may_have_split_a_value()) && !is_empty_row {
             let (plural, found) = (if *width == 1 { "" } else { "s" }, record.len());
             let advice = match self.syntax {
                 Syntax::Facts("\t") if found == 1 => "; facts have tabs between their columns",

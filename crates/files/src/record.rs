@@ -34,6 +34,11 @@ impl Record {
         !self.has_quotes && self.fields().all(|field| field.trim_start().is_empty())
     }
 
+    /// Whether it is like the line under the header of a table from Markdown, `psql` or `sqlcmd`.
+    pub fn is_underline(&self) -> bool {
+        !self.has_quotes && self.text.contains("--") && self.text.chars().all(|it| "-:+".contains(it))
+    }
+
     /// A remark on one of its fields.
     pub fn remark(&self, index: usize, message: impl Into<String>) -> Remark {
         Remark { line: self.line, text: self.text.clone(), at: self.fields[index].start, message: message.into() }

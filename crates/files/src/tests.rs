@@ -135,6 +135,32 @@ fn a_title_or_a_second_header_is_refused() {
 }
 
 #[test]
+fn the_line_under_the_header_of_a_printed_table_is_refused() {
+    for (columns, file) in [
+        (OWNER, "| name | team_id |\n|:---|---|\n| web | shop |\n"),
+        (OWNER, "name,team_id\n----,-------\nweb,shop\n"),
+        (BLOCKED, " vm \n----\n db\n(1 row)\n"),
+    ] {
+        assert_begins(read(columns, CSV, file), "error: line 2: this only underlines the header");
+    }
+    assert_eq!(read(BLOCKED, CSV, "vm\n\"--\"\n---\n"), "-- ---");
+}
+
+#[test]
+fn the_byte_order_mark_of_a_second_file_gets_into_no_row() {
+    for (syntax, file) in [(CSV, "\u{feff}name,team_id\nweb,shop\n"), (FACTS, "\u{feff}web\tshop\ndb\tdata\n")] {
+        assert_begins(read(OWNER, syntax, file.repeat(2)), "error: line 3: this begins with a byte order mark");
+    }
+}
+
+#[test]
+fn an_empty_last_value_does_not_hide_that_another_was_split() {
+    assert_begins(read(OWNER, CSV, "name,team_id\nDoe, Jo,\n"), "error: line 2: expected 2 columns, found 3");
+    assert_begins(read(OPEN, CSV, "vm,port,note\na,1,000,\n"), "error: line 2: expected 3 columns, found 4");
+    assert_eq!(read_as(OWNER, CSV, Header::Absent, "web,shop,\ndb,data,\n"), "web|shop db|data");
+}
+
+#[test]
 fn a_file_of_another_form_is_refused() {
     for file in ["[\n \"a\"\n]\n", "{ \"vm\": \"a\" }\n", "[]\n", "[[\"a\"]]"] {
         assert_begins(read(BLOCKED, CSV, file), "error: line 1: this looks like JSON");
