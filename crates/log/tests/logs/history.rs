@@ -298,14 +298,50 @@ fn the_roll_call_counts_the_cuts_that_were_taken_just_before_a_stop() {
     assert_goes_on(&mut cluster, &latest, 3);
 }
 
+/// The folders keep their seals, and the cut log.
+#[test]
+fn a_source_or_the_registry_that_loses_its_files_beside_the_cut_log_waits() {
+    for log in ["source-s0.", "registry."] {
+        let mut cluster = Cluster::small();
+        cluster.write(SOURCE);
+        let later = cluster.catalog().next();
+        assert_eq!(cluster.ask(Request::Change(Command::SetCatalog(CatalogChange::to(&later)))), Reply::Done);
+        // By then the write-ahead log has none of it.
+        cluster.world.run_for(10 * SECOND);
+        let latest = stop(&mut cluster, &OF_CUTS);
+        for server in OF_CUTS {
+            remove(cluster.world.disk(server), &[log, &format!("stream-{log}")]);
+            cluster.world.start(server);
+        }
+        assert_waits(&mut cluster, &OF_CUTS, "cutwater recover");
+        cluster.roll_back(&latest);
+        assert_eq!(cluster.write(SOURCE), Position(2));
+    }
+}
+
+#[test]
+fn a_source_that_has_gone_back_to_when_it_was_held_waits() {
+    let mut cluster = cluster(600 * SECOND);
+    write_part(&mut cluster, 1, true);
+    cluster.world.run_for(SECOND);
+    let old = cluster.snapshot(&OF_SOURCE);
+    write_part(&mut cluster, 2, false);
+    cluster.settle();
+    let latest = stop(&mut cluster, &OF_SOURCE);
+    cluster.roll_back(&old);
+    assert_waits(&mut cluster, &OF_SOURCE, "up to position 3");
+    assert_goes_on(&mut cluster, &latest, 4);
+}
+
+fn write_part(cluster: &mut Cluster, seq: u64, continued: bool) -> Reply {
+    let part = Transaction { idempotency_key: idempotency_key("parts", seq), continued, ..cluster.transaction() };
+    cluster.ask(Request::Write { source: APART, batch: part.into() })
+}
+
 /// No cut names the write, as its source is held.
 #[test]
 fn a_set_that_has_gone_back_to_before_its_last_start_is_found_out_by_its_branch() {
     let mut cluster = cluster(600 * SECOND);
-    let write_part = |cluster: &mut Cluster, seq, continued| {
-        let part = Transaction { idempotency_key: idempotency_key("parts", seq), continued, ..cluster.transaction() };
-        cluster.ask(Request::Write { source: APART, batch: part.into() })
-    };
     write_part(&mut cluster, 1, true);
     let old = stop(&mut cluster, &OF_SOURCE);
     cluster.roll_back(&old);
@@ -397,6 +433,21 @@ pub fn branch_off(cluster: &mut Cluster, from: &[(NodeId, Snapshot)], writes: us
     (0..writes).for_each(|_| _ = cluster.write(APART));
     cluster.world.run_for(10 * SECOND);
     cluster.snapshot(&ALL)
+}
+
+/// A page's token names only a term and an index. If both histories have those, it is left to the gateway, which stops for undone cuts.
+#[test]
+fn a_reader_within_a_transaction_that_is_undone_is_not_given_the_rest_of_one_of_another_term() {
+    let mut cluster = cluster(600 * SECOND);
+    let first = cluster.snapshot(&ALL);
+    branch_off(&mut cluster, &first, 2);
+    let read = |from| Request::Read { source: APART, from, limit: 1, bytes: 2 };
+    let Reply::Page(page) = cluster.ask(read(PageToken::after(Position(2)))) else { panic!("no page") };
+    assert!(matches!(cluster.ask(read(page.next)), Reply::Page(_)));
+    let restarted = branch_off(&mut cluster, &first, 0);
+    assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
+    branch_off(&mut cluster, &restarted, 2);
+    assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
 }
 
 #[test]
