@@ -13,7 +13,10 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_protocol::files::{FileReply, FileRequest};
+use cutwater_protocol::{
+    Waiting,
+    files::{FileReply, FileRequest},
+};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, Service, decode, process::FileDisk};
 use cutwater_topology::{Catalog, Reconfigure};
 
@@ -104,19 +107,22 @@ impl Reconfigure for ServingFiles {
     }
 }
 
-/// In place of a log server that has failed with [`Fatal::NeedsRecovery`], until another catalog comes.
-pub struct Stopped;
+/// In place of a log server that has failed with [`Fatal::NeedsRecovery`], until another catalog comes. It tells `status` why.
+pub struct Stopped(Waiting);
 
 impl Stopped {
     pub fn by(reason: &Fatal) -> Stopped {
         tracing::error!("{reason}");
-        Stopped
+        Stopped(Waiting::ForOperator(reason.to_string()))
     }
 }
 
 impl Role for Stopped {
-    fn handle(&mut self, io: &mut dyn Io, link: Link, _: Event) -> Result<(), Fatal> {
-        io.close(link);
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        match (link.service, event) {
+            (Service::Waiting, Event::Received(_)) => io.send(link, &Some(&self.0)),
+            _ => io.close(link),
+        }
         Ok(())
     }
 
