@@ -20,14 +20,15 @@ use anyhow::{Context, Result, ensure};
 use cutwater_examiner::Examiner;
 use cutwater_gateway::Options;
 use cutwater_log::{LogServer, Salvage};
+use cutwater_membership::catalog_check;
 use cutwater_program::ProgramNode;
 use cutwater_protocol::catalog::HostReport;
 use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{
     Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Storage,
-    process::{CatalogCheck, Config, Process, SmallProcesses, Waker},
+    process::{Config, Process, SmallProcesses, Waker},
 };
-use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Publisher, Reconfigure, this_build};
+use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -169,12 +170,7 @@ impl RunNode {
         let labelled = matches!(kind, NodeKind::Log { .. }).then(|| self.name.clone());
         labelled.as_ref().map_or(Ok(()), |name| Label::claim(&data, name, &catalog))?;
         let for_digest = shared.clone();
-        process.check_catalogs(CatalogCheck {
-            registry: layout.copies(Publisher::Registry),
-            is_log_server: labelled.is_some(),
-            is_gateway: matches!(kind, NodeKind::Gateway),
-            host_digest: Box::new(move || for_digest.digest()),
-        });
+        process.check_catalogs(catalog_check(layout, me, move || for_digest.digest()));
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => {

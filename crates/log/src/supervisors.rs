@@ -96,7 +96,7 @@ impl Supervisors {
         }
     }
 
-    /// Has a node that [is not confirmed](cutwater_runtime::process::CatalogCheck) link to this server only by the registry's catalog.
+    /// Has a node that [is not confirmed](cutwater_runtime::CatalogCheck) link to this server only by the registry's catalog.
     /// A recovering replica may have an undone one. Version 0, which only a host knows, is never undone. Gives the digest.
     pub(crate) fn vouch(&mut self, io: &mut dyn Io, registry: &Replica, own: &Catalog) -> Option<u64> {
         match registry.machine().filter(|_| !registry.group.is_recovering()) {

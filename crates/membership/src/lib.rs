@@ -22,7 +22,8 @@ mod state;
 mod verdict;
 
 use cutwater_protocol::{ClusterId, History, catalog::HostReport};
-use cutwater_topology::Catalog;
+use cutwater_runtime::{CatalogCheck, NodeId};
+use cutwater_topology::{Catalog, Layout, NodeKind, Publisher};
 
 pub use self::{
     calls::Call,
@@ -71,4 +72,20 @@ pub trait Environment {
 
     /// Has the host save a catalog, and run its nodes by it. None starts before the first call, which may give the one that it has.
     fn go_by(&mut self, known: Known, origin: Origin);
+}
+
+/// How the node `me` is kept from those that go by a catalog of another history. `host_digest` reads the
+/// [digest of the ids](Catalog::ids_digest) in its host's latest catalog.
+pub fn catalog_check(
+    layout: &Layout,
+    me: NodeId,
+    host_digest: impl Fn() -> Option<u64> + Send + 'static,
+) -> CatalogCheck {
+    let kind = &layout.node(me).kind;
+    CatalogCheck {
+        registry: layout.copies(Publisher::Registry),
+        is_log_server: matches!(kind, NodeKind::Log { .. }),
+        is_gateway: *kind == NodeKind::Gateway,
+        host_digest: Box::new(host_digest),
+    }
 }

@@ -132,7 +132,7 @@ pub trait Transport {
     fn set_format(&mut self, _format: u32) {}
 
     /// For a replica of the registry: says by which digest a node shows that it has the registry's catalog, if that is known.
-    /// See [`CatalogCheck`](crate::process::CatalogCheck).
+    /// See [`CatalogCheck`](crate::CatalogCheck).
     fn vouch_for(&mut self, _digest: Option<u64>) {}
 
     /// Queues an encoded message, of at most [`MAX_BYTES`](crate::record::MAX_BYTES). On a closed link it does nothing.

@@ -5,6 +5,7 @@
 
 mod address;
 mod build;
+mod catalog_check;
 pub mod deferral;
 mod disk;
 mod encoding;
@@ -26,6 +27,7 @@ mod time;
 
 pub use address::{Address, AddressBook, Incarnation};
 pub use build::{Build, Formats};
+pub use catalog_check::CatalogCheck;
 pub use disk::{Disk, File, is_media_error};
 pub use encoding::{decode, decode_next, decode_positional, encode, encode_into, encode_unnamed_into};
 pub use fatal::Fatal;

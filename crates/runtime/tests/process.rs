@@ -10,8 +10,9 @@ use std::{
 };
 
 use cutwater_runtime::{
-    Address, Build, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets, Service, Transport,
-    process::{CatalogCheck, Config, Process, SocketFolder},
+    Address, Build, CatalogCheck, Event, Fatal, Formats, Incarnation, Instant, Io, Link, NodeId, Role, Secrets,
+    Service, Transport,
+    process::{Config, Process, SocketFolder},
 };
 
 /// Sends back whatever it gets.

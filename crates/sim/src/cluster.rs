@@ -147,6 +147,7 @@ impl Cluster {
             self.started.borrow().iter().filter(is_left).last().map(|(id, _)| self.world().disk(id).snapshot());
         self.started.borrow_mut().nodes.insert(machine, node.clone());
         let (mut world, name, host) = (self.world(), &node.name, self.hosts[self.host_of(me, &node.host)].clone());
+        let check = host.borrow().catalog_check(me);
         let catalog = move |io: &mut dyn Io| host.borrow().start(io);
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
         let (ulimit, is_starved) = (self.ulimit.clone(), self.spec.failures == Failures::Starved);
@@ -184,6 +185,7 @@ impl Cluster {
                 })
             }
         };
+        world.check_catalogs(machine, check);
         if let Some(folder) = folder {
             world.kill(machine);
             world.disk(machine).roll_back(folder);

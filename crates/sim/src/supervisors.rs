@@ -7,17 +7,20 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
 use cutwater_examiner::Examiner;
 use cutwater_log::LogServer;
-use cutwater_membership::{Known, State, places_of};
+use cutwater_membership::{Known, State, catalog_check, places_of};
 use cutwater_program::ProgramNode;
 use cutwater_protocol::catalog::HostReport;
 use cutwater_query::QueryEvaluator;
-use cutwater_runtime::{AddressBook, Io, NodeId, simulated::World};
+use cutwater_runtime::{AddressBook, CatalogCheck, Io, NodeId, simulated::World};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, Reconfigure};
 use fastrand::Rng;
 
@@ -43,6 +46,8 @@ const REJOIN_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct Host {
     /// That by which its nodes start.
     pub(crate) catalog: Arc<Catalog>,
+    /// The digest of its ids, which the nodes name in their handshakes.
+    ids_digest: Arc<AtomicU64>,
     pub(crate) folder: Rc<RefCell<HostFolder>>,
     /// Where a gateway has said that the registry is, for its next start.
     told: Option<AddressBook>,
@@ -57,7 +62,27 @@ pub(crate) struct Host {
 impl Host {
     pub(crate) fn new(first: Known) -> Host {
         let (catalog, folder) = (first.catalog.clone(), HostFolder::new(first.into()));
-        Host { catalog, folder, told: None, is_lost: false, is_full: false, free_bytes: None }
+        Host {
+            ids_digest: Arc::new(catalog.ids_digest().into()),
+            catalog,
+            folder,
+            told: None,
+            is_lost: false,
+            is_full: false,
+            free_bytes: None,
+        }
+    }
+
+    /// Has its nodes go by another catalog, and gives the one before.
+    pub(crate) fn go_by(&mut self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        self.ids_digest.store(catalog.ids_digest(), Ordering::Relaxed);
+        std::mem::replace(&mut self.catalog, catalog)
+    }
+
+    /// For the handshakes of one of its nodes.
+    pub(crate) fn catalog_check(&self, node: NodeId) -> CatalogCheck {
+        let digest = self.ids_digest.clone();
+        catalog_check(&self.catalog.layout, node, move || Some(digest.load(Ordering::Relaxed)))
     }
 
     /// Tells a process that starts where the nodes are, and gives it its catalog.
@@ -131,7 +156,7 @@ fn take_catalog(cluster: &Cluster, host: usize, known: Known) -> BTreeSet<NodeId
     }
     let (version, revision) = (catalog.version, catalog.present().number);
     tracing::info!("{:?} host {host} has catalog {version}, at revision {revision}", cluster.now());
-    let earlier = std::mem::replace(&mut cluster.hosts[host].borrow_mut().catalog, catalog.clone());
+    let earlier = cluster.hosts[host].borrow_mut().go_by(catalog.clone());
     let continues = had.is_some();
     assert!(!continues || catalog.continues(&earlier), "catalog {version} follows {}", earlier.version);
     cluster.history().revisions.note(&catalog);

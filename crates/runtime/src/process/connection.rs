@@ -11,13 +11,12 @@ use mio::{Interest, Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::{
-    catalog_check::Claim,
     noise::{Cipher, Credentials, Dialect, Handshake, Protection, Step},
     shm_channel,
     shm_channel::{ShmHandles, ShmReceiver, ShmSender},
     socket::Socket,
 };
-use crate::{AddressBook, Formats, Incarnation, Link, NodeId, Service, record};
+use crate::{AddressBook, Formats, Incarnation, Link, NodeId, Service, catalog_check::Claim, record};
 
 /// A buffer that has grown beyond this is given back once it is empty.
 const IDLE_BUFFER_BYTES: usize = 16 << 10;

@@ -15,14 +15,14 @@ use foldhash::HashMap;
 use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 
 use super::{
-    CatalogCheck, Config,
+    Config,
     connection::Connection,
     noise::{Credentials, Dialect},
     shm_channel::Notifier,
     socket::{Dialer, Listener, open_file_limit},
     socket_folder::LocalSockets,
 };
-use crate::{Address, AddressBook, Event, Link, NodeId, Service};
+use crate::{Address, AddressBook, CatalogCheck, Event, Link, NodeId, Service};
 
 /// Connections whose dialer has yet to authenticate. One more closes the oldest.
 const MAX_UNAUTHENTICATED: usize = 4096;

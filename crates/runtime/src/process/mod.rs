@@ -9,7 +9,6 @@
 //! processes share a few cores (`affinity`).
 
 mod affinity;
-mod catalog_check;
 mod coalescing;
 mod connection;
 mod datagrams;
@@ -39,15 +38,14 @@ use self::{
 };
 pub use self::{
     affinity::SmallProcesses,
-    catalog_check::CatalogCheck,
     datagrams::Datagrams,
     file_disk::FileDisk,
     socket::{listening_address, open_file_limit},
     socket_folder::SocketFolder,
 };
 use crate::{
-    Address, AddressBook, Build, Clock, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link, NodeId, Role, Secrets,
-    Service, Storage, Transport,
+    Address, AddressBook, Build, CatalogCheck, Clock, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link, NodeId, Role,
+    Secrets, Service, Storage, Transport,
 };
 
 /// The longest that other events are deferred for the links that a role awaits.

@@ -27,8 +27,8 @@ use snow::{
     resolvers::{DefaultResolver, FallbackResolver, RingResolver},
 };
 
-use super::{ANY_CLUSTER, catalog_check::Claim};
-use crate::{Formats, Incarnation, NodeId, Secrets, Service};
+use super::ANY_CLUSTER;
+use crate::{Formats, Incarnation, NodeId, Secrets, Service, catalog_check::Claim};
 
 const PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const LENGTH_BYTES: usize = 2;

@@ -16,6 +16,7 @@ impl World {
         node.role = None;
         node.machine.deaths += 1;
         node.machine.addresses = AddressBook::default();
+        node.machine.vouched = None;
         node.machine.inbox.clear();
         node.machine.outbox.clear();
         node.machine.next_step = None;

@@ -15,8 +15,8 @@ use super::{
     scheduler::{Action, PendingJob, Scheduler},
 };
 use crate::{
-    Address, AddressBook, Build, Clock, Disk, Event, Incarnation, Instant, Io, Jobs, Link, NodeId, Service, Storage,
-    Transport, record,
+    Address, AddressBook, Build, CatalogCheck, Clock, Disk, Event, Incarnation, Instant, Io, Jobs, Link, NodeId,
+    Service, Storage, Transport, record,
 };
 
 /// How many cores a machine says that it has.
@@ -46,6 +46,10 @@ pub(super) struct Machine {
     pub(super) id: NodeId,
     /// What its process has been told. Any other node is taken to be in its first incarnation.
     pub(super) addresses: AddressBook,
+    /// Without one it claims nothing in a handshake, as a supervisor does.
+    pub(super) catalog_check: Option<CatalogCheck>,
+    /// What its process has [vouched for](Io::vouch_for).
+    pub(super) vouched: Option<u64>,
     /// The machines whose name leads this one to their twin.
     pub(super) dials_twins: BTreeSet<NodeId>,
     pub(super) disk: Arc<SimulatedDisk>,
@@ -82,6 +86,8 @@ impl Machine {
         Machine {
             id,
             addresses: AddressBook::default(),
+            catalog_check: None,
+            vouched: None,
             dials_twins: BTreeSet::new(),
             disk: Arc::new(SimulatedDisk::new(rng.u64(..))),
             role_rng: rng.fork(),
@@ -157,6 +163,10 @@ impl Transport for SimulatedIo<'_> {
         let peer = machine_id(peer, self.machine.addresses.incarnation(peer));
         let peer = if self.machine.dials_twins.contains(&peer) { NodeId(peer.0 | TWIN) } else { peer };
         self.links.connect(self.scheduler, self.machine.id, peer, service)
+    }
+
+    fn vouch_for(&mut self, digest: Option<u64>) {
+        self.machine.vouched = digest;
     }
 
     fn forget_addresses(&mut self) {

@@ -15,7 +15,9 @@ use super::{
     machine::{Machine, SOCKET_BYTES, SimulatedIo, TWIN, identity, machine_id},
     scheduler::{Action, Latencies, Scheduler},
 };
-use crate::{Clock, Event, Fatal, Incarnation, Instant, Io, NodeId, Role, Transport};
+use crate::{
+    CatalogCheck, Clock, Event, Fatal, Incarnation, Instant, Io, NodeId, Role, Transport, catalog_check::Claim,
+};
 
 /// How long [`World::run_until`] waits.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -131,6 +133,11 @@ impl World {
         self.nodes.0.insert(id.0, Node { name: name.to_owned(), boot, role: None, machine });
         self.start(id);
         id
+    }
+
+    /// Has a machine compare catalogs in each handshake, as [a process](crate::process::Process::check_catalogs) does.
+    pub fn check_catalogs(&mut self, machine: NodeId, check: CatalogCheck) {
+        self.nodes[machine.0].machine.catalog_check = Some(check);
     }
 
     /// Gives a node another role, for each start that fails with [`Fatal::BadFile`].
@@ -298,11 +305,22 @@ impl World {
         self.nodes[node.0].machine.wake(&mut self.scheduler);
     }
 
+    /// What a machine says in a handshake.
+    fn claim(&self, id: NodeId) -> Option<Claim> {
+        let machine = &self.nodes.0.get(&id.0)?.machine;
+        let is_linked = |node| {
+            let mut peers = self.links.open_at(id).into_iter().map(|end| end ^ 1);
+            peers.any(|end| !self.links.is_unseen(end) && self.links.node(end).map(World::node) == Some(node))
+        };
+        Some(machine.catalog_check.as_ref()?.claim(World::node(id), machine.vouched, is_linked))
+    }
+
     fn arrive(&mut self, end: EndId) {
         let Some((to, from)) = self.links.node(end).zip(self.links.node(end ^ 1)) else { return };
         let was_backed_up = self.links.bytes_in_flight(end ^ 1) > SOCKET_BYTES;
         let is_new = self.links.is_unseen(end);
-        let accepts = |node: &&mut Node| node.role.is_some() && !(is_new && node.machine.refuses(from));
+        let is_refused = is_new && self.claim(from).zip(self.claim(to)).is_some_and(|(one, other)| !one.fits(other));
+        let accepts = |node: &&mut Node| node.role.is_some() && !(is_refused || is_new && node.machine.refuses(from));
         match self.nodes.0.get_mut(&to.0).filter(accepts).map(|node| &mut node.machine) {
             Some(Machine { paused: Some(held), .. }) => return held.push(Action::Arrival(end)),
             Some(machine) => {

@@ -37,7 +37,7 @@ pub struct CatalogCheck {
 
 /// What one end says in a handshake. A supervisor says nothing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     digest: Option<u64>,
     is_confirmed: bool,
     is_gateway: bool,
@@ -47,7 +47,7 @@ pub(super) struct Claim {
 
 impl CatalogCheck {
     /// The claim of the node `me`, which has links to some nodes, and as a replica of the registry has `vouched` for a digest.
-    pub(super) fn claim(&self, me: NodeId, vouched: Option<u64>, is_linked: impl Fn(NodeId) -> bool) -> Claim {
+    pub(crate) fn claim(&self, me: NodeId, vouched: Option<u64>, is_linked: impl Fn(NodeId) -> bool) -> Claim {
         let linked = || self.registry.iter().filter(|&&replica| is_linked(replica)).count();
         let is_replica = self.registry.contains(&me);
         Claim {
@@ -60,7 +60,7 @@ impl CatalogCheck {
 }
 
 impl Claim {
-    pub(super) fn fits(self, other: Claim) -> bool {
+    pub(crate) fn fits(self, other: Claim) -> bool {
         self.is_confirmed && other.is_confirmed
             || self.digest.is_some() && self.digest == other.digest
             || self.is_gateway && other.holds_only_sources
