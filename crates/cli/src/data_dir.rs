@@ -340,7 +340,7 @@ impl DataDir {
             }
             io::Result::Ok(false)
         };
-        let has_started = [PACKED, LISTINGS].iter().any(|name| self.0.join(name).exists());
+        let has_started = self.0.join(PACKED).exists();
         Ok(has_started || nodes.exists() && has_stored().with_context(|| format!("cannot read {}", nodes.display()))?)
     }
 

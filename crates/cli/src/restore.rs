@@ -17,7 +17,7 @@ use cutwater_membership::Origin;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind};
 
-use crate::{data_dir::DataDir, init::PERMIT, plan::PlacementFlags, remote::print_json};
+use crate::{Listing, data_dir::DataDir, init::PERMIT, plan::PlacementFlags, remote::print_json};
 
 /// Put a backup into an empty folder, from which `up` then starts a new cluster
 ///
@@ -80,6 +80,12 @@ impl Restoring {
         // An `up` that was interrupted may have made some of the logs.
         data.remove_node_dirs()?;
         Ok(Some(Restoring { backup, catalog }))
+    }
+
+    /// Lists this host's nodes, without processes. They are known, though they start only once the other hosts have the backup too.
+    pub fn list_nodes(&self, data: &DataDir, host: &str, tls: bool) -> Result<()> {
+        let listing = |(_, node)| Listing::new(node, &self.catalog, tls);
+        data.save_listings(&Vec::from_iter(self.catalog.layout.nodes_on(host).map(listing)))
     }
 
     /// Makes the disks of this host's log servers, unless the cluster that began with this backup is running and will fill them.

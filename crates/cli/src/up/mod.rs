@@ -138,6 +138,8 @@ impl Up {
         let held = state.known().cloned();
         held.as_ref().map_or(Ok(()), |known| log_folders.suffice_for(known, host))?;
         let (secrets, secret_file) = self.secrets(data, state.catalog().layout.hosts.len() == 1)?;
+        let tls = self.settings.gateway.tls().is_some();
+        restoring.as_ref().map_or(Ok(()), |restoring| restoring.list_nodes(data, host, tls))?;
         let wakeups = Wakeups::listen()?;
         let heartbeat = environment::start(data, host, &secrets, state, told, self.placement.is_local(), &wakeups)?;
 
@@ -175,8 +177,7 @@ impl Up {
             None => (Definition::clone(&catalog.network().definition), Layout::clone(&catalog.layout)),
         };
         let given = network.map(|it| Definition::clone(&it.definition)).filter(|it| !it.has_texts_of(&definition));
-        let (tls, digest) = (self.settings.gateway.tls().is_some(), Some(catalog.cluster));
-        let host = host.to_owned();
+        let (host, digest) = (host.to_owned(), Some(catalog.cluster));
         data.renew_record(ClusterRecord {
             format,
             definition,
