@@ -55,6 +55,7 @@ about waiting. The first design put the roll call into each log's recovery. That
 | A folder of 0.5.0 is sealed only once. | The copies that one takes before an upgrade were sealed whenever they were put back. | A folder without branches does not count if its server is known to have taken one. |
 | Only copies are old. | After a move to new disks the originals were still sealed, and two that came back lost a write. | A folder records its tenure, and does not count if a mate knows a later one. That finds most snapshots from before a restart too. |
 | Sealing takes less than the second after which a server raises the alarm. | On a loaded machine, a plain founding logged that writes may be lost. | Three founders that have never had a tenure raise none. |
+| A seal that is mended under a waiting server is its own. | The latest folders were moved into place without a restart. The servers went on with the old logs in their memory, and overwrote the latest. | A server stops if the seals at its path are not those that it has left, and starts anew from the disk. |
 | A waiting server may serve its streams. | Servers of the undone history fed their cuts to the sources' servers of the other. | The cut log's servers need their tenure for that. |
 
 ## What it costs

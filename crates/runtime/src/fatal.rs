@@ -17,6 +17,9 @@ pub enum Fatal {
         "{0}. Nothing has been changed. Put the right folders back, or make a backup of what is left with `cutwater recover`"
     )]
     NeedsRecovery(String),
+    /// The folder at a log server's path is not as it has left it, so what it has in memory may be of another.
+    #[error("this server's folder has been resealed or replaced while it ran, which takes a restart")]
+    FolderChanged,
     /// A message or a stored record cannot be decoded.
     #[error("a malformed {what}: {reason}")]
     Malformed {

@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use cutwater_runtime::{Disk, Instant, Io, Job};
+use cutwater_runtime::{Disk, Fatal, Instant, Io, Job};
 use serde::{Deserialize, Serialize};
 
 use super::branches;
@@ -20,6 +20,9 @@ const UNDATED: &str = "seal-undated";
 const NONE_YET: &str = "seal-none-yet";
 const DRAFT: &str = "seal.new";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The seals in a folder, by name, each with the name that its birth time gives it.
+type Seals = Vec<(String, String)>;
 
 /// What a folder's seal says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,20 +40,14 @@ pub enum Seal {
 impl Seal {
     /// `None` if this format has never run in the folder.
     pub(crate) fn read(disk: &dyn Disk) -> io::Result<Option<Seal>> {
-        let names = disk.list()?;
-        let seals = Vec::from_iter(names.iter().filter(|name| name.starts_with(SEAL)));
-        if seals.is_empty() {
-            return Ok(names.iter().any(|name| name == branches::FILE).then_some(Seal::Broken));
-        }
-        if seals == [NONE_YET] {
-            return Ok(Some(Seal::Missing));
-        }
-        for seal in seals {
-            if ![UNDATED, NONE_YET].contains(&seal.as_str()) && *seal != name_for(disk, seal)? {
-                return Ok(Some(Seal::Broken));
-            }
-        }
-        Ok(Some(Seal::Intact))
+        let seals = list(disk)?;
+        let is_intact =
+            |(name, by_birth): &(String, String)| name == by_birth || [UNDATED, NONE_YET].contains(&&**name);
+        Ok(match &seals[..] {
+            [] => disk.list()?.iter().any(|name| name == branches::FILE).then_some(Seal::Broken),
+            [(only, _)] if only == NONE_YET => Some(Seal::Missing),
+            _ => Some(if seals.iter().all(is_intact) { Seal::Intact } else { Seal::Broken }),
+        })
     }
 }
 
@@ -68,7 +65,9 @@ pub fn reseal(disk: &dyn Disk) -> io::Result<Option<Seal>> {
 pub(super) struct Sealer {
     /// As it is on the disk.
     pub(super) seal: Seal,
-    renewal: Option<Job<io::Result<()>>>,
+    /// As it has left them. Others show that another folder is at its path, which it must not seal or take for its own.
+    seals: Seals,
+    renewal: Option<Job<Result<(bool, Seals), Fatal>>>,
     next_renewal: Instant,
 }
 
@@ -84,33 +83,47 @@ impl Sealer {
         };
         Ok(Sealer {
             seal,
+            seals: list(disk)?,
             renewal: None,
             next_renewal: if seal == Seal::Intact { io.now() + RENEWAL_INTERVAL } else { io.now() },
         })
     }
 
     /// Seals the folder on another thread if it `is_whole`, or renews the seal if that is due. Returns whether it is newly sealed.
-    pub(super) fn poll(&mut self, io: &mut dyn Io, is_whole: bool) -> io::Result<bool> {
+    pub(super) fn poll(&mut self, io: &mut dyn Io, is_whole: bool) -> Result<bool, Fatal> {
         let before = self.seal;
-        if let Some(renewed) = self.renewal.as_mut().and_then(Job::finished) {
-            (self.renewal, self.next_renewal) = (None, io.now() + RENEWAL_INTERVAL);
-            self.seal = if has_had_room(renewed)? { Seal::Intact } else { before };
+        if let Some((is_renewed, seals)) = self.renewal.as_mut().and_then(Job::finished).transpose()? {
+            (self.seals, self.renewal, self.next_renewal) = (seals, None, io.now() + RENEWAL_INTERVAL);
+            self.seal = if is_renewed { Seal::Intact } else { before };
             return Ok(self.seal != before);
         }
         if (before == Seal::Intact || is_whole) && io.now() >= self.next_renewal && self.renewal.is_none() {
-            let disk = io.disk();
-            self.renewal = Some(Job::start(io, move || renew(&*disk)));
+            let (disk, own) = (io.disk(), self.seals.clone());
+            self.renewal = Some(Job::start(io, move || {
+                check_unchanged(&*disk, &own)?;
+                Ok((has_had_room(renew(&*disk))?, list(&*disk)?))
+            }));
         }
         Ok(false)
     }
 
-    /// Takes a seal that the operator has mended meanwhile.
-    pub(super) fn check_resealed(&mut self, disk: &dyn Disk) {
-        // The names may change as they are read.
-        if self.seal == Seal::Broken && matches!(Seal::read(disk), Ok(Some(Seal::Intact))) {
-            self.seal = Seal::Intact;
-        }
+    /// Fails if the operator has resealed the folder, or put another in its place.
+    pub(super) fn check(&self, disk: &dyn Disk) -> Result<(), Fatal> {
+        if self.renewal.is_some() { Ok(()) } else { check_unchanged(disk, &self.seals) }
     }
+}
+
+fn list(disk: &dyn Disk) -> io::Result<Seals> {
+    let names = disk.list()?.into_iter().filter(|name| name.starts_with(SEAL));
+    match names.map(|name| name_for(disk, &name).map(|by_birth| (name, by_birth))).collect::<io::Result<_>>() {
+        // A renewal has come between.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => list(disk),
+        seals => seals,
+    }
+}
+
+fn check_unchanged(disk: &dyn Disk, own: &Seals) -> Result<(), Fatal> {
+    if list(disk)? == *own { Ok(()) } else { Err(Fatal::FolderChanged) }
 }
 
 /// Makes a new seal durable, and only then removes all others. So no crash breaks one that is intact.

@@ -61,7 +61,7 @@ fn assert_goes_on(cluster: &mut Cluster, latest: &[(NodeId, Snapshot)], position
     cluster.settle();
     assert_eq!(cluster.write(APART), Position(position));
     cluster.settle();
-    assert_eq!(cluster.world.fatal_errors(), []);
+    assert_eq!(cluster.world.fatal_errors().iter().find(|(_, why)| !why.contains("has been resealed")), None);
 }
 
 /// Stops some servers, and gives their volumes.
@@ -173,6 +173,30 @@ fn a_sealed_folder_does_not_count_once_its_server_has_run_in_another() {
     cluster.roll_back(&latest[..1]);
     assert_eq!(cluster.write(SOURCE), Position(2));
     cluster.settle();
+}
+
+#[test]
+fn a_server_starts_anew_if_the_latest_folder_is_put_in_place_while_it_waits() {
+    let mut cluster = Cluster::small();
+    let copies = OF_CUTS.map(|server| cluster.world.disk(server).image());
+    cluster.write(SOURCE);
+    let latest = stop(&mut cluster, &OF_CUTS);
+    OF_CUTS.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    assert_waits(&mut cluster, &OF_CUTS, "is a copy");
+    latest.into_iter().for_each(|(server, volume)| cluster.world.disk(server).roll_back(volume));
+    assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+#[test]
+fn a_server_that_runs_seals_no_copy_that_is_put_in_place_of_its_folder() {
+    let mut cluster = Cluster::small();
+    let copies = OF_CUTS.map(|server| cluster.world.disk(server).image());
+    cluster.write(SOURCE);
+    cluster.world.run_for(10 * SECOND);
+    OF_CUTS.into_iter().zip(copies).for_each(|(server, copy)| cluster.world.disk(server).restore(copy));
+    cluster.world.run_for(10 * SECOND);
+    OF_CUTS.into_iter().for_each(|server| cluster.world.restart(server));
+    assert_waits(&mut cluster, &OF_CUTS, "is a copy");
 }
 
 #[test]

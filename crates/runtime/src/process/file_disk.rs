@@ -103,7 +103,10 @@ impl Disk for FileDisk {
     }
 
     fn birth_time(&self, name: &str) -> io::Result<Option<Duration>> {
-        Ok(fs::metadata(self.0.join(name))?.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
+        Ok(fs::symlink_metadata(self.0.join(name))?
+            .created()
+            .ok()
+            .and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -199,7 +199,7 @@ impl Peers {
             }
         }
         if self.tenure().is_none() {
-            self.sealer.check_resealed(&*io.disk());
+            self.sealer.check(&*io.disk())?;
         }
         let is_settled = self.has_caught_up() && self.peers.values().all(|peer| peer.pending.is_none());
         let is_news = self.own.mark_taken(&*io.disk())? || self.told_loss.as_ref() != self.loss_to_tell(io.now());
