@@ -21,6 +21,7 @@ import time
 from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from unittest.mock import ANY
 from urllib.parse import urlsplit
 
 from harness import events, wait_for
@@ -280,7 +281,7 @@ for stamp, (status, answer) in sent.items():
     if status == 200:
         expect(
             "I1b",
-            stamp in positions and answer in (None, {"position": positions[stamp]}),
+            stamp in positions and answer in (None, {"position": positions[stamp], "history": ANY}),
             (stamp, answer, positions.get(stamp)),
         )
     elif status == 409:
