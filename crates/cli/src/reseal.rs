@@ -1,6 +1,10 @@
 //! `cutwater reseal`: the operator's word that a copy of a log server's folder is the latest.
 
-use std::{io, io::Write, path::PathBuf};
+use std::{
+    fs::File,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_log::Seal;
@@ -25,6 +29,7 @@ impl Reseal {
         let (data, mut has_logs) = (DataDir(self.data), false);
         for name in data.log_server_names()? {
             let folder = data.node_dir(&name);
+            sync_file_system(&folder).with_context(|| format!("cannot write {} to its disk", folder.display()))?;
             let found = FileDisk::open(&folder).and_then(|disk| cutwater_log::reseal(&disk));
             let found = found.with_context(|| format!("cannot seal {}", folder.display()))?;
             let outcome = match found {
@@ -39,4 +44,9 @@ impl Reseal {
         ensure!(has_logs, "{} has no log server's folder to seal", data.0.display());
         Ok(())
     }
+}
+
+/// A fresh copy is only in memory. After a loss of power its seal would vouch for files that are empty.
+fn sync_file_system(folder: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(File::open(folder)?)?)
 }
