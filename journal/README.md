@@ -19,6 +19,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Checks of version 0.2](checks-of-version-0.2.md)
 - [Checks of version 0.6](checks-of-version-0.6.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
+- [Trying to break founding and recovery with an operator's mistakes](an-operators-mistakes.md)
 - [An audit that can judge 200 million facts, and waits of a few milliseconds](the-audit-at-scale.md)
 - [What failures cost at the full load](failures-at-full-load.md)
 - [What showed on 400 machines, and what would limit 1,000](a-thousand-machines.md)

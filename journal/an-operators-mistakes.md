@@ -1,0 +1,45 @@
+# Trying to break founding and recovery with an operator's mistakes
+
+[Explicit founding](founding.md), [seals and the roll call](history-never-goes-back.md) and [`recover`](recover.md) promise that no folder, be it old, empty, copied or swapped, loses a confirmed write unnoticed.
+A tester who had written none of them tried for an hour, on real processes, by reading the code, by directed cases, and by a random driver, `tests/hunt/mistakes.py`.
+
+## What was found
+
+The usual setting was the least that can lose a write: one host of three is down, the other two confirm a write, and then something happens to those two.
+
+| bug | what happened | effect | the cause | now |
+|---|---|---|---|---|
+| 255 | One byte of a write-ahead log is flipped, or its file deleted, and a second disk is lost or damaged too. | 15 of 21 writes lost, and positions confirmed again | A seal spoke for a folder, and not for the files in it. | A folder that is known to lack entries does not count as sealed. |
+| 256 | The copies that were taken before the upgrade are put back. Or the originals come back, after a move to new disks and `reseal`. | the last write lost | Both are sealed for ever, though the third server knew that they had since run elsewhere. | A folder records its own tenure, and is outdated if a mate knows a later one. |
+| 257 | All processes are killed during the very first start. | the new cluster waited for `reseal`, in 3 runs of 12 | The first seal and the mark of an empty folder, side by side, were read as a copy. | They are a seal. |
+| 258 | The right folders are moved or mounted into place while the servers wait on copies. Or copies take the place of folders in use. | the last write lost, and the right folders overwritten; or all rows and queries lost | Seals were read and renewed by path, while the logs stayed in memory. | A server stops when the seals at its path are not its own. |
+| 259 | `recover` runs on old copies, or is given one folder twice. | it said "nothing is known to be lost" | It counted every folder with entries as a replica. | It counts sealed and undamaged ones, one for each seat. |
+| 260 | `recover` is given an earlier network, in which a public view reads a relation that has since become private. | it did not refuse | Only the audiences of views were compared. | Their relations and rules are too. |
+| | The first hosts go back by snapshots to before a drain, while the host that took the last replica of the cut log runs on. | the last write lost | The lower id dials, so the only witness was never heard. | A host listens for later moves before it starts its log servers. |
+| | A founding on a slow disk. | a false alarm in the log | Sealing took over a second. | Founders that have yet to run raise none. |
+
+The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/test_recover_reports.py` and, for the drain, `tests/system/hosts/test_two_histories.py`.
+
+## What stays
+
+- If the server that has moved since the snapshots is a source's, and has the highest id of its set, nobody dials it and nobody announces it. The others go on without the later writes, though it runs.
+  A dial of its own would only race their roll call. So it is [a known limit](../docs/known-limits.md#losses-that-no-server-can-notice): that witness counts as out of reach.
+- Gateways and evaluators that run on are no witnesses either, when snapshots take all log servers back. They rebuild, and `history` answers `410`.
+- A snapshot of one server's folder passes for another's if its file `label` is deleted too, and is then a second seal. With its label it is refused.
+- If one host's disk is full to the last byte when all restart, its log waits until there is room. 0.5.0 does so too.
+
+## What held
+
+The driver ran 79 seeds of about two minutes, on seven builds as the fixes came, and grew meanwhile. 4 failed, all for bug 259 and before its fix. They confirmed 65,796 writes, and checked 34,101 answers and 1,384 uses of `history`.
+They had 366 cases of one wrong folder, which all caught up unaided; 327 of two or three, of which 237 waited; 108 moves to new disks; and 45 recoveries with losses, beside restarts, drains, revisions and upgrades.
+
+Directed cases that held: swapped and cloned folders, which `up` refuses; folders of another cluster; a permit beside two lost disks; a host that was left, beside a snapshot and an empty disk; a joined host that loses its disk while all are down;
+a lost disk within a founding, a restore or the upgrade; an upgrade that is given up and made again; damaged archives and snapshots; `reseal` by another user, and through symbolic links; `restore` killed at 14 moments;
+and `recover` with forks, with a hold, twice in a row, with servers that have moved, from read-only disks and from folders of 0.5.0.
+
+Not tried here: partitions, two machines under one name, a true loss of power, read errors, programs, and file systems without birth times.
+
+## What it taught
+
+The driver found only bug 259. All losses came from reading the code and asking what a seal does *not* say: whether the files beside it are whole, whether the folder is the latest of its seat, and whether it is the folder that the process has read.
+The driver had been given only the mistakes that the design had in mind, and it stopped the hosts before it touched their folders, as no hurried operator does. It is kept for the opposite fault, since each of these fixes gives a sound cluster one more reason to wait.
