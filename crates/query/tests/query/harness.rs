@@ -338,6 +338,14 @@ impl Harness {
         &self.world.role::<Upstream>(UPSTREAM).reports[&evaluator]
     }
 
+    /// Runs until an evaluator has just reported, so that it does not again for most of a second.
+    pub fn await_report(&mut self, evaluator: NodeId) {
+        self.world.with(UPSTREAM, |upstream: &mut Upstream, _| upstream.reports.remove(&evaluator));
+        while !self.world.role::<Upstream>(UPSTREAM).reports.contains_key(&evaluator) {
+            self.world.run_for(Duration::from_millis(1));
+        }
+    }
+
     pub fn counter(&self, evaluator: NodeId, name: &str) -> u64 {
         self.report(evaluator).counters.iter().find(|counter| counter.0 == name).unwrap().1
     }

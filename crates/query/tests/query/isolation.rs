@@ -623,6 +623,8 @@ fn a_tenant_that_is_stuck_with_its_gap_answers_unread_lets_the_floor_go_when_the
     let (mut harness, lag) = (Harness::new(21), Limits::default().tenant_lag);
     harness.register("ann", "tags(_, x)");
     let before = harness.cut().settle().cut;
+    // Gap answers are asked for at each report, which must not come before the tenant is stuck.
+    harness.await_report(COPIES[0]);
     harness.set_gap(TAGS, true);
     harness.cut().world.run_for(Duration::from_millis(100));
     harness.world.delay_jobs(COPIES[0], Duration::from_secs(1 << 20));
