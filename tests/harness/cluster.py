@@ -52,6 +52,8 @@ class Cluster:
     def __enter__(self) -> Self:
         try:
             self.start()
+            # Tests go on to name a gateway, and one may have started later than the first.
+            wait_for(lambda: all(self.once(None, "GET", "/readyz", url=url)[0] == 200 for url in self.urls()), 30)
         except BaseException as error:
             self.__exit__(type(error))
             raise
@@ -159,7 +161,18 @@ class Cluster:
         signed = _base64(b'{"alg":"HS256","typ":"JWT"}') + b"." + _base64(json.dumps(claims).encode())
         return (signed + b"." + _base64(hmac.digest(self.secret, signed, "sha256"))).decode()
 
-    def open(
+    def open(self, *request: Any, **how: Any) -> http.client.HTTPResponse:
+        """The response to `send`. Without a `url` it tries gateways until one serves, as a client would."""
+        deadline = time.monotonic() + 30
+        while not how.get("url") and time.monotonic() < deadline:
+            with suppress(ConnectionError):
+                if (response := self.send(*request, **how)).status != 503:
+                    return response
+                response.close()
+            time.sleep(0.1)
+        return self.send(*request, **how)
+
+    def send(
         self, who: str | None, method: str, target: str, body: Body = None, url: str | None = None, timeout: float = 40
     ) -> http.client.HTTPResponse:
         """One request as the subject `who`, to `url` or to any gateway. It follows a 307."""
@@ -170,13 +183,13 @@ class Cluster:
         connection.request(method, target, text.encode() if isinstance(text, str) else text, headers)
         response = connection.getresponse()
         if response.status == 307:
-            return self.open(who, method, target, body, response.getheader("Location"), timeout)
+            return self.send(who, method, target, body, response.getheader("Location"), timeout)
         return response
 
     def once(self, *request: Any, **how: Any) -> Outcome:
-        """The status and the body of `open`, parsed if it is JSON. The status is None if no response came."""
+        """The status and the body of `send`, parsed if it is JSON. The status is None if no response came."""
         try:
-            with closing(self.open(*request, **how)) as response:
+            with closing(self.send(*request, **how)) as response:
                 body = response.read()
         except (OSError, http.client.HTTPException) as error:
             return None, repr(error)

@@ -65,7 +65,7 @@ class Relay:
         if self.holds(request):
             self.held.append(request)
             return
-        response = self.cluster.open("operator", *request)
+        response = self.cluster.send("operator", *request)
         body = response.read()
         if not self.loses(request, response.status):
             fields = f"content-type: {response.getheader('content-type')}\r\ncontent-length: {len(body)}"

@@ -411,7 +411,7 @@ def cut_off():
     """A gateway that reaches no other host says so, and closes its streams."""
     for host, url in enumerate(cluster.urls(), 1):
         cluster.settle(), time.sleep(3)
-        stream = cluster.open("tenant:ann", "GET", "/v1/watch?queries=one", url=url, timeout=20)
+        stream = cluster.send("tenant:ann", "GET", "/v1/watch?queries=one", url=url, timeout=20)
         with paused(*(pid for other in {1, 2, 3} - {host} for pid in cluster.pids(host=other))):
             began = time.time()
             with suppress(OSError, http.client.HTTPException):

@@ -267,7 +267,7 @@ def checkpoints(source):
     """Each position's checkpoint, or None for a part. It is empty before the first snapshot."""
     found = [""]
     while (
-        page := cluster.open("operator", "GET", f"/v1/sources/{source}/transactions?after={len(found) - 1}&limit=200")
+        page := cluster.send("operator", "GET", f"/v1/sources/{source}/transactions?after={len(found) - 1}&limit=200")
         .read()
         .splitlines()
     ):

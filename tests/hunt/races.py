@@ -109,7 +109,7 @@ def tail(dice):
     time.sleep(0.1)
     after = max(0, len(log) - dice.randrange(5))
     with suppress(OSError, http.client.HTTPException):
-        response = cluster.open("operator", "GET", f"{WRITES}?after={after}&limit=1000", timeout=5)
+        response = cluster.send("operator", "GET", f"{WRITES}?after={after}&limit=1000", timeout=5)
         text = response.read()
         expect("W11", response.status in (200, 503), (response.status, text[:300]))
         for position, line in enumerate(text.splitlines() if response.status == 200 else (), after + 1):
@@ -143,7 +143,7 @@ def owner(tenant):
         """The status of `after=acked`, and the cut of the first event."""
         for _ in range(200):
             with suppress(OSError, http.client.HTTPException):
-                response = cluster.open(who, "GET", "/v1/watch?queries=q&after=acked&progress_ms=10", timeout=4)
+                response = cluster.send(who, "GET", "/v1/watch?queries=q&after=acked&progress_ms=10", timeout=4)
                 first = (
                     next((event for _, cursor, event in events(response) if cursor), None)
                     if response.status == 200

@@ -164,7 +164,7 @@ class Subscriber:
             )
             # A cluster that has ended has no gateway to choose.
             with suppress(OSError, http.client.HTTPException, IndexError):
-                response = self.cluster.open(self.who, "GET", target, timeout=8)
+                response = self.cluster.send(self.who, "GET", target, timeout=8)
                 if not expect("Q14", response.status in (200, 503), lambda: (response.status, response.read())):
                     return
                 for kind, cursor, event in events(response) if response.status == 200 else ():

@@ -164,7 +164,7 @@ class Reader:
         )
         with (
             suppress(OSError, http.client.HTTPException),
-            cluster.open(f"tenant:{self.tenant}", "GET", target, timeout=4) as response,
+            cluster.send(f"tenant:{self.tenant}", "GET", target, timeout=4) as response,
         ):
             expect("I4b", response.status in (200, 410, 503), lambda: (response.status, response.read()))
             if response.status == 410:

@@ -158,7 +158,7 @@ class Reader:
         is_acked, before = 0.1 <= dice < 0.25 and self.acked, starts[0]
         after = "&after=acked" if is_acked else f"&after={before.cursor}" if before else rng.choice(["", "&stale=ok"])
         began = time.time()
-        response = cluster.open(
+        response = cluster.send(
             self.subject,
             "GET",
             f"/v1/watch?queries={self.name}&progress_ms=100{after}",
