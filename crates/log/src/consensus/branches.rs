@@ -1,6 +1,9 @@
 //! The [branches](cutwater_protocol::History) on a log server's disk: those of its own set, and those that its peers' sets have taken.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use cutwater_protocol::{Branch, BranchId, Branches, EntryId, History};
 use cutwater_runtime::{Disk, Incarnation, NodeId};
@@ -28,13 +31,15 @@ pub(super) struct OwnHistory {
     pub(super) last_tenure: Option<Tenure>,
     /// Those that it has heard of while it has no file. It does not claim to have all until it has heard both its mates.
     heard: Branches,
+    /// Those that this process has given up. Two mates would otherwise go on taking one from each other.
+    given_up: BTreeSet<BranchId>,
     me: NodeId,
 }
 
 impl OwnHistory {
     pub(super) fn recover(disk: &dyn Disk, me: NodeId) -> Self {
         let (history, last_tenure) = read(disk);
-        OwnHistory { history, last_tenure, heard: Branches::new(), me }
+        OwnHistory { history, last_tenure, heard: Branches::new(), given_up: BTreeSet::new(), me }
     }
 
     /// With only the branches that concern a peer.
@@ -59,6 +64,7 @@ impl OwnHistory {
         let known = self.history.branches.as_ref().unwrap_or(&self.heard);
         let is_news = |(id, branch): &(&BranchId, &Branch)| match known.get(id) {
             Some(own) => branch.is_taken && !own.is_taken,
+            None if self.given_up.contains(id) => branch.is_taken,
             None => branch.is_taken || branch.seats.contains_key(&self.me) && !self.history.has_bypassed(**id, branch),
         };
         let news = Vec::from_iter(theirs.branches.iter().flatten().filter(is_news).map(|(&id, it)| (id, it.clone())));
@@ -89,11 +95,37 @@ impl OwnHistory {
         let known = self.history.branches.as_mut().unwrap_or(&mut self.heard);
         known.retain(|id, _| !removed.contains(id));
         known.extend(added);
+        self.given_up.extend(removed);
         self.save(disk).map(|()| true)
     }
 
     fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         let History { branches, seats, .. } = &self.history;
         branches.iter().try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats, self.last_tenure)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_protocol::LogEnd;
+    use cutwater_runtime::simulated::SimulatedDisk;
+    use cutwater_topology::Publisher;
+
+    use super::*;
+
+    #[test]
+    fn a_branch_that_was_given_up_is_not_taken_back_from_a_mate() {
+        let (me, id, at) = (NodeId(1), BranchId(7), |index| EntryId { term: 1, index });
+        let disk = SimulatedDisk::new(0);
+        let (starts, seats) = ([(Publisher::Cuts, at(5))].into(), BTreeMap::from([(me, Incarnation(0))]));
+        let branch = Branch { starts, seats: seats.clone(), is_taken: false };
+        let mate = History { branches: Some([(id, branch)].into()), ..History::default() };
+        let logs = [(Publisher::Cuts, LogEnd { end: at(9), committed: 9, term: 1 })].into();
+        let leader = History { branches: Some(Branches::new()), logs, seats };
+        let mut own = OwnHistory::recover(&disk, me);
+        for (heard, has_it) in [(&mate, true), (&leader, false), (&mate, false)] {
+            own.learn(&disk, heard).unwrap();
+            assert_eq!(own.heard.contains_key(&id), has_it);
+        }
     }
 }
