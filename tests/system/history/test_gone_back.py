@@ -24,6 +24,12 @@ def answer(cluster, position, tenant="t"):
     return cluster.ok(f"tenant:{tenant}", "GET", f"/v1/queries/q/answer?at_least=s:{position}")
 
 
+def resume(cluster, cursor):
+    """The status of a watch, once a gateway that is ready has answered."""
+    watch = ("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}")
+    return eventually(lambda: (status := cluster.open(*watch).status) != 503 and status)
+
+
 def log_folders(cluster, is_wanted=lambda node: True):
     return [Path(node["dir"]) for node in cluster.nodes("log") if is_wanted(node)]
 
@@ -85,8 +91,7 @@ def test_folders_that_were_only_moved_go_on_once_they_are_resealed():
         why_it_waits(cluster)
         reseal(cluster, 1)
         assert write(cluster, "second") == 2
-        cluster.wait_until_ready()
-        assert cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}").status == 200
+        assert resume(cluster, cursor) == 200
 
 
 def test_reseal_refuses_a_folder_without_logs():
@@ -148,13 +153,12 @@ def test_a_cursor_is_never_undone_by_the_folders_of_its_source():
         servers = [node["name"] for node in cluster.nodes("log") if node["sources"]]
         copies = copy_while_stopped(cluster, log_folders(cluster, lambda node: node["sources"]))
         cursor = answer(cluster, write(cluster, "later"))["cursor"]
-        resume = ("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}")
 
         # The rest of the cluster runs on, and the servers are started again only once their folders have gone back.
         os.kill(cluster.ups[1].pid, signal.SIGSTOP)
         for server in servers:
             cluster.signal(server)
-        assert cluster.open(*resume).status == 200
+        assert resume(cluster, cursor) == 200
         swap(copies)
         reseal(cluster, 1)
         os.kill(cluster.ups[1].pid, signal.SIGCONT)
@@ -164,7 +168,7 @@ def test_a_cursor_is_never_undone_by_the_folders_of_its_source():
         cluster.stop()
         swap(copies)
         cluster.start()
-        assert cluster.open(*resume).status == 200
+        assert resume(cluster, cursor) == 200
         assert write(cluster, "last") == 2
 
 

@@ -133,8 +133,8 @@ def test_a_restore_keeps_a_query_that_grew_slowly_and_never_serves_its_acknowled
         return cluster.ok("tenant:t", "GET", f"/v1/queries/q/answer?at_least=s:{position}")
 
     def resume(after):
-        with cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={after}") as response:
-            return response.status
+        watch = ("tenant:t", "GET", f"/v1/watch?queries=q&after={after}")
+        return eventually(lambda: (status := cluster.open(*watch).status) != 503 and status)
 
     with Cluster(files, "--retention", "2s") as cluster:
         cluster.register("t", "q", query)

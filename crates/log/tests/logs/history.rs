@@ -278,9 +278,13 @@ fn a_folder_that_is_half_refilled_is_not_sealed_by_a_restart_or_by_the_operator(
     for request_id in [(); 40].map(|()| cluster.send_write(APART, 100_000)) {
         cluster.reply(request_id);
     }
-    let [refilled, lost, _] = OF_SOURCE;
+    let [refilled, lost, third] = OF_SOURCE;
     cluster.restart_on(refilled, None);
     cluster.world.run_until(|world| world.disk(refilled).used_bytes() > 1_000_000);
+    // The refill stalls for longer than it would take to make a seal.
+    [lost, third].into_iter().for_each(|mate| cluster.world.pause(mate));
+    cluster.world.run_for(SECOND);
+    cluster.world.resume(third);
     let latest = stop(&mut cluster, &[refilled, lost]);
     reseal(cluster.world.disk(refilled)).unwrap();
     cluster.world.start(refilled);
