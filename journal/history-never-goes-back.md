@@ -51,6 +51,7 @@ about waiting. The first design put the roll call into each log's recovery. That
 | Each set may check only its own logs. | The cut log took cuts for the second until a source's servers told of their loss. | The cut log's servers check all sets, and go on first. |
 | An empty folder can judge by the branches that it hears. | It may hear the two hosts of the undone history first, as they dial ten times a second. | A server that has been turned away, by a history without its move, says so until it restarts. No empty folder joins it. |
 | A hello says whether its sender has a tenure. | That of a dialer never does. So a server that two running mates had dialed began a branch while they committed. A simulated run then killed one before it had heard of that, and it was taken for a fork. | A standing names its phase. And no link is admitted while one end has a branch that the other is beyond. |
+| A branch that was begun on stale answers is given up. | Two mates took it back from each other for ever, and their leader gave neither a link. Two simulated runs stalled so. | A process remembers what it has given up. |
 | A seal speaks for its folder's contents. | One flipped byte in a write-ahead log, beside one lost disk, lost 15 of 21 writes. | A start that finds entries missing records that, and the folder counts as unsealed for those logs. A marker at the start of each batch tells damage from a torn write. |
 | A folder of 0.5.0 is sealed only once. | The copies that one takes before an upgrade were sealed whenever they were put back. | A folder without branches does not count if its server is known to have taken one. |
 | Only copies are old. | After a move to new disks the originals were still sealed, and two that came back lost a write. | A folder records its tenure, and does not count if a mate knows a later one. That finds most snapshots from before a restart too. |
