@@ -33,3 +33,27 @@ the transactions' cuts should be read from the log.
 - *The generator says* which names belong to whom, in `owners/`. **Chosen.** If it is wrong, the oracle lacks facts and the audit fails; it cannot pass a wrong answer of a sampled tenant, other than one that equals the answer without those facts.
 
 A plain random sample would hold only small tenants, so one is drawn from each class of size in turn, the largest first. Every other check still sees every event of every tenant.
+
+## Estate at scale 1: one run
+
+This is **one run**, of 84f8e17d, on a virtual machine with 32 cores (AMD EPYC) and 128 GiB. 0.5.0 was not run on it, nor was scale 5.
+
+    bench/run --bin target/release/cutwater --no-peer --generator estate --scale 1 --storm --batch 1000 --seconds 60 --seed 581740
+
+**The audit carries the workload, and the cluster fails it on latency.** The whole command took 253 s, with the making of the workload. The oracle judged one cut, the final one, for its default sample, and all 8,226 answers were right.
+The sample's numbers of tenants and facts were not kept. The only broken check was `latency`: the p99 of all 49,122 diffs was 2,440 ms, where 2,000 are promised. The storm reaches 95% of the tenants, so it and its undoing make most of a minute's diffs.
+
+| | |
+|---|---|
+| the audit's phases, s | up 2.5, load 63.7, register 10.2, snapshots 2.6, traffic 60.1, settle 2.7, read back 21.1, oracle 30.1 |
+| a second | 1,449 transactions, 5,018 changes, 819 diffs, 54.6 cuts |
+| acknowledgements, ms | p50 6, p99 198, max 655; no 503 |
+| diffs outside storms, ms | p50 31.1, p99 53.2, max 108 |
+| all diffs, ms | p50 1,560, **p99 2,440**, max 2,480 |
+| during the storm, ms | p50 2,130, p99 2,470, its last diff 2,480 |
+| during its undoing, ms | p50 1,530, p99 1,900, its last diff 1,910 |
+| cores | 7.8: gateways 2.11, log servers 1.18, programs 2.78, query evaluators 1.73 |
+| the audit's driver, cores | 3.55, and 0.22 in its busiest process |
+| peak memory, MiB | 43,308; at their own peaks, gateways 891, log servers 20,987, programs 13,899, query evaluators 9,192 |
+
+The log servers take about half of the memory, for a load of 2.7 GB of JSON. Why was not looked into.
