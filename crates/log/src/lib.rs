@@ -39,7 +39,7 @@ mod storage;
 mod supervisors;
 
 pub use backup::{Backup, Summary};
-pub use consensus::{Seal, identify, read_history, reseal};
+pub use consensus::{Seal, has_run_since, identify, read_history, reseal};
 pub use recover::{Finding, Folder, Recovered, Recovery, RecoveryError, is_whole};
 pub use salvage::Salvage;
 pub use server::{LogServer, Settings};

@@ -103,6 +103,21 @@ def test_old_copies_and_a_file_that_cannot_be_read_are_told_though_no_log_shows_
         assert positions(recovered) == {"s": 1}
 
 
+def test_a_sealed_folder_vouches_for_nothing_if_its_server_is_known_to_have_run_since():
+    with Cluster(FILES) as cluster:
+        cluster.write("s", insert=items(1))
+        folders = log_folders(cluster, "s")
+        cluster.stop()
+        older = Snapshot(cluster, folders[:2])
+        cluster.start()
+        eventually(lambda: is_healthy(cluster))
+        cluster.stop()
+        named = [f"--folder={folder}" for folder in folders]
+        assert recover(cluster, "network.toml", *named)["findings"] == []
+        older.put_back()
+        assert {"log": "source-s", "replicas": 1} in findings(recover(cluster, "network.toml", *named), "few_replicas")
+
+
 def test_a_query_that_grew_slowly_outlives_a_recovery():
     files = FILES | {"network.toml": NETWORK + "[quotas.default]\nwork = 100000\n"}
     with Cluster(files) as cluster:

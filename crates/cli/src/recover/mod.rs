@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_log::{Finding, Folder, Recovery};
+use cutwater_log::{Finding, Folder, Recovery, has_run_since};
 use cutwater_runtime::{Address, NodeId, Secrets, process::FileDisk};
 use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind};
 
@@ -144,10 +144,14 @@ impl Copies {
     /// A folder that its server has left, or a second one of the same server, vouches for no write.
     fn count_each_server_once(&mut self) {
         let latest = self.folders.iter().filter_map(|it| it.catalog.as_ref()).max_by_key(|catalog| catalog.version);
-        let nodes = latest.into_iter().flat_map(|catalog| catalog.layout.nodes.values());
-        let mut vacant = BTreeSet::from_iter(nodes.map(|node| (node.name.clone(), node.host.clone())));
+        let nodes = latest.into_iter().flat_map(|catalog| catalog.layout.iter());
+        let mut vacant = BTreeMap::from_iter(nodes.map(|(id, node)| ((node.name.clone(), node.host.clone()), id)));
+        let disks = Vec::from_iter(self.folders.iter().map(|folder| folder.disk.clone()));
         for (folder, seat) in self.folders.iter_mut().zip(&self.seats).filter(|(folder, _)| folder.is_whole) {
-            folder.is_whole = seat.as_ref().is_some_and(|seat| vacant.remove(seat));
+            let is_latest =
+                |&server: &NodeId| !disks.iter().any(|witness| has_run_since(server, &*folder.disk, &**witness));
+            let seat = seat.as_ref().filter(|seat| vacant.get(seat).is_some_and(is_latest));
+            folder.is_whole = seat.and_then(|seat| vacant.remove(seat)).is_some();
         }
     }
 

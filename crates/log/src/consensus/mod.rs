@@ -43,3 +43,4 @@ pub(crate) use roll_call::{Holdings, Lack, Loss, Obstacle, Testimony};
 pub use seal::{Seal, reseal};
 pub(crate) use slow_peers::SlowPeers;
 pub(crate) use tenure::check_not_retired;
+pub use tenure::has_run_since;

@@ -24,6 +24,7 @@ use std::{collections::BTreeMap, time::SystemTime};
 use cutwater_runtime::{Disk, Fatal, Incarnation, Io, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::branches::OwnHistory;
 use crate::storage::small_file;
 
 pub(super) const FILE: &str = "tenures";
@@ -71,6 +72,11 @@ impl Tenures {
         let news = tenure.filter(|_| tenure > self.of(seat));
         news.map(|tenure| self.0.insert(seat, tenure)).is_some()
     }
+}
+
+/// Whether one folder knows that a server has run elsewhere since it last ran in its `own`.
+pub fn has_run_since(server: NodeId, own: &dyn Disk, witness: &dyn Disk) -> bool {
+    OwnHistory::recover(own, server).last_tenure.is_some_and(|last| Tenures::recover(witness).of(server) > Some(last))
 }
 
 /// The mark is for one incarnation, as a later move may bring the server back to this folder.
