@@ -2,6 +2,8 @@
 //!
 //! - **Announcements.** A host that has missed the registry's moves, or has only the first layout, dials where nobody is. So once a
 //!   replica has moved, the hosts of the replicas tell every host that is not drained where they are.
+//! - **Successions.** Hosts that have all gone back to before a log server's move would go on without what the newcomer has. So its
+//!   host tells every other, drained or not, and none starts the predecessor meanwhile.
 //! - **Questions.** A host without a catalog asks others what they have. A member answers with an announcement.
 //!
 //! A datagram may be a replay. So an announcement only says where to dial, and the catalog that comes on a link is judged like any
@@ -14,7 +16,7 @@ use cutwater_runtime::{AddressBook, Instant};
 use cutwater_topology::Catalog;
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, places_of};
+use crate::{Environment, Known, places_of};
 
 /// For how long what a host has said counts.
 const WORD_LASTS: Duration = Duration::from_secs(3);
@@ -40,6 +42,8 @@ pub(crate) enum Word {
         restoring: Option<[u8; 32]>,
     },
     Announcement(Announcement),
+    /// The log servers of this cluster that have moved to the caller.
+    Succession(ClusterId, AddressBook),
 }
 
 /// Where a cluster is.
@@ -79,20 +83,23 @@ pub(crate) struct Calls {
     host: String,
     nonce: u64,
     heard: BTreeMap<String, (Instant, Word)>,
+    successions: BTreeMap<String, (Instant, ClusterId, AddressBook)>,
 }
 
 impl Calls {
     pub(crate) fn new(host: String, nonce: u64) -> Calls {
-        Calls { host, nonce, heard: BTreeMap::new() }
+        Calls { host, nonce, heard: BTreeMap::new(), successions: BTreeMap::new() }
     }
 
     /// Takes in what has come, and answers each question by its nonce.
     pub(crate) fn receive(&mut self, now: Instant, world: &mut impl Environment, answer: impl Fn(u64) -> Option<Word>) {
         self.heard.retain(|_, (at, _)| now - *at < WORD_LASTS);
+        self.successions.retain(|_, (at, ..)| now - *at < WORD_LASTS);
         for Call { from, word, .. } in world.receive().into_iter().filter(|call| call.to == self.host) {
             match word {
                 Word::Question { nonce, port } => answer(nonce).map_or((), |word| self.send(world, &from, port, word)),
                 Word::NoCluster { nonce, .. } if nonce != self.nonce => {}
+                Word::Succession(cluster, servers) => drop(self.successions.insert(from, (now, cluster, servers))),
                 word => drop(self.heard.insert(from, (now, word))),
             }
         }
@@ -114,6 +121,15 @@ impl Calls {
 
     pub(crate) fn is_silent(&self, host: &str) -> bool {
         !self.heard.contains_key(host)
+    }
+
+    /// A host that has succeeded one of the log servers which a catalog gives this host.
+    pub(crate) fn successor(&self, Known { catalog, stored }: &Known) -> Option<&str> {
+        let succeeds = |servers: &AddressBook| {
+            catalog.layout.nodes_on(&self.host).any(|(id, node)| servers.incarnation(id) > node.incarnation)
+        };
+        let mut callers = self.successions.iter().filter(|(_, (_, cluster, _))| stored.cluster == Some(*cluster));
+        callers.find(|(_, (.., servers))| succeeds(servers)).map(|(host, _)| &**host)
     }
 
     /// Each with its caller.

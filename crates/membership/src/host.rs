@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cutwater_protocol::{ClusterId, catalog::FromSupervisor, report};
 use cutwater_runtime::{AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, Role};
+use cutwater_topology::NodeKind;
 
 use self::search::Search;
 use crate::{
@@ -104,6 +105,7 @@ impl<E: Environment> Host<E> {
                 witnesses: &self.search.witnesses,
             };
             let (is_final, reason) = match judge.judge(replica, offer)? {
+                Verdict::Take(known) if self.awaited_successor(&known).is_some() => (false, None),
                 Verdict::Take(known) => {
                     self.change(io, known, Origin::Cluster);
                     break;
@@ -137,6 +139,7 @@ impl<E: Environment> Host<E> {
             announcement.clone().map(Word::Announcement).or_else(|| none(nonce))
         });
         if let Some(announcement) = announcement {
+            self.announce_successions(announcement.cluster);
             self.announce(announcement);
         }
         self.search(io);
@@ -144,7 +147,14 @@ impl<E: Environment> Host<E> {
             self.is_starting = false;
             self.world.go_by(known.clone(), known.origin());
         }
-        let reason = self.try_founding(io);
+        let successor = self.state.known().and_then(|known| self.awaited_successor(known));
+        let reason = successor.map(|host| {
+            format!(
+                "a log server of this host has moved to {host}, so this host starts no node until it has that catalog. Start the \
+                 other log hosts; or, if {host} is left from a history that was undone, stop it"
+            )
+        });
+        let reason = reason.or_else(|| self.try_founding(io));
         if io.now() >= self.next_warning && reason != self.last_warning {
             self.next_warning = io.now() + WARNING_INTERVAL;
             reason.iter().for_each(|reason| tracing::warn!("{reason}"));
@@ -168,6 +178,21 @@ impl<E: Environment> Host<E> {
                 let word = Word::Announcement(announcement.clone());
                 self.calls.send(&mut self.world, &member.host.name, member.port, word);
             }
+        }
+    }
+
+    fn announce_successions(&mut self, cluster: ClusterId) {
+        let layout = &self.state.catalog().layout;
+        let moved = layout.nodes_on(&self.name).filter(|(_, node)| node.incarnation > Incarnation(0));
+        let moved = moved.filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
+        let servers = AddressBook::from_iter(moved.map(|(id, node)| (id, node.address())));
+        for member in layout.hosts.iter().filter(|it| it.host.name != self.name && servers.iter().next().is_some()) {
+            self.calls.send(
+                &mut self.world,
+                &member.host.name,
+                member.port,
+                Word::Succession(cluster, servers.clone()),
+            );
         }
     }
 

@@ -69,22 +69,31 @@ def test_an_empty_host_follows_no_lone_leftover_of_the_other_history():
         assert cluster.nodes("log", 1)
 
 
-def test_hosts_that_have_gone_back_to_before_a_drain_first_hear_the_host_that_runs_on():
+@pytest.mark.bug(261)
+@pytest.mark.parametrize(
+    ("servers", "is_lost"), [(3, False), (6, False), (6, True)], ids=["registry", "source", "empty"]
+)
+def test_hosts_that_have_gone_back_to_before_a_drain_first_hear_the_host_that_runs_on(servers, is_lost):
     """Its log server has the highest id, and so dials nobody."""
-    with Hosts() as cluster:
+    first = range(1, servers + 1)
+    with Hosts("--log-servers", servers, hosts=servers) as cluster:
         cluster.add()
-        cluster.join(4)
-        cluster.stop(*FIRST)
-        for host in FIRST:
+        cluster.join(servers + 1)
+        cluster.stop(*first)
+        for host in first:
             cluster.copy(host), cluster.launch(host)
-        assert cluster.cli("drain", "127.0.0.3").returncode == 0
+        assert cluster.cli("drain", f"127.0.0.{servers}").returncode == 0
         cluster.add()
-        cluster.settle()
-        cluster.crash(*FIRST)
-        for host in FIRST:
+        assert cluster.nodes("log", servers + 1)
+        cluster.crash(*first)
+        for host in first:
             cluster.put_back(host)
-        reseal(cluster, *FIRST)
-        for host in FIRST:
+        reseal(cluster, *first)
+        if is_lost:
+            cluster.empty(servers)
+        for host in first:
             cluster.launch(host)
         status, answer = cluster.offer(3, 1, patience=20)
-        assert status == 503 or answer["position"] == 3, "a position is confirmed twice"
+        assert status in (None, 503) or answer["position"] == 3, "a position is confirmed twice"
+        if servers == 6 and not is_lost:
+            cluster.await_warning(6, "has moved to 127.0.0.7")

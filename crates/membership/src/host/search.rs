@@ -9,7 +9,7 @@ use cutwater_runtime::{AddressBook, Instant, Io};
 use cutwater_topology::{NodeKind, Placement};
 
 use super::Host;
-use crate::{Environment, State, calls::Announcement, registry::Replica};
+use crate::{Environment, Known, State, calls::Announcement, places_of, registry::Replica};
 
 /// For how long a host without a catalog listens for announcements, before it takes the word of those at the first places.
 const LISTENING_TIME: Duration = Duration::from_secs(1);
@@ -111,13 +111,24 @@ impl<E: Environment> Host<E> {
         announced.filter(is_better).max_by_key(|it| it.rank()).map(|it| it.registry.clone())
     }
 
-    /// Whether a host may start its nodes by the catalog in its folder. Log hosts that have all gone back to before a move would go
-    /// on without what the newcomer has, so the first of them to start listens for that one's host. It waits for one visit at most.
+    /// Whether a host may start its nodes by the catalog in its folder. It waits for one visit at most.
     pub(super) fn may_resume(&self, now: Instant) -> bool {
-        let (layout, waited) = (&self.state.catalog().layout, now - self.started);
-        let has_logs = layout.nodes_on(&self.name).any(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
-        let has_listened = waited >= RESUMING_TIME || self.registry.named().next().is_some();
-        !has_logs || self.is_local() || has_listened && self.search.is_at_home() || waited >= PATIENCE
+        let is_settled = self.search.is_at_home() || now - self.started >= PATIENCE;
+        let is_succeeded = self.state.known().is_some_and(|known| self.awaited_successor(known).is_some());
+        !self.listens_at_start() || now - self.started >= RESUMING_TIME && is_settled && !is_succeeded
+    }
+
+    /// A log host does, for moves that its folder lacks.
+    fn listens_at_start(&self) -> bool {
+        let mut nodes = self.state.catalog().layout.nodes_on(&self.name);
+        nodes.any(|(_, node)| matches!(node.kind, NodeKind::Log { .. })) && !self.is_local()
+    }
+
+    /// The host for whose catalog this one waits, rather than start a log server by `known`. A replica on another host hands that on.
+    /// There is nothing to wait for once it has been refused.
+    pub(super) fn awaited_successor(&self, known: &Known) -> Option<&str> {
+        let can_get_it = places_of(&known.catalog.layout).iter().any(|(_, replica)| replica.host != self.name);
+        self.calls.successor(known).filter(|_| self.is_starting && can_get_it && self.search.refused.is_empty())
     }
 
     /// No other machine can have joined a cluster on the loopback address.
@@ -135,6 +146,9 @@ impl<E: Environment> Host<E> {
     pub(super) fn has_heard_enough(&self, now: Instant, replica: &Replica) -> bool {
         let is_unopposed = || self.registry.named().all(|other| Some(other) == replica.cluster);
         match (&self.state, replica.cluster) {
+            (State::Member(_) | State::Joining(_), _) if self.is_starting && self.listens_at_start() => {
+                now - self.started >= RESUMING_TIME
+            }
             (State::Founding(_) | State::Member(_) | State::Joining(_), _) => true,
             (_, None) => is_unopposed() && self.announcements().next().is_none(),
             (_, Some(_)) => {
