@@ -25,6 +25,7 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 - If the server that has moved since the snapshots is a source's, and has the highest id of its set, nobody dials it and nobody announces it. The others went on without the later writes, though it ran. Its host [now tells them](founding.md#wrong-guesses).
   A dial of its own would only race their roll call. So it is [a known limit](../docs/known-limits.md#losses-that-no-server-can-notice): that witness counts as out of reach.
 - Gateways and evaluators that run on are no witnesses either, when snapshots take all log servers back. They rebuild, and `history` answers `410`.
+- A write-ahead log that is cut short has no marker beyond the damage, and so passes for a torn one. With a second disk lost and the third behind, 20 of 21 writes were lost. It would take a seal that names the durable length.
 - A snapshot of one server's folder passes for another's if its file `label` is deleted too, and is then a second seal. With its label it is refused.
 - If one host's disk is full to the last byte when all restart, its log waits until there is room. 0.5.0 does so too.
 
@@ -33,11 +34,11 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 The driver ran 79 seeds of about two minutes, on seven builds as the fixes came, and grew meanwhile. 4 failed, all for bug 259 and before its fix. They confirmed 65,796 writes, and checked 34,101 answers and 1,384 uses of `history`.
 They had 366 cases of one wrong folder, which all caught up unaided; 327 of two or three, of which 237 waited; 108 moves to new disks; and 45 recoveries with losses, beside restarts, drains, revisions and upgrades.
 
-Directed cases that held: swapped and cloned folders, which `up` refuses; folders of another cluster; a permit beside two lost disks; a host that was left, beside a snapshot and an empty disk; a joined host that loses its disk while all are down;
+Directed cases that held: swapped and cloned folders, which `up` refuses; folders of another cluster; a permit beside two lost disks; two copied, snapshotted or empty folders while the third host runs on behind a partition; a host that was left, beside a snapshot and an empty disk; a joined host that loses its disk while all are down;
 a lost disk within a founding, a restore or the upgrade; an upgrade that is given up and made again; damaged archives and snapshots; `reseal` by another user, and through symbolic links; `restore` killed at 14 moments;
 and `recover` with forks, with a hold, twice in a row, with servers that have moved, from read-only disks and from folders of 0.5.0.
 
-Not tried here: partitions, two machines under one name, a true loss of power, read errors, programs, and file systems without birth times.
+Not tried here: other partitions, two machines under one name, a true loss of power, read errors, programs, and file systems without birth times.
 
 ## What it taught
 
