@@ -31,8 +31,8 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 
 ## What held
 
-The driver ran 79 seeds of about two minutes, on seven builds as the fixes came, and grew meanwhile. 4 failed, all for bug 259 and before its fix. They confirmed 65,796 writes, and checked 34,101 answers and 1,384 uses of `history`.
-They had 366 cases of one wrong folder, which all caught up unaided; 327 of two or three, of which 237 waited; 108 moves to new disks; and 45 recoveries with losses, beside restarts, drains, revisions and upgrades.
+The driver ran 102 seeds of about two minutes, on several builds as the fixes came, and grew meanwhile. 4 failed, all for bug 259 and before its fix. They confirmed 85,148 writes, and checked 43,716 answers and 1,716 uses of `history`.
+They had 455 cases of one wrong folder, which all caught up unaided; 403 of two or three, of which 304 waited; 127 moves to new disks; and 57 recoveries with losses, beside restarts, drains, revisions and upgrades.
 
 Directed cases that held: swapped and cloned folders, which `up` refuses; folders of another cluster; a permit beside two lost disks; two copied, snapshotted or empty folders while the third host runs on behind a partition; a host that was left, beside a snapshot and an empty disk; a joined host that loses its disk while all are down;
 a lost disk within a founding, a restore or the upgrade; an upgrade that is given up and made again; damaged archives and snapshots; `reseal` by another user, and through symbolic links; `restore` killed at 14 moments;
