@@ -96,8 +96,9 @@ pub enum RecoveryError {
     BadChoice(String, String),
     /// The network is from before a view was hidden.
     #[error(
-        "this network could show tenants more of the view `{0}` than revision {1} did, and rows may have been written \
-         since. Name the network of that revision or one that shows no more, and `apply` this one afterwards if that is meant"
+        "this network could show tenants more of the view `{0}` than revision {1} does, or than one that was staged after it \
+         and may have come into force. Name a network that shows no more than either, and `apply` this one afterwards if \
+         that is meant"
     )]
     Exposes(String, u64),
     /// The network gives a relation that has rows other columns or keys.
@@ -159,7 +160,9 @@ impl Recovery<'_> {
         let known = Vec::from_iter(survivors.catalogs().chain(&stored));
         let Some(&latest) = known.iter().max_by_key(|it| (it.present().number, it.version)) else { return Ok(None) };
         let revision = latest.present().number;
-        let mut peers = known.iter().filter(|it| it.present().number == revision);
+        // An old folder may have a revision staged that has since been discarded.
+        let is_outdated = |catalog: &Catalog| known.iter().any(|later| later.continues(catalog));
+        let mut peers = known.iter().filter(|it| it.present().number == revision && !is_outdated(it));
         if let Some(view) = peers.find_map(|it| it.view_exposed_by(self.network)) {
             return Err(RecoveryError::Exposes(view.to_owned(), revision));
         }
