@@ -286,7 +286,7 @@ fn a_folder_that_is_half_refilled_is_not_sealed_by_a_restart_or_by_the_operator(
     cluster.world.run_for(SECOND);
     cluster.world.resume(third);
     let latest = stop(&mut cluster, &[refilled, lost]);
-    reseal(cluster.world.disk(refilled)).unwrap();
+    assert_eq!(reseal(cluster.world.disk(refilled)).unwrap(), Some(cutwater_log::Seal::Missing));
     cluster.world.start(refilled);
     cluster.restart_on(lost, None);
     assert_waits(&mut cluster, &OF_SOURCE, "not yet refilled");
