@@ -158,6 +158,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Checks side by side, each in its own namespaces](parallel-tests.md)
 - [`recover` makes a backup from what is left](recover.md)
 - [The first copy from Postgres](the-first-copy.md)
+- [What the fixes of 0.6.0 cost](cost-of-version-0.6.md)
+- [Which test holds each of bugs 1 to 110](tests-of-the-first-bugs.md)
 
 ## Bugs
 

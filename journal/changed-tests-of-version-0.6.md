@@ -76,3 +76,14 @@ Three kinds of file gave wrong rows in silence, and are now refused.
 | `Doe, Jo,` under `name,team` | `Doe` and `Jo`, as empty last fields were ignored. 0.5.0 refused it |
 
 These are left. A line that begins with `#` is a row. With `--header`, one column and a header of other names, `a|b` is one symbol. Broken UTF-16 gives U+FFFD, and UTF-16 without a mark gives symbols with NULs and the warning about a first line.
+
+## Later changes
+
+Each was read by a model that had not written it.
+
+| change | verdict |
+|---|---|
+| The test of unread gap answers first waits for a report. It had assumed that none falls within its 100 ms. | As strict: it only adds a condition, and still fails without the guard. |
+| The harness's `open`, without a URL, sends again after a `503` or a refused connection. | As strict on answers, and looser on availability. A test that promises "served at once" must use `send`, as the hunts do. |
+| Bug 176's last case expects two restarted servers of a source to wait for the cut log. | As strict under the new contract: nothing is confirmed meanwhile, and the host with the old catalog must still lead afterwards. |
+| The test of hosts that have gone back to before a drain also accepts a write without an answer. | As strict: like a `503`, that confirms nothing. |
