@@ -23,7 +23,7 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 ## What stays
 
 - If the server that has moved since the snapshots is a source's, and has the highest id of its set, nobody dials it and nobody announces it. The others went on without the later writes, though it ran. Its host [now tells them](founding.md#wrong-guesses).
-  A dial of its own would only race their roll call. So it is [a known limit](../docs/known-limits.md#losses-that-no-server-can-notice): that witness counts as out of reach.
+  That is half of a fix. In the one run since, no write was confirmed within 20 s, but a query was answered from the old rows. The likely cause is that the cut log goes on once it has heard two sealed servers of that set.
 - Gateways and evaluators that run on are no witnesses either, when snapshots take all log servers back. They rebuild, and `history` answers `410`.
 - A write-ahead log that is cut short has no marker beyond the damage, and so passes for a torn one. With a second disk lost and the third behind, 20 of 21 writes were lost. It would take a seal that names the durable length.
 - A snapshot of one server's folder passes for another's if its file `label` is deleted too, and is then a second seal. With its label it is refused.
