@@ -44,3 +44,13 @@ Not tried here: other partitions, two machines under one name, a true loss of po
 
 The driver found only bug 259. All losses came from reading the code and asking what a seal does *not* say: whether the files beside it are whole, whether the folder is the latest of its seat, and whether it is the folder that the process has read.
 The driver had been given only the mistakes that the design had in mind, and it stopped the hosts before it touched their folders, as no hurried operator does. It is kept for the opposite fault, since each of these fixes gives a sound cluster one more reason to wait.
+
+## What is left to try
+
+| bug | what stays | a fix to try |
+|---|---|---|
+| 261 | The source waits, but the registry goes on, and a query answers with the old rows. | Have a call carry its catalog's version, and give that to the roll call as a witness. A host cannot simply wait for it, since its own replica of the registry may be needed to serve that catalog. |
+| 263 | A write-ahead log that is cut short passes for a torn one: 20 of 21 writes were lost, with a second disk lost and the third behind. | Have each renewal of the seal name the durable length of the log. That leaves the time between two renewals. |
+| 264 | A cloned folder without its label is a second seal. | Count two answers with one folder id once. |
+
+None has a test yet.
