@@ -54,3 +54,9 @@ The driver had been given only the mistakes that the design had in mind, and it 
 | 264 | A cloned folder without its label is a second seal. | Count two answers with one folder id once. |
 
 None has a test yet.
+
+## A remainder of bug 256
+
+The test of copies from before an upgrade failed once in a full run, and the cluster went on without the last write. Such a copy counted as outdated only beside a mate that had marked their branch as taken, which happens at a tick after its
+first commit. A mate that was killed before that tick was no witness. It now is as soon as it has an entry beyond the branch's start, as for forks. Side by side on a busy machine, the test failed in 3 of 24 runs before, and in none of 64 after.
+A mate that stops before it has any entry of the new version still cannot tell.

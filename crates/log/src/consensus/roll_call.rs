@@ -229,10 +229,14 @@ impl RollCall<'_> {
     /// earlier format does not say when that was, but lacks the branch that its server has taken since.
     pub(super) fn is_outdated(&self, server: NodeId) -> bool {
         let Answer { last_tenure, incarnation, .. } = self.answers[&server];
-        let is_its = |branch: &Branch| branch.is_taken && branch.seats.get(&server) == Some(&incarnation);
-        self.answers.values().any(|witness| match last_tenure {
-            Some(_) => witness.known.of(server) > last_tenure,
-            None => witness.history.branches.iter().flat_map(|all| all.values()).any(is_its),
+        self.answers.values().any(|&Answer { known, history, .. }| {
+            // The witness may have stopped between its first entry in a branch and marking that as taken.
+            let is_used = |branch: &Branch| branch.is_taken || history.is_beyond(branch);
+            let is_its = |branch: &Branch| is_used(branch) && branch.seats.get(&server) == Some(&incarnation);
+            match last_tenure {
+                Some(_) => known.of(server) > last_tenure,
+                None => history.branches.iter().flat_map(|all| all.values()).any(is_its),
+            }
         })
     }
 }
@@ -240,4 +244,38 @@ impl RollCall<'_> {
 fn require_none<'a>(unheard: impl Iterator<Item = &'a NodeId>) -> Result<(), Obstacle> {
     let unheard = BTreeSet::from_iter(unheard.copied());
     if unheard.is_empty() { Ok(()) } else { Err(Obstacle::Unheard(unheard)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_protocol::{BranchId, LogEnd};
+
+    use super::*;
+
+    #[test]
+    fn a_folder_of_an_earlier_format_is_outdated_once_a_mate_has_an_entry_in_their_branch() {
+        let [old, witness] = [0, 1].map(NodeId);
+        let start = EntryId { term: 1, index: 5 };
+        let seats = BTreeMap::from([old, witness].map(|server| (server, Incarnation(0))));
+        let branch = Branch { starts: [(Publisher::Cuts, start)].into(), seats: seats.clone(), is_taken: false };
+        let (damaged, known, testimony, servers, none) = Default::default();
+        for (end, is_outdated) in [(start, false), (EntryId { term: 2, index: 6 }, true)] {
+            let logs = [(Publisher::Cuts, LogEnd { end, committed: 5, term: end.term })].into();
+            let history =
+                History { branches: Some([(BranchId(7), branch.clone())].into()), logs, seats: seats.clone() };
+            let answer = |history| Answer {
+                seal: Seal::Intact,
+                damaged: &damaged,
+                incarnation: Incarnation(0),
+                stage: Stage::Starting,
+                last_tenure: None,
+                known: &known,
+                history,
+                holdings: Holdings::default(),
+                testimony: &testimony,
+            };
+            let answers = [(old, answer(&none)), (witness, answer(&history))].into();
+            assert_eq!(RollCall { me: old, servers: &servers, answers }.is_outdated(old), is_outdated);
+        }
+    }
 }
