@@ -60,3 +60,8 @@ None has a test yet.
 The test of copies from before an upgrade failed once in a full run, and the cluster went on without the last write. Such a copy counted as outdated only beside a mate that had marked their branch as taken, which happens at a tick after its
 first commit. A mate that was killed before that tick was no witness. It now is as soon as it has an entry beyond the branch's start, as for forks. Side by side on a busy machine, the test failed in 3 of 24 runs before, and in none of 64 after.
 A mate that stops before it has any entry of the new version still cannot tell.
+
+## A fault of the fix of bug 261
+
+An empty replacement waited for ever if a leftover of an undone history said that it had succeeded its log server. A host with a catalog visits such a caller, refuses its history, and goes on. An empty one visited only callers that hear a
+majority. It now also visits the one that keeps it waiting. Nothing was lost. Side by side, `test_an_empty_host_follows_no_lone_leftover_of_the_other_history` failed in 6 of 24 runs before, and in none of 24 after.

@@ -105,7 +105,10 @@ impl<E: Environment> Host<E> {
                 witnesses: &self.search.witnesses,
             };
             let (is_final, reason) = match judge.judge(replica, offer)? {
-                Verdict::Take(known) if self.awaited_successor(&known).is_some() => (false, None),
+                Verdict::Take(known) if let Some(successor) = self.awaited_successor(&known) => {
+                    self.search.successor = Some(successor.to_owned());
+                    (false, None)
+                }
                 Verdict::Take(known) => {
                     self.change(io, known, Origin::Cluster);
                     break;

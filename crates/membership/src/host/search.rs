@@ -28,6 +28,8 @@ pub(super) struct Search {
     called_since: Option<Instant>,
     /// Whether it has refused a catalog at the present places.
     pub(super) has_refused: bool,
+    /// The host whose word of a move has last kept it from taking a catalog. Only a visit can show that word to be of another history.
+    pub(super) successor: Option<String>,
     /// The places at which a visit has ended so.
     refused: Vec<AddressBook>,
     /// The histories that it has last heard at home: of a majority, or else of its own replica.
@@ -101,14 +103,17 @@ impl<E: Environment> Host<E> {
     /// The best that have been announced, if they are better than those that it dials.
     fn better_places(&self) -> Option<AddressBook> {
         let places = &self.registry.places;
-        let is_better = |it: &&Announcement| match (self.state.cluster(), self.registry.majority()) {
+        let is_successor = |caller| self.search.successor.as_deref() == Some(caller);
+        let is_better = |&(caller, it): &(_, &Announcement)| match (self.state.cluster(), self.registry.majority()) {
             (Some(_), _) => it.is_ahead_of(places),
             // The two may have been left behind together.
-            (None, Some(heard)) => it.cluster == heard && it.has_majority && it.is_ahead_of(places),
+            (None, Some(heard)) => {
+                it.cluster == heard && (it.has_majority || is_successor(caller)) && it.is_ahead_of(places)
+            }
             (None, None) => it.is_credible_to(&self.name) && it.registry != *places,
         };
-        let announced = self.announcements().map(|(_, it)| it).filter(|it| !self.search.refused.contains(&it.registry));
-        announced.filter(is_better).max_by_key(|it| it.rank()).map(|it| it.registry.clone())
+        let announced = self.announcements().filter(|(_, it)| !self.search.refused.contains(&it.registry));
+        announced.filter(is_better).map(|(_, it)| it).max_by_key(|it| it.rank()).map(|it| it.registry.clone())
     }
 
     /// Whether a host may start its nodes by the catalog in its folder. It waits for one visit at most.
