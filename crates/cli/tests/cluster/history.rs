@@ -45,7 +45,12 @@ fn restored_logs_refuse_an_undone_cursor_and_the_programs_forget_what_they_deriv
     let mut next = 4;
     loop {
         assert!(is_gone(model.tenant.watch(&QUERIES, Start::After(undone.cursor.clone())).next_event().unwrap_err()));
-        assert!(is_gone(model.tenant.acknowledge(&QUERIES, &undone.cursor).unwrap_err()));
+        // After a 503, a refusal for several queries leaves the outcome unknown, and the call is to be made again.
+        let refusal = wait_for("the outcome of the acknowledgement", || {
+            let error = model.tenant.acknowledge(&QUERIES, &undone.cursor).unwrap_err();
+            Some(error).filter(|error| !matches!(error, Error::Unavailable { .. }))
+        });
+        assert!(is_gone(refusal));
         if subscriber.events.last().unwrap().cut_info.cut > undone.cut_info.cut {
             break;
         }
