@@ -15,7 +15,7 @@ This review is model-made, by a reviewer that wrote none of those changes. It co
 
 **A page's token does not tell two histories apart.** Written with snapshots of all volumes, that last test failed. Terms no longer come from the clock, so both histories had an entry of term 2 and index 7,
 and the reader was given the rest of the other transaction. Only a gateway in the middle of a large transaction holds such a token, and it stops when it hears of undone cuts. So no user was shown to meet this. The test
-that was kept has entries of different terms. A token with the transaction's mark would close the gap.
+that was kept has entries of different terms. Later the token got the mark of the last transaction that it has begun (bug 266). That covers the same terms, and a reader between two transactions, and the test has both.
 
 ## Still weaker, or without an equal
 

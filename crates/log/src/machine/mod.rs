@@ -24,7 +24,7 @@ use cutwater_topology::{Publisher, RelationTable};
 pub(crate) use marks::mark_entry;
 pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
-pub(crate) use source::Holders;
+pub(crate) use source::{Holders, Source};
 
 use self::slices::Part;
 use crate::storage::{unreadable, whole};

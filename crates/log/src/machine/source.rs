@@ -200,6 +200,11 @@ impl Source {
         Some(LatestWrite { seq, position, mark: self.marks.of(position), checkpoint, continued })
     }
 
+    /// The mark under which a position was written.
+    pub(crate) fn mark_of(&self, position: Position) -> Mark {
+        self.marks.of(position)
+    }
+
     /// Up to which position it is as it was under a mark, if it is at `head`.
     pub(crate) fn reach(&self, mark: Mark, head: Position) -> Position {
         self.marks.reach(mark, head)

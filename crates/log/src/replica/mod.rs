@@ -452,8 +452,8 @@ impl Replica {
                     | Request::Catalog,
                     _,
                 ) if io.unsent(reply_to.link) >= UNSENT_BYTES => Reply::Overloaded(Overload::InFlight),
-                (Request::Read { from, limit, bytes, .. }, _) => {
-                    self.positions.read(self.group.store(), from, limit, bytes)?
+                (Request::Read { from, limit, bytes, .. }, Some(StateMachine::Source(source))) => {
+                    self.positions.read((self.group.store(), source), from, limit, bytes)?
                 }
                 (Request::LatestWrite { producer, .. }, Some(StateMachine::Source(source))) => {
                     Reply::LatestWrite(source.latest_write(&producer))

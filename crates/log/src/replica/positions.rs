@@ -22,7 +22,7 @@ use cutwater_runtime::{Disk, paged::PagedQueue};
 
 use crate::{
     machine::{
-        Head,
+        Head, Source,
         slices::{Part, SLICE_BYTES},
     },
     storage::{EntryRange, LogStore},
@@ -59,13 +59,15 @@ impl PositionIndex {
         self.steps.trim(base.position)
     }
 
-    pub(super) fn read(&self, store: &LogStore, from: PageToken, limit: usize, bytes: usize) -> io::Result<Reply> {
-        if from.after < self.base.position {
-            return Ok(Reply::Gone);
-        }
-        if let Some((end, _)) = from.within
-            && (from.after >= self.head.position || self.find(from.after)?.0 != end.index || !store.contains(end))
-        {
+    pub(super) fn read(
+        &self,
+        (store, source): (&LogStore, &Source),
+        from: PageToken,
+        limit: usize,
+        bytes: usize,
+    ) -> io::Result<Reply> {
+        let is_undone = from.mark.is_some_and(|mark| source.reach(mark, self.head.position) < from.begun());
+        if from.after < self.base.position || is_undone {
             return Ok(Reply::Gone);
         }
         let last = Position(from.after.0.saturating_add(limit as u64)).min(self.head.position);
@@ -80,9 +82,8 @@ impl PositionIndex {
             let mut reader = EntryReader::new(store, index, &entry.data)?;
             let batch = reader.preamble()?;
             for number in (first..batch.count).take((last.0 - next.after.0) as usize) {
-                let offset = next.within.map_or(0, |(_, offset)| offset);
-                match reader.copy_transaction(&batch, number, offset, bytes - page.len(), &mut page)? {
-                    Some(offset) => next.within = Some((EntryId { term: entry.term, index }, offset)),
+                match reader.copy_transaction(&batch, number, next.offset, bytes - page.len(), &mut page)? {
+                    Some(offset) => next.offset = offset,
                     None => next = PageToken::after(Position(next.after.0 + 1)),
                 }
                 if page.len() == bytes {
@@ -90,6 +91,7 @@ impl PositionIndex {
                 }
             }
         }
+        next.mark = if page.is_empty() { from.mark } else { Some(source.mark_of(next.begun())) };
         Ok(Reply::Page(Page { bytes: page.into(), next }))
     }
 

@@ -463,19 +463,24 @@ pub fn branch_off(cluster: &mut Cluster, from: &[(NodeId, Snapshot)], writes: us
     cluster.snapshot(&ALL)
 }
 
-/// A page's token names only a term and an index. If both histories have those, it is left to the gateway, which stops for undone cuts.
 #[test]
-fn a_reader_within_a_transaction_that_is_undone_is_not_given_the_rest_of_one_of_another_term() {
-    let mut cluster = cluster(600 * SECOND);
-    let first = cluster.snapshot(&ALL);
-    branch_off(&mut cluster, &first, 2);
-    let read = |from| Request::Read { source: APART, from, limit: 1, bytes: 2 };
-    let Reply::Page(page) = cluster.ask(read(PageToken::after(Position(2)))) else { panic!("no page") };
-    assert!(matches!(cluster.ask(read(page.next)), Reply::Page(_)));
-    let restarted = branch_off(&mut cluster, &first, 0);
-    assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
-    branch_off(&mut cluster, &restarted, 2);
-    assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
+fn a_reader_of_a_history_that_is_undone_is_not_given_the_rest_of_another() {
+    // Within a transaction, and between two.
+    for bytes in [2, usize::MAX] {
+        let mut cluster = cluster(600 * SECOND);
+        let first = cluster.snapshot(&ALL);
+        branch_off(&mut cluster, &first, 2);
+        let read = |from| Request::Read { source: APART, from, limit: 1, bytes };
+        let Reply::Page(page) = cluster.ask(read(PageToken::after(Position(2)))) else { panic!("no page") };
+        assert!(matches!(cluster.ask(read(page.next)), Reply::Page(_)));
+        let restarted = branch_off(&mut cluster, &first, 0);
+        assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
+        // With later terms, and with the same.
+        for volumes in [&restarted, &first] {
+            branch_off(&mut cluster, volumes, 3);
+            assert_eq!(cluster.ask(read(page.next)), Reply::Gone);
+        }
+    }
 }
 
 #[test]

@@ -7,27 +7,33 @@ use bytes::{Buf, Bytes};
 use cutwater_rows::Sign;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{EntryId, Position, log::batch::Header};
+use crate::{Mark, Position, log::batch::Header};
 
 /// Where a page begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageToken {
     /// The last transaction that has been read whole.
     pub after: Position,
-    /// The entry of the next transaction and how much of it has been read, if any has. A position alone would not do:
-    /// once a disk has been trusted by force, it may be that of another transaction.
-    pub within: Option<(EntryId, usize)>,
+    /// How many bytes of the next transaction have been read.
+    pub offset: usize,
+    /// That of the last transaction of which anything has been read. A log that was put back uses its positions again.
+    pub mark: Option<Mark>,
 }
 
 impl PageToken {
     /// The start of the transaction after this position.
     pub fn after(position: Position) -> PageToken {
-        PageToken { after: position, within: None }
+        PageToken { after: position, offset: 0, mark: None }
     }
 
     /// The position of the last transaction that lies wholly before it.
     pub fn position(self) -> Position {
         self.after
+    }
+
+    /// The position of the last transaction that begins before it.
+    pub fn begun(self) -> Position {
+        Position(self.after.0 + u64::from(self.offset > 0))
     }
 }
 
