@@ -29,6 +29,8 @@ That the operator names the network does not by itself keep a view private: the 
 latest catalog in any folder, staged revisions included. Comparing audiences was not enough: a revision may point a public view at another relation, or filter it. So an
 earlier network's views must also be parts of the latest's, with the same rules behind them. To refuse every earlier network would have refused one that only lacks a relation. There is no flag against that, since an `apply` afterwards does the same in the open.
 
+At first only a network that the catalog had had was compared so, to let a later, lost revision pass. But any edit, even of a quota, made the stale file such a network (bug 265). Now every network is compared, but the one that is staged. That alone refused the usual case, in which a lost revision had added a relation and its view, and five tests said so. A source's relation that the catalog has never had cannot have been hidden, and may be shown.
+
 ## Forks
 Comparing committed entries finds too few. A follower learns what is committed from the cuts and records it only at a checkpoint, so a short undone history looked like an uncommitted end:
 the test of two forks printed "nothing is known to be lost". The branches in each folder decide it. The comparison stays for folders from before format 10.

@@ -36,24 +36,35 @@ impl Catalog {
     /// A view of which a network that has just been `checked` could show tenants more than this catalog does. Rows may have been
     /// written since it was hidden, removed or given other contents. A staged revision counts, as it may have been committed.
     ///
-    /// A network that it has never had may be a later one that is lost. Only its audiences are compared.
+    /// A later network that is lost cannot be told from an earlier one that was edited, so both are held to this.
+    /// They may show relations of sources that it has never had, and so cannot have hidden.
     pub fn view_exposed_by<'a>(&self, checked: &'a Network) -> Option<&'a str> {
         let staged = self.staged.as_ref().map(|staged| &staged.revision);
-        let is_earlier = self.has_had(checked) && !staged.is_some_and(|staged| staged.is_like(checked));
+        let is_staged = staged.is_some_and(|staged| staged.is_like(checked));
         let exposed = checked.views.values().filter(|view| view.audience != Audience::Operator).find(|view| {
+            let shown = Vec::from_iter(view.from.iter().copied().filter(|&output| !self.is_new(checked, output)));
             let shows_less = |known: &Network| {
                 let own = known.view_named(&view.name).map(|id| &known.views[&id]);
                 let hides = |own: &View| own.audience != Audience::Public && own.audience != view.audience;
-                own.is_some_and(hides) || is_earlier && own.is_none_or(|own| !is_part_of((checked, view), (known, own)))
+                own.is_some_and(hides)
+                    || !is_staged && !is_part_of((checked, &shown), (known, own.map_or(&[], |own| &own.from)))
             };
             shows_less(self.network()) || staged.is_some_and(|staged| shows_less(&staged.network))
         });
         exposed.map(|view| &*view.name)
     }
+
+    /// Whether an output of another network is a source's relation that this catalog has never had.
+    fn is_new(&self, network: &Network, output: Output) -> bool {
+        let Publisher::Source(id) = output.publisher else { return false };
+        let source = &network.sources[id.0];
+        let table = self.source_named(&source.name).map(|own| self.relation_table(own)).unwrap_or_default();
+        table.iter().all(|(_, own)| own.name != source.relations[output.relation].name)
+    }
 }
 
-/// Whether a view of one network is a union of relations that a view of another has too, derived by the same rules.
-fn is_part_of((network, view): (&Network, &View), (other, whole): (&Network, &View)) -> bool {
+/// Whether some relations of one network are among some of another, and derived by the same rules.
+fn is_part_of((network, part): (&Network, &[Output]), (other, whole): (&Network, &[Output])) -> bool {
     let mut differing = BTreeSet::new();
     let are_same =
         |from: &[Output], differing: &BTreeSet<Publisher>| from.iter().all(|it| !differing.contains(&it.publisher));
@@ -68,7 +79,7 @@ fn is_part_of((network, view): (&Network, &View), (other, whole): (&Network, &Vi
             differing.insert(Publisher::Program(id));
         }
     }
-    are_same(&view.from, &differing) && names(network, &view.from).is_subset(&names(other, &whole.from))
+    are_same(part, &differing) && names(network, part).is_subset(&names(other, whole))
 }
 
 /// Those of each publisher and its relation.
@@ -115,7 +126,7 @@ mod tests {
         assert_eq!(exposing(staged(BY_T).commit()), [true, false, true, false, false]);
         assert_eq!(exposing(staged(BY_T)), [true, false, true, false, false]);
         assert_eq!(exposing(staged(HIDDEN).commit()), [true, true, true, false, false]);
-        assert_eq!(exposing(staged("").commit()), [true, false, false, false, false]);
+        assert_eq!(exposing(staged("").commit()), [true, true, true, false, false]);
     }
 
     #[test]
@@ -141,6 +152,12 @@ mod tests {
             assert_eq!(latest.view_exposed_by(&earlier).is_some(), is_exposed, "{later:?}");
             assert_eq!(latest.view_exposed_by(&network(later)), None);
         }
+    }
+
+    #[test]
+    fn an_earlier_network_is_refused_though_it_has_been_edited() {
+        let edited = network(&format!("{PUBLIC}\nquotas.default.queries = 1"), "a");
+        assert_eq!(staged("").commit().view_exposed_by(&edited), Some("v"));
     }
 
     #[test]
