@@ -51,6 +51,8 @@ const LATE_ROUNDS: u32 = 3;
 /// The grace period doubles with each failover that brought no cut, this many times at most. A copy may send nothing
 /// for long while it filters a large cut for this reader, and every failover restarts that work.
 const GRACE_DOUBLINGS: u32 = 10;
+/// The only copy that still has the next cut is given up after this long without a frame. The reader must then load again.
+const ONLY_COPY_SILENCE: Duration = Duration::from_secs(10);
 /// The backoff before reconnecting once every copy has closed its link. It doubles up to `LONGEST_RETRY`.
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
@@ -249,7 +251,8 @@ impl Follower {
         }
         let Some(Extent { epoch, since, upper }) = extent.filter(|_| copy != self.current) else { return };
         let is_sending = self.is_recent(self.last_frame, now);
-        if is_sending && frontier.is_some_and(|frontier| frontier < (epoch, since)) {
+        let may_go_on = |of: Epoch| is_sending || of == epoch && now - self.last_frame < ONLY_COPY_SILENCE;
+        if frontier.is_some_and(|frontier| frontier < (epoch, since) && may_go_on(frontier.0)) {
             // That copy has compacted what comes next, which the current one keeps for as long as it is being read.
             return;
         }

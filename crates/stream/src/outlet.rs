@@ -24,6 +24,8 @@ const BLOCKS_PER_TURN: usize = 16;
 const CATCH_UP_BYTES: isize = cutwater_runtime::mib(16) as isize;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
 const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for one that has yet to come from its snapshot to the end of the stream. It may be long at work on the snapshot, and would be again.
+const LOADING_READER_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The streams of one node, and their readers.
 #[derive(Default)]
@@ -72,6 +74,8 @@ struct Reader {
     is_standby: bool,
     /// Whether its last turn took it to the end of the stream.
     caught_up: bool,
+    /// Whether it began with a snapshot, and has never caught up.
+    is_loading: bool,
     next: Next,
     credit: isize,
     served: Instant,
@@ -137,6 +141,7 @@ impl Outlet {
                     in_batches,
                     is_standby,
                     caught_up: false,
+                    is_loading: after.is_none(),
                     next: Next::Undecided,
                     credit,
                     served: io.now(),
@@ -205,9 +210,7 @@ impl Outlet {
             if stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
                 deadline = deadline.min(batch.due);
             }
-            let below = |reader: &Reader, cut| reader.frontier.is_none_or(|(_, frontier)| frontier < cut);
-            let needed =
-                |cut| readers.values().any(|reader| below(reader, cut) && now - reader.served < SLOW_READER_TIMEOUT);
+            let needed = |cut| readers.values().any(|reader| reader.holds_back(now, cut));
             deadline = deadline.min(stream.compact(io, needed)?);
             if *is_dirty {
                 deadline = deadline.min(now);
@@ -254,6 +257,12 @@ impl Batch {
 }
 
 impl Reader {
+    /// Whether the stream must keep some cut up to this one for it.
+    fn holds_back(&self, now: Instant, cut: Cut) -> bool {
+        let timeout = if self.is_loading { LOADING_READER_TIMEOUT } else { SLOW_READER_TIMEOUT };
+        self.frontier.is_none_or(|(_, frontier)| frontier < cut) && now - self.served < timeout
+    }
+
     /// Takes one turn, and returns whether there is more that could be sent at once.
     fn serve(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<bool, Fatal> {
         let extent = content.extent;
@@ -301,7 +310,7 @@ impl Reader {
                             self.send_block(io, link, content, &chunks[chunk..], Some(upper));
                             if is_tail {
                                 self.next = Next::Deltas { incarnation, block, chunk: chunks.len() };
-                                self.caught_up = true;
+                                (self.caught_up, self.is_loading) = (true, false);
                                 return Ok(false);
                             }
                             Next::Deltas { incarnation, block: block + 1, chunk: 0 }

@@ -151,6 +151,46 @@ fn compaction_waits_for_a_slow_reader_which_stays_with_the_copy_that_waits() {
     }
 }
 
+/// A reader that has lost its disk, and has received the snapshot and few of the deltas below the floor.
+fn loading_below_the_floor(mode: ReadMode) -> (Graph, [NodeId; 3]) {
+    let (mut graph, nodes @ [source, other, reader]) = pair(mode, 0);
+    graph.world.kill(reader);
+    graph.world.disk(reader).wipe();
+    BULK.step_by(10).for_each(|row| _ = graph.cut(row..row + 10));
+    graph.catch_up(&[source, other, graph.streams[1].copies[1]]);
+    graph.world.start(reader);
+    graph.world.run_until(|world| received(world, reader) > 100_000);
+    graph.raise_floor();
+    (graph, nodes)
+}
+
+#[test]
+fn a_reader_that_takes_long_over_its_snapshot_keeps_the_cuts_after_it() {
+    for mode in ReadMode::ALL {
+        let (mut graph, [.., reader]) = loading_below_the_floor(mode);
+        graph.world.pause(reader);
+        graph.world.run_for(Duration::from_secs(60));
+        graph.world.resume(reader);
+        graph.settle();
+        assert_eq!(graph.world.fatal_errors(), []);
+    }
+}
+
+#[test]
+fn a_reader_does_not_leave_a_stalled_copy_for_one_that_lacks_its_next_cut() {
+    for mode in ReadMode::ALL {
+        let (mut graph, [source, other, _]) = loading_below_the_floor(mode);
+        let (reader, floor) = (graph.streams[1].copies[0], graph.model.borrow().floor);
+        [source, reader].into_iter().for_each(|node| graph.world.pause(node));
+        graph.world.run_until(|world| since(world, other) == Some(floor));
+        graph.world.resume(reader);
+        graph.world.run_for(Duration::from_secs(3));
+        graph.world.resume(source);
+        graph.settle();
+        assert_eq!(graph.world.fatal_errors(), []);
+    }
+}
+
 #[test]
 fn a_reader_that_the_floor_has_passed_starts_afresh() {
     for mode in ReadMode::ALL {
