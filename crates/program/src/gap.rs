@@ -429,3 +429,6 @@ impl Trial {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;
