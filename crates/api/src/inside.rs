@@ -154,3 +154,16 @@ pub struct TenantQuery {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub failure: Option<String>,
 }
+
+/// A cut that has been taken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedCut {
+    /// Its number.
+    pub cut: u64,
+    /// When it was taken, as in RFC 3339.
+    #[schema(format = DateTime)]
+    pub time: String,
+    /// Of every source.
+    #[schema(value_type = std::collections::BTreeMap<String, u64>)]
+    pub positions: crate::Positions,
+}

@@ -108,6 +108,12 @@ impl Cuts {
         Some(cut) <= self.follower.latest()
     }
 
+    /// So many cuts from one on, or from the oldest that it knows.
+    pub(super) fn list(&self, from: Cut, limit: usize) -> Vec<(Cut, Arc<CutVector>)> {
+        let from = self.follower.first_where(|_| true).unwrap_or_default().max(from);
+        (from.0..=u64::MAX).map(Cut).take(limit).map_while(|cut| Some((cut, self.follower.at(cut)?))).collect()
+    }
+
     /// Refuses unless the cuts so far are of the history that leads to the cut log's `tip`. It may follow a replica that was
     /// abandoned, or have yet to hear of a restore.
     pub(super) fn confirm(&self, tip: &Tip) -> Result<(), Refusal> {

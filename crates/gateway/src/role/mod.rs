@@ -227,6 +227,9 @@ impl Gateway {
             Request::Profile(node) => self.profiles.ask(io, request_id, node),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
             Request::Tip => shared.call(io, request_id, Purpose::Catalog, log::Request::Tip),
+            Request::Cuts { from, limit } => {
+                shared.replies.push((request_id, Reply::Cuts(shared.cuts.list(from, limit))))
+            }
             Request::Position(source) => {
                 let position = shared.cuts.follower.latest_vector().map(|vector| vector.position(source));
                 shared.replies.push((request_id, Reply::Position(position)));

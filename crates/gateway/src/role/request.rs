@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use cutwater_datalog::{Diagnostics, profile::Profile};
+use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    Mark, Position, Waiting,
+    Cut, Mark, Position, Waiting,
     catalog::CatalogChange,
     log::{
         Hold, LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
@@ -123,6 +124,13 @@ pub enum Request {
     Examine(Examine),
     /// Asks for the latest cut: [`Reply::Tip`].
     Tip,
+    /// Lists the cuts that this gateway knows: [`Reply::Cuts`].
+    Cuts {
+        /// The first that is wanted.
+        from: Cut,
+        /// How many.
+        limit: usize,
+    },
     /// Asks for a source's position at the last cut that this gateway has heard: [`Reply::Position`].
     Position(SourceId),
     /// Asks for the version of the catalog, which the gateway may have yet to get: [`Reply::CatalogVersion`].
@@ -243,6 +251,8 @@ pub enum Reply {
     Sources(Vec<SourceId>),
     /// The latest cut.
     Tip(Tip),
+    /// Some cuts, in order.
+    Cuts(Vec<(Cut, Arc<CutVector>)>),
     /// A source's position, if a cut has been heard.
     Position(Option<Position>),
     /// The version of the registry's catalog.

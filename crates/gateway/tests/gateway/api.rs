@@ -46,6 +46,18 @@ fn a_consecutive_write_may_not_skip_a_seq() {
 }
 
 #[test]
+fn the_operator_lists_the_cuts_that_answers_name() {
+    call("tenant:cuts", "PUT /v1/queries/q", ITEMS);
+    let position = write(json!({"insert": items("cuts", 0..1)}));
+    let (_, answer) = call("tenant:cuts", &format!("GET /v1/queries/q/answer?at_least=north:{position}"), "");
+    let after = |cut: u64| call("operator", &format!("GET /v1/cuts?after={cut}"), "").1;
+    let fields = |cut: &Value| json!([cut["cut"], cut["time"], cut["positions"]["north"]]);
+    assert_eq!(fields(&after(answer["cut"].as_u64().unwrap() - 1)[0]), fields(&answer));
+    assert_eq!(after(u64::MAX), json!([]));
+    assert_eq!(call("tenant:cuts", "GET /v1/cuts", "").0, 403);
+}
+
+#[test]
 fn a_query_is_registered_read_watched_acknowledged_and_deleted() {
     let ann = |line: &str, body: &str| call("tenant:ann", line, body);
     assert_eq!([ann("PUT /v1/queries/q", ITEMS).0, ann("PUT /v1/queries/q", ITEMS).0], [201, 200]);
@@ -312,7 +324,7 @@ fn a_monitor_reads_the_status_and_the_metrics_and_nothing_else() {
 #[test]
 fn the_document_names_every_request_of_the_interface() {
     let operations = DOCUMENT["paths"].as_object().unwrap().values().map(|item| item.as_object().unwrap().len());
-    assert_eq!(operations.sum::<usize>(), 32);
+    assert_eq!(operations.sum::<usize>(), 33);
     assert_eq!(call("", "GET /readyz", ""), (200, "ready\n".into()));
 }
 

@@ -2,6 +2,7 @@
 
 mod backup;
 mod console;
+mod cuts;
 mod hosts;
 mod inside;
 mod metrics;
@@ -41,6 +42,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(inside::explain_row))
         .routes(routes!(inside::read_relation))
         .routes(routes!(inside::list_all_queries))
+        .routes(routes!(cuts::list_cuts))
         .routes(routes!(programs::read_rules))
         .routes(routes!(programs::read_profile))
         .routes(routes!(revisions::apply))
