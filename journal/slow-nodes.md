@@ -94,3 +94,13 @@ Every run that was judged held its other checks. Gateways still shed there, 5 ti
 ## Found on the way
 The pings changed the timing of a simulated restore, and its test failed. A trusted disk skips to a new generation of terms, and a replica that heard of that
 with no leader took the skipped terms for failed elections. It then waited eight times as long to stand.
+
+## A rush is no slowness
+With 200,000 streams on full cores, one gateway's death broke 12,500 of them, and the others then shed 22,400 more. "Prompt for 6 s" describes the time before the rush,
+so the first gateways to be slow each took the others for idle.
+
+| option | why not |
+|---|---|
+| no shedding after a gateway has left the list of the healthy | the three replicas' lists differ, a paused gateway's readers come seconds later, and a restarted proxy makes a rush without any death |
+| none after a fixed share of new streams | steady coming and going would turn shedding off for good |
+| **none for 5 s after four times the usual rate of new streams, and 32 more** | chosen. It needs no message, and a gateway that stays slow still sheds |

@@ -219,7 +219,10 @@ impl Gateway {
             Request::Acknowledge { tenant, queries, cursor } => {
                 self.watches.check_ack(io, shared, request_id, Ack { tenant, queries }, cursor);
             }
-            Request::Watch(watch) => self.watches.open(io, shared, request_id, watch),
+            Request::Watch(watch) => {
+                self.shedder.rush.arrivals += u32::from(!matches!(watch.begin, WatchStart::Answer { .. }));
+                self.watches.open(io, shared, request_id, watch);
+            }
             Request::Scan { from, bytes } => {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Scan { from, bytes });
             }

@@ -49,6 +49,33 @@ fn a_slow_gateway_sends_its_clients_away_serves_those_who_come_back_and_recovers
 }
 
 #[test]
+fn a_gateway_that_a_rush_of_readers_makes_slow_ends_no_stream_unless_it_stays_slow() {
+    for (seconds, expected) in [(4, Ok((PieceKind::Diff, 3))), (15, Err(Reply::Interrupted))] {
+        let (mut cluster, _) = start();
+        let sound = cluster.follow("acme");
+        (0..500).for_each(|_| _ = cluster.submit(watch("acme", WatchStart::Snapshot { at_least: Vec::new() })));
+        cluster.world.delay_messages(cluster.gateway, DELAY);
+        cluster.world.run_for(seconds * SECOND);
+        cluster.world.delay_messages(cluster.gateway, Duration::ZERO);
+        cluster.world.run_for(10 * SECOND);
+        cluster.insert("acme", 0..3);
+        assert_eq!(cluster.event(sound), expected);
+    }
+}
+
+#[test]
+fn readers_that_come_and_go_all_the_time_are_no_rush() {
+    let (mut cluster, _) = start();
+    for tick in 0..320 {
+        let brief = [(); 10].map(|()| cluster.submit(watch("acme", WatchStart::Snapshot { at_least: Vec::new() })));
+        cluster.world.delay_messages(cluster.gateway, if tick < 300 { Duration::ZERO } else { DELAY });
+        cluster.world.run_for(SECOND / 10);
+        brief.into_iter().for_each(|request_id| cluster.cancel(request_id));
+    }
+    assert!(cluster.redirect_policy().sheds(0));
+}
+
+#[test]
 fn a_gateway_that_often_stands_still_sends_its_clients_away_but_not_one_that_did_so_once() {
     for (stops, sheds) in [(1, false), (20, true)] {
         let (mut cluster, _) = start();
