@@ -23,8 +23,15 @@ before it asked for the next. The test is `tests/bugs/221_watch_that_acknowledge
 A gateway now gives a cursor that has merely expired the `limit` `retention` or `history`, and a watch falls back only from such a one. So at a gateway of an earlier version it does not, as before.
 The tests are `test_a_watch_goes_on_from_its_last_diff_…` in `tests/test_catching_up.py`, the last one of `watch.test.ts`, and `tests/bugs/by-hand/221_*.py`.
 
-**What is left** is the watch that began with `acked`, and one whose `progress` is acknowledged later or by another client. Each ends with `cursor_gone`, and loses nothing if it is begun again with `acked`.
-`tests/bugs/open/221_watch_that_began_with_acked.py` is expected to fail.
+**What was left** was the watch that began with `acked`, and one whose `progress` is acknowledged later or by another client. The root is that a client guessed which cursor is acknowledged, which only the registry knows.
+
+| option | why not |
+|---|---|
+| a response header that names the cursor for which `acked` stood | mends the first case alone, and keeps the logic in three clients |
+| fall back to `acked` unless that is beyond the last event | wrong: if it is before the last diff, a merged diff repeats that one |
+| **the client names the range in which its answers were the same, and the gateway falls back** | chosen. The clients lose their fallback and their record of acknowledgements, and it takes no second request |
+
+That is the parameter `unchanged_since`. The gateway falls back only once both copies have refused the cursor, since a copy that has restarted may serve a cursor and lack the acknowledged answer before it.
 
 **The agent.** A tester found that the quarantine agent then dropped its stored cursor though only later `progress` had been undone, and so could miss alarms. It now tries that cursor first:
 `test_the_agent_keeps_its_cursor_if_only_later_progress_was_undone` in `tests/test_catching_up.py`.

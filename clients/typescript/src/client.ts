@@ -69,8 +69,6 @@ export class Client {
   readonly #gateways: Gateways;
   /** What `latestWrite` has last given, by source and producer. Any other `seq` may never have been written. */
   readonly #latestSeqs = new Map<string, number>();
-  /** The cursor that it has last acknowledged, by query. */
-  readonly #acknowledged = new Map<string, string>();
   /** Closes each producer that has something queued, or a failure that nobody has heard of. */
   readonly #unfinished = new Set<() => Promise<void>>();
 
@@ -164,18 +162,19 @@ export class Client {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
-    const [snapshot, place] = [this.#snapshotParameters(options), new Place(options.after)];
+    let start = options.after ? { after: options.after } : this.#snapshotParameters(options);
+    let lastChange = options.after ?? "";
     for (let resumes = false; ; resumes = true) {
-      const { after } = place;
-      const path = `watch?${new URLSearchParams({ ...fixed, ...(after ? { after } : snapshot) })}`;
+      const path = `watch?${new URLSearchParams({ ...fixed, ...start })}`;
       const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes });
       try {
         for await (const { event, id, data } of readEvents(stream)) {
           options.signal?.throwIfAborted();
           if (event === "snapshot" || event === "diff" || event === "progress") {
             const read = this.#gateways.sightings.note(readEvent(event, id, data, names));
-            if (place.advance(read)) yield read;
-            if (names.every((name) => this.#acknowledged.get(name) === place.after)) place.fallback = place.after;
+            if (event !== "progress") lastChange = read.cursor;
+            start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };
+            yield read;
           } else if (event === "error") {
             const problem = JSON.parse(data) as Problem;
             if (!TRANSIENT.includes(problem.code)) throw new Refused(problem);
@@ -183,7 +182,7 @@ export class Client {
         }
       } catch (error) {
         this.#gateways.sightings.noteFailure(options.atLeast ?? {}, error);
-        place.fallBack(error);
+        throw error;
       }
     }
   }
@@ -194,7 +193,6 @@ export class Client {
     // A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
     const verdicts = [queries].flat().length > 1 ? [] : undefined;
     await this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts);
-    for (const name of [queries].flat()) this.#acknowledged.set(name, cursor);
   }
 
   #read<Document extends Cut>(text: string): Document {
@@ -217,37 +215,5 @@ export class Client {
       const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}`;
       if (await this.#gateways.change({ ...call, path }).then(() => true, ignore("version_conflict"))) return;
     }
-  }
-}
-
-/** Where a watch resumes: after its last event, or else after the last that was a change or is acknowledged. */
-class Place {
-  after: string | undefined;
-  fallback: string | undefined;
-  #cut = 0;
-  #refusal: Refused | undefined;
-
-  constructor(after: string | undefined) {
-    this.after = after;
-    // Another subscriber may move `ACKED` beyond this one.
-    this.fallback = after === ACKED ? undefined : after;
-  }
-
-  /** Whether the event is new. A change among cuts that had none is of another history. */
-  advance({ kind, cursor, cut }: WatchEvent): boolean {
-    if (this.#refusal && cut <= this.#cut) {
-      if (kind === "progress") return false;
-      throw this.#refusal;
-    }
-    [this.after, this.#cut, this.#refusal] = [cursor, cut, undefined];
-    if (kind !== "progress") this.fallback = cursor;
-    return true;
-  }
-
-  /** Throws the error, unless a cursor that only progress has given has expired. One that was undone has not. */
-  fallBack(error: unknown): void {
-    const hasExpired = error instanceof Refused && error.code === "cursor_gone" && error.limit !== undefined;
-    if (!hasExpired || !this.fallback || this.fallback === this.after) throw error;
-    [this.after, this.#refusal] = [this.fallback, error];
   }
 }

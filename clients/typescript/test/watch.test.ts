@@ -123,34 +123,28 @@ test("a watch that resumes waits out a 429", async (t) => {
   assert.ok(refusals > 3);
 });
 
-test("a watch whose progress cursor is gone goes on from its last change or acknowledgement, but not from `ACKED`", async (t) => {
+test("a watch that resumes after progress names its last change, or else what it began with", async (t) => {
   const event = (kind: string, cut: number) =>
     `event: ${kind}\nid: c${cut}\ndata: ${JSON.stringify({ cut, positions: {}, changes: {} })}\n\n`;
   const streams: Record<string, string> = {
-    c1: event("diff", 2) + event("progress", 4),
-    c2: event("progress", 3) + event("diff", 5),
-    acked: event("progress", 4),
-    c6: event("progress", 7) + event("progress", 8),
-    c7: event("diff", 9),
-    c10: event("diff", 11) + event("progress", 12),
-    c11: event("progress", 13),
+    "acked null": event("progress", 1),
+    "c1 acked": event("diff", 2) + event("progress", 3) + event("progress", 4),
+    "c4 c2": event("diff", 5),
+    "c5 null": event("progress", 6),
+    "c6 c5": event("progress", 7),
   };
   const gateway = async (url: unknown) => {
-    if (String(url).endsWith("/acks")) return new Response(null, { status: 204 });
-    const after = new URL(String(url)).searchParams.get("after") ?? "";
-    // A restore has undone the cut 12.
-    const problem = { code: "cursor_gone", status: 410, ...(after !== "c12" && { limit: "retention" }) };
+    const parameters = new URL(String(url)).searchParams;
+    const stream = streams[`${parameters.get("after")} ${parameters.get("unchanged_since")}`];
+    const problem = { code: "cursor_gone", status: 410, limit: "retention" };
     const refusal = { status: 410, headers: { "content-type": "application/problem+json" } };
-    return streams[after] ? new Response(streams[after]) : new Response(JSON.stringify(problem), refusal);
+    return stream ? new Response(stream) : new Response(JSON.stringify(problem), refusal);
   };
   const client = new Client(["http://127.0.0.1:1"], "token", { fetch: gateway });
   t.after(() => client.close());
-  for (const [after, expected] of Object.entries({ c1: [2, 4, 5], acked: [4], c10: [11, 12] })) {
+  for (const [after, expected] of Object.entries({ acked: [1, 2, 3, 4, 5, 6, 7], c5: [6, 7] })) {
     const watch = client.watch("items", { after });
     for (const cut of expected) assert.equal((await watch.next()).value.cut, cut);
     await assert.rejects(watch.next(), { code: "cursor_gone" });
   }
-  const acknowledging = client.watch("items", { after: "c6" });
-  await client.acknowledge("items", (await acknowledging.next()).value.cursor);
-  for (const cut of [8, 9]) assert.equal((await acknowledging.next()).value.cut, cut);
 });

@@ -151,8 +151,6 @@ pub struct Client {
     seq: Cell<u64>,
     /// By source.
     writes: RefCell<BTreeMap<String, Writes>>,
-    /// By query, the cursor that it has last acknowledged.
-    acknowledged: RefCell<BTreeMap<String, String>>,
 }
 
 impl Client {
@@ -189,7 +187,6 @@ impl Client {
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
             writes: RefCell::default(),
-            acknowledged: RefCell::default(),
         })
     }
 
@@ -270,7 +267,6 @@ impl Client {
             Err(Error::Refused(why)) if trail.in_doubt > 0 && queries.len() > 1 => return Err(self.unsettled(&why)),
             outcome => outcome?,
         };
-        self.acknowledged.borrow_mut().extend(body.queries.into_iter().map(|query| (query, cursor.to_owned())));
         Ok(())
     }
 

@@ -3,8 +3,8 @@
 //! When a stream breaks, falls silent or is at a slow gateway, the watch goes on at another, after the last event that it handed
 //! out. An event that was cut off never happened, so no event is repeated and none is skipped.
 //!
-//! The cursor of a `progress` event does not outlast the retention, unless it is acknowledged. So if it is gone, the
-//! watch falls back to its last change, or to a later event that was acknowledged, where the answers were the same.
+//! The cursor of a `progress` event does not outlast the retention, unless it is acknowledged. So with one, the
+//! watch also names its last change, and the gateway can go on from any acknowledged cursor between the two.
 
 use std::{
     io,
@@ -23,6 +23,8 @@ use crate::{
 
 /// The codes of an `error` event after which another stream may do better. A fixed token that has expired is then refused.
 const TRANSIENT: [ErrorCode; 2] = [ErrorCode::Unavailable, ErrorCode::TokenExpired];
+/// The value of `after` that stands for the acknowledged cursor.
+const ACKED: &str = "acked";
 
 /// Where a watch begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,12 +43,8 @@ pub struct Watch<'a> {
     queries: Vec<String>,
     /// Where the next stream would begin.
     start: Start,
-    /// The cursor of the last snapshot, diff or acknowledged event, or the one that the watch began with.
-    fallback: Option<String>,
-    /// That of the last event.
-    cut: u64,
-    /// Why the watch has fallen back to `fallback`, until it is past `cut` again.
-    refusal: Option<Box<Problem>>,
+    /// The cursor of the last snapshot or diff, or else the `after` that the watch began with.
+    last_change: String,
     stream: Option<BufReader<Body<'a>>>,
     has_lost_stream: bool,
 }
@@ -61,58 +59,24 @@ struct Body<'a> {
 
 impl<'a> Watch<'a> {
     pub(crate) fn new(client: &'a Client, queries: Vec<String>, start: Start) -> Watch<'a> {
-        // Another subscriber may move the acknowledged cursor beyond this one, so that is nothing to fall back to.
-        let fallback = if let Start::After(cursor) = &start { Some(cursor.clone()) } else { None };
-        Watch { client, queries, start, fallback, cut: 0, refusal: None, stream: None, has_lost_stream: false }
+        let last_change = if let Start::After(cursor) = &start { cursor } else { ACKED }.to_owned();
+        Watch { client, queries, start, last_change, stream: None, has_lost_stream: false }
     }
 
     /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
     pub fn next_event(&mut self) -> Result<Event, Error> {
-        if let Start::After(cursor) = &self.start
-            && self.queries.iter().all(|query| self.client.acknowledged.borrow().get(query) == Some(cursor))
-        {
-            self.fallback = Some(cursor.clone());
+        let event = self.receive()?;
+        self.client.sightings.note(&event.cut_info.history, 1);
+        self.start = Start::After(event.cursor.clone());
+        if event.kind != EventKind::Progress {
+            self.last_change.clone_from(&event.cursor);
         }
-        loop {
-            let event = match self.receive() {
-                Err(Error::Refused(problem)) => {
-                    self.fall_back(problem)?;
-                    continue;
-                }
-                received => received?,
-            };
-            self.client.sightings.note(&event.cut_info.history, 1);
-            if let Some(refusal) = self.refusal.as_ref().filter(|_| event.cut_info.cut <= self.cut) {
-                if event.kind == EventKind::Progress {
-                    continue;
-                }
-                // A change among cuts that had none is of another history.
-                self.stream = None;
-                return Err(Error::Refused(refusal.clone()));
-            }
-            (self.start, self.cut, self.refusal) = (Start::After(event.cursor.clone()), event.cut_info.cut, None);
-            if event.kind != EventKind::Progress {
-                self.fallback = Some(event.cursor.clone());
-            }
-            return Ok(event);
-        }
+        Ok(event)
     }
 
     /// Closes its connection, which counts against the tenant's quota. The next event is read by a new one.
     pub fn disconnect(&mut self) {
         self.has_lost_stream |= self.stream.take().is_some();
-    }
-
-    /// Returns the refusal, unless a cursor that only progress has given has expired. One that was undone has not.
-    fn fall_back(&mut self, problem: Box<Problem>) -> Result<(), Error> {
-        let has_expired = problem.code == ErrorCode::CursorGone && problem.limit.is_some();
-        match self.fallback.clone().map(Start::After) {
-            Some(start) if has_expired && start != self.start => {
-                (self.start, self.refusal) = (start, Some(problem));
-                Ok(())
-            }
-            _ => Err(Error::Refused(problem)),
-        }
     }
 
     fn receive(&mut self) -> Result<Event, Error> {
@@ -140,8 +104,9 @@ impl<'a> Watch<'a> {
             let request = client.http.get(url).query(&[("queries", self.queries.join(","))]);
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
-                Start::After(cursor) => request.query(&[("after", cursor)]),
-                Start::Acked => request.query(&[("after", "acked")]),
+                Start::After(cursor) if *cursor == self.last_change => request.query(&[("after", cursor)]),
+                Start::After(cursor) => request.query(&[("after", cursor), ("unchanged_since", &self.last_change)]),
+                Start::Acked => request.query(&[("after", ACKED)]),
             }
         };
         let waits = matches!(&self.start, Start::Snapshot(at_least) if !at_least.is_empty() || !client.stale_ok);

@@ -71,7 +71,7 @@ def test_the_agent_the_command_and_the_library_go_on_after_being_out_of_reach():
     "begins_with_acked",
     [
         pytest.param(False, id="acknowledges progress", marks=pytest.mark.bug(221)),
-        pytest.param(True, id="began with acked", marks=pytest.mark.known_issue(221, match="it has not gone on")),
+        pytest.param(True, id="began with acked", marks=pytest.mark.bug(221)),
     ],
 )
 def test_a_watch_with_progress_goes_on_after_it_was_suspended(begins_with_acked):

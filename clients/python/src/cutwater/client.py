@@ -56,8 +56,6 @@ class Client:
         """Those with something queued, or with a failure that nobody has heard of."""
         self._latest_seqs: dict[tuple[str, str | None], int] = {}
         """What `latest_write` has last given, by source and producer. Any other `seq` may never have been written."""
-        self._acknowledged: dict[str, str] = {}
-        """The cursor that it has last acknowledged, by query."""
 
     def __enter__(self) -> "Client":
         return self
@@ -163,31 +161,30 @@ class Client:
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
-        snapshot, place, resumes = self._snapshot(at_least, history, stale), _Place(after), False
+        start = {"after": after} if after else self._snapshot(at_least, history, stale)
+        last_change, resumes = after or "", False
         while True:
-            parameters = fixed | ({"after": place.after} if place.after else snapshot)
-            waits = not place.after and (bool(at_least) or not stale)
+            parameters = fixed | start
+            waits = "after" not in start and (bool(at_least) or not stale)
             opening = self._gateways.stream(
                 "watch", params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
             )
-            try:
-                with self._gateways.sightings.checking(at_least or {}), opening as stream:
-                    resumes = True
-                    for sent in _whole_events(stream):
-                        event = self._noted(read_event(sent.event, sent.id, sent.json(), queries))
-                        if place.advance(event):
-                            yield event
-                        if all(self._acknowledged.get(name) == place.after for name in queries):
-                            place.fallback = place.after
-            except Refused as refusal:
-                place.fall_back(refusal)
+            with self._gateways.sightings.checking(at_least or {}), opening as stream:
+                resumes = True
+                for sent in _whole_events(stream):
+                    event = self._noted(read_event(sent.event, sent.id, sent.json(), queries))
+                    start = {"after": event.cursor}
+                    if event.kind == "progress":
+                        start["unchanged_since"] = last_change
+                    else:
+                        last_change = event.cursor
+                    yield event
 
     def acknowledge(self, *queries: str, cursor: str) -> None:
         """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
         # A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
         verdicts = VERDICTS if len(queries) == 1 else ()
         self._gateways.change("POST", "acks", verdicts, json={"queries": queries, "cursor": cursor})
-        self._acknowledged.update(dict.fromkeys(queries, cursor))
 
     def _snapshot(self, at_least: Positions | None, history: str | None, stale: bool) -> dict[str, str]:
         parameters = {"stale": "ok"} if stale else {}
@@ -210,34 +207,6 @@ class Client:
             except Refused as refusal:
                 if refusal.code != "version_conflict":
                     raise
-
-
-class _Place:
-    """Where a watch resumes: after its last event, or else after the last that was a change or is acknowledged."""
-
-    def __init__(self, after: str | None) -> None:
-        self.after = after
-        # Another subscriber may move `ACKED` beyond this one.
-        self.fallback = None if after == ACKED else after
-        self._cut = 0
-        self._refusal: Refused | None = None
-
-    def advance(self, event: Event) -> bool:
-        """Whether the event is new. A change among cuts that had none is of another history."""
-        if self._refusal and event.cut <= self._cut:
-            if event.kind == "progress":
-                return False
-            raise self._refusal
-        self.after, self._cut, self._refusal = event.cursor, event.cut, None
-        if event.kind != "progress":
-            self.fallback = event.cursor
-        return True
-
-    def fall_back(self, refusal: Refused) -> None:
-        """Raises the refusal, unless a cursor that only progress has given has expired. One that was undone has not."""
-        if refusal.code != "cursor_gone" or not refusal.limit or self.fallback in (None, self.after):
-            raise refusal
-        self.after, self._refusal = self.fallback, refusal
 
 
 def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:

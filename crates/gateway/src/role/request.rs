@@ -190,6 +190,13 @@ pub enum WatchStart {
     },
     /// With the diffs after a cursor.
     After(Cursor),
+    /// The same. If that cursor has expired, it goes on from an acknowledged one at which the answers were the same.
+    AfterProgress {
+        /// That of the client's last event.
+        cursor: Cursor,
+        /// The client has had only progress since this one, or else since one that was acknowledged.
+        unchanged_since: Option<Cursor>,
+    },
     /// With the diffs after the cursor that all the queries have acknowledged.
     Acked,
 }

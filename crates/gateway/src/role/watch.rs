@@ -14,6 +14,9 @@
 //! A watch that resumes from an acknowledged cursor below the floor is *catching up*. Its merged diff ends where the floor is due, and
 //! it holds the floor at each event that it sends. So those ids are good for a retention, like the ids of a live stream.
 //!
+//! The cursor of a `progress` event expires with the retention. If both copies refuse it, the watch *falls back* to the acknowledged
+//! cursor, provided that its client has had only progress from there on.
+//!
 //! An acknowledgement's cursor is checked by a watch without events, because the registry knows neither branches nor gaps.
 
 use std::{
@@ -23,7 +26,7 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
-    Cut, Position, QueryId, log,
+    Cut, Epoch, Position, QueryId, log,
     log::Query,
     watch,
     watch::{EndReason, Piece, PieceKind, Start, Subscription},
@@ -119,6 +122,8 @@ pub(super) struct WatchState {
     catches_up_from: Option<Cut>,
     /// The copy that has refused its cursor, until it has come to the tip at another.
     refused_by: Option<NodeId>,
+    /// The cut of the client's cursor, if it has fallen back from that. Every event is of a later one.
+    fell_back_from: Option<Cut>,
     /// The evaluator's replies that wait for their cut, or for the next poll.
     inbox: VecDeque<watch::Reply>,
     /// The weight of the pieces for which the client has not returned credit.
@@ -148,6 +153,7 @@ impl WatchState {
             needs_cuts_from: None,
             catches_up_from: None,
             refused_by: None,
+            fell_back_from: None,
             inbox: VecDeque::new(),
             outstanding: 0,
             opened: false,
@@ -176,8 +182,10 @@ impl WatchState {
             let (found, tip) = (std::mem::take(found), context.shared.confirm(reply)?);
             self.tip = tip.cut;
             // The cursor comes first: the queries may have been undone with it.
-            if let (WatchStart::After(cursor), false) = (&self.request.begin, self.opened) {
-                let cut = context.shared.cuts.resolve(&tip, *cursor)?;
+            if let WatchStart::After(cursor) | WatchStart::AfterProgress { cursor, .. } = self.request.begin
+                && !self.opened
+            {
+                let cut = context.shared.cuts.resolve(&tip, cursor)?;
                 if let Start::Check(_) = self.start {
                     self.adopt_for_check(context.shared, cut, found);
                     return Ok(());
@@ -185,6 +193,14 @@ impl WatchState {
                 self.start = Start::After(cut);
             }
             let queries = self.check(found)?;
+            if let WatchStart::AfterProgress { unchanged_since, .. } = self.request.begin
+                && let (Some(last), false) = (self.fell_back_from, self.opened)
+            {
+                let first = unchanged_since.map_or(Ok(Cut(0)), |cursor| context.shared.cuts.resolve(&tip, cursor))?;
+                let acked =
+                    common_ack(&queries).filter(|(epoch, cut)| *epoch == tip.epoch && (first..last).contains(cut));
+                self.start = Start::After(acked.map_or(last, |(_, cut)| cut));
+            }
             self.adopt(context.shared, &queries)?;
             if self.has_to_catch_up(context.shared, &queries) {
                 self.stage = Stage::Holding;
@@ -322,8 +338,7 @@ impl WatchState {
     /// Records the queries that were found, now that their history is confirmed.
     fn adopt(&mut self, shared: &Shared, queries: &[Query]) -> Result<(), Refusal> {
         if self.request.begin == WatchStart::Acked && !self.opened {
-            let same = queries[0].acked.filter(|&acked| queries.iter().all(|query| query.acked == Some(acked)));
-            let Some((epoch, cut)) = same else {
+            let Some((epoch, cut)) = common_ack(queries) else {
                 return Err(Refusal::new(
                     ErrorCode::NotAcked,
                     "the queries do not all have one and the same acknowledged cursor",
@@ -394,7 +409,7 @@ impl WatchState {
         let floor = cuts.follower.floor();
         let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
         let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
-        let kept = kept.max(self.catches_up_from.unwrap_or_default());
+        let kept = kept.max(self.catches_up_from.max(self.fell_back_from.map(Cut::next)).unwrap_or_default());
         let mut not_before = kept.max(if self.needs_tip() { self.tip } else { Cut(0) });
         for &(source, position) in self.at_least() {
             let reached = cuts.follower.first_where(|vector| vector.position(source) >= position);
@@ -500,11 +515,19 @@ impl WatchState {
     /// The evaluator has ended the subscription. The watch ends too, unless it has somewhere to go on.
     fn on_ended(&mut self, context: &mut Context, ending: EndReason) -> Result<(), Refusal> {
         let is_check = matches!(self.start, Start::Check(_));
-        if let (EndReason::Gone | EndReason::Trimmed, Start::After(_), None) = (&ending, self.start, self.refused_by)
+        let may_fall_back = matches!(self.request.begin, WatchStart::AfterProgress { .. })
+            && self.fell_back_from.is_none()
+            && !self.opened;
+        if let (EndReason::Gone | EndReason::Trimmed, Start::After(cut)) = (&ending, self.start)
             && let Stage::Subscribed { handle: Some(handle), .. } = self.stage
+            && (self.refused_by.is_none() || may_fall_back)
         {
+            match self.refused_by.take() {
+                None => self.refused_by = Some(handle.copy()),
+                Some(_) => self.fell_back_from = Some(cut),
+            }
             self.unsubscribe(context.io, context.evaluators);
-            (self.refused_by, self.stage) = (Some(handle.copy()), Stage::LookingUp);
+            self.stage = Stage::LookingUp;
             self.look_up(context);
             return Ok(());
         }
@@ -564,6 +587,11 @@ impl WatchState {
             unknown_query(name)
         }
     }
+}
+
+/// The cursor that all these queries have acknowledged, if that is one and the same.
+fn common_ack(queries: &[Query]) -> Option<(Epoch, Cut)> {
+    queries[0].acked.filter(|&acked| queries.iter().all(|query| query.acked == Some(acked)))
 }
 
 fn gone(why: &str) -> Refusal {

@@ -23,10 +23,15 @@ const MANY: i64 = 400_000;
 fn start(tenant: &str) -> (Cluster, Cursor) {
     let mut cluster = Cluster::start();
     cluster.register(tenant, ITEMS);
+    let cursor = latest_cursor(&mut cluster, tenant);
+    (cluster, cursor)
+}
+
+fn latest_cursor(cluster: &mut Cluster, tenant: &str) -> Cursor {
     let request_id = cluster.submit(watch(tenant, WatchStart::Answer { at_least: Vec::new() }));
     assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
     let Reply::Piece(header, _) = cluster.next(request_id) else { panic!("no answer") };
-    (cluster, header.cursor.parse().unwrap())
+    header.cursor.parse().unwrap()
 }
 
 fn acknowledge(tenant: &str, cursor: Cursor) -> Request {
@@ -41,6 +46,27 @@ fn resume(cluster: &mut Cluster, tenant: &str) -> RequestId {
 
 fn is_gone(reply: Reply) -> bool {
     matches!(reply, Reply::Refused(refusal) if refusal.code == ErrorCode::CursorGone)
+}
+
+#[test]
+fn an_expired_cursor_of_progress_goes_on_from_an_acknowledged_one_only_if_nothing_changed_between() {
+    let (mut cluster, _) = start("ann");
+    let [first, earlier, acked, later, last] = [(); 5].map(|()| {
+        cluster.world.run_for(Duration::from_secs(1));
+        latest_cursor(&mut cluster, "ann")
+    });
+    assert_eq!(cluster.call(acknowledge("ann", acked)), Reply::Done);
+    cluster.insert("ann", 0..3);
+    cluster.world.run_for(3 * RETENTION);
+    let resume = |(unchanged_since, cursor)| watch("ann", WatchStart::AfterProgress { cursor, unchanged_since });
+    for around in [(None, last), (Some(first), later), (Some(acked), last)] {
+        let request_id = cluster.submit(resume(around));
+        assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+        assert_eq!(cluster.event(request_id), Ok((PieceKind::Merged, 3)));
+    }
+    for beside in [(None, earlier), (Some(first), earlier), (Some(later), last)] {
+        assert!(is_gone(cluster.call(resume(beside))));
+    }
 }
 
 #[test]

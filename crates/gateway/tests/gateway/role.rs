@@ -217,6 +217,21 @@ fn a_restore_voids_the_cursors_that_it_undoes_and_no_others() {
 }
 
 #[test]
+fn a_gateway_that_has_yet_to_hear_of_a_new_epoch_gives_no_verdict_by_its_logs() {
+    let mut cluster = Cluster::start();
+    cluster.register("ann", ITEMS);
+    cluster.withhold_cuts();
+    let logs = cluster.layout.copies(Publisher::Cuts);
+    for &log in &logs {
+        cluster.world.kill(log);
+        cluster.world.disk(log).wipe();
+    }
+    logs.iter().for_each(|&log| cluster.world.start(log));
+    let Reply::Refused(refusal) = cluster.call(watch("ann", snapshot())) else { panic!("a watch has opened") };
+    assert!(refusal.code == ErrorCode::Unavailable && refusal.detail.contains("epoch"), "{refusal:?}");
+}
+
+#[test]
 fn a_slow_reader_holds_little_and_delays_no_other() {
     let mut cluster = Cluster::start();
     cluster.register("ann", MANY);

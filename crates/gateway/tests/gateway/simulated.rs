@@ -113,10 +113,15 @@ impl Cluster {
         !matches!(self.call(Request::Ready), Reply::Refused(refusal) if refusal.detail.contains("no cuts"))
     }
 
+    /// The gateway hears nothing more of the cut log's stream, not even that it has closed.
+    pub fn withhold_cuts(&mut self) {
+        self.world.with(self.gateway, |buffered: &mut BufferedGateway, _| buffered.held = Some(VecDeque::new()));
+    }
+
     /// Restarts the gateway, and halts its replay of the cut log at the first cuts that it hears.
     pub fn begin_replay(&mut self) {
         self.world.restart(self.gateway);
-        self.world.with(self.gateway, |buffered: &mut BufferedGateway, _| buffered.held = Some(VecDeque::new()));
+        self.withhold_cuts();
         while !self.hears_cuts() {
             self.world.with(self.gateway, |buffered: &mut BufferedGateway, io| {
                 if let Some((link, event)) = buffered.held.as_mut().unwrap().pop_front() {

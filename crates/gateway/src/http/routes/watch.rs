@@ -84,6 +84,9 @@ pub(super) struct WatchParameters {
     queries: String,
     /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot.
     after: Option<String>,
+    /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
+    /// Should `after` have expired, the stream goes on from an acknowledged cursor that lies between the two.
+    unchanged_since: Option<String>,
     /// Positions that the snapshot must include, such as `eu1:907,us2:1203`. It waits up to 30 s for them.
     #[param(value_type = Option<Vec<String>>, explode = false)]
     at_least: Option<String>,
@@ -137,7 +140,11 @@ pub(super) async fn watch_queries(
             WatchStart::Snapshot { at_least }
         }
         Some("acked") => WatchStart::Acked,
-        Some(cursor) => WatchStart::After(cursor.parse()?),
+        Some(cursor) => match parameters.unchanged_since.as_deref().filter(|_| last_event.is_none()) {
+            None => WatchStart::After(cursor.parse()?),
+            Some("acked") => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: None },
+            Some(since) => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: Some(since.parse()?) },
+        },
     };
     drop(headers);
     let (window, progress) = (account.admit_stream(queries.len())?, Duration::from_millis(progress_ms));
