@@ -87,22 +87,29 @@ def test_progress_is_acknowledged_in_place_of_a_diff_that_was_too_old(tmp_path):
     assert sqlite3.connect(tmp_path / "agent.db").execute("SELECT cursor FROM applied").fetchall() == [("c2",)]
 
 
-@pytest.mark.parametrize(("limit", "cuts"), [({"limit": "retention"}, [1, 2, 3]), ({}, [1, 2])])
-def test_a_watch_goes_on_from_its_last_diff_if_its_progress_has_expired_and_not_if_that_was_undone(limit, cuts):
-    streams = {"c0": diff(1) + diff(2, "progress"), "c1": f"{diff(3)}event: error\ndata: {json.dumps(DELETED)}\n\n"}
+@pytest.mark.parametrize("start", ["c0", "acked"])
+def test_a_watch_that_resumes_after_progress_names_its_last_change_and_ends_if_that_is_refused(start):
+    streams = {
+        (start, None): diff(1, "progress"),
+        ("c1", start): diff(2) + diff(3, "progress"),
+        ("c3", "c2"): diff(4),
+        ("c4", None): diff(5, "progress"),
+    }
 
     def respond(_method, path, _headers, _body):
-        if stream := streams.get(httpx.URL(path).params.get("after")):
+        parameters = httpx.URL(path).params
+        if stream := streams.get((parameters.get("after"), parameters.get("unchanged_since"))):
             return httpx.Response(200, text=stream, headers={"content-type": "text/event-stream"})
-        return httpx.Response(410, json=GONE | limit, headers={"content-type": "application/problem+json"})
+        expired = GONE | {"limit": "retention"}
+        return httpx.Response(410, json=expired, headers={"content-type": "application/problem+json"})
 
     seen = []
     with serving(respond) as url, Client(url, "a.b.c") as client:
         with pytest.raises(Refused):
-            for event in client.watch("alarms", after="c0"):
+            for event in client.watch("alarms", after=start):
                 seen.append(event.cut)
-        printed = run(url, BINARY, "watch", "alarms", "--after", "c0", "--progress", "--json").stdout
-    assert seen == [json.loads(line)["cut"] for line in printed.splitlines()] == cuts
+        printed = run(url, BINARY, "watch", "alarms", "--after", start, "--progress", "--json").stdout
+    assert seen == [json.loads(line)["cut"] for line in printed.splitlines()] == [1, 2, 3, 4, 5]
 
 
 def test_the_refusal_of_a_retry_is_no_verdict_on_an_acknowledgement_of_several_queries():
