@@ -242,7 +242,7 @@ impl<'a> Subscriber<'a> {
     pub(crate) fn open(&mut self, begin: WatchStart) -> Stream<'a> {
         let at_least = match &begin {
             WatchStart::Snapshot { at_least } | WatchStart::Answer { at_least } => at_least.clone(),
-            WatchStart::After(_) | WatchStart::Acked => Vec::new(),
+            WatchStart::After(_) | WatchStart::AfterProgress { .. } | WatchStart::Acked => Vec::new(),
         };
         let is_snapshot = matches!(begin, WatchStart::Snapshot { .. } | WatchStart::Answer { .. });
         let watch = self.watch(begin);
