@@ -25,8 +25,6 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 - If the server that has moved since the snapshots is a source's, and has the highest id of its set, nobody dials it and nobody announces it. The others went on without the later writes, though it ran. Its host [now tells them](founding.md#wrong-guesses).
   That is half of a fix. In the one run since, no write was confirmed within 20 s, but a query was answered from the old rows. The likely cause is that the cut log goes on once it has heard two sealed servers of that set.
 - Gateways and evaluators that run on are no witnesses either, when snapshots take all log servers back. They rebuild, and `history` answers `410`.
-- A write-ahead log that is cut short has no marker beyond the damage, and so passes for a torn one. With a second disk lost and the third behind, 20 of 21 writes were lost. It would take a seal that names the durable length.
-- A snapshot of one server's folder passes for another's if its file `label` is deleted too, and is then a second seal. With its label it is refused.
 - If one host's disk is full to the last byte when all restart, its log waits until there is room. 0.5.0 does so too.
 
 ## What held
@@ -50,10 +48,29 @@ The driver had been given only the mistakes that the design had in mind, and it 
 | bug | what stays | a fix to try |
 |---|---|---|
 | 261 | The source waits, but the registry goes on, and a query answers with the old rows. | Have a call carry its catalog's version, and give that to the roll call as a witness. A host cannot simply wait for it, since its own replica of the registry may be needed to serve that catalog. |
-| 263 | A write-ahead log that is cut short passes for a torn one: 20 of 21 writes were lost, with a second disk lost and the third behind. | Have each renewal of the seal name the durable length of the log. That leaves the time between two renewals. |
-| 264 | A cloned folder without its label is a second seal. | Count two answers with one folder id once. |
 
 None has a test yet.
+
+## Bug 263: a write-ahead log that was cut short
+
+It had no marker beyond the damage, and so passed for a torn one. With a second disk lost and the third behind, 20 of 21 writes were lost. Nothing within a file can say that its end is gone, so the options were these. They were weighed, not timed.
+
+| option | what goes unnoticed | cost for each batch |
+|---|---|---|
+| The seal names the length. | 3 s, even after a mere `kill` | none |
+| A file must end in its padding. | an end that is zeroed, as XFS leaves it; a cut at an earlier end of the padding | none |
+| An empty file is renamed to the length. | what a loss of power undoes | a rename, under the folder's lock |
+| A second file is synced with each batch. | nothing | a second fsync |
+| **A second file is appended to with each batch, and synced twice a second.** | after a loss of power, half a second and one fsync; otherwise nothing | a write of about 12 bytes to the page cache |
+
+The length is appended after the fsync and before any acknowledgement, so it never claims too much, and a sound folder gains no reason to wait. Damage to both files still goes unnoticed.
+The first draft would have raised a false alarm: a start removes a file that only repeats the one before it, and its length then spoke of a file that was gone. A file with a length is no longer taken for a repeat.
+
+## Bug 264: a clone as a second seal
+
+A snapshot of one server's folder passed for another's if its `label` was deleted too. The fix that suggested itself, to count two answers with one folder id once, is wrong twice.
+A clone that has caught up keeps the id, so the set would wait at its next lost disk. And a clone whose original is lost meets no equal.
+So the file `branches` now names the server that last ran in the folder, and another server that starts there counts as damaged until it has caught up. Ids are compared only for folders of earlier formats, which have no such file.
 
 ## A remainder of bug 256
 

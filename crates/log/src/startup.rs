@@ -8,7 +8,7 @@ use cutwater_stream::{Outlet, Stream};
 use cutwater_topology::{Catalog, NodeKind, Publisher};
 
 use crate::{
-    consensus::{Group, Members, read_history},
+    consensus::{Group, Members, is_of_another_server, read_history},
     machine::{Effects, State, StateMachine},
     recorded_relations::RecordedRelations,
     replica::Replica,
@@ -54,6 +54,9 @@ pub(crate) fn recover(
     let stores = found.iter_mut().map(|(&log, (_, store, _))| (log, store));
     let mut wal = replay(&disk, catalog, &names, stores.collect())?;
     wal.note_damage(read_history(&*disk).branches.is_some())?;
+    if is_of_another_server(&*disk, me) {
+        survey::note_damage(&*disk, Wal::NAME)?;
+    }
     for (_, store, _) in found.values().filter(|(_, store, _)| store.has_lost_entries()) {
         survey::note_damage(&*disk, &store.files.log)?;
     }

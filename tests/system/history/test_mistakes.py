@@ -60,8 +60,14 @@ def flip_a_byte(file):
     file.write_bytes(content)
 
 
+def cut_off_the_last_byte(file):
+    os.truncate(file, max(0, len(file.read_bytes().rstrip(b"\0")) - 1))
+
+
 @pytest.mark.bug(255)
-@pytest.mark.parametrize("damage", [flip_a_byte, os.unlink])
+@pytest.mark.parametrize(
+    "damage", [flip_a_byte, os.unlink, pytest.param(cut_off_the_last_byte, marks=pytest.mark.bug(263))]
+)
 def test_a_damaged_write_ahead_log_and_a_lost_disk_wait(damage):
     with Quiet() as cluster:
         write_without_host_3_and_crash(cluster, writes=20)
@@ -169,4 +175,25 @@ def test_copies_that_take_the_place_of_folders_in_use_are_not_sealed():
         cluster.crash()
         swap(copies)
         launch_all(cluster)
+        assert_has_all(cluster)
+
+
+@pytest.mark.bug(264)
+def test_a_clone_of_the_folder_that_is_behind_is_no_second_seal():
+    with Quiet() as cluster:
+        # Its tenure is then the latest, so the clone does not pass for an outdated folder of host 2.
+        cluster.settle()
+        cluster.crash(3)
+        cluster.launch(3)
+        write_without_host_3_and_crash(cluster)
+        clone = copy_aside([log_folder(cluster, 3)], cluster.folder / "clone")[log_folder(cluster, 3)]
+        (clone / "label").unlink()
+        swap({log_folder(cluster, 2): clone})
+        reseal(cluster, 2)
+        right = cluster.data(1).rename(cluster.folder / "right")
+        launch_all(cluster)
+        assert_waits(cluster)
+        cluster.crash(1)
+        swap({cluster.data(1): right})
+        cluster.launch(1)
         assert_has_all(cluster)

@@ -18,10 +18,15 @@ pub fn read_history(disk: &dyn Disk) -> History {
     read(disk).0
 }
 
+/// Whether another server was the last to run in a folder, as in a clone of a mate's volume. Its seal speaks for that one alone.
+pub(crate) fn is_of_another_server(disk: &dyn Disk, me: NodeId) -> bool {
+    read(disk).2.is_some_and(|server| server != me)
+}
+
 /// A file that is damaged counts as missing.
-fn read(disk: &dyn Disk) -> (History, Option<Tenure>) {
-    let Ok(Some((branches, seats, tenure))) = small_file::read(disk, FILE) else { return Default::default() };
-    (History { branches: Some(branches), seats, ..History::default() }, tenure)
+fn read(disk: &dyn Disk) -> (History, Option<Tenure>, Option<NodeId>) {
+    let Ok(Some((branches, seats, tenure, server))) = small_file::read(disk, FILE) else { return Default::default() };
+    (History { branches: Some(branches), seats, ..History::default() }, tenure, Some(server))
 }
 
 /// A server's own history. Each change of its branches waits for the disk, which they are rare enough for.
@@ -38,7 +43,7 @@ pub(super) struct OwnHistory {
 
 impl OwnHistory {
     pub(super) fn recover(disk: &dyn Disk, me: NodeId) -> Self {
-        let (history, last_tenure) = read(disk);
+        let (history, last_tenure, _) = read(disk);
         OwnHistory { history, last_tenure, heard: Branches::new(), given_up: BTreeSet::new(), me }
     }
 
@@ -101,7 +106,9 @@ impl OwnHistory {
 
     fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         let History { branches, seats, .. } = &self.history;
-        branches.iter().try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats, self.last_tenure)))
+        branches
+            .iter()
+            .try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats, self.last_tenure, self.me)))
     }
 }
 

@@ -34,12 +34,12 @@ const LABEL: &str = "label";
 
 /// The random id of a log server's folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct FolderId(u64);
+pub(super) struct FolderId(pub(super) u64);
 
 /// A folder, and the cluster that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
-    folder: FolderId,
+    pub(super) folder: FolderId,
     pub(super) cluster: Option<ClusterId>,
     /// The folders with which that was founded, unless their file is damaged.
     founders: BTreeSet<FolderId>,

@@ -33,6 +33,7 @@ mod slow_peers;
 mod tenure;
 mod transfer;
 
+pub(crate) use branches::is_of_another_server;
 pub use branches::read_history;
 pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
 pub use identity::identify;

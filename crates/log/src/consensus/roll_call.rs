@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Seal,
+    identity::FolderId,
     tenure::{Tenure, Tenures},
 };
 
@@ -61,6 +62,7 @@ pub(super) enum Stage {
 /// What one server has answered.
 #[derive(Clone, Copy)]
 pub(super) struct Answer<'a> {
+    pub(super) folder: FolderId,
     pub(super) seal: Seal,
     pub(super) damaged: &'a BTreeSet<Publisher>,
     pub(super) incarnation: Incarnation,
@@ -226,9 +228,15 @@ impl RollCall<'_> {
     }
 
     /// Whether a server is known to have run in another folder since it ran in this one, as in a copy that was resealed. One of an
-    /// earlier format does not say when that was, but lacks the branch that its server has taken since.
+    /// earlier format does not say when that was, but lacks the branch that its server has taken since. Nor does it name its
+    /// server, so of two with one id only one counts.
     pub(super) fn is_outdated(&self, server: NodeId) -> bool {
-        let Answer { last_tenure, incarnation, .. } = self.answers[&server];
+        let Answer { last_tenure, incarnation, folder, .. } = self.answers[&server];
+        let has_same_id =
+            |(&other, it): (&NodeId, &Answer)| it.folder == folder && (other < server || it.last_tenure.is_some());
+        if last_tenure.is_none() && self.answers.iter().any(has_same_id) {
+            return true;
+        }
         self.answers.values().any(|&Answer { known, history, .. }| {
             // The witness may have stopped between its first entry in a branch and marking that as taken.
             let is_used = |branch: &Branch| branch.is_taken || history.is_beyond(branch);
@@ -263,7 +271,8 @@ mod tests {
             let logs = [(Publisher::Cuts, LogEnd { end, committed: 5, term: end.term })].into();
             let history =
                 History { branches: Some([(BranchId(7), branch.clone())].into()), logs, seats: seats.clone() };
-            let answer = |history| Answer {
+            let answer = |folder, history| Answer {
+                folder: FolderId(folder),
                 seal: Seal::Intact,
                 damaged: &damaged,
                 incarnation: Incarnation(0),
@@ -274,7 +283,7 @@ mod tests {
                 holdings: Holdings::default(),
                 testimony: &testimony,
             };
-            let answers = [(old, answer(&none)), (witness, answer(&history))].into();
+            let answers = [(old, answer(0, &none)), (witness, answer(1, &history))].into();
             assert_eq!(RollCall { me: old, servers: &servers, answers }.is_outdated(old), is_outdated);
         }
     }

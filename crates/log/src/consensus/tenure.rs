@@ -24,7 +24,7 @@ use std::{collections::BTreeMap, time::SystemTime};
 use cutwater_runtime::{Disk, Fatal, Incarnation, Io, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::branches::OwnHistory;
+use super::branches::{OwnHistory, is_of_another_server};
 use crate::storage::small_file;
 
 pub(super) const FILE: &str = "tenures";
@@ -74,9 +74,12 @@ impl Tenures {
     }
 }
 
-/// Whether one folder knows that a server has run elsewhere since it last ran in its `own`.
+/// Whether one folder knows that a server has run elsewhere since it last ran in its `own`, or that is a clone of another's.
 pub fn has_run_since(server: NodeId, own: &dyn Disk, witness: &dyn Disk) -> bool {
-    OwnHistory::recover(own, server).last_tenure.is_some_and(|last| Tenures::recover(witness).of(server) > Some(last))
+    is_of_another_server(own, server)
+        || OwnHistory::recover(own, server)
+            .last_tenure
+            .is_some_and(|last| Tenures::recover(witness).of(server) > Some(last))
 }
 
 /// The mark is for one incarnation, as a later move may bring the server back to this folder.

@@ -281,6 +281,7 @@ fn written(format: u32) -> Stored {
         wal.write(log, VOTE, &range());
     }
     wal.finish_first_checkpoint(&[]).unwrap();
+    disk.remove(&WAL.replace("ahead", "length")).unwrap();
     stored.insert("wal".into(), only_file(&*disk));
 
     let mut store = LogStore::recover(no_files(), None).unwrap();

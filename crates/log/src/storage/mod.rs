@@ -17,6 +17,7 @@
 //! file that the disk fails to read, which the [`survey`] finds first.
 
 mod archive;
+mod durable_length;
 mod entries;
 pub(crate) mod small_file;
 mod snapshot;
@@ -55,6 +56,11 @@ impl LogFiles {
         let ours = |name: &String| name.split('.').next() == Some(&self.log) && name.ends_with(kind);
         Ok(self.disk.list()?.into_iter().filter(ours).collect())
     }
+}
+
+/// The number in a file's name.
+fn number_of(name: &str) -> Option<u64> {
+    name.split('.').nth(1)?.parse().ok()
 }
 
 /// Whether a folder has a snapshot or an archive of any log, as it does within seconds of its first entry.

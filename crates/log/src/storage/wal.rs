@@ -9,14 +9,15 @@
 //!
 //! A loss of power may tear the last batch anywhere, and that was promised to nobody. Each batch begins with a *marker*, and only
 //! once the one before it is durable. So a marker beyond a bad record shows that promised records were damaged.
+//! What was lost at the very end shows in the [`durable_length`].
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::EntryId;
 use cutwater_runtime::{Disk, File, Instant, Io, Job, record};
 use cutwater_topology::Publisher;
 
-use super::{Entry, EntryRange, LogFiles, Vote, survey, unreadable, valid_blocks};
+use super::{Entry, EntryRange, LogFiles, Vote, durable_length, number_of, survey, unreadable, valid_blocks};
 
 const KIND: &str = "ahead";
 /// The file of a start's checkpoint, until it is durable. So however many starts fail, they leave one file.
@@ -44,6 +45,11 @@ pub(crate) struct Lsn(u64);
 pub(crate) struct Wal {
     files: LogFiles,
     file: Arc<dyn File>,
+    /// The record of its durable length, once the first checkpoint is complete.
+    lengths: Option<Arc<dyn File>>,
+    /// The sync of that record which is under way. The latest covers so much, and began then.
+    syncing_lengths: Option<Job<io::Result<()>>>,
+    lengths_synced: (Lsn, Instant),
     number: u64,
     buffer: Vec<u8>,
     /// How much has been written since the last checkpoint.
@@ -85,10 +91,11 @@ impl Wal {
     /// version 0.2.0 that failed left one, until there was no room for another.
     pub(crate) fn remove_repeats(disk: &dyn Disk) -> io::Result<()> {
         let mut kept: Option<Arc<dyn File>> = None;
-        for name in disk.list()?.into_iter().filter(|name| Wal::owns(name)) {
-            let file = disk.open(&name)?;
+        let names = disk.list()?;
+        for name in names.iter().filter(|name| Wal::owns(name)) {
+            let (file, is_recorded) = (disk.open(name)?, names.contains(&name.replace(KIND, durable_length::KIND)));
             match &kept {
-                Some(kept) if starts_with(&**kept, &*file)? => disk.remove(&name)?,
+                Some(kept) if !is_recorded && starts_with(&**kept, &*file)? => disk.remove(name)?,
                 _ => kept = Some(file),
             }
         }
@@ -101,7 +108,7 @@ impl Wal {
         mut replay: impl FnMut(Publisher, Vote, EntryRange) -> io::Result<()>,
     ) -> io::Result<Wal> {
         let files = LogFiles { disk, log: Wal::NAME.to_owned() };
-        let (mut number, mut is_damaged) = (0, false);
+        let (recorded, mut replayed, mut is_damaged) = (durable_length::read_all(&files)?, BTreeMap::new(), false);
         for name in files.list(KIND)? {
             let (file, mut valid_bytes) = (files.disk.open(&name)?, 0);
             for scanned in valid_blocks(&file, &name) {
@@ -115,12 +122,17 @@ impl Wal {
                 }
             }
             is_damaged |= has_marker_after(&*file, valid_bytes)?;
-            number = name.split('.').nth(1).and_then(|number| number.parse().ok()).unwrap_or(number) + 1;
+            replayed.extend(number_of(&name).map(|number| (number, valid_bytes)));
         }
+        is_damaged |= durable_length::shows_loss(&recorded, &replayed);
+        let number = replayed.keys().chain(recorded.keys()).max().map_or(0, |last| last + 1);
         let file = files.disk.create(DRAFT)?;
         Ok(Wal {
             files,
             file,
+            lengths: None,
+            syncing_lengths: None,
+            lengths_synced: (Lsn(0), Instant::START),
             number,
             buffer: Vec::new(),
             bytes_since_checkpoint: 0,
@@ -154,7 +166,9 @@ impl Wal {
         archives.iter().try_for_each(|archive| archive.sync())?;
         disk.rename(DRAFT, &name)?;
         disk.sync_names().inspect_err(|_| drop(disk.remove(&name)))?;
-        remove_files_before(&self.files, self.number)
+        remove_files_before(&self.files, self.number)?;
+        let lengths = self.lengths.insert(durable_length::create(&self.files, self.number)?);
+        durable_length::append(&**lengths, self.file.size())
     }
 
     /// Adds a log's vote and any number of its entries to the next batch.
@@ -232,6 +246,7 @@ impl Wal {
     ) -> io::Result<()> {
         self.number += 1;
         self.file = self.files.disk.create(&self.files.name(self.number, KIND))?;
+        self.lengths = Some(durable_length::create(&self.files, self.number)?);
         let archives = rewrite(self)?;
         self.checkpoint = Checkpoint::Rewriting(self.written, archives);
         self.bytes_since_checkpoint = 0;
@@ -245,6 +260,7 @@ impl Wal {
             self.syncing = None;
             (self.last_took, self.outrun_since) = (io.now() - self.started, None);
         }
+        self.sync_lengths(io)?;
         match &mut self.checkpoint {
             Checkpoint::Rewriting(lsn, archives) if *lsn <= self.durable => {
                 let files = self.files.clone();
@@ -263,12 +279,30 @@ impl Wal {
         Ok(())
     }
 
+    fn sync_lengths(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        if self.syncing_lengths.as_mut().and_then(Job::finished).transpose()?.is_some() {
+            self.syncing_lengths = None;
+        }
+        let (covered, began) = self.lengths_synced;
+        if self.syncing_lengths.is_none() && covered < self.durable && io.now() >= began + durable_length::SYNC_INTERVAL
+        {
+            let lengths = self.lengths();
+            self.lengths_synced = (self.durable, io.now());
+            self.syncing_lengths = Some(Job::start(io, move || lengths.sync()));
+        }
+        Ok(())
+    }
+
+    fn lengths(&self) -> Arc<dyn File> {
+        self.lengths.clone().expect("the first checkpoint is complete")
+    }
+
     /// Starts the next batch on its way, unless one is still under way.
     pub(crate) fn flush(&mut self, io: &mut dyn Io) {
         if self.syncing.is_some() || self.buffer.is_empty() {
             return;
         }
-        let file = self.file.clone();
+        let (file, lengths) = (self.file.clone(), self.lengths());
         let batch = std::mem::replace(&mut self.buffer, Vec::with_capacity(USUAL_BATCH_BYTES));
         let lsn = self.written;
         let disk = self.files.disk.clone();
@@ -280,7 +314,8 @@ impl Wal {
             }
             file.prepare_for(batch.len())?;
             file.append(&batch)?;
-            file.sync().map(|()| lsn)
+            file.sync()?;
+            durable_length::append(&*lengths, file.size()).map(|()| lsn)
         }));
     }
 }
@@ -321,6 +356,7 @@ fn remove_old_files(files: &LogFiles, number: u64, archives: &[Arc<dyn File>]) -
 }
 
 fn remove_files_before(files: &LogFiles, number: u64) -> io::Result<()> {
-    let current = files.name(number, KIND);
-    files.list(KIND)?.iter().filter(|&name| *name < current).try_for_each(|name| files.disk.remove(name))
+    let names = [files.list(KIND)?, files.list(durable_length::KIND)?].concat();
+    let current = files.name(number, "");
+    names.iter().filter(|&name| *name < current).try_for_each(|name| files.disk.remove(name))
 }

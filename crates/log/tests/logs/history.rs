@@ -108,8 +108,16 @@ fn a_folder_that_has_lost_entries_counts_as_sealed_only_once_it_has_caught_up() 
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
     };
-    let cases: [(_, _, Change); 4] =
-        [(0, ".ahead", flip), (0, ".ahead", Vec::clear), (10, ".entries", flip), (10, ".entries", Vec::clear)];
+    let halve: Change = |bytes| bytes.truncate(bytes.len() / 2);
+    let zero_the_end: Change = |bytes| bytes.iter_mut().rev().take(20).for_each(|byte| *byte = 0);
+    let cases: [(_, _, Change); 6] = [
+        (0, ".ahead", halve),
+        (0, ".ahead", zero_the_end),
+        (0, ".ahead", flip),
+        (0, ".ahead", Vec::clear),
+        (10, ".entries", flip),
+        (10, ".entries", Vec::clear),
+    ];
     for (seconds, end, change) in cases {
         let (mut cluster, [damaged, lost, behind]) = (Cluster::small(), OF_CUTS);
         cluster.world.kill(behind);
@@ -152,6 +160,30 @@ fn copies_from_before_an_upgrade_are_not_sealed_beside_a_folder_that_has_gone_on
     assert_waits(&mut cluster, &OF_CUTS, "outdated");
     cluster.roll_back(&latest);
     assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+#[test]
+fn a_clone_of_a_mates_folder_counts_as_sealed_only_once_it_has_caught_up() {
+    for is_of_earlier_format in [false, true] {
+        let (mut cluster, [behind, lost, cloned]) = (Cluster::small(), OF_CUTS);
+        cluster.world.run_for(SECOND);
+        cluster.world.kill(behind);
+        cluster.write(SOURCE);
+        is_of_earlier_format.then(|| remove(cluster.world.disk(behind), &["seal", "branches"]));
+        let latest = stop(&mut cluster, &[lost, cloned]);
+        cluster.roll_back(&[(cloned, cluster.world.disk(behind).snapshot())]);
+        cluster.restart_on(lost, None);
+        cluster.world.start(behind);
+        assert_waits(&mut cluster, &OF_CUTS, "fewer than two");
+
+        // Beside a folder that has gone on, both of the earlier format are outdated.
+        cluster.roll_back(&latest[..1 + usize::from(is_of_earlier_format)]);
+        cluster.settle();
+        cluster.world.restart(cloned);
+        cluster.world.restart(behind);
+        cluster.restart_on(lost, None);
+        assert_eq!(cluster.write(SOURCE), Position(2));
+    }
 }
 
 /// One set, so no other server could know better.

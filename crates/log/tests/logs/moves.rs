@@ -123,8 +123,10 @@ fn a_newcomer_does_not_count_on_a_replica_that_forgot_it_before_the_third_knew()
 fn a_newcomer_and_one_sealed_folder_refill_the_third_unless_the_newcomer_has_run_before() {
     for has_run in [false, true] {
         let (mut cluster, [leaver, lost, kept]) = (Cluster::small(), [0, 1, 2].map(NodeId));
+        // In place of a handover: what is committed from here on is on both disks that stay.
+        cluster.world.kill(leaver);
         cluster.write(SOURCE);
-        cluster.settle();
+        cluster.until(|client| client.cut_follower.latest_vector().is_some_and(|cut| cut.position(SOURCE).0 == 1));
         let newcomer = if has_run { move_and_settle(&mut cluster, leaver) } else { cluster.move_server(leaver) };
         [leaver, lost, newcomer].into_iter().for_each(|server| cluster.world.kill(server));
         cluster.world.restart(kept);

@@ -101,6 +101,7 @@ impl Greeted {
         let Standing { seal, ref damaged, stage, last_tenure, ref known, ref history, holdings, ref testimony, .. } =
             self.standing;
         Answer {
+            folder: self.identity().folder,
             seal,
             damaged,
             incarnation: self.address.incarnation,

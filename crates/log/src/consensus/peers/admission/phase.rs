@@ -179,6 +179,7 @@ impl Peers {
 
     fn roll_call(&self) -> RollCall<'_> {
         let own = Answer {
+            folder: self.identity.folder,
             seal: self.sealer.seal,
             incarnation: self.own_address.incarnation,
             damaged: &self.damaged,
