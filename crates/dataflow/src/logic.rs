@@ -226,7 +226,8 @@ impl Context {
             Some(step) => Some(self.number(step, registers, work)?),
             None => None,
         };
-        Some(Steps::new(self.number(&range.from, registers, work)?, self.number(&range.to, registers, work)?, step))
+        let (from, to) = (self.number(&range.from, registers, work)?, self.number(&range.to, registers, work)?);
+        Some(Steps::new(from, to, step).of_length(range.length))
     }
 
     fn number(&self, expression: &Expression, registers: &[Word], work: &mut u64) -> Option<i64> {

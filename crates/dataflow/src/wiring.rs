@@ -370,6 +370,7 @@ fn apply_range(rows: &mut Operand, range: &Range) {
         from: rows.over_registers(&range.from),
         to: rows.over_registers(&range.to),
         step: range.step.as_ref().map(|step| rows.over_registers(step)),
+        length: range.length,
     };
     rows.steps.push(if is_bound { Step::Within(range) } else { Step::Each(range) });
 }

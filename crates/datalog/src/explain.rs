@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::plan::{Aggregate, Atom, Expression, Literal, Plan, Range, Rule, Term, Variable};
+use crate::plan::{Aggregate, Atom, Expression, Length, Literal, Plan, Range, Rule, Term, Variable};
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -35,8 +35,13 @@ impl Plan {
             Literal::Absent(atom) => format!("!{}", self.atom(atom)),
             Literal::Test(test, a, b) => format!("{test:?}({a}, {b})"),
             Literal::Let(variable, value) => format!("{variable} = {value}"),
-            Literal::Range(Range { variable, from, to, step }) => {
-                format!("{variable} = range({})", list([from, to].into_iter().chain(step)))
+            Literal::Range(Range { variable, from, to, step, length }) => {
+                let length = match length {
+                    Length::Any => String::new(),
+                    Length::AtMost(most) => format!(" of at most {most}"),
+                    Length::Over(most) => format!(" of over {most}"),
+                };
+                format!("{variable} = range({}){length}", list([from, to].into_iter().chain(step)))
             }
             Literal::Aggregate(Aggregate { result, fold, atom }) => {
                 format!("{result} = {fold:?} : {}", self.atom(atom))

@@ -315,6 +315,19 @@ pub struct Range {
     pub to: Expression,
     /// Without it, 1 or -1, whichever leads towards `to`.
     pub step: Option<Expression>,
+    /// With any other length it has no numbers.
+    pub length: Length,
+}
+
+/// How many numbers a range may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Length {
+    /// As in the text.
+    Any,
+    /// It is short.
+    AtMost(u32),
+    /// It is long, so an atom that can bind its variable should come first.
+    Over(u32),
 }
 
 /// `result = fold : { atom }`, over the rows of one relation.

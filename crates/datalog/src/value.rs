@@ -15,7 +15,7 @@ use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
 use crate::{
     cidr::Block,
-    plan::{Arithmetic, Extreme, Functor, Test},
+    plan::{Arithmetic, Extreme, Functor, Length, Test},
 };
 
 /// A longer result of `cat` overflows. Without a limit, forty steps of doubling in one rule would fill any memory.
@@ -311,6 +311,21 @@ impl Steps {
             _ => 0,
         };
         Steps { next: from, step, remaining }
+    }
+
+    /// The same numbers if they are so many, and otherwise none.
+    pub fn of_length(self, length: Length) -> Steps {
+        let is_allowed = match length {
+            Length::Any => true,
+            Length::AtMost(most) => self.remaining <= most.into(),
+            Length::Over(most) => self.remaining > most.into(),
+        };
+        Steps { remaining: if is_allowed { self.remaining } else { 0 }, ..self }
+    }
+
+    /// How many numbers are still to come.
+    pub fn remaining(&self) -> u64 {
+        self.remaining
     }
 
     /// Whether the number is among those still to come. It takes constant time.

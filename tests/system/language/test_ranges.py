@@ -36,7 +36,7 @@ def test_an_interval_join_after_a_range_stays_cheap():
         assert code == 200 and answer["rows"] == [[7]], answer
 
 
-@pytest.mark.known_issue(216, match="the query has ended")
+@pytest.mark.bug(216)
 @pytest.mark.parametrize(
     ("body", "writes", "rows"),
     [
@@ -64,7 +64,7 @@ def test_a_needless_range_ends_no_query(body, writes, rows):
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.known_issue(216, match="the excluded row has done harm")
+@pytest.mark.bug(216)
 def test_a_row_that_an_unconnected_atom_excludes_fails_no_program_and_ends_no_query():
     rule = HEAD + "span(s, n), most(m), n <= m, i = range(0, n)."
     workers = {"alone": 1, "shared": 2}

@@ -12,6 +12,7 @@ mod order;
 mod overflow;
 mod prefixes;
 mod products;
+mod ranges;
 mod simplify;
 mod subsumption;
 mod variables;
@@ -28,7 +29,8 @@ use crate::{
     limits::{Budget, Limits},
     origin::{Origin, origins},
     plan::{
-        Atom, Column, Constant, Expression, Literal, Plan, Range, Relation, RelationId, Rule, Term, Test, Variable,
+        Atom, Column, Constant, Expression, Length, Literal, Plan, Range, Relation, RelationId, Rule, Term, Test,
+        Variable,
     },
     problem::{Problem, Report, Span},
     strata::Strata,
@@ -169,7 +171,8 @@ impl Lowering<'_> {
                 check::Literal::Range(variable, arguments) => {
                     let from = expression(&arguments[0]);
                     let to = expression(&arguments[1]);
-                    Literal::Range(Range { variable: *variable, from, to, step: arguments.get(2).map(expression) })
+                    let step = arguments.get(2).map(expression);
+                    Literal::Range(Range { variable: *variable, from, to, step, length: Length::Any })
                 }
                 check::Literal::Aggregate(_) => continue,
             };
@@ -234,12 +237,20 @@ impl Lowering<'_> {
         simplify::drop_unused(&head, &mut body, self.types.len());
         self.detach_conditions(&head, &mut body)?;
         self.detach_branches(&head, &mut body)?;
+        self.mark_long_ranges(&mut body);
         let mut ordered = self.order(body)?;
         while self.join_on_computed_key(&mut ordered.body)? || self.join_on_prefixes(&head, &mut ordered.body)? {
+            // A computed key may be the number of a range, which its atom can then supply.
+            if ordered.body.iter().any(|it| matches!(it, Literal::Range(_))) {
+                simplify::unify(&mut head, &mut ordered.body, self.types.len());
+            }
             simplify::drop_unused(&head, &mut ordered.body, self.types.len());
             ordered = self.order(ordered.body)?;
         }
         assert!(ordered.complete, "a checked rule is grounded");
+        if self.split_at_range(&head, &ordered.body)? {
+            return Ok(());
+        }
         let origin = self.origins.get(&self.span).cloned();
         self.rules.push(Rule { origin, ..simplify::finish(head, ordered.body, &self.types) });
         Ok(())

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use super::variables;
-use crate::plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable};
+use crate::plan::{Aggregate, Atom, Expression, Fold, Length, Literal, Range, Term, Test, Variable};
 
 /// What a literal would do if it came next, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,8 @@ enum Rank {
     Generate,
     /// It shares no variable with what came before. If an equation could supply one later, it had better wait.
     Scan { awaits_key: bool, constants: Reverse<usize> },
+    /// It is a long range, whose number an atom can supply.
+    Postponed,
     /// It adds a value that no other literal waits for.
     Finish,
     /// It is an equation that should check an aggregate's result, and not supply it.
@@ -45,6 +47,7 @@ pub(super) fn order(mut waiting: Vec<Literal>, count: usize) -> Ordered {
         bound: vec![false; count],
         mentions: variables::mentions(&waiting, count),
         sources: vec![Source::Atoms; count],
+        is_in_atom: vec![false; count],
     };
     for literal in &waiting {
         match literal {
@@ -52,14 +55,13 @@ pub(super) fn order(mut waiting: Vec<Literal>, count: usize) -> Ordered {
             | Literal::Test(Test::Equal, Expression::Apply(..), Expression::Variable(variable)) => {
                 state.sources[variable.0] = state.sources[variable.0].max(Source::Equation);
             }
+            Literal::Present(atom) => atom.variables().for_each(|variable| state.is_in_atom[variable.0] = true),
             Literal::Aggregate(aggregate) => state.sources[aggregate.result.0] = Source::Aggregate,
             _ => {}
         }
     }
     let mut body = Vec::with_capacity(waiting.len());
-    while let Some((_, index)) =
-        waiting.iter().enumerate().filter_map(|(index, it)| Some((state.rank(it)?, index))).min()
-    {
+    while let Some(index) = state.next(&waiting) {
         waiting[index].visit_variables(&mut |variable| state.bound[variable.0] = true);
         body.push(waiting.remove(index));
     }
@@ -79,9 +81,24 @@ struct State {
     /// In the whole body.
     mentions: Vec<u32>,
     sources: Vec<Source>,
+    is_in_atom: Vec<bool>,
 }
 
 impl State {
+    /// The best of the waiting literals. An atom that supplies the number of a postponed range takes the range's turn.
+    fn next(&self, waiting: &[Literal]) -> Option<usize> {
+        let ranges = waiting.iter().filter(|it| matches!(it, Literal::Range(_)));
+        let wanted =
+            Vec::from_iter(ranges.filter(|it| self.rank(it) == Some(Rank::Postponed)).flat_map(Literal::result));
+        let rank = |literal: &Literal| match literal {
+            Literal::Present(atom) if atom.variables().any(|it| wanted.contains(&it)) => {
+                Some(self.rank_atom(atom).min(Rank::Generate))
+            }
+            _ => self.rank(literal),
+        };
+        waiting.iter().enumerate().filter_map(|(index, it)| Some((rank(it)?, index))).min().map(|(_, index)| index)
+    }
+
     /// None if the literal cannot come next.
     fn rank(&self, literal: &Literal) -> Option<Rank> {
         if let Literal::Present(atom) = literal {
@@ -98,6 +115,9 @@ impl State {
             (Literal::Aggregate(Aggregate { fold: Fold::Overflow(_), .. }), _) => Rank::Lookup,
             (Literal::Aggregate(_), Some(result)) => awaited(result, Rank::Summarise),
             (Literal::Aggregate(_) | Literal::Absent(_), None) => Rank::Lookup,
+            (Literal::Range(Range { length: Length::Over(_), .. }), Some(it)) if self.is_in_atom[it.0] => {
+                Rank::Postponed
+            }
             (Literal::Range(_), Some(_)) => Rank::Generate,
             _ => Rank::Filter,
         })

@@ -12,7 +12,7 @@ use super::{
     variables::{Part, within},
 };
 use crate::{
-    plan::{Atom, CidrSide, Constant, Expression, Functor, Literal, Range, Test, Variable},
+    plan::{Atom, CidrSide, Constant, Expression, Functor, Length, Literal, Range, Test, Variable},
     problem::Problem,
 };
 
@@ -58,6 +58,7 @@ impl Lowering<'_> {
                 from: Expression::Constant(Constant::Number(0)),
                 to: count,
                 step: None,
+                length: Length::Any,
             }),
             Literal::Test(Test::Equal, Expression::Variable(key), value),
         ]

@@ -75,7 +75,7 @@ pub(super) fn substitute(literal: &mut Literal, replacement: &mut impl FnMut(Var
             substitute_expression(value, replacement);
             variable
         }
-        Literal::Range(Range { variable, from, to, step }) => {
+        Literal::Range(Range { variable, from, to, step, .. }) => {
             for bound in [from, to].into_iter().chain(step) {
                 substitute_expression(bound, replacement);
             }

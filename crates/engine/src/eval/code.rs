@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use cutwater_datalog::{
     origin::Origin,
-    plan::{Functor, Test},
+    plan::{Functor, Length, Test},
 };
 use cutwater_rows::Type;
 pub use cutwater_store::symbols::temporaries::Register;
@@ -85,6 +85,7 @@ pub struct Bounds {
     pub from: Register,
     pub to: Register,
     pub step: Option<Register>,
+    pub length: Length,
 }
 
 /// The first step of each branch that a join may take. `join::choose_plan` defines the three kinds.
@@ -124,6 +125,10 @@ pub enum Op {
     Apply { functor: Functor, arguments: [Option<Operand>; 3], result: Register },
     /// Holds for each number of the range.
     Enumerate { bounds: Bounds, result: Register },
+    /// Continues at the `Scan` at this place, if that reads far fewer rows than the range has numbers.
+    ScanIfFewer { bounds: Bounds, scan: u32 },
+    /// Continues at this place.
+    Jump(u32),
     /// Holds if the number is in the range.
     InRange { bounds: Bounds, number: Register },
     /// Gains or loses a derivation of the row whose words are in these registers. The last step of every join.

@@ -55,7 +55,8 @@ impl JoinWriter<'_, '_, '_> {
                     Term::Any => false,
                 });
                 let interval = known.interval(info, at).map(|_| "an interval".to_owned());
-                let key = Vec::from_iter(key.map(Term::to_string).chain(interval)).join(", ");
+                let range = known.range(info, at).map(|_| "a range, if that is short".to_owned());
+                let key = Vec::from_iter(key.map(Term::to_string).chain(interval.or(range))).join(", ");
                 if key.is_empty() { format!("scan {text}") } else { format!("search {text} by {key}") }
             }
             _ => format!("compute {text}"),

@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Expression, Fold, Literal, Rule, Term, Test, Variable};
+use cutwater_datalog::plan::{Atom, Expression, Fold, Length, Literal, Range, Rule, Term, Test, Variable};
 
 use crate::{
     budget::{Meter, Metered},
@@ -37,13 +37,14 @@ pub(crate) enum Origin {
 /// How good a literal is to take next, in ascending order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
-    /// A range, while no variable is bound: an atom may yet bind its number.
+    /// A range that is postponed, or any while no variable is bound: an atom may yet bind its number.
     FirstRange,
     Disconnected {
         neighbours: usize,
         origin: Origin,
         constants: usize,
     },
+    /// Any other range, or an atom that takes the turn of a postponed one.
     Range,
     /// An atom that only comparisons tie to what is known.
     Interval,
@@ -73,6 +74,9 @@ pub(crate) struct RuleInfo<'r> {
     pub is_unanchored: bool,
     /// If so, with how many other atoms each shares a variable.
     neighbours: Vec<usize>,
+    /// The places of the ranges that are *postponed* until an atom has bound their number. A query's short ranges are not, as
+    /// their numbers narrow its reads.
+    postponed: Vec<usize>,
 }
 
 impl<'r> RuleInfo<'r> {
@@ -94,7 +98,13 @@ impl<'r> RuleInfo<'r> {
             atoms().filter(|(atom, _)| atom.variables().any(|it| own.terms.contains(&Term::Variable(it)))).count()
         };
         let neighbours = rule.body.iter().map(neighbours).collect();
-        RuleInfo { rule, origins, comparisons, is_query, is_optimized, is_unanchored, neighbours }
+        let is_postponed = |&at: &usize| {
+            let Literal::Range(range) = &rule.body[at] else { return false };
+            let is_in_atom = atoms().any(|(atom, _)| atom.variables().any(|it| it == range.variable));
+            is_in_atom && (!is_query || matches!(range.length, Length::Over(_)))
+        };
+        let postponed = (0..rule.body.len()).filter(is_postponed).collect();
+        RuleInfo { rule, origins, comparisons, is_query, is_optimized, is_unanchored, neighbours, postponed }
     }
 
     /// Whether the literal at this place reads one of a tenant's views.
@@ -154,7 +164,7 @@ impl Bindings {
         let searched = |at: usize| {
             let Literal::Present(atom) = &info.rule.body[at] else { return None };
             let (known, unknown): (BTreeSet<_>, BTreeSet<_>) = atom.variables().partition(|it| self.0[it.0]);
-            let is_chain = !unknown.is_empty() && self.interval(info, at).is_none();
+            let is_chain = !unknown.is_empty() && self.interval(info, at).is_none() && self.range(info, at).is_none();
             (is_chain && info.origins[at] != Some(Origin::Public)).then_some((known, unknown))
         };
         let mut found = Alternatives::default();
@@ -180,6 +190,17 @@ impl Bindings {
             }
         }
         Ok(found)
+    }
+
+    /// The postponed range, and its place, whose turn the atom at this place takes. It could supply a key of the atom.
+    pub fn range<'r>(&self, info: &RuleInfo<'r>, at: usize) -> Option<(usize, &'r Range)> {
+        let Literal::Present(atom) = &info.rule.body[at] else { return None };
+        info.postponed.iter().find_map(|&place| {
+            let literal @ Literal::Range(range) = &info.rule.body[place] else { return None };
+            let is_ready = self.0.contains(&true) && literal.expressions().all(|bound| self.has(bound, &mut 0));
+            let is_key = atom.variables().any(|it| it == range.variable) && !atom.variables().any(|it| self.0[it.0]);
+            (is_ready && is_key).then_some((place, range))
+        })
     }
 
     /// These unbound variables, and all that the literals link to them by way of unbound ones.
@@ -209,6 +230,7 @@ impl Bindings {
                 Some(Priority::Connected { is_own, known: known + constants, unknown: Reverse(unknown) })
             }
             Literal::Present(_) if is_own && self.interval(info, at).is_some() => Some(Priority::Interval),
+            Literal::Present(_) if self.range(info, at).is_some() => Some(Priority::Range),
             Literal::Present(_) => {
                 Some(Priority::Disconnected { neighbours: info.neighbours[at], origin: origin?, constants })
             }
@@ -220,7 +242,7 @@ impl Bindings {
             Literal::Test(_, a, b) => (self.has(a, work) && self.has(b, work)).then_some(Priority::Test),
             Literal::Range(range) => {
                 [&range.from, &range.to].into_iter().chain(&range.step).all(|bound| self.has(bound, work)).then(|| {
-                    match (self.0[range.variable.0], self.0.contains(&true)) {
+                    match (self.0[range.variable.0], self.0.contains(&true) && !info.postponed.contains(&at)) {
                         (true, _) => Priority::Test,
                         (false, true) => Priority::Range,
                         (false, false) => Priority::FirstRange,

@@ -37,7 +37,7 @@ impl JoinWriter<'_, '_, '_> {
     }
 
     /// The stage in which this join takes a literal.
-    fn stage(&self, at: usize) -> usize {
+    pub fn stage(&self, at: usize) -> usize {
         let stages = &self.body.stages.of;
         stages[at].max(self.seed.map_or(0, |seed| stages[seed]))
     }

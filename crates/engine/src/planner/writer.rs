@@ -110,12 +110,38 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
     }
 
     fn search(&mut self, at: usize) -> Metered {
-        let &AtomSource { source, recursive, ref terms, trigger } = self.atom_source(at);
+        let &AtomSource { recursive, trigger, .. } = self.atom_source(at);
         let earlier = self.seed.is_some_and(|seed| trigger < self.atom_source(seed).trigger);
         let role = AtomRole { earlier, recursive };
         if let Some(interval) = self.known().interval(&self.body.info, at) {
             return self.search_interval(self.atom_source(at), role, &interval);
         }
+        match self.known().range(&self.body.info, at) {
+            Some((place, range)) if self.stage(place) == self.stage(at) => self.search_within(at, role, range),
+            _ => self.search_by_key(at, role),
+        }
+    }
+
+    /// Looks up each number of a range, or else reads the atom without it. The range is tested later in either case.
+    fn search_within(&mut self, at: usize, role: AtomRole, range: &plan::Range) -> Metered {
+        let (bounds, registers) = (self.bounds(range), self.registers.clone());
+        let result = self.assigned[range.variable.0].unwrap_or_else(|| self.temporary());
+        (self.assigned[range.variable.0], self.registers[range.variable.0]) = (Some(result), Some(result));
+        let choice = self.planner.code.ops.len();
+        self.push(Op::Jump(0));
+        self.push(Op::Enumerate { bounds, result });
+        self.search_by_key(at, role)?;
+        self.push(Op::Jump(0));
+        let scan = self.planner.code.ops.len();
+        self.registers = registers;
+        self.search_by_key(at, role)?;
+        let ops = &mut self.planner.code.ops;
+        (ops[choice], ops[scan - 1]) = (Op::ScanIfFewer { bounds, scan: scan as u32 }, Op::Jump(ops.len() as u32));
+        Ok(())
+    }
+
+    fn search_by_key(&mut self, at: usize, role: AtomRole) -> Metered {
+        let &AtomSource { source, ref terms, .. } = self.atom_source(at);
         let is_first = self.registers.iter().all(Option::is_none);
         let mut words = self.words(source, terms);
         let is_whole = words.known.len() == self.table(source).width();
@@ -220,9 +246,13 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         });
     }
 
-    fn range(&mut self, range: &plan::Range) {
+    fn bounds(&mut self, range: &plan::Range) -> Bounds {
         let (from, to) = (self.compute(&range.from).register, self.compute(&range.to).register);
-        let bounds = Bounds { from, to, step: range.step.as_ref().map(|step| self.compute(step).register) };
+        Bounds { from, to, step: range.step.as_ref().map(|step| self.compute(step).register), length: range.length }
+    }
+
+    fn range(&mut self, range: &plan::Range) {
+        let bounds = self.bounds(range);
         if let Some(number) = self.registers[range.variable.0] {
             return self.push(Op::InRange { bounds, number });
         }

@@ -12,6 +12,7 @@ mod plans;
 mod profiles;
 mod public;
 mod queries;
+mod ranges;
 mod rebuilds;
 mod sharing;
 mod subsumption;

@@ -100,6 +100,12 @@ impl Join<'_, '_> {
         Branch { at, table, index, first: table.first_in(index, &self.scratch.registers, key) }
     }
 
+    /// Whether the search at this place would read fewer rows than this.
+    pub(super) fn has_fewer_rows(&self, at: u32, rows: u64) -> bool {
+        let branch = self.branch(at);
+        rows > 0 && branch.after(branch.first, rows as usize - 1).is_none()
+    }
+
     /// The best branch for the current bindings, and the work of finding it.
     #[inline(always)]
     pub(super) fn choose(&self, choose_plan: &ChoosePlan) -> (Branch<'_>, usize) {

@@ -99,6 +99,7 @@ impl Join<'_, '_> {
 
     pub(super) fn steps(&self, bounds: Bounds) -> Steps {
         Steps::new(self.number(bounds.from), self.number(bounds.to), bounds.step.map(|step| self.number(step)))
+            .of_length(bounds.length)
     }
 
     #[inline]

@@ -250,8 +250,18 @@ impl Join<'_, '_> {
     #[inline(always)]
     fn search(&mut self, mut at: usize, mut rank: i64) -> Metered {
         loop {
-            self.meter.spend(1)?;
             at += 1;
+            match self.code.ops[at - 1] {
+                Op::ScanIfFewer { bounds, scan } => {
+                    at = if self.has_fewer_rows(scan, self.steps(bounds).remaining() / 2) { scan as usize } else { at };
+                    continue;
+                }
+                Op::Jump(to) => {
+                    at = to as usize;
+                    continue;
+                }
+                _ => self.meter.spend(1)?,
+            }
             if !self.execute(&self.code.ops[at - 1], at, &mut rank)? {
                 let Some(resumed) = self.backtrack() else { return Ok(()) };
                 (at, rank) = resumed;
@@ -323,6 +333,7 @@ impl Join<'_, '_> {
                 });
                 false
             }
+            Op::ScanIfFewer { .. } | Op::Jump(_) => unreachable!("a search follows jumps itself"),
             Op::InRange { bounds, number } => self.steps(bounds).contains(self.number(number)),
             Op::Derive(head) => {
                 self.meter.spend(COUNT_WORK)?;
