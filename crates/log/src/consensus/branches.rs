@@ -34,6 +34,8 @@ pub(super) struct OwnHistory {
     pub(super) history: History,
     /// The latest that a process has had in this folder. It is saved before any peer hears of it.
     pub(super) last_tenure: Option<Tenure>,
+    /// The server whose tenure that was.
+    ran_last: NodeId,
     /// Those that it has heard of while it has no file. It does not claim to have all until it has heard both its mates.
     heard: Branches,
     /// Those that this process has given up. Two mates would otherwise go on taking one from each other.
@@ -43,8 +45,15 @@ pub(super) struct OwnHistory {
 
 impl OwnHistory {
     pub(super) fn recover(disk: &dyn Disk, me: NodeId) -> Self {
-        let (history, last_tenure, _) = read(disk);
-        OwnHistory { history, last_tenure, heard: Branches::new(), given_up: BTreeSet::new(), me }
+        let (history, last_tenure, ran_last) = read(disk);
+        OwnHistory {
+            history,
+            last_tenure,
+            ran_last: ran_last.unwrap_or(me),
+            heard: Branches::new(),
+            given_up: BTreeSet::new(),
+            me,
+        }
     }
 
     /// With only the branches that concern a peer.
@@ -89,7 +98,7 @@ impl OwnHistory {
             return Ok(());
         }
         self.history.branches.get_or_insert_with(|| std::mem::take(&mut self.heard)).extend(begun);
-        (self.history.seats, self.last_tenure) = (seats, Some(tenure));
+        (self.history.seats, self.last_tenure, self.ran_last) = (seats, Some(tenure), self.me);
         self.save(disk)
     }
 
@@ -108,7 +117,7 @@ impl OwnHistory {
         let History { branches, seats, .. } = &self.history;
         branches
             .iter()
-            .try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats, self.last_tenure, self.me)))
+            .try_for_each(|branches| small_file::write(disk, FILE, &(branches, seats, self.last_tenure, self.ran_last)))
     }
 }
 
