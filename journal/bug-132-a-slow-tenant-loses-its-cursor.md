@@ -18,4 +18,9 @@ That cannot be helped while the floor is to pass: the rows of that cut are then 
 queries could then hold the whole cluster's floor for hours, and fill the disks of programs and evaluators, which stops every tenant. Two fault tests had to be weakened for it. That is worse than one slow tenant's
 `410` after two restarts, so the rule is gone and the tests are as they were. What stays of it: a tenant that is more than `tenant_lag` behind skips as soon as a cut is sealed.
 
-**Still open, and given up.** Either the floor waits without a bound, or the rows of that cut go. `a_postponed_answer_is_saved_although_both_copies_restart` is expected to fail.
+**The last fix.** We had given up: "either the floor waits without a bound, or the rows of that cut go". That was wrong, as only *one tenant's* rows of that cut are needed, and they need not stay in the logs.
+While the floor still waits, every stream has the cut. So the evaluator reads that tenant's rows of the views there, syncs them to its own disk, and only then asks to postpone (`query/src/recompute`).
+A process that finds such a file evaluates the queries over it, and saves their answers. It is the mechanism that ends [bug 175](bug-175-history-expires-cursors-within-the-retention.md).
+
+Copying the rows out of the tenant's engine was no option: the engine is in the very task that does not end. The cursor is now lost only if both copies lose their disks, or have no room, in that time.
+`a_postponed_answer_is_saved_although_both_copies_restart` failed before, and now cuts the power of both.

@@ -11,7 +11,7 @@ It takes diffs of 3.6 MB a second, on average over the default retention.
 The one quota for which the contract lets a cursor expire is `saved_answers`, beyond the retention. And the tenant above is within all that the defaults are said to allow.
 No answer is wrong, and no other tenant is affected. The subscriber has a way on, by a snapshot, and a way to prevent it, by acknowledging.
 
-**The fix.** There is none yet, and **the bug is open**. None was built. These were considered:
+**The fix.** The last of these options, which was at first thought too costly:
 
 - *Keep the diffs beyond the quota.* A query can make any amount of them from a few written rows, so one tenant could fill the disk that all share. Promise 7 forbids that.
 - *Let the tenant wait at its quota until the floor rises.* Every cursor would last, but its live subscribers would be up to a retention late, for the sake of one that may never return.
@@ -20,9 +20,11 @@ No answer is wrong, and no other tenant is affected. The subscriber has a way on
   An examiner would have to evaluate the answer, as it does for `why`, and hand it to the evaluator in place of a saved one. That needs new messages, and a limit on the memory of answers that nobody has admitted.
   It would give one merged diff; the very diffs would take a replay of all the cuts since.
 
-The `410` names the quota, as promise 7 demands. The stream of a reader that is so slow that its diffs are dropped is broken off, and it gets that `410` when it resumes.
+We were wrong that it takes an examiner and new messages. An inlet can be pinned to any cut from the floor on, so the evaluator opens one for each view beside its own, keeps the one tenant's rows, and evaluates the queries in
+an engine of their own, as in any rebuild at a cut that has been passed (`query/src/recompute`). The answers then stand in for saved ones, and the watch goes on with a merged diff.
+Replaying the very diffs would make again what the quota has just refused to keep, so that is not done.
 
-**The cost.** None.
+**The cost.** A stream can be filtered by shard and not by tenant, so each such resume reads the shard's whole views. A tenant therefore has one at a time, and rests for as long as it took. The `410` that names the quota is left for
+cursors below the floor, and for a rebuild that fails.
 
-**The test.** `tests/bugs/open/175_history_expires_a_cursor_within_the_retention.py` is expected to fail; with the argument `defaults` it sets no quota.
-`a_slow_reader_whose_diffs_are_dropped_is_told_of_the_quota_of_history_when_it_resumes`, in `crates/gateway/tests/gateway/cursors.rs`, guards the refusal.
+**The tests.** `test_the_quota_of_history_expires_no_cursor_within_the_retention`, and `beyond_its_quota_a_tenant_loses_its_oldest_diffs_and_no_query`. The simulation's `--trimming` no longer excuses a refused cursor.

@@ -1,7 +1,7 @@
 //! The history: every query's diffs since the floor, and the limits on the space that they take.
 //!
 //! A tenant's diffs are held to its quota `history`. Beyond that the oldest are dropped ahead of the floor, as under
-//! Kafka's `retention.bytes`, so its cursors expire early, unless they are acknowledged, and its queries go on.
+//! Kafka's `retention.bytes`, and its queries go on. A cursor among those gets a merged diff.
 //!
 //! The quotas may add up to more than the disk has. The history always leaves `Limits::evaluator_free_bytes` of it
 //! free, and what does not fit waits in memory. With `Limits::unspilled_bytes` there, the evaluator applies
@@ -17,7 +17,7 @@ use cutwater_protocol::{Cut, QueryId};
 use cutwater_runtime::Disk;
 use cutwater_topology::Limits;
 
-use crate::spool::Spool;
+use crate::{recompute::Requests, spool::Spool};
 
 /// The reserve is `Limits::unspilled_bytes` divided by this.
 const RESERVE_SHARE: usize = 4;
@@ -27,6 +27,8 @@ pub(crate) struct History {
     pub(crate) diffs: Spool<QueryId>,
     /// No cursor before this is served, unless its answer has been saved.
     pub(crate) floor: Cut,
+    /// The past answers to which no diffs lead back.
+    pub(crate) recomputed: Requests,
     /// How much is in memory once the reserve has been used; 0 unless that is open.
     reserve_end: usize,
     disk: Arc<dyn Disk>,
@@ -35,7 +37,14 @@ pub(crate) struct History {
 
 impl History {
     pub(crate) fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
-        History { diffs: Spool::new(disk.clone(), "history", limits), floor: Cut(0), reserve_end: 0, disk, limits }
+        History {
+            diffs: Spool::new(disk.clone(), "history", limits),
+            floor: Cut(0),
+            recomputed: Requests::default(),
+            reserve_end: 0,
+            disk,
+            limits,
+        }
     }
 
     /// Whether so many diffs wait for disk space that no more should be made.

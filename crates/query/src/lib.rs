@@ -12,6 +12,7 @@
 //! - [`schedule`] picks the tenants that can advance, and runs a task for each, inline or in a worker pool.
 //! - [`tenant`] is the state of one tenant: its queries, its frontier, and the task that applies its next cuts.
 //! - [`history`] keeps every query's diffs since the floor, and [`subscribe`] sends them to the watches.
+//! - [`recompute`] evaluates the past answers to which no diffs lead back.
 //! - [`spool`] holds the queued rows and the diffs, and spills them to disk.
 //!
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only the
@@ -29,6 +30,7 @@ mod backlog;
 mod events;
 mod history;
 mod ingest;
+mod recompute;
 mod registry_client;
 mod revisions;
 mod schedule;
@@ -51,6 +53,7 @@ use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shar
 use self::{
     events::{ReadResult, Requester, TenantEvent},
     ingest::{InputStreams, NO_LIMIT},
+    recompute::Recomputations,
     registry_client::RegistryClient,
     schedule::{LagLimit, Tenants},
     subscribe::Watches,
@@ -66,6 +69,7 @@ pub struct QueryEvaluator {
     tenants: Tenants,
     watches: Watches,
     registry_client: RegistryClient,
+    recomputations: Recomputations,
     reporter: Reporter,
     /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
     reported: (RevisionId, Option<RevisionId>),
@@ -122,6 +126,7 @@ impl QueryEvaluator {
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
             has_long_load: false,
             startup: Startup::Rebuilding,
+            recomputations: Recomputations::recover(&*io.disk(), &mut tenants.history.recomputed)?,
             tenants,
             watches: Watches::default(),
             registry_client: RegistryClient::new(io, &catalog),
@@ -247,6 +252,7 @@ impl Reconfigure for QueryEvaluator {
 impl Role for QueryEvaluator {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match link.service {
+            Service::Stream if self.recomputations.owns(link) => self.recomputations.handle(io, link, event),
             Service::Stream if link.dialed => self.inputs.handle(io, link, event, self.tenants.applied())?,
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
             Service::Report if link.dialed => self.reporter.handle(link, &event),
@@ -282,6 +288,7 @@ impl Role for QueryEvaluator {
         let is_due = io.now() >= self.next_report;
         if is_due {
             self.tenants.maintain()?;
+            self.recomputations.maintain(io, &self.inputs, &mut self.tenants, &mut self.registry_client)?;
         }
         let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
         let startup = self.startup;
@@ -294,6 +301,7 @@ impl Role for QueryEvaluator {
             let report = self.report(io)?;
             self.next_report = self.reporter.poll(io, || report);
         }
+        deadline = deadline.min(self.recomputations.poll(io, &self.inputs, &mut self.tenants));
         let is_spilling = self.tenants.spill()?;
         let has_more = is_spilling || self.tenants.has_more() || self.inputs.has_more(self.tenants.applied());
         Ok(if has_more { Instant::START } else { deadline.min(self.next_heartbeat).min(self.next_report) })

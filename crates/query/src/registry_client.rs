@@ -4,6 +4,7 @@
 //!
 //! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
 //! `Limits::tenant_lag`, the answer is postponed: the floor goes on, and the tenant saves the answer when it gets there.
+//! The tenant's rows at that cut are first [kept](crate::recompute) on the disk, for a restart.
 //!
 //! A tenant that has come to the cut reads the answer between two turns of its task. While one of those lasts, it is *stalled*: its
 //! reads take no slot from others, and are postponed by the same rule. Its gap answers are given up instead.
@@ -23,6 +24,7 @@ use cutwater_protocol::{
     Cut, Epoch, QueryId,
     log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request},
 };
+use cutwater_rows::Changes;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
 use cutwater_topology::Catalog;
 
@@ -45,6 +47,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(200);
 /// The same for a postponement.
 const POSTPONE_RETRY: Duration = Duration::from_secs(10);
+/// A postponement waits so long for its tenant's rows to be kept. The floor must not wait for a disk that hangs.
+const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct RegistryClient {
     client: Client<PendingRequest>,
@@ -186,6 +190,18 @@ impl RegistryClient {
         self.schedule(Instant::START, pending);
     }
 
+    /// Saves an acknowledged answer that was not read from its tenant.
+    pub(crate) fn save_recomputed(&mut self, answer: SavedAnswer, rows: &Changes) {
+        if self.sending.insert((Reason::Acked, answer)) {
+            self.schedule(Instant::START, PendingRequest::Save(Reason::Acked, answer, rows.pack(), None));
+        }
+    }
+
+    /// Whether an answer of a tenant is being sent.
+    pub(crate) fn is_saving(&self, tenant: TenantId) -> bool {
+        self.sending.iter().any(|(_, answer)| answer.tenant == tenant)
+    }
+
     /// Queues the answers whose tenants have come to their cuts, and asks to postpone those that a tenant has owed for `limit`. The
     /// streams were at `ingested` that long ago, so an answer up to there has waited only for its tenant, and the other copy has
     /// had as long to save it.
@@ -200,7 +216,12 @@ impl RegistryClient {
             }
             if !is_stalled && !tenants.is_working_towards(answer.tenant, answer.cut) {
                 since = now;
-            } else if answer.cut <= ingested && now - since >= limit && !is_postponed {
+            } else if answer.cut <= ingested
+                && now - since >= limit
+                && (tenants.history.recomputed.keep_rows(answer.tenant, answer.cut)
+                    || now - since >= limit + KEEP_TIMEOUT)
+                && !is_postponed
+            {
                 self.schedule(now, PendingRequest::Postpone(answer));
                 since = since + POSTPONE_RETRY;
             }

@@ -30,6 +30,15 @@ pub trait Disk: Send + Sync {
         self.open(name)
     }
 
+    /// Makes these bytes a file's content, durably and in one step. They are first written under the name and `.draft`.
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.draft");
+        let file = self.create(&draft)?;
+        file.append(bytes).and_then(|()| file.sync()).inspect_err(|_| drop(self.remove(&draft)))?;
+        self.rename(&draft, name)?;
+        self.sync_names()
+    }
+
     /// Gives a file another name, in one step, in place of any file that had it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

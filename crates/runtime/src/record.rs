@@ -6,7 +6,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::File;
 
@@ -57,6 +57,11 @@ pub fn put_value(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, &mut *out).expect("every value can be encoded");
     let (front, payload) = out[start..].split_at_mut(HEADER_BYTES);
     front.copy_from_slice(&header(payload));
+}
+
+/// The value that [`put_value`] has made a payload of. Anything else is an error of kind `InvalidData`.
+pub fn value<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(payload).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
@@ -123,6 +128,11 @@ impl<'a> Scan<'a> {
     /// Where the next record starts: the length of the part that has proven sound.
     pub fn offset(&self) -> u64 {
         self.offset
+    }
+
+    /// The value of the next record, which there must be.
+    pub fn next_value<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        value(&self.next_payload()?.ok_or(Corruption::Torn)?)
     }
 
     /// The next payload, or `None` at the end. [`Corruption`] comes as an error of kind `InvalidData`.

@@ -199,23 +199,23 @@ impl Record<'_> {
             }
             let is_old = expiry.at - self.last_write_in(&expiry.cursor.vector) >= retention;
             // A cursor that might have been refused is served from a gap answer, even if none of its own queries had the gap.
-            if (is_old || self.spec.history.is_some()) && self.may_be_from_a_gap_answer(oracle, expiry) {
+            if is_old && self.may_be_from_a_gap_answer(oracle, expiry) {
+                continue;
+            }
+            if self.may_be_trimmed(expiry) {
                 continue;
             }
             assert!(expiry.acknowledged != Some(!expiry.merged), "promise 3: merged or refused wrongly: {expiry:?}");
             let is_lost = !expiry.merged && !expiry.is_of_ack;
             let was_waiting = is_lost && self.was_waiting(oracle, expiry, retention);
             assert!(!was_waiting, "promise 9: a cursor is lost while it waits for a failed program: {expiry:?}");
-            assert!(
-                is_old || self.may_be_trimmed(expiry),
-                "promise 3: history is gone within the retention: {expiry:?}"
-            );
+            assert!(is_old, "promise 3: history is gone within the retention: {expiry:?}");
         }
     }
 
-    /// Whether the quota `history` may have taken the diffs after a cursor. Only an acknowledged one then has them merged.
+    /// Whether the quota `history` may have taken the diffs after a cursor. They then come merged, and it is too late to acknowledge it.
     pub(crate) fn may_be_trimmed(&self, expiry: &Expiry) -> bool {
-        self.spec.history.is_some() && (!expiry.merged || expiry.acknowledged != Some(false))
+        self.spec.history.is_some() && (expiry.merged || expiry.is_of_ack && expiry.acknowledged != Some(true))
     }
 
     /// Promise 4.

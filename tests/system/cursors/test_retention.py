@@ -115,7 +115,7 @@ def test_a_cursor_outlasts_overlapping_failures_and_a_restart():
         assert first_event(resume(cluster, "q", cursor))[2].get("merged")
 
 
-@pytest.mark.known_issue(175, match="the cursor is gone")
+@pytest.mark.bug(175)
 def test_the_quota_of_history_expires_no_cursor_within_the_retention():
     """The cursor is not acknowledged, and its answer of 100 rows is replaced many times."""
     query = f'.decl a(x: number, n: number, s: symbol) .output a a(x, n, "{"x" * 1000}") :- v(x), n = range(0, 100).'
@@ -127,4 +127,13 @@ def test_the_quota_of_history_expires_no_cursor_within_the_retention():
             cursor = next(cursor for _, cursor, _ in events(response) if cursor)
         for x in range(20):
             assert is_served(cluster, cluster.write("s", insert={"r": [[x]]}, delete={"r": [[x - 1]]}), "probe")
-        assert not wait_for(lambda: resume(cluster, "q", cursor).status == 410, 10, pause=1), "the cursor is gone"
+
+        def merged():
+            response = resume(cluster, "q", cursor)
+            assert response.status == 200, "the cursor is gone"
+            event = first_event(response)[2]
+            return event.get("merged") and event["changes"]["q"]
+
+        changes = wait_for(merged, 30, pause=1)
+        assert sorted(row[:2] for row in changes["insert"]) == [[19, n] for n in range(100)]
+        assert not changes.get("delete")

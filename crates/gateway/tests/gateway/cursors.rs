@@ -100,16 +100,18 @@ fn the_quota_of_history_spares_an_acknowledged_cursor() {
 }
 
 #[test]
-fn a_cursor_that_the_quota_of_history_has_taken_cannot_be_acknowledged() {
+fn a_cursor_that_the_quota_of_history_has_taken_can_be_resumed_from_but_not_acknowledged() {
     let (mut cluster, cursor) = start("forgetful");
     cluster.insert("forgetful", 0..1000);
     cluster.world.run_for(RETENTION - Duration::from_secs(1));
-    assert!(is_gone(cluster.call(watch("forgetful", WatchStart::After(cursor)))));
+    let request_id = cluster.submit(watch("forgetful", WatchStart::After(cursor)));
+    assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+    assert_eq!(cluster.event(request_id), Ok((PieceKind::Merged, 1000)));
     assert!(is_gone(cluster.call(acknowledge("forgetful", cursor))));
 }
 
 #[test]
-fn a_slow_reader_whose_diffs_are_dropped_is_told_of_the_quota_of_history_when_it_resumes() {
+fn a_slow_reader_whose_diffs_are_dropped_gets_them_merged() {
     let (mut cluster, cursor) = start("forgetful");
     let Request::Watch(request) = watch("forgetful", WatchStart::After(cursor)) else { unreachable!() };
     let request_id = cluster.submit(Request::Watch(Watch { window: 1, ..request }));
@@ -119,10 +121,8 @@ fn a_slow_reader_whose_diffs_are_dropped_is_told_of_the_quota_of_history_when_it
         cluster.insert("forgetful", items);
         cluster.world.run_for(Duration::from_secs(1));
     }
-    let Reply::Piece(header, _) = cluster.next(request_id) else { panic!("no diff") };
-    assert_eq!(cluster.next(request_id), Reply::Interrupted);
-    let reply = cluster.call(watch("forgetful", WatchStart::After(header.cursor.parse().unwrap())));
-    assert!(matches!(&reply, Reply::Refused(refusal) if refusal.detail.contains("`history`")), "{reply:?}");
+    assert_eq!(cluster.event(request_id), Ok((PieceKind::Diff, 1)));
+    assert_eq!(cluster.event(request_id), Ok((PieceKind::Merged, 1999)));
 }
 
 /// The subscription names a cut from before the acknowledgement. Its copy is replaying the registry, and so comes to that cut

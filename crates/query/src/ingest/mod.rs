@@ -13,6 +13,7 @@
 mod difference;
 mod event;
 mod input;
+mod past;
 mod view;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -25,7 +26,10 @@ use cutwater_tenant::Basis;
 use cutwater_topology::{Catalog, Publisher, Revision, RevisionId, Shard, ViewId};
 use foldhash::HashMap;
 
-pub(crate) use self::event::{Applied, Ingested, Origin, ViewUpdate};
+pub(crate) use self::{
+    event::{Applied, Ingested, Origin, ViewUpdate},
+    past::{PastViews, Reading, ViewRows},
+};
 use self::{
     input::{InputStream, ROUND_BYTES},
     view::{Reader, ViewStream, revision_is_gone},

@@ -57,7 +57,7 @@ impl Reader {
     }
 
     /// The inputs for this shard's rows of some relations, each under its label.
-    fn inputs(&self, owner: Owner, wanted: &[(Output, usize)]) -> Result<Vec<Input>, Fatal> {
+    pub(super) fn inputs(&self, owner: Owner, wanted: &[(Output, usize)]) -> Result<Vec<Input>, Fatal> {
         self.check(wanted.iter().map(|(from, _)| from))?;
         let tenants = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
         let select = |&(from, label): &(Output, usize)| {
@@ -327,7 +327,7 @@ impl ViewStream {
     }
 }
 
-fn labelled(from: &[Output]) -> Vec<(Output, usize)> {
+pub(super) fn labelled(from: &[Output]) -> Vec<(Output, usize)> {
     from.iter().map(|&relation| (relation, 0)).collect()
 }
 

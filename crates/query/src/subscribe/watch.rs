@@ -10,7 +10,7 @@
 //! No event is of a cut at which one of its queries is in a gap. The first cut after a gap brings one merged diff, even
 //! an empty one.
 
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, task::Poll, time::Duration};
 
 use cutwater_protocol::{
     Cut, Gaps, QueryId,
@@ -193,14 +193,23 @@ impl Watch {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });
         }
-        if !queries.iter().all(|query| query.has_saved(cursor)) {
-            let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
-            return Ok(Admission::Reject(if is_trimmed { EndReason::Trimmed } else { EndReason::Gone }));
-        }
+        let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
+        let has_rows = tenants.history.recomputed.has_rows(&subscription.tenant, cursor);
+        let is_saved = queries.iter().all(|it| it.has_saved(cursor) || has_rows && it.unsaved() == Some(cursor));
         // A history that is at its quota loses more diffs every second, so its start would be gone before the client got there.
         let is_at_quota = queries.iter().any(|query| query.trimmed > tenants.history.floor);
         let first = if is_at_quota { first.max(reached) } else { first };
-        let Some(saved) = tenants.saved(tenant, &ids, cursor) else { return Ok(Admission::Defer) };
+        let saved = match is_saved {
+            true => tenants.saved(tenant, &ids, cursor).map_or(Poll::Pending, |saved| Poll::Ready(Some(saved))),
+            false if is_trimmed && cursor >= tenants.history.floor => {
+                tenants.history.recomputed.answers(tenant, &ids, cursor)
+            }
+            false => Poll::Ready(None),
+        };
+        let Poll::Ready(saved) = saved else { return Ok(Admission::Defer) };
+        let Some(saved) = saved else {
+            return Ok(Admission::Reject(if is_trimmed { EndReason::Trimmed } else { EndReason::Gone }));
+        };
         watch.state = State::Reading(PieceKind::Merged);
         Ok(Admission::Accept(watch, Some((first, ReadRequest::AsOf(ids, saved)))))
     }

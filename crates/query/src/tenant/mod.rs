@@ -12,6 +12,7 @@ mod diff;
 mod fork;
 mod frontier;
 mod mode;
+mod past;
 mod publish;
 mod query;
 mod retention;

@@ -312,10 +312,7 @@ impl Task {
         }
         parts.retain(|part| !part.rows.is_empty());
         if let (Requester::Save(..), Some(SignedRows { rows, .. })) = (requester, parts.first_mut()) {
-            // One copy may go on saving where another has stopped, so the bytes must depend on the rows alone.
-            let mut sorted = Vec::from_iter(rows.iter());
-            sorted.sort_unstable_by_key(|&(_, row)| row);
-            *rows = Arc::new(sorted.into_iter().collect());
+            *rows = Arc::new(super::past::sorted(rows));
         }
         self.output.read_results.push(ReadResult { requester, cut, parts });
         Ok(())

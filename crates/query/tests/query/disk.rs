@@ -56,8 +56,16 @@ fn beyond_its_quota_a_tenant_loses_its_oldest_diffs_and_no_query() {
     let Cut(last) = harness.cut;
     let [old, recent, whole] = [(query, last - 12), (query, last - 8), (light, 3)]
         .map(|(query, cursor)| harness.watch("ann", &[query], Start::After(Cut(cursor))));
+    assert_eq!([recent, whole].map(|watch| harness.settle().lines(watch).len()), [1 + 8, 1 + 100]);
+
+    // The answer at the old cursor is evaluated again. Each row begins with the number of its note.
+    let lines = harness.cut().settle().lines(old);
+    let [_, merged] = &lines[..] else { panic!("{} lines", lines.len()) };
+    let counts = ["merged ", " +0:99_", " -0:87_", ":"].map(|part| merged.matches(part).count());
+    assert_eq!(counts, [1, 500, 500, 1000]);
+
+    let old = harness.raise_floor(Cut(last - 11)).settle().watch("ann", &[query], Start::After(Cut(last - 12)));
     harness.expect(old, &["Trimmed"]);
-    assert_eq!([recent, whole].map(|watch| harness.lines(watch).len()), [1 + 8, 1 + 100]);
 }
 
 #[test]

@@ -356,14 +356,14 @@ fn an_answer_that_its_tenant_comes_to_late_is_saved_after_the_floor_has_passed_i
 }
 
 #[test]
-#[should_panic(expected = "bug 132 is open")]
 fn a_postponed_answer_is_saved_although_both_copies_restart() {
     let (mut cluster, cut) = with_a_postponed_answer();
-    cluster.evaluators.iter().for_each(|&copy| cluster.world.restart(copy));
+    cluster.evaluators.iter().for_each(|&copy| cluster.world.cut_power(copy));
+    cluster.evaluators.iter().for_each(|&copy| cluster.world.start(copy));
     cluster.world.run_for(10 * RETENTION);
-    let saved = cluster.saved(cut);
-    assert!(saved.as_ref().is_none_or(|bytes| bytes.ends_with(b"old")), "another cut's answer is saved");
-    assert!(saved.is_some(), "bug 132 is open");
+    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
+    let files = cluster.evaluators.iter().flat_map(|&copy| cluster.world.disk(copy).image().into_keys());
+    assert_eq!(files.filter(|name| name.ends_with(".rows")).count(), 0);
 }
 
 /// A cluster whose tenant has acknowledged many queries at a cut that it has reached, and has then begun a turn that does not end.

@@ -1,0 +1,116 @@
+//! Reads one tenant's rows of some views at a past cut, from the streams, beside the evaluator's own subscriptions.
+
+use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_rows::{Changes, Tally};
+use cutwater_runtime::{Event, Instant, Io, Link};
+use cutwater_stream::{Arrival, Delta, Inlet, Payload};
+use cutwater_topology::{RevisionId, ViewId};
+
+use super::{InputStreams, NO_LIMIT, view::labelled};
+use crate::backlog::{Owner, partition_by_tenant};
+
+/// A tenant's rows of some views at one cut.
+pub(crate) type ViewRows = Vec<(ViewId, Changes)>;
+
+pub(crate) struct PastViews {
+    tenant: Box<[u8]>,
+    epoch: Epoch,
+    cut: Cut,
+    views: Vec<PastView>,
+    has_failed: bool,
+}
+
+struct PastView {
+    id: ViewId,
+    owner: Owner,
+    inlet: Inlet,
+    rows: Tally,
+}
+
+pub(crate) enum Reading {
+    Pending(Instant),
+    /// With `None`, the streams no longer have that cut, or it is within a gap.
+    Over(Option<ViewRows>),
+}
+
+impl InputStreams {
+    /// Begins to read views at a cut, given the revision there. `None` if that has been collected.
+    pub(crate) fn read_past(
+        &self,
+        tenant: &str,
+        views: impl IntoIterator<Item = ViewId>,
+        revision: RevisionId,
+        cut: Cut,
+    ) -> Option<PastViews> {
+        let (epoch, network) = (self.origin?.epoch, &self.reader.catalog.revision(revision)?.network);
+        let open = |id| {
+            let view = network.views.get(&id)?;
+            let owner = self.reader.owner(view.audience);
+            let inputs = self.reader.inputs(owner, &labelled(&view.from)).ok()?;
+            Some(PastView {
+                id,
+                owner,
+                inlet: Inlet::pinned(inputs, (epoch, cut)).taken_early(),
+                rows: Tally::default(),
+            })
+        };
+        let views = views.into_iter().map(open).collect::<Option<_>>()?;
+        Some(PastViews { tenant: tenant.as_bytes().into(), epoch, cut, views, has_failed: false })
+    }
+}
+
+impl PastViews {
+    pub(crate) fn owns(&self, link: Link) -> bool {
+        self.views.iter().any(|view| view.inlet.owns(link))
+    }
+
+    /// Takes an event on one of its links. Whatever would stop the evaluator does so through its own subscriptions.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) {
+        let mut unfinished = self.views.iter_mut().filter(|view| view.inlet.released().is_none());
+        if let Some(view) = unfinished.find(|view| view.inlet.owns(link)) {
+            self.has_failed |= view.inlet.handle(io, link, event).is_err();
+        }
+    }
+
+    /// Takes in what has come. The lineage and the floor are the evaluator's.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, lineage: &Lineage, floor: Cut) -> Reading {
+        let mut deadline = Instant::NEVER;
+        for view in self.views.iter_mut().filter(|view| view.inlet.released().is_none()) {
+            deadline = deadline.min(view.poll(io, &self.tenant));
+            self.has_failed |= view.inlet.is_in_gap() || view.inlet.check_against(self.epoch, lineage).is_err();
+        }
+        let unfinished = || self.views.iter().filter(|view| view.inlet.released().is_none());
+        if self.has_failed || floor > self.cut && unfinished().next().is_some() {
+            unfinished().for_each(|view| view.inlet.close(io));
+            return Reading::Over(None);
+        }
+        match unfinished().next() {
+            Some(_) => Reading::Pending(deadline),
+            None => Reading::Over(Some(self.views.drain(..).map(|view| (view.id, view.rows.to_changes())).collect())),
+        }
+    }
+}
+
+impl PastView {
+    fn poll(&mut self, io: &mut dyn Io, tenant: &[u8]) -> Instant {
+        while let Some(arrival) = self.inlet.release_early(NO_LIMIT) {
+            match arrival {
+                Arrival::Rows(_, rows) => self.add(tenant, rows),
+                Arrival::Withdrawn => self.rows = Tally::default(),
+                Arrival::Cut(Delta { changes, .. }) => {
+                    changes.into_iter().for_each(|(_, rows)| self.add(tenant, rows));
+                    self.inlet.close(io);
+                    return Instant::NEVER;
+                }
+            }
+        }
+        self.inlet.poll(io)
+    }
+
+    fn add(&mut self, tenant: &[u8], rows: Payload) {
+        let Owner::NamedIn(_) = self.owner else { return self.rows.add_all(&rows.into_changes()) };
+        let delta = Delta { cut: Cut(0), changes: vec![(0, rows.into_changes())] };
+        let own = partition_by_tenant(delta, self.owner).into_iter().filter(|it| *it.tenant == *tenant);
+        own.flat_map(|partition| partition.changes).for_each(|rows| self.rows.add_all(&rows));
+    }
+}

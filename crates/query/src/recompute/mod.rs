@@ -1,0 +1,264 @@
+//! Recomputes past answers from scratch, where no diffs lead back to them.
+//!
+//! The streams have every cut from the floor on. So a cursor whose diffs have gone to the quota `history` is still good: its
+//! answers are evaluated over the views at its cut, and the watch goes on from those with a merged diff.
+//!
+//! The floor does not wait for a *postponed* answer. So before an evaluator asks for that, it [keeps](kept) the tenant's rows at
+//! the acknowledged cut on its disk. If it restarts before the tenant has come there, it saves the answer from those.
+//!
+//! Either reads whole views, for one tenant's sake. So a tenant has one recomputation at a time and then rests for as long as that
+//! took, and the tenants share `MAX_RUNNING` in round robin.
+
+mod kept;
+
+use std::{collections::BTreeMap, io, sync::Arc, task::Poll, time::Duration};
+
+use cutwater_protocol::{Cut, QueryId};
+use cutwater_rows::Changes;
+use cutwater_runtime::{Disk, Event, Instant, Io, Job, Link};
+
+use self::kept::KeptRows;
+use crate::{
+    events::SavedAnswer,
+    ingest::{InputStreams, PastViews, Reading, ViewRows},
+    registry_client::RegistryClient,
+    schedule::Tenants,
+    tenant::Tenant,
+    tenant_id::TenantId,
+};
+
+const MAX_RUNNING: usize = 4;
+const LONGEST_REST: Duration = Duration::from_secs(10);
+/// A request that is not running is forgotten once it has not been repeated for so many seconds.
+const IDLE_SECONDS: u8 = 15;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Request {
+    tenant: TenantId,
+    purpose: Purpose,
+    cut: Cut,
+}
+
+/// In the order of urgency.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    /// From the streams to the disk: the rows for the answers that are acknowledged at the cut.
+    Keep,
+    /// From the disk to the registry: the answers of these queries.
+    Save(Arc<[QueryId]>),
+    /// From the streams to a watch.
+    Watch(Arc<[QueryId]>),
+}
+
+/// The answers of a request's queries; `None` if they cannot be had.
+type Answers = Option<Vec<Changes>>;
+
+/// What has been asked for. Whoever asks repeats that until it is ready.
+#[derive(Default)]
+pub(crate) struct Requests {
+    /// Each with its outcome, and the seconds since it was last made.
+    all: BTreeMap<Request, (Poll<Answers>, u8)>,
+    kept: Vec<KeptRows>,
+}
+
+impl Requests {
+    /// The answers of some queries at a cut from the floor on.
+    pub(crate) fn answers(&mut self, tenant: TenantId, queries: &Arc<[QueryId]>, cut: Cut) -> Poll<Answers> {
+        self.ask(Request { tenant, purpose: Purpose::Watch(queries.clone()), cut })
+    }
+
+    /// Has a tenant's rows at an acknowledged cut kept. Returns whether that has been done, or cannot be.
+    pub(crate) fn keep_rows(&mut self, tenant: TenantId, cut: Cut) -> bool {
+        self.ask(Request { tenant, purpose: Purpose::Keep, cut }).is_ready()
+    }
+
+    /// Whether they are on the disk, so that the answers there will be saved.
+    pub(crate) fn has_rows(&self, tenant: &str, cut: Cut) -> bool {
+        self.rows(tenant, cut).is_some()
+    }
+
+    fn rows(&self, tenant: &str, cut: Cut) -> Option<&KeptRows> {
+        self.kept.iter().find(|kept| kept.tenant == tenant && kept.cut == cut)
+    }
+
+    fn ask(&mut self, request: Request) -> Poll<Answers> {
+        let (outcome, idle) = self.all.entry(request).or_insert((Poll::Pending, 0));
+        *idle = 0;
+        outcome.clone()
+    }
+}
+
+/// The requests that are being worked on.
+#[derive(Default)]
+pub(crate) struct Recomputations {
+    running: BTreeMap<TenantId, Running>,
+    /// Until when each tenant rests.
+    resting: BTreeMap<TenantId, Instant>,
+    last_begun: Option<TenantId>,
+}
+
+struct Running {
+    request: Request,
+    began: Instant,
+    stage: Stage,
+}
+
+enum Stage {
+    Reading(PastViews),
+    Keeping(Job<io::Result<KeptRows>>),
+    Evaluating(Job<Answers>),
+    Over(Answers),
+}
+
+impl Recomputations {
+    /// Finds the rows that earlier processes have kept.
+    pub(crate) fn recover(disk: &dyn Disk, requests: &mut Requests) -> io::Result<Self> {
+        requests.kept = KeptRows::find(disk)?;
+        Ok(Recomputations::default())
+    }
+
+    /// Whether a link of `Service::Stream` is one of theirs.
+    pub(crate) fn owns(&self, link: Link) -> bool {
+        self.running.values().any(|it| matches!(&it.stage, Stage::Reading(views) if views.owns(link)))
+    }
+
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) {
+        for running in self.running.values_mut() {
+            if let Stage::Reading(views) = &mut running.stage
+                && views.owns(link)
+            {
+                return views.handle(io, link, event);
+            }
+        }
+    }
+
+    /// Forgets what nobody asks for, and removes kept rows or has their answers saved. This is due once a second.
+    pub(crate) fn maintain(
+        &mut self,
+        io: &mut dyn Io,
+        inputs: &InputStreams,
+        tenants: &mut Tenants,
+        client: &mut RegistryClient,
+    ) -> io::Result<()> {
+        let now = io.now();
+        self.resting.retain(|_, until| now < *until);
+        tenants.history.recomputed.all.retain(|request, (_, idle)| {
+            *idle += u8::from(self.running.get(&request.tenant).is_none_or(|it| it.request != *request));
+            *idle < IDLE_SECONDS
+        });
+        // Until then an acknowledgement may be yet to come.
+        let Some(origin) = inputs.origin().filter(|_| tenants.backlog.registry >= tenants.backlog.replayed) else {
+            return Ok(());
+        };
+        for kept in std::mem::take(&mut tenants.history.recomputed.kept) {
+            let (cut, tenant) = (kept.cut, tenants.find(&kept.tenant).and_then(|id| tenants.get(id)));
+            let is_of_this_history = (kept.epoch, kept.branch) == (origin.epoch, inputs.lineage().branch_at(cut));
+            let Some(tenant) = tenant.filter(|it| is_of_this_history && unsaved(it, cut).next().is_some()) else {
+                kept.remove(&*io.disk())?;
+                continue;
+            };
+            let lost = Arc::from_iter(unsaved(tenant, cut).filter(|id| tenant.queries[id].savable().is_none()));
+            let (tenant, requests) = (tenant.id, &mut tenants.history.recomputed);
+            let request = Request { tenant, purpose: Purpose::Save(lost.clone()), cut };
+            match if lost.is_empty() || client.is_saving(tenant) { Poll::Pending } else { requests.ask(request) } {
+                Poll::Pending => {}
+                Poll::Ready(Some(answers)) => {
+                    for (&query, rows) in lost.iter().zip(answers) {
+                        client.save_recomputed(SavedAnswer { tenant, query, cut }, &rows);
+                    }
+                }
+                Poll::Ready(None) => {
+                    kept.remove(&*io.disk())?;
+                    continue;
+                }
+            }
+            requests.kept.push(kept);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll(&mut self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Instant {
+        while let Some(request) = self.next(&tenants.history.recomputed) {
+            let stage = request.begin(io, inputs, tenants).unwrap_or(Stage::Over(None));
+            self.last_begun = Some(request.tenant);
+            self.running.insert(request.tenant, Running { request, began: io.now(), stage });
+        }
+        let polled = self.running.values_mut().map(|running| running.poll(io, inputs, tenants));
+        let mut deadline = polled.fold(Instant::NEVER, Instant::min);
+        for (tenant, over) in self.running.extract_if(.., |_, running| matches!(running.stage, Stage::Over(_))) {
+            let Running { request, began, stage: Stage::Over(answers) } = over else { unreachable!() };
+            tenants.history.recomputed.all.insert(request, (Poll::Ready(answers), 0));
+            self.resting.insert(tenant, io.now() + (io.now() - began).min(LONGEST_REST));
+            deadline = Instant::START;
+        }
+        deadline
+    }
+
+    /// The request that is to begin now, if any.
+    fn next(&self, requests: &Requests) -> Option<Request> {
+        let is_free = |tenant| !self.running.contains_key(&tenant) && !self.resting.contains_key(&tenant);
+        let waiting =
+            requests.all.iter().filter(|(request, (outcome, _))| outcome.is_pending() && is_free(request.tenant));
+        let next = waiting.map(|(request, _)| request).min_by_key(|request| Some(request.tenant) <= self.last_begun);
+        next.filter(|_| self.running.len() < MAX_RUNNING).cloned()
+    }
+}
+
+impl Running {
+    fn poll(&mut self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Instant {
+        let next = match &mut self.stage {
+            Stage::Reading(views) => match views.poll(io, inputs.lineage(), inputs.floor()) {
+                Reading::Pending(deadline) => return deadline,
+                Reading::Over(rows) => {
+                    rows.and_then(|rows| self.request.use_rows(io, inputs, tenants, rows)).or(Some(Stage::Over(None)))
+                }
+            },
+            Stage::Keeping(job) => job.finished().map(|kept| {
+                let kept =
+                    kept.inspect_err(|error| tracing::warn!(%error, "the rows of a postponed answer are not kept"));
+                tenants.history.recomputed.kept.extend(kept);
+                Stage::Over(None)
+            }),
+            Stage::Evaluating(job) => job.finished().map(Stage::Over),
+            Stage::Over(_) => None,
+        };
+        next.into_iter().for_each(|next| self.stage = next);
+        Instant::NEVER
+    }
+}
+
+impl Request {
+    /// Its first stage; `None` if there is nothing to do, or nothing can be done.
+    fn begin(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &Tenants) -> Option<Stage> {
+        let tenant = tenants.get(self.tenant)?;
+        let kept = tenants.history.recomputed.rows(&tenant.name, self.cut);
+        let queries = match &self.purpose {
+            Purpose::Keep if kept.is_some() => return None,
+            Purpose::Keep => unsaved(tenant, self.cut).collect(),
+            Purpose::Watch(queries) => queries.clone(),
+            Purpose::Save(queries) => {
+                let (kept, evaluate, disk) = (kept?.clone(), tenant.evaluation(queries)?, io.disk());
+                return Some(Stage::Evaluating(Job::start(io, move || evaluate(kept.read(&*disk).ok()?))));
+            }
+        };
+        let revision = tenants.revisions.id_at(self.cut);
+        inputs.read_past(&tenant.name, tenant.views_of(&queries), revision, self.cut).map(Stage::Reading)
+    }
+
+    /// The stage after the views have been read.
+    fn use_rows(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &Tenants, rows: ViewRows) -> Option<Stage> {
+        let (tenant, cut) = (tenants.get(self.tenant)?, self.cut);
+        if let Purpose::Watch(queries) = &self.purpose {
+            let evaluate = tenant.evaluation(queries)?;
+            return Some(Stage::Evaluating(Job::start(io, move || evaluate(rows))));
+        }
+        let (epoch, branch, disk) = (inputs.origin()?.epoch, inputs.lineage().branch_at(cut), io.disk());
+        let kept = KeptRows { id: io.random(), tenant: tenant.name.to_string(), epoch, branch, cut };
+        Some(Stage::Keeping(Job::start(io, move || kept.write(&*disk, &rows))))
+    }
+}
+
+/// The queries that are acknowledged at a cut, and whose answers there the registry lacks.
+fn unsaved(tenant: &Tenant, cut: Cut) -> impl Iterator<Item = QueryId> {
+    tenant.queries.iter().filter(move |(_, query)| query.unsaved() == Some(cut)).map(|(&id, _)| id)
+}

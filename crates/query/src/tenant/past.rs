@@ -1,0 +1,46 @@
+//! Evaluates some of a tenant's queries from scratch, in an engine of their own, over its views at a past cut.
+
+use std::collections::BTreeSet;
+
+use cutwater_protocol::QueryId;
+use cutwater_rows::Changes;
+use cutwater_tenant::{Basis, Outcome, Tenant as Engine};
+use cutwater_topology::ViewId;
+
+use super::{Tenant, budget};
+use crate::ingest::ViewRows;
+
+impl Tenant {
+    /// The views that some of its queries may read.
+    pub(crate) fn views_of(&self, queries: &[QueryId]) -> BTreeSet<ViewId> {
+        let reads = |&view: &ViewId| queries.iter().any(|&id| self.query_reads(id, &[view].into()));
+        let uncompiled = queries.iter().filter_map(|&id| self.uncompiled.get(&(self.queries.get(&id)?.registered, id)));
+        let named = uncompiled.flat_map(|text| text.network.views_named_in(&text.rules, text.is_operator));
+        self.views.keys().copied().filter(reads).chain(named).collect()
+    }
+
+    /// The work of evaluating them, for any thread; `None` if one has ended. It gives no answers if one fails.
+    pub(crate) fn evaluation(
+        &self,
+        queries: &[QueryId],
+    ) -> Option<impl FnOnce(ViewRows) -> Option<Vec<Changes>> + Send + use<>> {
+        let texts = queries.iter().map(|&id| Some((id, self.live(id)?.text.clone()?))).collect::<Option<Vec<_>>>()?;
+        let budget = budget(self.quotas);
+        Some(move |views: ViewRows| {
+            let mut engine = Engine::new(budget);
+            views.into_iter().for_each(|(view, rows)| engine.change(view.0, &rows));
+            for (id, text) in &texts {
+                text.compile(usize::MAX).ok()?.start(&mut engine, *id, Some(Basis::Passed));
+            }
+            let has_failed = engine.commit(u64::MAX)?.iter().any(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
+            (!has_failed).then(|| texts.iter().map(|&(id, _)| sorted(&engine.answer(id))).collect())
+        })
+    }
+}
+
+/// An answer as it is saved. One copy may go on saving where another has stopped, so the bytes must depend on the rows alone.
+pub(super) fn sorted(answer: &Changes) -> Changes {
+    let mut rows = Vec::from_iter(answer.iter());
+    rows.sort_unstable_by_key(|&(_, row)| row);
+    rows.into_iter().collect()
+}
