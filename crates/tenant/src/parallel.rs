@@ -27,7 +27,8 @@ use cutwater_rows::Changes;
 use cutwater_store::parallel::{Parallelism, map_on_new_threads};
 
 use crate::{
-    Commit, Outcome, Tenant, clamp_amount,
+    Outcome, Tenant, clamp_amount,
+    commit::Commit,
     query::Query,
     read_set::QuerySlot,
     routing::{AllReads, QueryRecorder, Routes},

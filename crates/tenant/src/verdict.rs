@@ -14,7 +14,7 @@ use std::{
 use cutwater_datalog::QueryId;
 use cutwater_engine::budget::{Budget, Limit, Size};
 
-use crate::{Commit, Outcome, Tenant, blame::ByReaders, clamp_amount, query::Query, rebuild::Basis};
+use crate::{Outcome, Tenant, blame::ByReaders, clamp_amount, commit::Commit, query::Query, rebuild::Basis};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
 const SLACK_SHARE: i64 = 4;

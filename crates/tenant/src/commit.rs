@@ -1,0 +1,181 @@
+//! A commit: a sequence of small tasks that brings every answer up to date.
+//!
+//! It updates the views' summaries, routes the changes through the read set, runs each query that they affect, and then
+//! compiles and runs each new one. A task that runs out of *fuel* is undone, or left so that it can be redone from scratch.
+//! So a caller can try a commit on a shared thread, and move it if it proves long. A large commit with unlimited fuel first
+//! runs as many queries as it can in `parallel`. A commit can also be made in *turns*, which end between two queries and
+//! change no result.
+
+use cutwater_datalog::QueryId;
+use cutwater_engine::{
+    budget::{Meter, OverBudget},
+    eval::{join::Scratch, store::TableId},
+};
+use cutwater_rows::Changes;
+
+use crate::{Outcome, Tenant, clamp_amount, read_set::QuerySlot, rebuild::Basis, routing::Routes, verdict::Growth};
+
+/// The progress of a commit.
+#[derive(Default)]
+pub(crate) struct Commit {
+    pub fuel: i64,
+    pub is_fuel_limited: bool,
+    /// The tenant's work with which its turn ends.
+    pub turn_end: u64,
+    pub is_summarized: bool,
+    pub has_run_in_parallel: bool,
+    /// If the next verdict is on rebuilds, their basis. And how the queries have grown since the last.
+    pub basis: Option<Basis>,
+    pub growths: Vec<Growth>,
+    /// The same of the summaries, in bytes.
+    pub summary_growths: Vec<(TableId, i64)>,
+    pub routes: Option<Routes>,
+    /// The queries that have yet to run, the next one last.
+    pub waiting: Vec<QuerySlot>,
+    pub outcomes: Vec<(QueryId, Outcome)>,
+    pub scratch: Scratch,
+}
+
+/// The fuel ran out, or the turn is over.
+pub(crate) struct Interrupted;
+
+impl Tenant {
+    /// Applies what was staged. Returns the outcomes of the queries whose answer changed or that failed, by number.
+    ///
+    /// `None` means that about `fuel` units of work were not enough. Nothing more may then be staged until another
+    /// call has finished the commit. A query that was interrupted starts again from scratch, so give that call plenty.
+    pub fn commit(&mut self, fuel: u64) -> Option<Vec<(QueryId, Outcome)>> {
+        loop {
+            let outcomes = self.commit_in_turns(fuel, u64::MAX);
+            if outcomes.is_some() || fuel < u64::MAX {
+                return outcomes;
+            }
+        }
+    }
+
+    /// The same, but it also returns `None` after the query with which it has done `turn` units of work, and after each
+    /// attempt at a rebuild that was not enough.
+    pub fn commit_in_turns(&mut self, fuel: u64, turn: u64) -> Option<Vec<(QueryId, Outcome)>> {
+        let mut commit = self.unfinished.take().map_or_else(Commit::default, |commit| *commit);
+        (commit.fuel, commit.turn_end) = (clamp_amount(fuel), self.work.saturating_add(turn));
+        commit.is_fuel_limited = commit.fuel < Meter::UNLIMITED;
+        commit.outcomes.append(&mut self.failed);
+        if self.advance(&mut commit).is_err() {
+            self.unfinished = Some(Box::new(commit));
+            return None;
+        }
+        self.sweep();
+        self.views.drop_unread_keys(&self.reads);
+        commit.outcomes.sort_by_key(|&(query, _)| query);
+        Some(commit.outcomes)
+    }
+
+    /// Whether the last commit has been finished.
+    pub fn is_between_commits(&self) -> bool {
+        self.unfinished.is_none()
+    }
+
+    /// If the next turn goes on with a rebuild that takes longer than any query may for one cut, the most work of that turn.
+    pub fn long_rebuild(&self) -> Option<u64> {
+        let next = self.slots[*self.unfinished.as_ref()?.waiting.last()? as usize].as_ref()?;
+        let rebuild = next.rebuild.filter(|rebuild| rebuild.attempts > 0 && !self.removed.contains(&next.id))?;
+        Some(rebuild.attempt(self.budget))
+    }
+
+    /// The failures of a commit that is being staged or is unfinished, which are then left out of its outcomes.
+    pub fn take_failures(&mut self) -> Vec<(QueryId, OverBudget)> {
+        let outcomes = self.unfinished.iter_mut().map(|commit| &mut commit.outcomes).chain([&mut self.failed]);
+        let failure =
+            |outcome: &Outcome| if let Outcome::Failed(reason) = outcome { Some(reason.clone()) } else { None };
+        let failed = outcomes.flat_map(|outcomes| outcomes.extract_if(.., |(_, outcome)| failure(outcome).is_some()));
+        failed.filter_map(|(query, outcome)| Some((query, failure(&outcome)?))).collect()
+    }
+
+    /// What an unfinished commit has changed of a query's [`Tenant::answer`] so far.
+    pub fn unfinished_changes(&self, query: QueryId) -> &[Changes] {
+        match self.unfinished.iter().flat_map(|commit| &commit.outcomes).find(|(id, _)| *id == query) {
+            Some((_, Outcome::Changed(changes))) => changes,
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn check_turn(&self, commit: &Commit) -> Result<(), Interrupted> {
+        if self.work < commit.turn_end { Ok(()) } else { Err(Interrupted) }
+    }
+
+    pub(crate) fn assert_finished(&self) {
+        assert!(self.is_between_commits(), "a commit that ran out of fuel has to be finished first");
+    }
+
+    fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        self.apply_removals();
+        commit.basis = self.rebuilding.or(commit.basis);
+        commit.waiting.retain(|&slot| self.slots[slot as usize].is_some());
+        if !commit.is_summarized {
+            let freed = self.freed.values().map(|need| need.size.bytes).sum::<i64>();
+            self.staged_bytes = ((self.need() - self.settled).size.bytes + freed).max(0);
+            self.summarize(commit)?;
+        }
+        if commit.routes.is_none() {
+            let mut meter = Meter::of_work(commit.fuel);
+            let routes = self.reads.route(&self.views, (&self.context.symbols, self.context.parallelism), &mut meter);
+            self.consume_fuel(commit, commit.fuel - meter.work);
+            commit.waiting = commit.routes.insert(routes.map_err(|_| Interrupted)?).slots();
+        }
+        if std::mem::take(&mut self.has_restarted) {
+            // They run last, as they may take all the room that there is until the verdict.
+            let restarted = self.slots_where(|query| query.rebuild.is_some());
+            commit.waiting.retain(|slot| !restarted.contains(slot));
+            commit.waiting.splice(..0, restarted);
+        }
+        if self.rebuilding.take().is_some() {
+            commit.waiting = self.slot_of.values().rev().copied().collect();
+        }
+        let is_large = commit.routes.as_ref().is_some_and(|routes| routes.rows() > self.context.parallelism.rows());
+        if !commit.is_fuel_limited && is_large && !std::mem::replace(&mut commit.has_run_in_parallel, true) {
+            self.run_in_parallel(commit);
+        }
+        self.run_waiting(commit)?;
+        self.commit_views();
+        self.settle(commit);
+        while !self.added.is_empty() {
+            self.check_turn(commit)?;
+            let (id, registration) = self.added.pop_first().expect("just seen");
+            commit.basis = registration.rebuild.map(|rebuild| rebuild.basis);
+            let before = self.need();
+            let compiled = self.compile(commit, id, &registration);
+            self.measure_views();
+            commit.growths.push(Growth { query: id, need: self.need() - before, symbols: 0 });
+            match compiled {
+                Ok(Some(query)) => commit.waiting.push(self.insert_query(query)),
+                Ok(None) => {}
+                Err(Interrupted) => {
+                    self.added.insert(id, registration);
+                    return Err(Interrupted);
+                }
+            }
+            self.run_waiting(commit)?;
+            // It may have fetched rows of public views.
+            self.commit_views();
+            self.settle(commit);
+        }
+        // An emptied map keeps a node, which would outweigh a small tenant.
+        self.added.clear();
+        Ok(())
+    }
+
+    pub(crate) fn consume_fuel(&mut self, commit: &mut Commit, work: i64) {
+        commit.fuel -= work;
+        self.work += work as u64;
+    }
+
+    pub(crate) fn commit_views(&mut self) {
+        self.views.store.commit_in_parallel(self.parallelism);
+        self.views.evict(&mut self.reads, &mut self.context.symbols, self.context.parallelism);
+        self.measure_views();
+        if std::mem::take(&mut self.abandoned_bytes) > 0 {
+            self.swept_bytes = 0;
+            self.sweep();
+        }
+    }
+}
