@@ -26,3 +26,5 @@ That leaves a new record of each query's need, for which the floor would have to
 **The cost.** None.
 
 **The test.** `tests/bugs/open/165_*.py` are expected to fail. `tests/bugs/165_end_of_a_gap_starves_a_steady_query.py` guards against the first of those attempts.
+
+**Since then,** [one rule for rebuilds](one-rule-for-rebuilds.md) has ended what is called open here.

@@ -19,3 +19,5 @@ The test is `tests/bugs/193_one_costly_query_keeps_no_gateway_unready.py`.
 
 **Still open.** A tenant that waits for a thread is not excused, nor is one whose turn is shorter than 2 s. With 100 costly tenants on two cores, a gateway was ready after 7.1 s of the 7.6 s that all took,
 and with the same work in four tenants after 1.4 s. `tests/bugs/open/193_more_costly_tenants_than_threads_keep_gateways_unready.py` shows it, and is expected to fail.
+
+**Since then,** [one rule for rebuilds](one-rule-for-rebuilds.md) has ended what is called open here.

@@ -83,3 +83,5 @@ A backup of a format before 8 has no records. The end is far for a runaway whose
 **The test.** `each_rule_and_fact_of_a_relation_adds_to_the_combinations_of_its_readers` in `engine/tests/delta/rebuilds.rs`, and `tests/bugs/079_a_union_ends_a_join_at_a_restore.py`.
 
 A tester of that fix found the same of a relation that gets its rows from a small `range`. One with constant bounds and up to 256 numbers now counts as so many facts. The test is `tests/bugs/079_a_small_range_ends_no_join_at_a_restore.py`.
+
+**Since then,** [one rule for rebuilds](one-rule-for-rebuilds.md) has ended what is called open here.

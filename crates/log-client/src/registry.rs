@@ -72,7 +72,7 @@ pub enum QueryAttribute<'a> {
     Failed(&'a str),
     /// Its answer at its acknowledged cut has been saved whole, and has so many bytes.
     Saved(Cut, u64),
-    /// It has grown with so much work, which a rebuild may do again.
+    /// What formats 8 and 9 have recorded of its work. It is to be ignored.
     Work(u64),
     /// The floor does not wait for its answer at its acknowledged cut, which has yet to be saved.
     Postponed(Cut),

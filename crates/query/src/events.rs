@@ -59,8 +59,6 @@ pub(crate) enum TenantEvent {
     Ended(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     Failed { tenant: Arc<str>, query: QueryId, reason: String },
-    /// A query has grown with so much work, which is more than the registry knows of.
-    RecordWork(TenantId, QueryId, u64),
     /// These answers are to be saved, for one reason.
     SaveAnswers(Reason, Vec<SavedAnswer>),
     /// Nobody waits any more at this last cut before a gap.

@@ -39,7 +39,7 @@ mod subscribe;
 mod tenant;
 mod tenant_id;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
@@ -62,6 +62,8 @@ use crate::backlog::Upstream;
 
 /// A report truncates a tenant's name to this length. A name that comes from rows can be as long as any symbol.
 const REPORTED_NAME_BYTES: usize = 256;
+/// Tenants that load for longer than this no longer keep their evaluator from being ready.
+const LONG_LOAD: Duration = Duration::from_secs(1);
 
 /// One copy of a query evaluator.
 pub struct QueryEvaluator {
@@ -76,8 +78,8 @@ pub struct QueryEvaluator {
     is_standby: bool,
     deferral: Deferral,
     lag: LagLimit,
-    /// Whether it has said that it is ready while a tenant was loading. It does not take that back at the load's next task.
-    has_long_load: bool,
+    /// When it first had a tenant that was loading.
+    load_began: Option<Instant>,
     startup: Startup,
     next_heartbeat: Instant,
     next_report: Instant,
@@ -124,7 +126,7 @@ impl QueryEvaluator {
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
-            has_long_load: false,
+            load_began: None,
             startup: Startup::Rebuilding,
             recomputations: Recomputations::recover(&*io.disk(), &mut tenants.history.recomputed)?,
             tenants,
@@ -161,7 +163,6 @@ impl QueryEvaluator {
                     registry_client.forget(query);
                 }
                 TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
-                TenantEvent::RecordWork(tenant, query, work) => registry_client.record_work(tenant, query, work),
                 TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
                 TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
                 TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts),
@@ -190,16 +191,12 @@ impl QueryEvaluator {
     fn heartbeat(&mut self, now: Instant) -> Heartbeat {
         let Some(origin) = self.inputs.origin() else { return Heartbeat::default() };
         let busy = self.tenants.slowest_busy();
-        // The evaluator is of no use to a gateway until its tenants have applied the snapshots.
-        if self.tenants.is_busy_before(now, origin.cut) && !self.has_long_load {
-            return Heartbeat::default();
+        if self.tenants.is_loading_before(origin.cut) {
+            // The others are not to wait for a long load. With no streams it trails a copy that has loaded all of its tenants.
+            let is_long = now - *self.load_began.get_or_insert(now) >= LONG_LOAD;
+            return Heartbeat { epoch: is_long.then_some(origin.epoch), ..Heartbeat::default() };
         }
         let backlog = &self.tenants.backlog;
-        // With no streams it trails a copy that has loaded all of its tenants.
-        self.has_long_load = self.tenants.is_loading_before(origin.cut);
-        if self.has_long_load {
-            return Heartbeat { epoch: Some(origin.epoch), ..Heartbeat::default() };
-        }
         let views = self.tenants.revisions.network().views.keys().map(|&view| backlog.upper(view));
         let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
         Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }

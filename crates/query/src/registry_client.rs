@@ -1,4 +1,4 @@
-//! An evaluator's client of the registry. It logs the queries that have failed and the work of dear ones, saves the answers that are to outlast their
+//! An evaluator's client of the registry. It logs the queries that have failed, saves the answers that are to outlast their
 //! diffs, and fetches one back when a watch resumes there. It also has a query sealed before its history is trimmed.
 //! At the start it asks the cut log for the latest cut, up to which the evaluator replays.
 //!
@@ -54,8 +54,6 @@ pub(crate) struct RegistryClient {
     client: Client<PendingRequest>,
     /// The requests to be sent, in the order of their due times.
     queue: VecDeque<(Instant, PendingRequest)>,
-    /// The work that is to be recorded.
-    unrecorded: BTreeMap<QueryId, (TenantId, u64)>,
     /// The answers that wait to be saved.
     unsaved: BTreeSet<(Reason, SavedAnswer)>,
     /// The acknowledged ones whose tenants have yet to reach their cuts, and since when those have been working towards them.
@@ -94,7 +92,6 @@ struct Fetches {
 enum PendingRequest {
     Tip,
     Fail(Command),
-    RecordWork(TenantId, QueryId, u64),
     /// Sends the piece of these bytes at an offset, or without one, asks where to go on.
     Save(Reason, SavedAnswer, Bytes, Option<u64>),
     /// Lets the floor pass an acknowledged answer that this copy can never work out.
@@ -116,7 +113,6 @@ impl RegistryClient {
         RegistryClient {
             client,
             queue: [(Instant::START, PendingRequest::Tip)].into(),
-            unrecorded: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             awaited: BTreeMap::new(),
             reading: BTreeMap::new(),
@@ -143,11 +139,6 @@ impl RegistryClient {
         self.queue.push_front((Instant::START, PendingRequest::Fail(command)));
     }
 
-    /// Logs the work with which a query has grown.
-    pub(crate) fn record_work(&mut self, tenant: TenantId, query: QueryId, work: u64) {
-        self.unrecorded.insert(query, (tenant, work));
-    }
-
     /// Queues these answers to be saved.
     pub(crate) fn queue_saves(&mut self, reason: Reason, answers: impl IntoIterator<Item = SavedAnswer>) {
         self.unsaved.extend(answers.into_iter().map(|answer| (reason, answer)));
@@ -170,7 +161,6 @@ impl RegistryClient {
     /// A query has ended, so its answer will not come.
     pub(crate) fn forget(&mut self, query: QueryId) {
         self.reading.retain(|&(reading, _), _| reading != query);
-        self.unrecorded.remove(&query);
     }
 
     /// Saves the answer that was requested at `cut`, and has been read as of `as_of`.
@@ -261,9 +251,6 @@ impl RegistryClient {
     }
 
     pub(crate) fn poll(&mut self, io: &mut dyn Io, epoch: Epoch, tenants: &mut Tenants) -> Instant {
-        while let Some((query, (tenant, work))) = self.unrecorded.pop_first() {
-            self.schedule(io.now(), PendingRequest::RecordWork(tenant, query, work));
-        }
         while let Some((_, pending)) = self.queue.pop_front_if(|(due, _)| *due <= io.now()) {
             match self.message(&pending, epoch, tenants) {
                 Some(request) => self.client.submit(io, pending, request, TIMEOUT),
@@ -323,10 +310,6 @@ impl RegistryClient {
         Some(Request::Change(match *pending {
             PendingRequest::Tip => return Some(Request::Tip),
             PendingRequest::Fail(ref command) => command.clone(),
-            PendingRequest::RecordWork(tenant, id, work) => {
-                tenants.query(tenant, id).filter(|query| query.recorded_work < work)?;
-                Command::RecordWork { tenant: name(tenant)?, id, work }
-            }
             PendingRequest::Save(Reason::Acked, answer, ref bytes, None) => {
                 return Some(Request::BeginSaving { answer: acked(answer, Query::unsaved)?, size: bytes.len() as u64 });
             }
@@ -419,11 +402,7 @@ impl RegistryClient {
     /// A request is complete, which frees its slot.
     fn complete(&mut self, pending: &PendingRequest) {
         match pending {
-            PendingRequest::Tip
-            | PendingRequest::Fail(_)
-            | PendingRequest::RecordWork(..)
-            | PendingRequest::Postpone(_)
-            | PendingRequest::Forgo(_) => {}
+            PendingRequest::Tip | PendingRequest::Fail(_) | PendingRequest::Postpone(_) | PendingRequest::Forgo(_) => {}
             &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
             &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
             PendingRequest::Seal(tenant, _) => _ = self.sealing.remove(tenant),

@@ -63,7 +63,7 @@ pub struct Registry {
     #[serde(skip)]
     texts: Option<Usage>,
     lasting: LastingCursors,
-    /// The work with which some queries have grown.
+    /// What formats 8 and 9 have recorded of some queries. It decides which of their entries take a position.
     work: BTreeMap<QueryId, u64>,
 }
 

@@ -47,6 +47,13 @@ impl Deferral {
         io.set_background(is_unread_standby);
     }
 
+    /// Starts some jobs at a low priority, whether it is such a standby or not.
+    pub fn in_background(&self, io: &mut dyn Io, start: impl FnOnce(&mut dyn Io)) {
+        io.set_background(true);
+        start(io);
+        io.set_background(self.is_unread_standby);
+    }
+
     /// To be called whenever there is large work. Returns until when it has to wait, or `None` if it may go on.
     pub fn defer(&mut self, io: &mut dyn Io) -> Option<Instant> {
         let now = io.now();

@@ -53,8 +53,8 @@ impl Tenant {
         }
     }
 
-    /// The same, but it also returns `None` after the query with which it has done `turn` units of work, and after each
-    /// attempt at a rebuild that was not enough.
+    /// The same, but it also returns `None` after the query with which it has done `turn` units of work, and before a
+    /// [long rebuild](Tenant::long_rebuild).
     pub fn commit_in_turns(&mut self, fuel: u64, turn: u64) -> Option<Vec<(QueryId, Outcome)>> {
         let mut commit = self.unfinished.take().map_or_else(Commit::default, |commit| *commit);
         (commit.fuel, commit.turn_end) = (clamp_amount(fuel), self.work.saturating_add(turn));
@@ -73,13 +73,6 @@ impl Tenant {
     /// Whether the last commit has been finished.
     pub fn is_between_commits(&self) -> bool {
         self.unfinished.is_none()
-    }
-
-    /// If the next turn goes on with a rebuild that takes longer than any query may for one cut, the most work of that turn.
-    pub fn long_rebuild(&self) -> Option<u64> {
-        let next = self.slots[*self.unfinished.as_ref()?.waiting.last()? as usize].as_ref()?;
-        let rebuild = next.rebuild.filter(|rebuild| rebuild.attempts > 0 && !self.removed.contains(&next.id))?;
-        Some(rebuild.attempt(self.budget))
     }
 
     /// The failures of a commit that is being staged or is unfinished, which are then left out of its outcomes.
@@ -142,6 +135,7 @@ impl Tenant {
             self.check_turn(commit)?;
             let (id, registration) = self.added.pop_first().expect("just seen");
             commit.basis = registration.rebuild.map(|rebuild| rebuild.basis);
+            self.before.clone_from(&registration.before);
             let before = self.need();
             let compiled = self.compile(commit, id, &registration);
             self.measure_views();

@@ -10,6 +10,7 @@
 mod blame;
 mod cache;
 mod commit;
+mod footprint;
 mod garbage;
 mod parallel;
 mod public;
@@ -23,7 +24,7 @@ mod summaries;
 mod verdict;
 mod views;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_datalog::{Plan, QueryId};
 use cutwater_engine::{
@@ -36,9 +37,9 @@ use cutwater_store::{parallel::Parallelism, symbols::collector::SymbolCollector,
 
 use self::{
     commit::Commit,
+    footprint::Footprints,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
-    rebuild::{KnownWork, Rebuild},
     verdict::Need,
     views::Views,
 };
@@ -107,8 +108,10 @@ pub struct Tenant {
     slot_of: BTreeMap<QueryId, QuerySlot>,
     added: BTreeMap<QueryId, Registration>,
     removed: Vec<QueryId>,
-    /// What is remembered of the queries that are expected back.
-    suspended: BTreeMap<QueryId, KnownWork>,
+    /// The queries that are expected back, each with what all had when it left.
+    suspended: BTreeMap<QueryId, Arc<Footprints>>,
+    /// If the next verdict is on such a query, or on a commit that merges many, that.
+    before: Option<Arc<Footprints>>,
     /// The queries that have failed while the next commit was staged.
     failed: Vec<(QueryId, Outcome)>,
     /// The commit that ran out of fuel, or whose turn has ended.
@@ -225,44 +228,14 @@ impl Tenant {
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
     pub fn add(&mut self, query: QueryId, plan: &Plan, views: &[usize]) {
         self.assert_finished();
-        let (plan, known_work) = (plan.clone(), self.suspended.get(&query).copied().unwrap_or_default());
         self.remove(query);
-        self.added.insert(query, Registration { plan, views: views.into(), rebuild: None, known_work, patience: None });
-    }
-
-    /// The same for a query that has run before. It may do at once the work that it then did over many commits.
-    pub fn restore(&mut self, query: QueryId, plan: &Plan, views: &[usize], basis: Basis) {
-        self.add(query, plan, views);
-        self.added.entry(query).and_modify(|added| added.rebuild = Some(Rebuild::new(basis)));
-    }
-
-    /// Lets the rebuild of a query that has just been restored do again the work that has been recorded of it.
-    pub fn credit(&mut self, query: QueryId, recorded: u64) {
-        self.added.entry(query).and_modify(|added| added.known_work.recorded = recorded);
-    }
-
-    /// The queries that have grown with more work than any rebuild has, each with what another tenant is to [credit](Tenant::credit) it.
-    pub fn work_to_record(&self) -> impl Iterator<Item = (QueryId, u64)> {
-        let rows = self.views.held() as u64;
-        self.slots.iter().flatten().filter_map(move |it| Some((it.id, it.known_work.to_record(self.budget, rows)?)))
+        let (plan, views) = (plan.clone(), views.into());
+        self.added.insert(query, Registration { plan, views, rebuild: None, before: None, patience: None });
     }
 
     /// Lets any thread end the runs of a query that has just been added. It then fails for its work.
     pub fn run_until(&mut self, query: QueryId, patience: Patience) {
         self.added.entry(query).and_modify(|added| added.patience = Some(patience));
-    }
-
-    /// Makes the next commit evaluate every query as after a restart. That is for a commit which merges many: it then
-    /// costs the same however many they are.
-    pub fn rebuild(&mut self, basis: Basis) {
-        self.assert_finished();
-        self.rebuilding = Some(basis);
-        for slot in Vec::from_iter(self.slot_of.values().copied()) {
-            let mut query = self.slots[slot as usize].take().expect("a query in its slot");
-            self.restart(&mut query, slot);
-            query.rebuild = Some(Rebuild::new(basis));
-            self.slots[slot as usize] = Some(query);
-        }
     }
 
     /// Removes a query, if there is one, with the next commit or the rest of an unfinished one.
@@ -272,13 +245,6 @@ impl Tenant {
         if self.slot_of.contains_key(&query) {
             self.removed.push(query);
         }
-    }
-
-    /// The same for one that is to be restored. Its rebuild may then do again the work with which it has grown.
-    pub fn suspend(&mut self, query: QueryId) {
-        let known = self.slot_of.get(&query).and_then(|&slot| Some(self.slots[slot as usize].as_ref()?.known_work));
-        self.remove(query);
-        self.suspended.extend(known.map(|known| (query, known)));
     }
 
     /// A query's answer when it last ran, as inserts. An unknown query's is empty.

@@ -206,8 +206,6 @@ impl Tenant {
         if ran.result.is_err() {
             member.query.restart();
             ran.reads = Vec::new();
-        } else {
-            member.query.known_work.add_step(ran.work);
         }
         ran
     }

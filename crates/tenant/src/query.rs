@@ -1,5 +1,7 @@
 //! One query of a tenant: its rules, its tables, and its answer.
 
+use std::sync::Arc;
+
 use cutwater_datalog::{Plan, QueryId};
 use cutwater_engine::{
     Patience,
@@ -22,7 +24,9 @@ use cutwater_store::{
 };
 
 use crate::{
-    rebuild::{Joins, KnownWork, Rebuild},
+    footprint::Footprints,
+    rebuild::Rebuild,
+    verdict::Need,
     views::{PathRefs, QueryCatalog, Views},
 };
 
@@ -37,7 +41,8 @@ pub(crate) struct Registration {
     /// The view of each input.
     pub views: Box<[usize]>,
     pub rebuild: Option<Rebuild>,
-    pub known_work: KnownWork,
+    /// If it has been suspended, what all queries had then.
+    pub before: Option<Arc<Footprints>>,
     pub patience: Option<Patience>,
 }
 
@@ -57,8 +62,6 @@ pub(crate) struct Query {
     pub uncounted: Uncounted,
     /// If its next run is a rebuild, that.
     pub rebuild: Option<Rebuild>,
-    pub known_work: KnownWork,
-    pub joins: Joins,
     /// What ends its run from another thread.
     pub patience: Option<Patience>,
     /// The factor on the work of each step of its joins, set by the table whose rows cost most.
@@ -79,7 +82,7 @@ impl Query {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let Registration { views: of_inputs, rebuild, known_work, patience, .. } = registration;
+        let Registration { views: of_inputs, rebuild, patience, .. } = registration;
         let mut refs = PathRefs::default();
         let inputs = Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs };
         let derived = match planner::compile(plan, inputs, symbols, meter) {
@@ -97,8 +100,6 @@ impl Query {
             refs,
             uncounted: Uncounted::All,
             rebuild: *rebuild,
-            known_work: *known_work,
-            joins: Joins::of(&registration.plan),
             patience: patience.clone(),
             weight,
             size: Size::default(),
@@ -179,6 +180,16 @@ impl Query {
     pub fn measure(&mut self) -> Size {
         let size = self.derived.store.need() + Size::of_bytes(size_of::<Query>() + self.derived.code.bytes());
         size - std::mem::replace(&mut self.size, size)
+    }
+
+    /// The size of its rows, each with its own copy of its texts. Only between steps.
+    pub fn footprint(&self, symbols: &Symbols) -> Need {
+        let texts = self.derived.store.tables.iter().map(|table| {
+            let offsets = table.symbol_offsets();
+            let words = table.ids().flat_map(|row| gather(table.words(row), &offsets));
+            words.map(|word| Symbols::bytes_of(symbols.text(word).len())).sum::<usize>()
+        });
+        Need { size: self.size + Size::of_bytes(texts.sum()), answers: self.answer_bytes }
     }
 
     /// Rows are measured before they are encoded, as one could take gigabytes. Unless some symbol is long, none need be.

@@ -12,10 +12,13 @@ use crate::{
     commit::{Commit, Interrupted},
     query::{Query, Registration},
     read_set::QuerySlot,
-    rebuild::{Basis, FIRST_BUDGETS, Joins, KnownWork, Rebuild},
+    rebuild::{Basis, Rebuild},
     routing::QueryRecorder,
     verdict::{Growth, Need},
 };
+
+/// How many budgets of work a query has at a cut that is replayed.
+const REPLAY_BUDGETS: u64 = 12;
 
 /// What one task of a query may use.
 #[derive(Clone, Copy)]
@@ -33,8 +36,7 @@ impl Tenant {
         id: QueryId,
         new: &Registration,
     ) -> Result<Option<Query>, Interrupted> {
-        let work =
-            new.rebuild.map_or(self.step_work(), |it| self.rebuild_limit(it, Joins::of(&new.plan), new.known_work));
+        let work = if new.rebuild.is_some() { u64::MAX } else { self.step_work() };
         let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
@@ -48,13 +50,7 @@ impl Tenant {
 
     /// The work that one query may do for one cut.
     pub(crate) fn step_work(&self) -> u64 {
-        if self.is_replaying { self.highest.work.saturating_mul(FIRST_BUDGETS) } else { self.budget.work }
-    }
-
-    /// That of the last attempt at a rebuild.
-    fn rebuild_limit(&self, rebuild: Rebuild, joins: Joins, known: KnownWork) -> u64 {
-        let rows = self.views.held() as u64;
-        rebuild.limit(self.highest, rows, joins.combinations(rows, self.views.most_held() as u64), known)
+        if self.is_replaying { self.highest.work.saturating_mul(REPLAY_BUDGETS) } else { self.budget.work }
     }
 
     pub(crate) fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
@@ -93,34 +89,31 @@ impl Tenant {
         Ok(())
     }
 
-    /// Makes a query's next run, or the next attempt at its rebuild.
+    /// Makes a query's next run. A rebuild is interrupted once it proves long.
     fn try_run(&mut self, query: &mut Query, slot: QuerySlot, commit: &mut Commit) -> Result<Metered, Interrupted> {
-        let (rebuild, joins, known, patience) = (query.rebuild, query.joins, query.known_work, query.patience.clone());
-        let work =
-            rebuild.map_or(self.step_work(), |it| it.attempt(self.budget).min(self.rebuild_limit(it, joins, known)));
-        let headroom = self.headroom(rebuild.map(|rebuild| rebuild.basis), Some(query));
-        let (before, tried) = (self.work, self.context.tried);
+        let patience = query.patience.clone();
+        let work = match query.rebuild {
+            None => self.step_work(),
+            Some(Rebuild { is_long: false, .. }) => self.budget.work,
+            Some(Rebuild { is_long: true, .. }) => u64::MAX,
+        };
+        let headroom = self.headroom(query.rebuild.map(|rebuild| rebuild.basis), Some(query));
         let ran =
             self.attempt(commit, Allowance { work, headroom, patience: &patience }, |tenant, commit, meter| {
                 meter.weighted(query.weight, |meter| tenant.run(query, slot, headroom.answers, commit, meter))
             })?;
         let is_wanted = patience.is_none_or(|patience| patience.times() > 0);
         match (ran, &mut query.rebuild) {
-            (Ok(()), None) => query.known_work.add_step(self.work - before),
-            (Ok(()), Some(_)) => {
-                query.known_work = KnownWork { rebuild: self.work - before, ..KnownWork::default() };
-                query.rebuild = None;
+            (Err(Limit::Work), Some(Rebuild { is_long: is_long @ false, .. })) if is_wanted => {
+                *is_long = true;
+                Err(Interrupted)
             }
-            // It may have fetched more rows, or found them dear, which raises its limit.
-            (Err(Limit::Work), Some(rebuild)) if is_wanted => {
-                rebuild.note_attempt(self.work - before, self.context.tried - tried);
-                if work < self.rebuild_limit(*rebuild, joins, known) {
-                    return Err(Interrupted);
-                }
+            (Ok(()), rebuild) => {
+                *rebuild = None;
+                Ok(ran)
             }
-            _ => {}
+            _ => Ok(ran),
         }
-        Ok(ran)
     }
 
     /// Frees what failed queries have fetched. The views then no longer tell what has changed, so the queries that have

@@ -7,6 +7,7 @@
 //! which includes what the changes of the views have added before any query ran.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     ops::{Add, Sub},
 };
@@ -14,11 +15,14 @@ use std::{
 use cutwater_datalog::QueryId;
 use cutwater_engine::budget::{Budget, Limit, Size};
 
-use crate::{Outcome, Tenant, blame::ByReaders, clamp_amount, commit::Commit, query::Query, rebuild::Basis};
+use crate::{
+    Outcome, Tenant, blame::ByReaders, clamp_amount, commit::Commit, footprint::Footprints, query::Query,
+    rebuild::Basis,
+};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
 const SLACK_SHARE: i64 = 4;
-/// A query that has passed its cut is stopped only at this many times any budget that it is likely to have had.
+/// A query that is judged at another time or place is stopped only at this many times any budget that it is likely to have had.
 const PASSED_BUDGETS: u64 = 2;
 
 /// So many queries fail one by one at a verdict. Each costs a sweep, so further ones fail with all that share their growth.
@@ -33,7 +37,7 @@ pub(crate) struct Need {
 }
 
 /// One of the amounts of a need.
-type Measure = fn(Need) -> i64;
+pub(crate) type Measure = fn(Need) -> i64;
 
 /// What a query's run, or something that it shares, has added to its tenant's need.
 pub(crate) struct Growth {
@@ -78,6 +82,7 @@ impl Tenant {
         let (Budget { rows, bytes, .. }, times) = match basis {
             None if !self.is_replaying => (self.budget, 1),
             None | Some(Basis::Merged) => (self.highest, 1),
+            Some(Basis::Unseen) => (self.highest, PASSED_BUDGETS),
             Some(Basis::Passed) => (self.highest.max(Budget::default()), PASSED_BUDGETS),
         };
         // Several of these are added up.
@@ -118,9 +123,11 @@ impl Tenant {
     /// Gives the verdict on the queries that have run. Only between steps.
     pub(crate) fn settle(&mut self, commit: &mut Commit) {
         let (limit, mut shared) = (self.limit(commit.basis.take()), ByReaders::new());
+        let (before, grown) = (self.before.take(), OnceCell::new());
+        let before = before.as_deref().map(|before| (before, &grown));
         for round in 0.. {
             let together = round >= SINGLE_CULPRITS;
-            let Some((culprits, exceeded)) = self.culprits(limit, commit, &mut shared, together) else { break };
+            let Some((culprits, exceeded)) = self.culprits(limit, commit, &mut shared, before, together) else { break };
             // One may have replaced a query of its number that failed.
             commit.outcomes.retain(|(of, outcome)| !culprits.contains(of) || matches!(outcome, Outcome::Failed(_)));
             for id in culprits {
@@ -143,6 +150,7 @@ impl Tenant {
         limit: Need,
         Commit { growths, summary_growths, .. }: &mut Commit,
         shared: &mut ByReaders,
+        before: Option<(&Footprints, &OnceCell<Footprints>)>,
         together: bool,
     ) -> Option<(BTreeSet<QueryId>, Limit)> {
         if self.need().size.bytes > limit.size.bytes {
@@ -153,6 +161,10 @@ impl Tenant {
         let measures: [(Limit, Measure); 3] =
             [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
         measures.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
+            let grown = before.map(|(before, grown)| grown.get_or_init(|| before.growths(self)));
+            if let Some(query) = grown.and_then(|grown| grown.culprit(self, measure, excess)) {
+                return Some(([query].into(), exceeded));
+            }
             for (table, bytes) in summary_growths.drain(..) {
                 let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
                 growths.extend(readers.map(|query| Growth {

@@ -83,7 +83,7 @@ def test_one_tenants_rebuild_keeps_no_gateway_from_being_ready():
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(193, match="the gateways waited for the rebuilds")
+@pytest.mark.bug(193)
 def test_the_rebuilds_of_more_tenants_than_threads_keep_no_gateway_from_being_ready():
     tenants = [f"costly-{n}" for n in range(100)]
     with Cluster(FILES, *FLAGS, "--shards", 1) as cluster:

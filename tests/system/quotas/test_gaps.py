@@ -46,7 +46,7 @@ def test_the_end_of_a_gap_ends_no_query_that_has_not_grown():
         assert "steady" not in ended(cluster, position, queries)
 
 
-@pytest.mark.known_issue(165, match="the steady query has ended")
+@pytest.mark.bug(165)
 @pytest.mark.parametrize(
     ("quota", "rules", "flags"),
     [("rows = 1000", COPY, []), ('memory = "10MB"', TEXTS, ["--retention", "2s"])],

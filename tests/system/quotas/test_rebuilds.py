@@ -98,7 +98,7 @@ def test_a_join_with_a_derived_relation_outlasts_a_restore(derivation):
         assert is_served(cluster, position, patience=100, timeout=8)
 
 
-@pytest.mark.known_issue(79, match="the restore has ended the query")
+@pytest.mark.bug(79)
 def test_a_join_with_a_range_of_50_numbers_for_each_row_outlasts_a_restore():
     query = f"""
         .decl slot(id: number, n: number, g: symbol) slot(id, n, g) :- machine(_, id, slots, g), n = range(0, slots).

@@ -37,7 +37,7 @@ fn a_rebuild_may_take_the_square_of_the_work_of_growing() {
         restore(&mut tenant, 0, LOPSIDED, basis);
         lopsided_rows().into_iter().for_each(|(view, rows)| tenant.change(view, &changes(rows)));
         assert!(tenant.commit_in_turns(u64::MAX, u64::MAX).is_none() && tenant.long_rebuild().is_some());
-        assert!(tenant.usage().work < 15 * SMALL.work, "the first turn is no longer for that");
+        assert!(tenant.usage().work < 2 * SMALL.work, "the first turn is no longer for that");
         assert_eq!(commit(&mut tenant), ["0: +-1"]);
         assert!(tenant.usage().work > 100 * SMALL.work);
     }
@@ -80,12 +80,55 @@ fn a_run_that_is_short_of_fuel_is_judged_by_the_work_of_its_own_cut() {
 }
 
 #[test]
-fn a_runaway_that_was_never_judged_is_ended_by_its_rebuild() {
-    for basis in [Basis::Passed, Basis::Merged] {
+fn a_runaway_that_was_never_judged_has_a_turn_of_its_own_and_can_be_removed() {
+    for basis in [Basis::Passed, Basis::Merged, Basis::Unseen] {
         let mut tenant = Tenant::new(SMALL);
         restore(&mut tenant, 0, ("n: number", "answer(x) :- step(_, n), x = range(n, 2000000000), x * x < 0."), basis);
-        assert_eq!(write(&mut tenant, STEP, ["+0,0"]), ["0: Work(50000)"]);
-        assert!(tenant.usage().work < 50 * SMALL.work);
+        restore(&mut tenant, 1, ("n: number", "answer(n) :- step(_, n)."), basis);
+        tenant.change(STEP, &changes(["+0,0"]));
+        assert_eq!((tenant.commit_in_turns(u64::MAX, u64::MAX), tenant.long_rebuild()), (None, Some(QueryId(0))));
+        tenant.remove(QueryId(0));
+        assert_eq!(tenant.long_rebuild(), None);
+        assert_eq!(commit(&mut tenant), ["1: +0"]);
+        assert!(tenant.usage().work < 2 * SMALL.work);
+    }
+}
+
+#[test]
+fn a_rebuild_is_held_to_the_quota_of_rows() {
+    for basis in [Basis::Merged, Basis::Unseen] {
+        let mut tenant = Tenant::new(Budget { rows: 1000, ..SMALL });
+        restore(&mut tenant, 0, ("n: number", "answer(0). answer(n + 1) :- answer(n)."), basis);
+        assert_eq!(commit(&mut tenant), ["0: Rows(1000)"]);
+    }
+}
+
+/// Query 0 has 600 rows and query 1 has 100, until 0 misses some cuts. Returns the queries that are left after those.
+fn grow_past_a_query(grown: usize, miss: impl Fn(&mut Tenant, &dyn Fn(&mut Tenant))) -> Vec<u64> {
+    let mut tenant = tenant_with(Budget { rows: 1000, ..SMALL }, STEADY.0, STEADY.1);
+    add(&mut tenant, 1, "n: number", "answer(n) :- step(1, n).");
+    write(&mut tenant, STEP, (0..700).map(|n| format!("+{},{n}", n / 600)));
+    miss(&mut tenant, &|tenant| tenant.change(STEP, &changes((1000..1350).map(|n| format!("+{grown},{n}")))));
+    commit(&mut tenant);
+    (0..2).filter(|&query| !tenant.answer(QueryId(query)).is_empty()).collect()
+}
+
+const STEADY: (&str, &str) = ("n: number", "answer(n) :- step(0, n).");
+
+#[test]
+fn a_rebuild_ends_the_query_that_has_grown_and_a_copy_that_cannot_tell_ends_none() {
+    let gap = |basis| {
+        move |tenant: &mut Tenant, grow: &dyn Fn(&mut Tenant)| {
+            tenant.suspend([QueryId(0)]);
+            grow(tenant);
+            commit(tenant);
+            restore(tenant, 0, STEADY, basis);
+        }
+    };
+    for (grown, left) in [(0, 1), (1, 0)] {
+        assert_eq!(grow_past_a_query(grown, gap(Basis::Merged)), [left]);
+        assert_eq!(grow_past_a_query(grown, |tenant, grow| (tenant.rebuild(Basis::Merged), grow(tenant)).0), [left]);
+        assert_eq!(grow_past_a_query(grown, gap(Basis::Unseen)), [0, 1]);
     }
 }
 
@@ -98,7 +141,7 @@ fn a_query_that_grew_slowly_outlives_a_skip_and_a_gap() {
         let mut tenant = tenant_with(SMALL, DEAR.0, DEAR.1);
         (0..60).for_each(|row| assert_eq!(write(&mut tenant, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
         if is_gap {
-            tenant.suspend(QueryId(0));
+            tenant.suspend([QueryId(0)]);
             commit(&mut tenant);
             restore(&mut tenant, 0, DEAR, Basis::Merged);
         } else {
@@ -116,7 +159,6 @@ fn a_query_that_grew_slowly_outlives_a_start_at_a_cut_that_nobody_has_judged() {
     (0..60).for_each(|row| _ = write(&mut grown, STEP, [format!("+{row},0")]));
     let mut tenant = Tenant::new(SMALL);
     restore(&mut tenant, 0, DEAR, Basis::Merged);
-    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
     write(&mut tenant, STEP, (0..60).map(|row| format!("+{row},0")));
     assert_eq!(tenant.answer(QueryId(0)).iter().count(), 60);
 }
@@ -128,21 +170,8 @@ fn a_query_that_grew_with_thousands_of_quotas_outlives_such_a_start() {
     (0..5000).for_each(|row| assert_eq!(write(&mut grown, STEP, [format!("+{row},0")]), [format!("0: +{row}")]));
     let mut tenant = Tenant::new(budget);
     restore(&mut tenant, 0, query, Basis::Merged);
-    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
     write(&mut tenant, STEP, (0..5000).map(|row| format!("+{row},0")));
     assert_eq!(tenant.answer(QueryId(0)).iter().count(), 5000, "bug 79: it is ended");
-}
-
-#[test]
-fn steps_that_only_churn_earn_a_runaway_no_more_for_going_on() {
-    let (budget, query) = (Budget { work: 10_000, ..SMALL }, (DEAR.0, &*DEAR.1.replace("9000", "1700")));
-    let mut tenant = tenant_with(budget, query.0, query.1);
-    (0..5000).for_each(|step| _ = write(&mut tenant, STEP, [["+0,0", "-0,0"][step % 2]]));
-    let before = tenant.usage().work;
-    assert!(tenant.work_to_record().all(|(_, work)| work < 1024 * budget.work));
-    tenant.rebuild(Basis::Merged);
-    assert_eq!(write(&mut tenant, STEP, ["+0,-2000000000"]), ["0: Work(10000)"]);
-    assert!(tenant.usage().work - before < 2048 * budget.work);
 }
 
 /// Writes three views, the last with the rows that are filtered, and then starts at that cut as after a restore.
@@ -157,7 +186,6 @@ fn restore_a_join_of_three(rules: &str, size: usize, work: u64) -> Vec<String> {
     assert_eq!(writes.clone().map(|(view, rows)| write(&mut grown, view, rows)).concat(), ["0: +-1,-1,ssh"]);
     let mut tenant = Tenant::new(budget);
     restore(&mut tenant, 0, ("a: number, l: number, s: symbol", rules), Basis::Merged);
-    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
     writes.iter().for_each(|(view, rows)| tenant.change(*view, &changes(rows.clone())));
     commit(&mut tenant)
 }
@@ -183,22 +211,9 @@ fn each_rule_and_fact_of_a_relation_adds_to_the_combinations_of_its_readers() {
     }
 }
 
-/// Expected to fail: neither its past nor its attempts tell it from a product of three views that has come to run away.
 #[test]
-#[should_panic(expected = "bug 79")]
-fn known_issue_a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch() {
+fn a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch() {
     assert_eq!(restore_a_join_of_three(COSTLY_JOIN, 200, 50_000), ["0: +-1,-1,ssh"], "bug 79: it is ended");
-}
-
-#[test]
-fn a_query_that_has_come_to_run_away_gets_only_a_few_times_the_work_that_it_grew_with() {
-    let mut grown = tenant_with(SMALL, DEAR.0, DEAR.1);
-    (0..60).for_each(|row| _ = write(&mut grown, STEP, [format!("+{row},0")]));
-    let mut tenant = Tenant::new(SMALL);
-    restore(&mut tenant, 0, DEAR, Basis::Merged);
-    grown.work_to_record().for_each(|(query, work)| tenant.credit(query, work));
-    assert_eq!(write(&mut tenant, STEP, ["+0,-2000000000"]), ["0: Work(50000)"]);
-    assert!(tenant.usage().work < 8 * grown.usage().work);
 }
 
 #[test]

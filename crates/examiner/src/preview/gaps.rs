@@ -147,17 +147,6 @@ pub(super) async fn answers_at(
     answers
 }
 
-/// The queries that have grown with more work than any rebuild has, each with that work.
-pub(super) async fn recorded_work(cluster: &Cluster) -> BTreeMap<QueryId, u64> {
-    let all = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::FAILED }, having: None };
-    let rows = cluster.load([all]).await;
-    let recorded = rows[&all].iter().filter_map(|(_, row)| match RegistryRow::decode(registry::FAILED, row) {
-        RegistryRow::Query { id, about: QueryAttribute::Work(work), .. } => Some((id, work)),
-        _ => None,
-    });
-    recorded.collect()
-}
-
 /// A saved answer of this size, unless it has been dropped meanwhile.
 async fn fetch(cluster: &Cluster, answer: AnswerId, size: u64) -> Option<Changes> {
     let mut bytes = Vec::new();

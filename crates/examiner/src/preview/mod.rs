@@ -76,9 +76,6 @@ async fn compare(
     let mut relations = programs::evaluate(cluster, next, &outage).await?;
     let Groups { current, leaving, resuming: groups } = failed.group((cluster, catalog), (next, &outage), queries);
     let (mut waiting, mut resuming) = (Waiting { leaving, ..Waiting::default() }, Vec::new());
-    if !groups.is_empty() {
-        waiting.recorded_work = gaps::recorded_work(cluster).await;
-    }
     for (last, mut group) in groups {
         let unanswered = gaps::take_unanswered(cluster, &mut group, last).await?;
         waiting.answers.extend(unanswered.iter().map(|query| (query.known.id, Changes::default())));

@@ -5,13 +5,13 @@
 //! without the queries that have ended.
 //!
 //! Queries that wait for a failed program come back as they do in an evaluator: by a rebuild, one by one, into the room that the
-//! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild may take a thousand quotas of
-//! work. A preview spends far less. The query with which that runs out is *undecided*, and so are those that come back after it.
+//! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild has no limit of
+//! work. A preview has. The query with which that runs out is *undecided*, and so are those that come back after it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
-use cutwater_engine::{Budget, OverBudget};
+use cutwater_engine::Budget;
 use cutwater_protocol::log::{self, RegisteredQuery};
 use cutwater_rows::{Changes, Tally};
 use cutwater_tenant::{Basis, Outcome, Tenant, Usage};
@@ -34,26 +34,16 @@ const FUEL_GROWTH: u64 = 4;
 /// A tenant's waiting queries together get so many quotas of work, or a few seconds' worth if that is more.
 const WAITING_QUOTAS: u64 = 12;
 const MIN_WAITING_WORK: u64 = 1 << 28;
-/// They also get this many times the work that is recorded of them, since a rebuild makes several attempts.
-const RECORDED_FACTOR: u64 = 4;
 
 /// What is known of the queries that a revision would let go on after a gap, or put into one.
 #[derive(Default)]
 pub(super) struct Waiting {
     /// The last answer of each that is to be rebuilt.
     pub answers: BTreeMap<QueryId, Changes>,
-    /// The work with which the registry knows some of them to have grown.
-    pub recorded_work: BTreeMap<QueryId, u64>,
     /// The tenants that have any to be rebuilt.
     pub tenants: BTreeSet<String>,
     /// Those that would begin to wait.
     pub leaving: BTreeSet<QueryId>,
-}
-
-impl Waiting {
-    fn credit(&self, id: QueryId) -> u64 {
-        self.recorded_work.get(&id).copied().unwrap_or(0)
-    }
 }
 
 pub(super) struct TenantPreview<'a> {
@@ -104,7 +94,7 @@ impl<'a> TenantPreview<'a> {
     async fn load_and_step(&mut self, waiting: &Waiting, findings: &Findings) -> (Vec<(QueryId, Outcome)>, Usage) {
         let mut tenant = self.engine(self.highest);
         for &id in self.queries.keys().filter(|&&id| !findings.is_ended(id)) {
-            self.restore(&mut tenant, id, Basis::Passed, 0);
+            self.start(&mut tenant, id, Some(Basis::Passed));
         }
         self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
         let mut outcomes = self.commit(&mut tenant, self.first_fuel()).await;
@@ -121,7 +111,7 @@ impl<'a> TenantPreview<'a> {
         let mut tenant = self.engine(self.highest);
         self.stage(&mut tenant, BEFORE, &[&self.views.rows]);
         let all = Vec::from_iter(self.queries.keys().copied());
-        self.rebuild_waiting(&mut tenant, &all, waiting, findings);
+        self.rebuild_waiting(&mut tenant, &all, findings);
         waiting.answers.extend(all.into_iter().map(|id| (id, tenant.answer(id))));
     }
 
@@ -130,24 +120,20 @@ impl<'a> TenantPreview<'a> {
         &self,
         tenant: &mut Tenant,
         queries: &[QueryId],
-        waiting: &Waiting,
         findings: &mut Findings,
     ) -> Vec<(QueryId, Outcome)> {
-        let recorded = queries.iter().map(|&id| waiting.credit(id).saturating_mul(RECORDED_FACTOR));
         let quotas = self.highest.max(budget(self.next, self.name)).work.saturating_mul(WAITING_QUOTAS);
-        let work = recorded.fold(quotas.max(MIN_WAITING_WORK), u64::saturating_add);
+        let work = quotas.max(MIN_WAITING_WORK);
         let (end, mut failures) = (tenant.usage().work.saturating_add(work), Vec::new());
         for (place, &id) in queries.iter().enumerate() {
             let mut outcomes = None;
             if !findings.is_undecided(id) {
-                self.restore(tenant, id, Basis::Merged, waiting.credit(id));
+                self.start(tenant, id, Some(Basis::Merged));
                 while let (None, fuel @ 1..) = (&outcomes, end.saturating_sub(tenant.usage().work)) {
                     outcomes = tenant.commit_in_turns(fuel, u64::MAX);
                 }
             }
-            // Its evaluator may know of work with which it has grown, and then allows it more.
-            let lacks_work = |(_, outcome): &(_, _)| matches!(outcome, Outcome::Failed(OverBudget::Work(_)));
-            let Some(outcomes) = outcomes.filter(|outcomes| !outcomes.iter().any(lacks_work)) else {
+            let Some(outcomes) = outcomes else {
                 let query = self.queries[&id];
                 findings.add_undecided(query, "it needs more work than a preview spends on it".to_owned());
                 for later in &queries[place + 1..] {
@@ -165,12 +151,12 @@ impl<'a> TenantPreview<'a> {
     pub async fn resume(mut self, waiting: &Waiting, findings: &mut Findings) {
         let mut tenant = self.engine(self.highest);
         let waits = |id: &&QueryId| waiting.answers.contains_key(id);
-        self.queries.keys().filter(|id| !waits(id)).for_each(|&id| self.restore(&mut tenant, id, Basis::Passed, 0));
+        self.queries.keys().filter(|id| !waits(id)).for_each(|&id| self.start(&mut tenant, id, Some(Basis::Passed)));
         self.stage(&mut tenant, AFTER, &[&self.views.rows]);
         self.commit(&mut tenant, self.first_fuel()).await;
         tenant.set_budget(budget(self.next, self.name));
         let resuming = Vec::from_iter(self.queries.keys().filter(waits).copied());
-        let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, waiting, findings);
+        let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, findings);
         let failed = failed_in(&outcomes);
         for id in resuming.into_iter().filter(|&id| !failed.contains(&id) && !findings.is_undecided(id)) {
             let mut net = Tally::default();
@@ -202,13 +188,15 @@ impl<'a> TenantPreview<'a> {
             work: if after.work < before.work { after.work } else { u64::MAX },
         };
         let mut tenant = self.engine(only_lowered);
-        for (&id, query) in self.queries.iter().filter(|&(&id, _)| !findings.is_listed(id)) {
-            // That quota is for one cut, and each row may have had its own. A rebuild has twice its credit.
-            let cuts = self.rows_read_by(query).min(view_rows);
-            self.restore(&mut tenant, id, Basis::Merged, only_lowered.work.saturating_mul(cuts) / 2);
-        }
         self.stage(&mut tenant, AFTER, &[&self.views.rows, &self.views.differences]);
-        let outcomes = self.commit(&mut tenant, u64::MAX).await;
+        let mut outcomes = Vec::new();
+        for (id, query) in self.queries.clone().into_iter().filter(|&(id, _)| !findings.is_listed(id)) {
+            // That quota is for one cut, and each row may have had its own. A run from scratch may take more than they all did.
+            let cuts = WAITING_QUOTAS + self.rows_read_by(query).min(view_rows);
+            tenant.set_budget(Budget { work: only_lowered.work.saturating_mul(cuts), ..only_lowered });
+            self.start(&mut tenant, id, None);
+            outcomes.extend(self.commit(&mut tenant, u64::MAX).await);
+        }
         self.live(outcomes).for_each(|(query, outcome)| findings.add_risk(query, outcome));
     }
 
@@ -228,12 +216,16 @@ impl<'a> TenantPreview<'a> {
         tenant
     }
 
-    fn restore(&self, tenant: &mut Tenant, id: QueryId, basis: Basis, credit: u64) {
+    /// Adds a query. One that has run before has a basis.
+    fn start(&self, tenant: &mut Tenant, id: QueryId, basis: Option<Basis>) {
         let compiled = self.cluster.network.compile_query(&self.queries[&id].text, self.name == Shard::OPERATOR);
         // One that no longer compiles is ended by its evaluator, whatever is applied.
         let Ok((plan, views)) = compiled else { return };
-        tenant.restore(id, &plan, &Vec::from_iter(views.iter().map(|view| view.0)), basis);
-        tenant.credit(id, credit);
+        let views = Vec::from_iter(views.iter().map(|view| view.0));
+        match basis {
+            Some(basis) => tenant.restore(id, &plan, &views, basis),
+            None => tenant.add(id, &plan, &views),
+        }
         tenant.run_until(id, self.cluster.patience.clone());
     }
 
@@ -249,7 +241,7 @@ impl<'a> TenantPreview<'a> {
         self.highest.work.max(MIN_FUEL)
     }
 
-    /// Commits what is staged. Whenever the fuel or an attempt at a rebuild runs out, it drops the queries that have ended.
+    /// Commits what is staged. Whenever the fuel runs out, it drops the queries that have ended.
     async fn commit(&mut self, tenant: &mut Tenant, mut fuel: u64) -> Vec<(QueryId, Outcome)> {
         loop {
             if let Some(outcomes) = tenant.commit_in_turns(fuel, u64::MAX) {

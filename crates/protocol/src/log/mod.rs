@@ -432,7 +432,7 @@ pub enum Command {
         /// The last cut before their gap.
         cut: Cut,
     },
-    /// Records the work with which a live query has grown, unless more is known: [`Reply::Done`].
+    /// Only in logs of formats 8 and 9. Nothing reads the work that it records, but it may take a position.
     RecordWork {
         /// Whose.
         tenant: String,

@@ -219,13 +219,7 @@ impl Tenants {
         self.pool.tenants().filter_map(|id| self.get(id)).map(|tenant| tenant.cut).min()
     }
 
-    /// Whether any of those has yet to reach a cut, and has no long task. No other tenant waits for one that has.
-    pub(crate) fn is_busy_before(&self, now: Instant, cut: Cut) -> bool {
-        let busy = self.pool.tenants().filter(|&id| !self.pool.is_long(id));
-        busy.filter_map(|id| self.get(id)).filter(|tenant| tenant.cut < cut).count() > self.pool.long_turns(now)
-    }
-
-    /// Whether any has yet to reach a cut, and is not in a long rebuild, which may have no end.
+    /// Whether any of those has yet to reach a cut, and is not in a long rebuild, which may have no end.
     pub(crate) fn is_loading_before(&self, cut: Cut) -> bool {
         let busy = self.pool.tenants().filter(|&id| !self.pool.is_rebuilding(id));
         busy.filter_map(|id| self.get(id)).any(|tenant| tenant.cut < cut)

@@ -14,8 +14,7 @@
 //! A long task returns to the role after each *turn*, and is queued again. One that reads an answer to be saved does
 //! nothing else in that turn, and has workers of its own: the floor waits for it, so it must wait for no runaway.
 //!
-//! A rebuild can take far longer than any runaway. Its attempts after the first have workers of their own too, in a
-//! *lane* for each order of magnitude. So an attempt waits only for others that are about as short.
+//! A long rebuild has no bound. So it has a thread to itself, at a low priority: it waits for nobody, and nobody for it.
 //!
 //! A tenant has at most one task here. The order changes no diff and no verdict of a quota.
 
@@ -32,8 +31,6 @@ use crate::{tenant::Task, tenant_id::TenantId};
 
 /// After this long, a task counts as long-running.
 const LONG_RUNNING: Duration = Duration::from_millis(250);
-/// After this long in one turn, a task no longer keeps its evaluator from being ready.
-const LONG_TURN: Duration = Duration::from_secs(2);
 /// A worker wakes the role only when it finds the queue empty. Until then, finished tasks are collected this often.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(1);
 /// Waking a worker costs more than a light task does. So there is one active worker for each this much of queued cost.
@@ -44,10 +41,6 @@ const DEFERRABLE_COST: u64 = cutwater_runtime::mib(1) as u64;
 const MAX_QUEUED: usize = 512;
 /// How many workers read answers to be saved, beyond `Limits::evaluator_threads`.
 const SAVERS: usize = 2;
-/// How many go on with long rebuilds in each lane, likewise.
-const REBUILDERS: usize = 4;
-/// The attempts in one lane have this many times the work of those in the one before.
-const LANE_FACTOR: u64 = 8;
 
 pub(crate) struct WorkerPool {
     /// The tasks of this poll, which no worker may take before the critical ones are known.
@@ -61,12 +54,10 @@ pub(crate) struct WorkerPool {
     workers: BTreeMap<u64, Worker>,
     /// The tasks that read answers to be saved.
     saves: Lane,
-    /// The long rebuilds, by the logarithm of their next attempt's work.
-    rebuilds: BTreeMap<u32, Lane>,
+    /// Those whose turn is a long rebuild.
+    rebuilds: Lane,
     /// The tenants whose tasks have had such a turn.
     rebuilding: BTreeSet<TenantId>,
-    /// Those whose tasks have had any turn, and are not done.
-    paused: BTreeSet<TenantId>,
     next_serial: u64,
     /// The most workers: `cores` not counting those with long-running tasks, and `threads` in all.
     cores: usize,
@@ -112,7 +103,7 @@ type Tag = (u64, TenantId);
 impl WorkerPool {
     pub(crate) fn new(cores: usize, threads: usize) -> WorkerPool {
         let (sender, receiver) = mpsc::channel();
-        let (arrivals, queue, tenants, workers, saves, rebuilds, rebuilding, paused) = Default::default();
+        let (arrivals, queue, tenants, workers, saves, rebuilds, rebuilding) = Default::default();
         WorkerPool {
             arrivals,
             queue,
@@ -123,7 +114,6 @@ impl WorkerPool {
             saves,
             rebuilds,
             rebuilding,
-            paused,
             next_serial: 0,
             cores,
             threads,
@@ -147,15 +137,15 @@ impl WorkerPool {
     }
 
     pub(crate) fn push(&mut self, mut task: Task) {
-        let attempt = task.engine.long_rebuild();
-        task.has_long_rebuild |= attempt.is_some();
+        let rebuilt = task.engine.long_rebuild();
+        task.has_long_rebuild |= rebuilt.is_some();
         self.tenants.insert(task.tenant);
         self.rebuilding.extend(task.has_long_rebuild.then_some(task.tenant));
-        self.paused.extend(task.is_paused.then_some(task.tenant));
         if task.saves() {
             self.saves.waiting.push_back(task)
-        } else if let Some(work) = attempt {
-            self.rebuilds.entry(work.ilog(LANE_FACTOR)).or_default().waiting.push_back(task)
+        } else if let Some(query) = rebuilt {
+            tracing::warn!(query = query.0, "a rebuild takes more than a quota of `work`, and its tenant waits for it");
+            self.rebuilds.waiting.push_back(task)
         } else {
             self.arrivals.push(task)
         }
@@ -165,16 +155,6 @@ impl WorkerPool {
     /// Whether a tenant's task has come to a long rebuild. Its other queries' turns may follow that.
     pub(crate) fn is_rebuilding(&self, tenant: TenantId) -> bool {
         self.rebuilding.contains(&tenant)
-    }
-
-    /// Whether a tenant's task takes more than one turn.
-    pub(crate) fn is_long(&self, tenant: TenantId) -> bool {
-        self.paused.contains(&tenant) || self.is_rebuilding(tenant)
-    }
-
-    /// How many tasks are in a turn that has gone on for long. One ends only between two queries.
-    pub(crate) fn long_turns(&self, now: Instant) -> usize {
-        self.workers.values().filter(|worker| now - worker.since >= LONG_TURN).count()
     }
 
     /// Whether a tenant's task waits for a worker.
@@ -188,7 +168,6 @@ impl WorkerPool {
         let tag = *queue.tags.get(&tenant)?;
         self.tenants.remove(&tenant);
         self.rebuilding.remove(&tenant);
-        self.paused.remove(&tenant);
         let mut task = queue.remove(tag)?;
         task.is_paused = true;
         Some(task)
@@ -199,14 +178,14 @@ impl WorkerPool {
         // In this order, no task is missed: a worker sends its result before it takes the next task, or exits.
         self.needs_collection = self.waiting() > 0;
         self.workers.retain(|_, worker| worker.job.finished().is_none());
-        for lane in self.rebuilds.values_mut().chain([&mut self.saves]) {
+        for lane in [&mut self.rebuilds, &mut self.saves] {
             lane.workers.retain_mut(|worker| worker.finished().is_none());
         }
         let collect = |Finished { worker, task }| {
             if let Some(worker) = worker.and_then(|serial| self.workers.get_mut(&serial)) {
                 worker.since = now;
             }
-            let sets = [&mut self.tenants, &mut self.rebuilding, &mut self.paused];
+            let sets = [&mut self.tenants, &mut self.rebuilding];
             task.inspect(|task| sets.into_iter().for_each(|set| _ = set.remove(&task.tenant)))
         };
         self.receiver.try_iter().map(collect).collect()
@@ -214,12 +193,9 @@ impl WorkerPool {
 
     /// Starts as many workers as the queue needs and the limits allow. Returns by when to collect.
     pub(crate) fn start(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> Instant {
-        let rebuilds = self.rebuilds.values_mut().map(|lane| (lane, REBUILDERS));
-        for (Lane { waiting, workers }, most) in [(&mut self.saves, SAVERS)].into_iter().chain(rebuilds) {
-            while let Some(task) = waiting.pop_front_if(|_| workers.len() < most) {
-                let sender = self.sender.clone();
-                workers.push(Job::start(io, move || run(task, None, &sender)));
-            }
+        self.saves.start(io, SAVERS, &self.sender);
+        if !self.rebuilds.waiting.is_empty() {
+            deferral.in_background(io, |io| self.rebuilds.start(io, usize::MAX, &self.sender));
         }
         let (now, shared) = (io.now(), self.queue.clone());
         let mut queue = lock(&shared);
@@ -257,6 +233,15 @@ impl WorkerPool {
         let job = Job::start(io, work);
         self.workers.insert(worker, Worker { since: io.now(), is_critical, job });
         self.next_serial += 1;
+    }
+}
+
+impl Lane {
+    fn start(&mut self, io: &mut dyn Io, most: usize, sender: &mpsc::Sender<Finished>) {
+        while let Some(task) = self.waiting.pop_front_if(|_| self.workers.len() < most) {
+            let sender = sender.clone();
+            self.workers.push(Job::start(io, move || run(task, None, &sender)));
+        }
     }
 }
 

@@ -238,7 +238,6 @@ impl Tenant {
             cut,
             query,
             compiled: compiled.clone(),
-            recorded_work: self.queries[&query].recorded_work,
         }));
         for (&view, state) in &mut self.views {
             state.taken = backlog.upper(view).map(|upper| upper.min(input.through));

@@ -56,8 +56,6 @@ pub(crate) struct Tenant {
     state: State,
     /// As of the last task.
     pub(crate) usage: Usage,
-    /// The work that it had done when that of its queries was last looked at.
-    reviewed_work: u64,
     /// The answers are those at this cut, and the history is complete up to it.
     pub(crate) cut: Cut,
     /// The next cut, if some of its rows have been staged in the engine ahead of the others, and their size.
@@ -132,7 +130,6 @@ impl Tenant {
             quotas_of: None,
             state: State::Idle(engine),
             usage: Usage::default(),
-            reviewed_work: 0,
             cut: Cut(0),
             staged_ahead: None,
             staged_bytes: 0,

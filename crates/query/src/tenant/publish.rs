@@ -9,7 +9,6 @@ use std::{
 };
 
 use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
-use cutwater_tenant::Tenant as Engine;
 use cutwater_topology::{Network, QuotaExceeded};
 
 use super::{
@@ -47,7 +46,6 @@ impl Tenant {
         let Task { engine, input, output, .. } = task;
         self.advance_public_cuts(&output, backlog);
         self.usage = engine.usage();
-        self.review_work(&engine, events);
         self.state.end(engine);
         self.record(output.diffs, history, events);
         let has_skipped = matches!(input.mode, Mode::Skip(..));
@@ -68,20 +66,6 @@ impl Tenant {
             self.add_compiled(query, compiled, events);
         }
         Ok(())
-    }
-
-    /// After each quota of work, has the registry told of the queries that have grown with more than it knows.
-    fn review_work(&mut self, engine: &Engine, events: &mut Vec<TenantEvent>) {
-        if self.id.is_fork() || self.usage.work - self.reviewed_work < self.quotas.work {
-            return;
-        }
-        self.reviewed_work = self.usage.work;
-        for (id, work) in engine.work_to_record() {
-            if let Some(query) = self.queries.get_mut(&id).filter(|it| it.told_work.max(it.recorded_work) < work) {
-                query.told_work = work;
-                events.push(TenantEvent::RecordWork(self.id, id, work));
-            }
-        }
     }
 
     /// Adds a task's diffs to the history, except those of queries that have ended meanwhile.

@@ -31,9 +31,6 @@ pub(crate) struct Query {
     pub(super) gap_answers: BTreeMap<Cut, Saved>,
     /// Its rules while it is live, from which it starts again after a gap.
     pub(super) text: Option<QueryText>,
-    /// The work with which the registry knows it to have grown, and the most that this evaluator has had to tell of.
-    pub(crate) recorded_work: u64,
-    pub(super) told_work: u64,
     pub(super) answer_bytes: usize,
     pub(super) plan_bytes: usize,
     /// The present answer, for as long as somebody is reading it.
@@ -110,7 +107,6 @@ impl Query {
             (Sign::Insert, QueryAttribute::Saved(cut, size)) if self.acked == Some(cut) => {
                 self.saved = Some(Saved::new(cut, cut, size));
             }
-            (Sign::Insert, QueryAttribute::Work(work)) => self.recorded_work = work,
             (_, QueryAttribute::Postponed(_)) => self.is_postponed = sign == Sign::Insert,
             (Sign::Insert, QueryAttribute::GapAnswer { since, cut, size, .. }) => {
                 self.gap_answers.insert(cut, Saved::new(since, cut, size));

@@ -100,7 +100,7 @@ impl Tenant {
         for (&id, answer) in &self.suspensions.answers {
             if switch.suspended.remove(&id).is_none() {
                 let text = self.queries[&id].text.clone().expect("a live query has rules");
-                switch.resumed.insert(id, (text, self.queries[&id].recorded_work, answer.clone()));
+                switch.resumed.insert(id, (text, answer.clone()));
             }
         }
         switch

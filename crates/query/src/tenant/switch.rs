@@ -16,8 +16,8 @@ use super::{
 pub(crate) struct Switch {
     /// Each with its last answer, which the task fills in.
     pub(super) suspended: BTreeMap<QueryId, Arc<Changes>>,
-    /// Each with its rules, its recorded work, and its last answer.
-    pub(super) resumed: BTreeMap<QueryId, (QueryText, u64, Arc<Changes>)>,
+    /// Each with its rules and its last answer.
+    pub(super) resumed: BTreeMap<QueryId, (QueryText, Arc<Changes>)>,
 }
 
 impl Switch {
@@ -29,15 +29,16 @@ impl Switch {
     pub(super) fn stage(&mut self, engine: &mut Engine, failures: &mut Vec<(QueryId, Failure)>) {
         for (&query, answer) in &mut self.suspended {
             *answer = Arc::new(engine.answer(query));
-            engine.suspend(query);
         }
-        for (&query, (text, recorded_work, _)) in &self.resumed {
+        engine.suspend(self.suspended.keys().copied());
+        for (&query, (text, _)) in &self.resumed {
+            let is_seen = engine.has_suspended(query) || text.restored.is_none();
+            let basis = if is_seen { Basis::Merged } else { Basis::Unseen };
             // Its plan has been counted all along.
             match text.compile(usize::MAX) {
-                Ok(compiled) => compiled.start(engine, query, Some(Basis::Merged)),
+                Ok(compiled) => compiled.start(engine, query, Some(basis)),
                 Err(failure) => failures.push((query, failure)),
             }
-            engine.credit(query, *recorded_work);
         }
     }
 

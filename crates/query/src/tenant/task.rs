@@ -134,7 +134,6 @@ pub(crate) struct QueryStart {
     pub(crate) cut: Cut,
     pub(crate) query: QueryId,
     pub(crate) compiled: Arc<CompiledQuery>,
-    pub(crate) recorded_work: u64,
 }
 
 /// A read of some answers as of one cut. They are computed by undoing the later diffs on the present answers.
@@ -379,11 +378,8 @@ impl Task {
         engine.advance_public(cut.0);
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
-        while let Some(QueryStart { query, compiled, recorded_work, .. }) =
-            input.starts.pop_front_if(|start| start.cut <= cut)
-        {
+        while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
             compiled.start(engine, query, skip.or(compiled.restored));
-            engine.credit(query, recorded_work);
             self.starting.insert(query);
         }
         if let Some(switch) = input.mode.switch_mut() {

@@ -436,19 +436,20 @@ fn a_copy_reports_that_it_rebuilds_until_its_last_tenant_has_caught_up() {
 }
 
 #[test]
-fn a_rebuild_does_not_wait_for_the_longer_attempts_of_runaways() {
+fn a_long_rebuild_waits_for_no_other() {
     let mut harness = Harness::with_quotas(11, Quotas { work: 500, ..Quotas::default() });
-    let names = Vec::from_iter((0..16).map(|n| format!("t{n}")));
-    let queries = [(); 4].map(|()| harness.register("ann", "links(_, x), i = range(strlen(x), 100), i * i = 4"));
+    let names = Vec::from_iter((0..30).map(|n| format!("t{n}")));
+    let dear = |end| format!("links(_, x), i = range(strlen(x), {end}), i * i = 4");
+    let queries = [97, 98, 99, 100].map(|end| harness.register("ann", &dear(end)));
     for link in 0..60 {
         names.iter().for_each(|name| _ = harness.write(LINKS, &format!("+{name}:link{link}")));
         harness.write(LINKS, &format!("+ann:link{link}")).cut();
     }
-    names.iter().for_each(|name| _ = harness.register(name, LONG));
+    names.iter().for_each(|name| _ = harness.register(name, &dear(1000)));
     restart_at_floor(&mut harness, SLOW_JOBS);
     let watch = harness.settle().watch("ann", &queries[..1], Start::Answer);
-    // Behind all 48 further attempts of the runaways, it would take 18 jobs.
-    harness.world.run_for(13 * SLOW_JOBS.job.end);
+    // One job compiles, one makes the first attempt, and each query has one.
+    harness.world.run_for(7 * SLOW_JOBS.job.end);
     harness.expect(watch, &["accepted", "snapshot 63"]);
 }
 
