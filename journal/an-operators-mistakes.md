@@ -23,7 +23,7 @@ The tests are `tests/system/history/test_mistakes.py`, `tests/system/restore/tes
 ## What stays
 
 - If the server that has moved since the snapshots is a source's, and has the highest id of its set, nobody dials it and nobody announces it. The others went on without the later writes, though it ran. Its host [now tells them](founding.md#wrong-guesses).
-  That is half of a fix. In the one run since, no write was confirmed within 20 s, but a query was answered from the old rows. The likely cause is that the cut log goes on once it has heard two sealed servers of that set.
+  That was half of a fix, and [the rest](bug-261-a-moved-server-is-no-witness.md) came later.
 - Gateways and evaluators that run on are no witnesses either, when snapshots take all log servers back. They rebuild, and `history` answers `410`.
 - If one host's disk is full to the last byte when all restart, its log waits until there is room. 0.5.0 does so too.
 
@@ -42,14 +42,6 @@ Not tried here: other partitions, two machines under one name, a true loss of po
 
 The driver found only bug 259. All losses came from reading the code and asking what a seal does *not* say: whether the files beside it are whole, whether the folder is the latest of its seat, and whether it is the folder that the process has read.
 The driver had been given only the mistakes that the design had in mind, and it stopped the hosts before it touched their folders, as no hurried operator does. It is kept for the opposite fault, since each of these fixes gives a sound cluster one more reason to wait.
-
-## What is left to try
-
-| bug | what stays | a fix to try |
-|---|---|---|
-| 261 | The source waits, but the registry goes on, and a query answers with the old rows. | Have a call carry its catalog's version, and give that to the roll call as a witness. A host cannot simply wait for it, since its own replica of the registry may be needed to serve that catalog. |
-
-None has a test yet.
 
 ## Bug 263: a write-ahead log that was cut short
 
@@ -82,3 +74,4 @@ A mate that stops before it has any entry of the new version still cannot tell.
 
 An empty replacement waited for ever if a leftover of an undone history said that it had succeeded its log server. A host with a catalog visits such a caller, refuses its history, and goes on. An empty one visited only callers that hear a
 majority. It now also visits the one that keeps it waiting. Nothing was lost. Side by side, `test_an_empty_host_follows_no_lone_leftover_of_the_other_history` failed in 6 of 24 runs before, and in none of 24 after.
+That wait has [since gone](bug-261-a-moved-server-is-no-witness.md).

@@ -57,7 +57,7 @@ the catalog is judged on the link: by the cluster's id, by whether it follows fr
 - That an offer which is no later than the last one shows another history. It does only if the last one was the host's own.
 - That a host which has a catalog may start at once. Three hosts that went back by snapshots to before a drain confirmed a position again, though the host that had taken the log server ran on and called them: its
   server has the highest id, and dials nobody. A log host now listens for half a second. At first only the registry's hosts called, and no drained host was called, so the same held for a source's server.
-  Now the host of any moved log server tells all, and a host does not start a server that it hears to have been succeeded. A dial by the moved server would only have raced the roll call.
+  Now the host of any moved log server tells all, and [the roll call takes its word](bug-261-a-moved-server-is-no-witness.md). A dial by the moved server would only have raced the roll call.
 
 ## Found on the way
 

@@ -22,7 +22,7 @@ use cutwater_gateway::Options;
 use cutwater_log::{LogServer, Salvage};
 use cutwater_membership::catalog_check;
 use cutwater_program::ProgramNode;
-use cutwater_protocol::catalog::HostReport;
+use cutwater_protocol::{Succession, catalog::HostReport};
 use cutwater_query::QueryEvaluator;
 use cutwater_runtime::{
     Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Storage,
@@ -111,12 +111,18 @@ pub struct NodeConfig {
     catalog: RawFd,
     secrets: Secrets,
     settings: Settings,
+    successions: Vec<Succession>,
 }
 
 impl NodeConfig {
     /// The configuration for this process's children.
-    pub fn new(secrets: Secrets, settings: Settings, catalog: &SharedCatalog) -> NodeConfig {
-        NodeConfig { supervisor: std::process::id(), catalog: catalog.descriptor(), secrets, settings }
+    pub fn new(
+        secrets: Secrets,
+        settings: Settings,
+        catalog: &SharedCatalog,
+        successions: Vec<Succession>,
+    ) -> NodeConfig {
+        NodeConfig { supervisor: std::process::id(), catalog: catalog.descriptor(), secrets, settings, successions }
     }
 
     /// Ties this process's life to its supervisor's, and waits to hear from it.
@@ -144,7 +150,7 @@ impl RunNode {
     }
 
     fn serve(&self, node_config: NodeConfig) -> Result<Infallible> {
-        let NodeConfig { secrets, settings, catalog, .. } = node_config;
+        let NodeConfig { secrets, settings, catalog, successions, .. } = node_config;
         if let Some(bytes) = ulimit() {
             Allocator::reserve_sparingly(bytes);
             cutwater_store::set_ulimit(bytes);
@@ -177,7 +183,7 @@ impl RunNode {
                 match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs(Permit(&data).is_granted())) {
                     Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
                     Err(stop @ Fatal::NeedsRecovery(_)) => Box::new(Stopped::by(&stop)),
-                    server => Box::new(server?),
+                    server => Box::new(server?.with_successions(successions)?),
                 }
             }
             NodeKind::Program { program, .. } => {

@@ -13,6 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
+    Succession,
     log::envelope::Notice,
     report::{FloorHold, LogReport, Report},
 };
@@ -93,6 +94,8 @@ pub struct LogServer {
     cut_dispatcher: CutDispatcher,
     announcer: Announcer,
     latest_cut: LatestCut,
+    /// The moves that its host had heard of at the start, and that its catalog lacked.
+    successions: Vec<Succession>,
     /// Whether its folder has the files of a source that its catalog lacks.
     has_parked_logs: bool,
     cutter: Option<Cutter>,
@@ -141,6 +144,7 @@ impl LogServer {
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             announcer: Announcer::default(),
             latest_cut: LatestCut::recover(&*io.disk()),
+            successions: Vec::new(),
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
             disk: DiskAdmission::new(&catalog.network().limits, io.disk().volume()),
@@ -448,13 +452,17 @@ impl Role for LogServer {
             }
             (Service::Waiting, false, _) => self.announcer.handle(io, link, &event),
             (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
-            (Service::Catalog, _, cutter) => self.supervisors.handle(
-                io.now(),
-                link,
-                event,
-                &self.catalog,
-                cutter.as_mut().map(|it| &mut it.controller),
-            )?,
+            (Service::Catalog, _, cutter) => {
+                let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
+                let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
+                self.supervisors.handle(
+                    io.now(),
+                    link,
+                    event,
+                    catalogs,
+                    cutter.as_mut().map(|it| &mut it.controller),
+                )?;
+            }
             _ => io.close(link),
         }
         Ok(())

@@ -45,13 +45,14 @@ pub(crate) struct Supervisors {
 }
 
 impl Supervisors {
-    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the controller.
+    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the controller. `own` is this host's catalog, and `logged` are
+    /// those in the registry's latest entries.
     pub(crate) fn handle(
         &mut self,
         now: Instant,
         link: Link,
         event: Event,
-        own: &Catalog,
+        (own, logged): (&Catalog, &[CatalogTag]),
         controller: Option<&mut Controller>,
     ) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
@@ -70,7 +71,9 @@ impl Supervisors {
             }
             (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => {
                 let follows = |it: Catalog| it.cluster == own.cluster && !it.undoes_moves_of(own);
-                if Catalog::decode_unless_staged(&later.bytes, Some(own)).is_ok_and(follows) {
+                if logged.contains(&later.tag)
+                    && Catalog::decode_unless_staged(&later.bytes, Some(own)).is_ok_and(follows)
+                {
                     self.relayed = later;
                 } else {
                     self.foreign.insert(link);

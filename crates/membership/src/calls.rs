@@ -3,7 +3,7 @@
 //! - **Announcements.** A host that has missed the registry's moves, or has only the first layout, dials where nobody is. So once a
 //!   replica has moved, the hosts of the replicas tell every host that is not drained where they are.
 //! - **Successions.** Hosts that have all gone back to before a log server's move would go on without what the newcomer has. So its
-//!   host tells every other, drained or not, and none starts the predecessor meanwhile.
+//!   host tells every other, drained or not, and the log servers that start there take that word into their roll calls.
 //! - **Questions.** A host without a catalog asks others what they have. A member answers with an announcement.
 //!
 //! A datagram may be a replay. So an announcement only says where to dial, and the catalog that comes on a link is judged like any
@@ -11,12 +11,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::ClusterId;
-use cutwater_runtime::{AddressBook, Instant};
+use cutwater_protocol::{ClusterId, Succession};
+use cutwater_runtime::{AddressBook, Instant, NodeId};
 use cutwater_topology::Catalog;
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, Known, places_of};
+use crate::{Environment, places_of};
 
 /// For how long what a host has said counts.
 const WORD_LASTS: Duration = Duration::from_secs(3);
@@ -42,8 +42,8 @@ pub(crate) enum Word {
         restoring: Option<[u8; 32]>,
     },
     Announcement(Announcement),
-    /// The log servers of this cluster that have moved to the caller.
-    Succession(ClusterId, AddressBook),
+    /// A log server of this cluster has moved to the caller.
+    Succession(ClusterId, Succession),
 }
 
 /// Where a cluster is.
@@ -83,7 +83,7 @@ pub(crate) struct Calls {
     host: String,
     nonce: u64,
     heard: BTreeMap<String, (Instant, Word)>,
-    successions: BTreeMap<String, (Instant, ClusterId, AddressBook)>,
+    successions: BTreeMap<(String, NodeId), (Instant, ClusterId, Succession)>,
 }
 
 impl Calls {
@@ -99,7 +99,7 @@ impl Calls {
             match word {
                 Word::Question { nonce, port } => answer(nonce).map_or((), |word| self.send(world, &from, port, word)),
                 Word::NoCluster { nonce, .. } if nonce != self.nonce => {}
-                Word::Succession(cluster, servers) => drop(self.successions.insert(from, (now, cluster, servers))),
+                Word::Succession(cluster, it) => drop(self.successions.insert((from, it.server), (now, cluster, it))),
                 word => drop(self.heard.insert(from, (now, word))),
             }
         }
@@ -123,13 +123,8 @@ impl Calls {
         !self.heard.contains_key(host)
     }
 
-    /// A host that has succeeded one of the log servers which a catalog gives this host.
-    pub(crate) fn successor(&self, Known { catalog, stored }: &Known) -> Option<&str> {
-        let succeeds = |servers: &AddressBook| {
-            catalog.layout.nodes_on(&self.host).any(|(id, node)| servers.incarnation(id) > node.incarnation)
-        };
-        let mut callers = self.successions.iter().filter(|(_, (_, cluster, _))| stored.cluster == Some(*cluster));
-        callers.find(|(_, (.., servers))| succeeds(servers)).map(|(host, _)| &**host)
+    pub(crate) fn successions(&self, cluster: Option<ClusterId>) -> Vec<Succession> {
+        self.successions.values().filter(|(_, of, _)| Some(*of) == cluster).map(|(.., it)| it.clone()).collect()
     }
 
     /// Each with its caller.

@@ -5,8 +5,8 @@ mod search;
 
 use std::time::Duration;
 
-use cutwater_protocol::{ClusterId, catalog::FromSupervisor, report};
-use cutwater_runtime::{AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, Role};
+use cutwater_protocol::{ClusterId, Succession, catalog::FromSupervisor, report};
+use cutwater_runtime::{Address, AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, NodeId, Role};
 use cutwater_topology::NodeKind;
 
 use self::search::Search;
@@ -76,10 +76,15 @@ impl<E: Environment> Host<E> {
 
     fn change(&mut self, io: &mut dyn Io, known: Known, origin: Origin) {
         self.state.change(known.clone(), origin, &self.logs);
-        self.is_starting = false;
-        self.world.go_by(known, origin);
+        self.go_by(known, origin);
         self.go_home(io);
         self.registry.follow(io, &self.state);
+    }
+
+    fn go_by(&mut self, known: Known, origin: Origin) {
+        self.is_starting = false;
+        self.world.note_successions(self.calls.successions(known.stored.cluster));
+        self.world.go_by(known, origin);
     }
 
     /// Takes the latest catalog that it may.
@@ -105,10 +110,6 @@ impl<E: Environment> Host<E> {
                 witnesses: &self.search.witnesses,
             };
             let (is_final, reason) = match judge.judge(replica, offer)? {
-                Verdict::Take(known) if let Some(successor) = self.awaited_successor(&known) => {
-                    self.search.successor = Some(successor.to_owned());
-                    (false, None)
-                }
                 Verdict::Take(known) => {
                     self.change(io, known, Origin::Cluster);
                     break;
@@ -130,7 +131,8 @@ impl<E: Environment> Host<E> {
 
     fn tick(&mut self, io: &mut dyn Io) {
         let announcement = self.announcement();
-        if announcement.as_ref().is_none_or(|own| !own.has_majority) {
+        let awaits_newcomer = self.successions().len() < self.newcomers().count();
+        if awaits_newcomer || announcement.as_ref().is_none_or(|own| !own.has_majority) {
             self.logs = self.world.logs(self.state.catalog());
         }
         if let (State::Founding(known), Some(_)) = (&self.state, self.logs.cluster) {
@@ -147,17 +149,9 @@ impl<E: Environment> Host<E> {
         }
         self.search(io);
         if let Some(known) = self.state.known().filter(|_| self.is_starting && self.may_resume(io.now())) {
-            self.is_starting = false;
-            self.world.go_by(known.clone(), known.origin());
+            self.go_by(known.clone(), known.origin());
         }
-        let successor = self.state.known().and_then(|known| self.awaited_successor(known));
-        let reason = successor.map(|host| {
-            format!(
-                "a log server of this host has moved to {host}, so this host starts no node until it has that catalog. Start the \
-                 other log hosts; or, if {host} is left from a history that was undone, stop it"
-            )
-        });
-        let reason = reason.or_else(|| self.try_founding(io));
+        let reason = self.try_founding(io);
         if io.now() >= self.next_warning && reason != self.last_warning {
             self.next_warning = io.now() + WARNING_INTERVAL;
             reason.iter().for_each(|reason| tracing::warn!("{reason}"));
@@ -184,18 +178,27 @@ impl<E: Environment> Host<E> {
         }
     }
 
+    /// The log servers that have moved here.
+    fn newcomers(&self) -> impl Iterator<Item = (NodeId, Address)> {
+        let moved = self.state.catalog().layout.nodes_on(&self.name).filter(|(_, it)| it.incarnation > Incarnation(0));
+        moved.filter(|(_, it)| matches!(it.kind, NodeKind::Log { .. })).map(|(id, it)| (id, it.address()))
+    }
+
+    /// Those of the newcomers that have run. Another has nothing to lose, and could not show which history it is of.
+    fn successions(&self) -> Vec<Succession> {
+        let succession = |(server, address): (NodeId, Address)| {
+            let history = self.logs.histories.iter().find(|it| it.seats.get(&server) == Some(&address.incarnation))?;
+            Some(Succession::new(server, address, self.state.catalog().version, history))
+        };
+        self.newcomers().filter_map(succession).collect()
+    }
+
     fn announce_successions(&mut self, cluster: ClusterId) {
-        let layout = &self.state.catalog().layout;
-        let moved = layout.nodes_on(&self.name).filter(|(_, node)| node.incarnation > Incarnation(0));
-        let moved = moved.filter(|(_, node)| matches!(node.kind, NodeKind::Log { .. }));
-        let servers = AddressBook::from_iter(moved.map(|(id, node)| (id, node.address())));
-        for member in layout.hosts.iter().filter(|it| it.host.name != self.name && servers.iter().next().is_some()) {
-            self.calls.send(
-                &mut self.world,
-                &member.host.name,
-                member.port,
-                Word::Succession(cluster, servers.clone()),
-            );
+        for succession in self.successions() {
+            for member in self.state.catalog().layout.hosts.iter().filter(|it| it.host.name != self.name) {
+                let word = Word::Succession(cluster, succession.clone());
+                self.calls.send(&mut self.world, &member.host.name, member.port, word);
+            }
         }
     }
 

@@ -21,7 +21,7 @@ mod registry;
 mod state;
 mod verdict;
 
-use cutwater_protocol::{ClusterId, History, catalog::HostReport};
+use cutwater_protocol::{ClusterId, History, Succession, catalog::HostReport};
 use cutwater_runtime::{CatalogCheck, NodeId};
 use cutwater_topology::{Catalog, Layout, NodeKind, Publisher};
 
@@ -69,6 +69,9 @@ pub trait Environment {
 
     /// How many processes it has, and how it is; `None` until it has started its nodes.
     fn heartbeat(&mut self) -> Option<(usize, HostReport)>;
+
+    /// Says which log servers of its cluster other hosts have taken over. Its own name them in their roll calls, once they start.
+    fn note_successions(&mut self, successions: Vec<Succession>);
 
     /// Has the host save a catalog, and run its nodes by it. None starts before the first call, which may give the one that it has.
     fn go_by(&mut self, known: Known, origin: Origin);

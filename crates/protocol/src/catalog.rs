@@ -8,7 +8,8 @@
 //!
 //! A replica that has moved starts only once its new host has the catalog that says so, and the other two cannot recover from a
 //! restart without it. They may not have applied that catalog, though some supervisor has acted on it. So a replica that stays
-//! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on.
+//! in recovery [asks](crate::log::Reply::CatalogWanted) a supervisor for its later catalog, and passes that on if its own log
+//! has it. Any other may be left from a history that was undone.
 //!
 //! No catalog goes from one cluster to another. A supervisor names the [`ClusterId`] of its catalog, and only one of the replica's own
 //! cluster is asked for it. A replica tells each supervisor its own id and its [`History`](crate::History): at first, at each new branch,

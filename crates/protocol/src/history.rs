@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_runtime::{Incarnation, NodeId};
+use cutwater_runtime::{Address, Incarnation, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,46 @@ impl History {
     }
 }
 
+/// What the host to which a log server has moved tells all others. Hosts that have all gone back to before the move dial only the
+/// predecessor, and would otherwise go on without what the newcomer has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// Which server.
+    pub server: NodeId,
+    /// Where it is now.
+    pub address: Address,
+    /// The version of that host's catalog.
+    pub catalog: u64,
+    /// The latest branches in its folder that are from before the move.
+    branches: Vec<BranchId>,
+    /// How many earlier ones it has.
+    unnamed: usize,
+}
+
+impl Succession {
+    /// It names at most so many branches, to fit into a datagram.
+    const NAMED_BRANCHES: usize = 64;
+
+    /// That of a server which has run at an address, as `history` shows.
+    pub fn new(server: NodeId, address: Address, catalog: u64, history: &History) -> Succession {
+        let bare = Succession { server, address, catalog, branches: Vec::new(), unnamed: 0 };
+        let mut earlier = Vec::from_iter(history.branches.iter().flatten().filter(|(_, it)| bare.comes_after(it)));
+        earlier.sort_by_key(|(_, branch)| &branch.starts);
+        let unnamed = earlier.len().saturating_sub(Self::NAMED_BRANCHES);
+        Succession { branches: earlier[unnamed..].iter().map(|&(&id, _)| id).collect(), unnamed, ..bare }
+    }
+
+    /// Whether a history has gone on with a predecessor in a branch that the newcomer lacks. That is then only a leftover.
+    pub fn is_undone_by(&self, history: &History) -> bool {
+        let used = history.branches.iter().flatten().filter(|(_, it)| it.is_taken || history.is_beyond(it));
+        used.filter(|(id, it)| self.comes_after(it) && !self.branches.contains(id)).count() > self.unnamed
+    }
+
+    fn comes_after(&self, branch: &Branch) -> bool {
+        branch.seats.get(&self.server).is_some_and(|&then| then < self.address.incarnation)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -115,6 +155,24 @@ mod tests {
             (moved, true),
         ] {
             assert_eq!([present.is_forked_from(&other), other.is_forked_from(&present)], [is_forked; 2], "{other:?}");
+        }
+    }
+
+    #[test]
+    fn a_move_is_undone_only_by_a_branch_that_the_newcomer_lacks_however_many_it_has() {
+        let after = |restarts: u64| {
+            let branch = |term| Branch {
+                starts: [(Publisher::Cuts, EntryId { term, index: term })].into(),
+                seats: [(NodeId(0), Incarnation(0))].into(),
+                is_taken: true,
+            };
+            History { branches: Some((0..restarts).map(|n| (BranchId(!n), branch(n))).collect()), ..History::default() }
+        };
+        for restarts in [1, 64, 200] {
+            let address = Address { incarnation: Incarnation(1), ..Address::default() };
+            let succession = Succession::new(NodeId(0), address, 3, &after(restarts));
+            let verdicts = [restarts - 1, restarts, restarts + 1].map(|own| succession.is_undone_by(&after(own)));
+            assert_eq!(verdicts, [false, false, true], "{restarts}");
         }
     }
 }

@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use cutwater_log::{identify, read_history};
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
-use cutwater_protocol::catalog::HostReport;
+use cutwater_protocol::{Succession, catalog::HostReport};
 use cutwater_runtime::{AddressBook, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_topology::Catalog;
 
@@ -78,6 +78,9 @@ impl Environment for Surroundings {
     fn heartbeat(&mut self) -> Option<(usize, HostReport)> {
         self.folder.borrow().state.known().and((self.hooks.report)()).map(|report| (0, report))
     }
+
+    /// No run takes all hosts back to before a move.
+    fn note_successions(&mut self, _: Vec<Succession>) {}
 
     fn go_by(&mut self, known: Known, origin: Origin) {
         self.folder.borrow_mut().news = Some((known, origin));

@@ -69,31 +69,62 @@ def test_an_empty_host_follows_no_lone_leftover_of_the_other_history():
         assert cluster.nodes("log", 1)
 
 
+def go_back_to_before_a_drain(cluster, servers):
+    """Only the host that has taken the last log server runs on. That server has the highest id, and so dials nobody."""
+    first = range(1, servers + 1)
+    cluster.add()
+    cluster.join(servers + 1)
+    cluster.stop(*first)
+    for host in first:
+        cluster.copy(host), cluster.launch(host)
+    assert cluster.cli("drain", f"127.0.0.{servers}").returncode == 0
+    cluster.add()
+    assert cluster.nodes("log", servers + 1)
+    cluster.crash(*first)
+    for host in first:
+        cluster.put_back(host)
+    reseal(cluster, *first)
+    return first
+
+
 @pytest.mark.bug(261)
 @pytest.mark.parametrize(
     ("servers", "is_lost"), [(3, False), (6, False), (6, True)], ids=["registry", "source", "empty"]
 )
 def test_hosts_that_have_gone_back_to_before_a_drain_first_hear_the_host_that_runs_on(servers, is_lost):
-    """Its log server has the highest id, and so dials nobody."""
-    first = range(1, servers + 1)
     with Hosts("--log-servers", servers, hosts=servers) as cluster:
-        cluster.add()
-        cluster.join(servers + 1)
-        cluster.stop(*first)
-        for host in first:
-            cluster.copy(host), cluster.launch(host)
-        assert cluster.cli("drain", f"127.0.0.{servers}").returncode == 0
-        cluster.add()
-        assert cluster.nodes("log", servers + 1)
-        cluster.crash(*first)
-        for host in first:
-            cluster.put_back(host)
-        reseal(cluster, *first)
+        first = go_back_to_before_a_drain(cluster, servers)
         if is_lost:
             cluster.empty(servers)
         for host in first:
             cluster.launch(host)
         status, answer = cluster.offer(3, 1, patience=20)
         assert status in (None, 503) or answer["position"] == 3, "a position is confirmed twice"
+        for host in first:
+            status, answer = cluster.once("tenant:t", "GET", "/v1/queries/q/answer", url=cluster.url(host), timeout=1)
+            assert status in (None, 503) or [2] in answer["rows"], "a query is answered from the old rows"
+        if servers == 6:
+            cluster.await_warning(1, "Nothing has been changed")
         if servers == 6 and not is_lost:
             cluster.await_warning(6, "has moved to 127.0.0.7")
+
+
+@pytest.mark.bug(261)
+def test_a_leftover_host_with_the_server_of_a_source_keeps_nobody_waiting():
+    with Hosts("--log-servers", 6, hosts=6) as cluster:
+        first = go_back_to_before_a_drain(cluster, 6)
+        cluster.stop(7)
+        cluster.keys, cluster.flags[1] = [1], "1h"
+        cluster.start()
+        cluster.add()
+        cluster.stop()
+
+        cluster.join(7)
+        cluster.empty(6)
+        # A registry that stays in recovery asks the hosts for a later catalog.
+        cluster.launch(1)
+        cluster.await_warning(1, "waits to hear from")
+        for host in first[1:]:
+            cluster.launch(host)
+        cluster.add(6)
+        cluster.assert_serves_all(*first)

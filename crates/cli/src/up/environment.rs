@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
-use cutwater_protocol::catalog::HostReport;
+use cutwater_protocol::{Succession, catalog::HostReport};
 use cutwater_runtime::{
     Address, AddressBook, NodeId, Secrets,
     process::{ANY_CLUSTER, Config, Datagrams, FileDisk, Process},
@@ -22,6 +22,9 @@ use crate::{data_dir::DataDir, init::Permit, saver::Saver};
 /// How many processes the host has, and how it is. The cluster is told so each second, once the nodes have started.
 pub type Heartbeat = Arc<Mutex<Option<(usize, HostReport)>>>;
 
+/// The moves of log servers that other hosts had told of when this one took its latest catalog.
+pub type Successions = Arc<Mutex<Vec<Succession>>>;
+
 struct Machine {
     data: DataDir,
     host: String,
@@ -32,6 +35,7 @@ struct Machine {
     logs_reader: Arc<Saver<Vec<PathBuf>>>,
     logs: Arc<Mutex<HostLogs>>,
     heartbeat: Heartbeat,
+    successions: Successions,
     wakeups: Sender<Wakeup>,
 }
 
@@ -44,7 +48,7 @@ pub fn start(
     told: Option<AddressBook>,
     is_local: bool,
     wakeups: &Wakeups,
-) -> Result<Heartbeat> {
+) -> Result<(Heartbeat, Successions)> {
     let layout = &state.catalog().layout;
     let port = layout.host_index(host).map_or(0, |index| layout.hosts[index].port);
     let bind = |port| Datagrams::bind(host, port, secrets.clone());
@@ -53,7 +57,7 @@ pub fn start(
     let datagrams = bind(port).inspect_err(warn).or_else(|_| bind(0)).context("cannot open a UDP port")?;
 
     let (heartbeat, logs) = (Heartbeat::default(), Arc::<Mutex<HostLogs>>::default());
-    let found = logs.clone();
+    let (found, successions) = (logs.clone(), Successions::default());
     let logs_reader = Saver::start(move |folders: &Vec<PathBuf>| {
         let logs = read_logs(folders);
         *found.lock().expect("no thread panics") = logs;
@@ -80,6 +84,7 @@ pub fn start(
         logs_reader,
         logs,
         heartbeat: heartbeat.clone(),
+        successions: successions.clone(),
         wakeups,
     };
     let run = move || {
@@ -90,7 +95,7 @@ pub fn start(
         on_stop.send(Wakeup::Stopped(stop)).ok();
     };
     thread::Builder::new().name("catalog".into()).spawn(run).context("cannot follow the catalog")?;
-    Ok(heartbeat)
+    Ok((heartbeat, successions))
 }
 
 impl Environment for Machine {
@@ -117,6 +122,10 @@ impl Environment for Machine {
 
     fn heartbeat(&mut self) -> Option<(usize, HostReport)> {
         self.heartbeat.lock().expect("no thread panics").clone()
+    }
+
+    fn note_successions(&mut self, successions: Vec<Succession>) {
+        *self.successions.lock().expect("no thread panics") = successions;
     }
 
     fn go_by(&mut self, known: Known, origin: Origin) {

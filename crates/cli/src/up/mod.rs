@@ -141,7 +141,8 @@ impl Up {
         let tls = self.settings.gateway.tls().is_some();
         restoring.as_ref().map_or(Ok(()), |restoring| restoring.list_nodes(data, host, tls))?;
         let wakeups = Wakeups::listen()?;
-        let heartbeat = environment::start(data, host, &secrets, state, told, self.placement.is_local(), &wakeups)?;
+        let (heartbeat, successions) =
+            environment::start(data, host, &secrets, state, told, self.placement.is_local(), &wakeups)?;
 
         let mut latest = wakeups.wait_for_catalog()?;
         if let Some(network) = network.filter(|_| held.is_some() && !is_replanned) {
@@ -197,7 +198,8 @@ impl Up {
         *heartbeat.lock().expect("no thread panics") = Some((0, report));
         self.settings.retention = self.settings.retention.or(retention);
         let shared = SharedCatalog::new().context("cannot share the catalog")?;
-        let node_config = NodeConfig::new(secrets, self.settings, &shared);
+        let successions = successions.lock().expect("no thread panics").clone();
+        let node_config = NodeConfig::new(secrets, self.settings, &shared, successions);
         let supervisor = Supervisor::start(data.clone(), host, tls, catalog.clone(), shared, &node_config, heartbeat)?;
         on_start(&catalog.layout, &waiting, tls)?;
         supervisor.run(&wakeups)

@@ -8,14 +8,15 @@
 //!    server then hears two sealed servers of the cut log, and one of those hears two of every set. The logs must have every entry
 //!    that a cut names, and the cut log and the registry every cut and catalog that any of them knows, and each set
 //!    every branch that it has taken. The cut log's servers go
-//!    on first, so after a stop of all, no set goes on while another is behind.
+//!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
+//!    word of its host, a [`Succession`], stands in for its answer.
 //!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_protocol::{Branch, Cut, EntryId, History, Position};
+use cutwater_protocol::{Branch, Cut, EntryId, History, Position, Succession};
 use cutwater_runtime::{Incarnation, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ pub(crate) struct Testimony {
     pub(crate) cut: Cut,
     /// The version of its host's catalog.
     pub(crate) catalog: u64,
+    /// The moves that other hosts have told of, and that catalog lacks.
+    pub(crate) successions: Vec<Succession>,
 }
 
 /// How far a process has come, as it tells its peers.
@@ -92,6 +95,8 @@ pub(crate) enum Loss {
     Unsealed(Vec<(NodeId, Seal)>),
     /// None of some servers has what a witness knows.
     Behind { servers: Vec<NodeId>, witness: NodeId, lacks: Lack },
+    /// None of the registry's servers has the catalog of the host that a server has moved to.
+    Moved { servers: Vec<NodeId>, server: NodeId, host: String },
     /// The folders of two servers have different histories.
     Forked(NodeId, NodeId),
 }
@@ -207,7 +212,15 @@ impl RollCall<'_> {
             };
             Some(Loss::Behind { servers: self.heard(servers).map(|(server, _)| server).collect(), witness, lacks })
         });
-        lost_entry.or_else(lost_branch)
+        // Only the cut log's servers hear every set, and so every branch that shows a caller to be a leftover.
+        let lost_move = || {
+            let is_undone = |it: &Succession| self.answers.values().any(|answer| it.is_undone_by(answer.history));
+            let mut told = self.answers.values().flat_map(|answer| &answer.testimony.successions);
+            let lost = told.find(|it| cut_servers.contains(&self.me) && it.catalog > catalog && !is_undone(it))?;
+            let servers = self.heard(cut_servers).map(|(server, _)| server).collect();
+            Some(Loss::Moved { servers, server: lost.server, host: lost.address.host.clone() })
+        };
+        lost_entry.or_else(lost_branch).or_else(lost_move)
     }
 
     fn heard(&self, servers: &[NodeId]) -> impl Iterator<Item = (NodeId, &Answer<'_>)> {

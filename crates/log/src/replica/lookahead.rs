@@ -5,7 +5,7 @@
 
 use std::io;
 
-use cutwater_protocol::{EntryId, log::Command};
+use cutwater_protocol::{EntryId, catalog::CatalogTag, log::Command};
 
 use super::{ApplierSlot, Replica, TASK_BYTES};
 use crate::machine::{Cuts, Effects, State, StateMachine, decode_entry, slices::Part};
@@ -15,8 +15,8 @@ pub(super) enum Lookahead {
     Cuts(Box<State>),
     Registry {
         end: EntryId,
-        /// The highest version that an entry has, even one that will have no effect.
-        catalog: u64,
+        /// The one that was applied, and that of each later entry, even if it will have no effect.
+        catalogs: Vec<CatalogTag>,
         partial_entry: Vec<u8>,
     },
 }
@@ -31,7 +31,7 @@ impl Lookahead {
                 partial_entry,
             }))),
             StateMachine::Registry(registry) => {
-                Some(Lookahead::Registry { end: head.end, catalog: registry.catalog.stored.tag.version, partial_entry })
+                Some(Lookahead::Registry { end: head.end, catalogs: vec![registry.catalog.stored.tag], partial_entry })
             }
             StateMachine::Source(_) => None,
         }
@@ -45,15 +45,15 @@ impl Lookahead {
     }
 
     fn extend(&mut self, next: EntryId, data: &[u8]) {
-        let (end, catalog, partial_entry) = match self {
+        let (end, catalogs, partial_entry) = match self {
             Lookahead::Cuts(state) => return drop(state.apply(next, data, &mut Effects::default())),
-            Lookahead::Registry { end, catalog, partial_entry } => (end, catalog, partial_entry),
+            Lookahead::Registry { end, catalogs, partial_entry } => (end, catalogs, partial_entry),
         };
         *end = next;
         if let Some(data) = Part::assemble(partial_entry, data).filter(|data| !data.is_empty())
             && let Command::SetCatalog(change) | Command::ResumeCatalog(change) = decode_entry(&data)
         {
-            *catalog = change.catalog.tag.version.max(*catalog);
+            catalogs.push(change.catalog.tag);
         }
     }
 }
@@ -81,8 +81,8 @@ impl Replica {
         if let StateMachine::Cuts(cuts) = &state.machine { Some(cuts) } else { None }
     }
 
-    /// The version of the last catalog that it has looked ahead to, if this is the registry.
-    pub(crate) fn last_catalog(&self) -> Option<u64> {
-        if let Some(Lookahead::Registry { catalog, .. }) = self.lookahead { Some(catalog) } else { None }
+    /// The catalogs that it has looked ahead to, if this is the registry.
+    pub(crate) fn catalogs_ahead(&self) -> &[CatalogTag] {
+        if let Some(Lookahead::Registry { catalogs, .. }) = &self.lookahead { catalogs } else { &[] }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, time::Duration};
 
 use cutwater_log_client::cut_follower::slot;
-use cutwater_protocol::{Cut, Waiting};
+use cutwater_protocol::{Cut, Succession, Waiting};
 use cutwater_runtime::{Disk, Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Publisher, SourceId};
 
@@ -102,13 +102,21 @@ impl LogServer {
         self.announcer.waiting.as_ref()
     }
 
+    /// The same new server, which testifies to the moves that other hosts have told its own of.
+    pub fn with_successions(mut self, mut successions: Vec<Succession>) -> io::Result<Self> {
+        let known = self.catalog.layout.addresses();
+        successions.retain(|it| it.address.incarnation > known.incarnation(it.server));
+        self.successions = successions;
+        self.take_stock().map(|()| self)
+    }
+
     /// Tells its [`Peers`](crate::consensus::Peers) how far its logs have come, and what it knows of the others.
     pub(super) fn take_stock(&mut self) -> io::Result<()> {
         self.replicas.iter_mut().try_for_each(Replica::look_ahead)?;
         let cuts = self.replicas[0].last_cut();
         let holdings = Holdings {
             cut: cuts.map_or(Cut(0), |cuts| cuts.cut),
-            catalog: self.replicas.iter().find_map(Replica::last_catalog).unwrap_or(0),
+            catalog: self.replicas.iter().flat_map(Replica::catalogs_ahead).map(|it| it.version).max().unwrap_or(0),
             has_parked_logs: self.has_parked_logs,
         };
         let sources = (0..).map(SourceId).take_while(|&source| self.catalog.source_name(source).is_some());
@@ -117,8 +125,12 @@ impl LogServer {
             (head.end.index > 0).then_some((log, (head.end, head.position)))
         };
         let heads = sources.map(Publisher::Source).chain([Publisher::Registry]).filter_map(head).collect();
-        let testimony =
-            Testimony { heads, cut: self.latest_cut.with(&self.cut_dispatcher), catalog: self.catalog.version };
+        let testimony = Testimony {
+            heads,
+            cut: self.latest_cut.with(&self.cut_dispatcher),
+            catalog: self.catalog.version,
+            successions: self.successions.clone(),
+        };
         let logs = self.replicas.iter().map(|replica| (replica.log, replica.group.log_end())).collect();
         self.peers.set_logs(logs, holdings, testimony);
         Ok(())
@@ -177,6 +189,12 @@ fn describe(catalog: &Catalog, loss: &Loss) -> String {
                 name(catalog, *witness),
             )
         }
+        Loss::Moved { servers, server, host } => format!(
+            "history has gone back: {} has moved to {host}, and {} are from before that. Nothing has been changed. Start the \
+             hosts on their latest folders. If those are gone, {RECOVER}",
+            catalog.layout.node(*server).name,
+            names(catalog, servers),
+        ),
         Loss::Forked(one, other) => format!(
             "the folders of {} and {} have different histories, as when a cluster has gone on from folders that were put back. \
              Nothing has been changed. Start the hosts on folders of one history, or one of a log's three on an empty one. Or \

@@ -9,7 +9,7 @@ use cutwater_runtime::{AddressBook, Instant, Io};
 use cutwater_topology::{NodeKind, Placement};
 
 use super::Host;
-use crate::{Environment, Known, State, calls::Announcement, places_of, registry::Replica};
+use crate::{Environment, State, calls::Announcement, registry::Replica};
 
 /// For how long a host without a catalog listens for announcements, before it takes the word of those at the first places.
 const LISTENING_TIME: Duration = Duration::from_secs(1);
@@ -28,8 +28,6 @@ pub(super) struct Search {
     called_since: Option<Instant>,
     /// Whether it has refused a catalog at the present places.
     pub(super) has_refused: bool,
-    /// The host whose word of a move has last kept it from taking a catalog. Only a visit can show that word to be of another history.
-    pub(super) successor: Option<String>,
     /// The places at which a visit has ended so.
     refused: Vec<AddressBook>,
     /// The histories that it has last heard at home: of a majority, or else of its own replica.
@@ -103,37 +101,26 @@ impl<E: Environment> Host<E> {
     /// The best that have been announced, if they are better than those that it dials.
     fn better_places(&self) -> Option<AddressBook> {
         let places = &self.registry.places;
-        let is_successor = |caller| self.search.successor.as_deref() == Some(caller);
-        let is_better = |&(caller, it): &(_, &Announcement)| match (self.state.cluster(), self.registry.majority()) {
+        let is_better = |it: &&Announcement| match (self.state.cluster(), self.registry.majority()) {
             (Some(_), _) => it.is_ahead_of(places),
             // The two may have been left behind together.
-            (None, Some(heard)) => {
-                it.cluster == heard && (it.has_majority || is_successor(caller)) && it.is_ahead_of(places)
-            }
+            (None, Some(heard)) => it.cluster == heard && it.has_majority && it.is_ahead_of(places),
             (None, None) => it.is_credible_to(&self.name) && it.registry != *places,
         };
-        let announced = self.announcements().filter(|(_, it)| !self.search.refused.contains(&it.registry));
-        announced.filter(is_better).map(|(_, it)| it).max_by_key(|it| it.rank()).map(|it| it.registry.clone())
+        let announced = self.announcements().map(|(_, it)| it).filter(|it| !self.search.refused.contains(&it.registry));
+        announced.filter(is_better).max_by_key(|it| it.rank()).map(|it| it.registry.clone())
     }
 
     /// Whether a host may start its nodes by the catalog in its folder. It waits for one visit at most.
     pub(super) fn may_resume(&self, now: Instant) -> bool {
         let is_settled = self.search.is_at_home() || now - self.started >= PATIENCE;
-        let is_succeeded = self.state.known().is_some_and(|known| self.awaited_successor(known).is_some());
-        !self.listens_at_start() || now - self.started >= RESUMING_TIME && is_settled && !is_succeeded
+        !self.listens_at_start() || now - self.started >= RESUMING_TIME && is_settled
     }
 
     /// A log host does, for moves that its folder lacks.
     fn listens_at_start(&self) -> bool {
         let mut nodes = self.state.catalog().layout.nodes_on(&self.name);
         nodes.any(|(_, node)| matches!(node.kind, NodeKind::Log { .. })) && !self.is_local()
-    }
-
-    /// The host for whose catalog this one waits, rather than start a log server by `known`. A replica on another host hands that on.
-    /// There is nothing to wait for once it has been refused.
-    pub(super) fn awaited_successor(&self, known: &Known) -> Option<&str> {
-        let can_get_it = places_of(&known.catalog.layout).iter().any(|(_, replica)| replica.host != self.name);
-        self.calls.successor(known).filter(|_| self.is_starting && can_get_it && self.search.refused.is_empty())
     }
 
     /// No other machine can have joined a cluster on the loopback address.
