@@ -1,4 +1,4 @@
-//! The packed encoding of a list of changes, which is what disks, links and watches hold.
+//! The packed encoding of a list of changes, row by row. Logs and saved answers hold this, and so does any short list.
 //!
 //! An entry is a header, which holds the row's length and its sign, and then the row. So two lists joined end to end
 //! are a list, and a list can be split between any two entries. Stored data has this form, so it never changes.
@@ -28,7 +28,7 @@ pub(crate) fn take_entry<'a>(bytes: &mut &'a [u8]) -> (Sign, Row<'a>) {
 /// A packed list under construction.
 #[derive(Clone, Debug, Default)]
 pub struct Packer {
-    entries: Vec<u8>,
+    pub(crate) entries: Vec<u8>,
     header: Vec<u8>,
 }
 

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Row, Value};
+use crate::{Changes, Row, Value};
 
 /// One of several parts into which rows are divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +44,20 @@ impl Partition {
     #[inline]
     pub fn contains(self, row: Row<'_>) -> bool {
         Partition::index_of(row.values().map(Value::partition_hash), self.of) == self.index
+    }
+
+    /// The rows of a list that it has.
+    pub fn select(self, changes: &Changes) -> Changes {
+        changes.select(
+            (),
+            |(), row| self.contains(row),
+            |(), chunk, marks| {
+                let columns = chunk.decode_all();
+                let hashes = Vec::from_iter(columns.values().iter().map(|value| value.partition_hash()));
+                let index = |row: &[u32]| Partition::index_of(row.iter().map(|&cell| hashes[cell as usize]), self.of);
+                marks.extend(columns.cells(0..chunk.len()).chunks(chunk.width()).map(|row| index(row) == self.index));
+            },
+        )
     }
 
     /// Whether it has every row that another has.

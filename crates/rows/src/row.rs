@@ -49,8 +49,17 @@ impl Value<'_> {
             }
             Value::Number(number) => {
                 varint::put(row, NUMBER_TAG);
-                varint::put(row, ((number << 1) ^ (number >> 63)) as u64);
+                varint::put(row, zigzag(number));
             }
+        }
+    }
+
+    /// How many bytes that appends.
+    #[inline]
+    pub(crate) fn size(self) -> usize {
+        match self {
+            Value::Symbol(text) => varint::size(2 * text.len() as u64) + text.len(),
+            Value::Number(number) => 1 + varint::size(zigzag(number)),
         }
     }
 
@@ -60,6 +69,11 @@ impl Value<'_> {
         let zigzag = varint::take(bytes);
         (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
     }
+}
+
+#[inline]
+fn zigzag(number: i64) -> u64 {
+    ((number << 1) ^ (number >> 63)) as u64
 }
 
 impl<'a> From<&'a str> for Value<'a> {
@@ -131,6 +145,12 @@ impl<'a> Row<'a> {
             values.nth(column - next).expect("a column of the row").encode(out);
             next = column + 1;
         }
+    }
+
+    /// One of its columns.
+    #[inline]
+    pub fn value(self, column: usize) -> Value<'a> {
+        self.values().nth(column).expect("a column of the row")
     }
 
     /// The columns, in order.

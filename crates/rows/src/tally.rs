@@ -53,16 +53,12 @@ impl Tally {
 
     /// Counts every change of a list.
     pub fn add_all(&mut self, changes: &Changes) {
-        for (sign, row) in changes.iter() {
-            self.add(sign, row);
-        }
+        changes.for_each(|sign, row| _ = self.add(sign, row));
     }
 
     /// Takes back every change of a list.
     pub fn subtract_all(&mut self, changes: &Changes) {
-        for (sign, row) in changes.iter() {
-            self.add(-sign, row);
-        }
+        changes.for_each(|sign, row| _ = self.add(-sign, row));
     }
 
     /// The sum of a row's signs.

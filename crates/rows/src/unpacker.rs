@@ -3,11 +3,11 @@
 //! A row may be far longer than its reader should hold. So a short one is given whole, and a long one value by value,
 //! with each symbol in short texts. What is given does not depend on where the parts were cut.
 //!
-//! Once it has nothing more to give, at most about [`SHORT_BYTES`] wait for the next part.
+//! Once it has nothing more to give, at most about [`SHORT_BYTES`] wait for the next part, or else some of a coded chunk.
 
 use bytes::Bytes;
 
-use crate::{Row, Value, row::NUMBER_TAG, varint};
+use crate::{Changes, Row, Value, chunk, row::NUMBER_TAG, varint};
 
 /// The longest row that is given whole, and the longest text.
 const SHORT_BYTES: usize = 1 << 10;
@@ -53,7 +53,16 @@ impl Unpacker {
         self.bytes = if self.bytes.is_empty() { part } else { [&self.bytes[..], &part].concat().into() };
     }
 
-    /// Gives fragments for as long as `take` wants more. Returns false if it needs another part before that.
+    /// The coded chunk that comes next, once all of it has come.
+    #[inline]
+    pub fn take_chunk(&mut self) -> Option<Changes> {
+        let length =
+            chunk::coded_length(&self.bytes).filter(|&it| self.long_row.is_none() && it <= self.bytes.len())?;
+        Some(Changes::from_bytes(self.bytes.split_to(length)))
+    }
+
+    /// Gives fragments for as long as `take` wants more. Returns false if it needs another part before that, or a coded chunk
+    /// comes next.
     #[inline]
     pub fn unpack(&mut self, mut take: impl FnMut(Fragment<'_>) -> bool) -> bool {
         if self.bytes.is_empty() && self.long_row.is_none() {
@@ -80,7 +89,7 @@ impl Unpacker {
 #[inline]
 fn begin_row<'a>(bytes: &mut &'a [u8], long_row: &mut Option<LongRow>) -> Option<Fragment<'a>> {
     let mut rest = *bytes;
-    let length = varint::is_whole(rest).then(|| varint::take(&mut rest))? as usize / 2;
+    let length = (varint::is_whole(rest) && !chunk::begins_coded(rest)).then(|| varint::take(&mut rest))? as usize / 2;
     let fragment = if length > SHORT_BYTES {
         *long_row = Some(LongRow { left: length, symbol: 0 });
         Fragment::Begin

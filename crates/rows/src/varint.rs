@@ -9,6 +9,12 @@ pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
+/// How many bytes an integer takes.
+#[inline]
+pub(crate) fn size(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
+}
+
 /// Whether the bytes begin with all of an integer.
 #[inline]
 pub(crate) fn is_whole(bytes: &[u8]) -> bool {

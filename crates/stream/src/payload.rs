@@ -135,15 +135,8 @@ impl Payload {
                 _ => return Changes::default().into(),
             }
         }
-        let (changes, mut last_tenant, mut is_in_shard) = (self.clone().into_changes(), None, false);
-        let held = changes.filter(|row| {
-            let Some(tenant) = tenant(row, column) else { return false };
-            if last_tenant.replace(tenant) != Some(tenant) {
-                is_in_shard = shard.contains(tenant);
-            }
-            is_in_shard
-        });
-        held.into()
+        let is_in_shard = |tenant: Value| matches!(tenant, Value::Symbol(tenant) if shard.contains(tenant));
+        self.clone().into_changes().filter_by(column, is_in_shard).into()
     }
 }
 
