@@ -61,6 +61,11 @@ pub struct PlacementFlags {
     /// The longest round trip between two hosts, if over 20ms. Nodes wait longer before they pass over a silent one
     #[arg(long, value_name = "DURATION", default_value = "0ms", value_parser = humantime::parse_duration)]
     round_trip: Duration,
+    // Gives each program the most memory and cores from the start. Off, as programs on different hosts cost packets and
+    // delay. Give it for large programs on very many hosts. See journal/placement-by-the-graph.md.
+    /// Spread the programs over all hosts of a new cluster, and not over about fifty
+    #[arg(long)]
+    spread: bool,
 }
 
 impl PlacementFlags {
@@ -77,6 +82,7 @@ impl PlacementFlags {
             shards: self.shards.map(usize::from),
             gateways: self.gateways.map(usize::from),
             round_trip: self.round_trip,
+            spread: self.spread,
         };
         let by_flags = Layout::plan(network, &placement)?;
         let hosts = |layout: &Layout| BTreeSet::from_iter(layout.nodes.values().map(|node| &node.host)).len();

@@ -7,9 +7,9 @@
 //! A move for balance never brings siblings closer. It leaves its destination well below what its origin was, so moves
 //! come to an end, and noise in the costs undoes none.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use crate::Host;
+use crate::{Host, placement::MAX_HOSTS_COUNTED};
 
 /// What is added to every node's cost, for its memory and its links. So idle nodes are spread by their number.
 const BASE_COST: u64 = 5;
@@ -17,6 +17,8 @@ const BASE_COST: u64 = 5;
 const MAX_DESTINATION_PERCENT: u64 = 75;
 /// A host is underused below this share of the mean load.
 const UNDERUSED_PERCENT: u64 = 25;
+/// Where nodes are on many hosts already, they leave only one that has this load, as they gain by being together.
+const BUSY_LOAD: u64 = 500;
 
 /// A node on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +107,9 @@ impl<'a> Balancer<'a> {
         let is_gain =
             |node: &Placed, other: u64| (other + node.cost) * 100 <= load(node.host) * MAX_DESTINATION_PERCENT;
         let mut candidates = Vec::from_iter(self.nodes.iter().enumerate());
-        candidates.retain(|(_, node)| node.movable && is_gain(node, least));
+        let is_thin = self.loads.loads.iter().filter(|&&load| load > 0).count() > MAX_HOSTS_COUNTED;
+        candidates
+            .retain(|(_, node)| node.movable && is_gain(node, least) && (!is_thin || load(node.host) >= BUSY_LOAD));
         candidates.sort_by_key(|(_, node)| Reverse((load(node.host), node.cost)));
         let (node, host) = candidates.into_iter().find_map(|(index, node)| {
             let siblings = self.siblings(node);
@@ -161,6 +165,27 @@ impl<'a> HostLoads<'a> {
     pub(crate) fn best(&self, siblings: &[usize], allowed: impl Fn(usize) -> bool) -> Option<usize> {
         let hosts = (0..self.hosts.len()).filter(|&host| allowed(host));
         hosts.min_by_key(|&host| (self.crowding(siblings, host), self.loads[host]))
+    }
+
+    /// The zone for nodes that need so many hosts: that without siblings whose least loaded hosts have the least to do.
+    /// Among equals, it is the one that was least often `chosen`.
+    pub(crate) fn best_zone(
+        &self,
+        siblings: &[usize],
+        needed: usize,
+        chosen: &[&Option<String>],
+        allowed: impl Fn(usize) -> bool,
+    ) -> Option<&'a Option<String>> {
+        let mut zones = BTreeMap::<_, Vec<u64>>::new();
+        for host in (0..self.hosts.len()).filter(|&host| allowed(host)) {
+            zones.entry(&self.hosts[host].zone).or_default().push(self.loads[host]);
+        }
+        siblings.iter().for_each(|&sibling| _ = zones.remove(&self.hosts[sibling].zone));
+        let judge = |(zone, mut loads): (_, Vec<u64>)| {
+            loads.sort_unstable();
+            Some((loads.get(..needed)?.iter().sum::<u64>(), chosen.iter().filter(|&&it| it == zone).count(), zone))
+        };
+        zones.into_iter().filter_map(judge).min().map(|(.., zone)| zone)
     }
 
     /// The host for a worker, given those of its copy's other workers and of the other copies'. A copy is lost with any
@@ -226,6 +251,15 @@ mod tests {
         assert_eq!([(); 2].map(|()| balancer.next_separation(|host| host < 2)), [Some((1, 1)), None]);
         balancer.pin_family(1);
         assert_eq!([(); 2].map(|()| balancer.next_separation(|_| true)), [Some((3, 2)), None]);
+    }
+
+    #[test]
+    fn among_many_hosts_only_a_busy_one_is_relieved() {
+        let hosts = hosts(&Vec::from_iter((0..100).map(|host| format!("h{host}"))).join(" "));
+        let node = |index: usize, cost| Placed { host: index % 60, cost, family: None, copy: 0, movable: true };
+        let nodes = |busiest| Vec::from_iter((0..600).map(|it| node(it, if it % 60 == 0 { busiest } else { 10 })));
+        assert_eq!(moves(&mut Balancer::new(&hosts, nodes(10))), 0);
+        assert_eq!(moves(&mut Balancer::new(&hosts, nodes(95))), 6);
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! Every cut costs a message on every stream between two programs. Between hosts that is a packet each way, and it is
 //! packets that a small machine runs out of first. So small programs that read one another are placed together.
 //!
+//! A diff also waits for every hop between zones. So a connected part of the graph has each of its copies in one zone, if that has the hosts for it.
+//!
 //! Each program is in exactly one group. A group of several never weighs more than the limit, so large programs stay alone.
 
 use std::{cmp::Reverse, collections::BTreeSet};
@@ -17,6 +19,20 @@ pub(crate) const IDLE_WEIGHT: usize = 2;
 pub(crate) struct Group {
     pub(crate) programs: Vec<usize>,
     pub(crate) weight: usize,
+}
+
+/// The groups of each connected part of the graph, the heaviest part first.
+pub(crate) fn parts(programs: &[Program], limit: usize) -> Vec<Vec<Group>> {
+    let connected = form(programs, usize::MAX);
+    let mut part_of = vec![0; programs.len()];
+    for (part, whole) in connected.iter().enumerate() {
+        whole.programs.iter().for_each(|&program| part_of[program] = part);
+    }
+    let mut parts = Vec::from_iter(connected.iter().map(|_| Vec::new()));
+    for group in form(programs, limit) {
+        parts[part_of[group.programs[0]]].push(group);
+    }
+    parts
 }
 
 /// The groups, the heaviest first. A program comes after those that it reads, and joins their groups as far as they fit.

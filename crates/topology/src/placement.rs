@@ -3,7 +3,7 @@
 //! This is greedy list scheduling (Graham's LPT rule) with anti-affinity.
 //! Nodes are placed one at a time, the heaviest first, each on the host that has the least to do among those that keep
 //! it apart from its siblings: first on other hosts, then in other zones. Small programs that read one another are
-//! placed as one; see `colocation`.
+//! placed as one, and those of a connected part of the graph in one zone; see `colocation`.
 //!
 //! Log servers come first, in the order of placing and of numbering. So where a log lives depends only on the sources,
 //! the hosts and the number of log servers, and every other choice can change without parting a log from its data.
@@ -31,9 +31,9 @@ const SMALL: usize = 200;
 const HOSTS_PER_LOG_SET: usize = 15;
 const HOSTS_PER_SHARD: usize = 8;
 const HOSTS_PER_GATEWAY: usize = 5;
-/// Further hosts are left to the programs. Every shard has a link to every gateway and to every program behind a view,
-/// and every gateway to every log server, so more of those would add more messages than they take over.
-const MAX_HOSTS_COUNTED: usize = 400;
+/// Further hosts stay free until nodes are measured to need them. Every shard has a link to every gateway and to every program
+/// behind a view, and programs on different hosts send each other packets, so a thinner spread makes every diff slower.
+pub(crate) const MAX_HOSTS_COUNTED: usize = 48;
 /// A cluster on one machine gets a set of log servers, a shard, and a gateway for this many cores each.
 const CORES_PER_LOG_SET: usize = 32;
 const CORES_PER_SHARD: usize = 8;
@@ -47,8 +47,8 @@ const MIN_CORES_PER_GATEWAY: usize = 4;
 pub(crate) const SERVER_WEIGHT: usize = 800;
 /// What a copy of a shard's evaluator weighs.
 pub(crate) const EVALUATOR_WEIGHT: usize = 200;
-/// The most that a colocated group of programs may weigh. Larger ones would save few more packets, and load the hosts unevenly.
-const MAX_GROUP_WEIGHT: usize = 32;
+/// The most that a colocated group of programs may weigh. Larger ones would save few more packets, and leave a storm few cores.
+const MAX_GROUP_WEIGHT: usize = 96;
 /// A node is waited for this many round trips longer: an election takes two, and so does the first message on a new link.
 pub const SLACK_ROUND_TRIPS: u32 = 3;
 
@@ -71,6 +71,8 @@ pub struct Placement {
     pub gateways: Option<usize>,
     /// The longest round trip between two hosts.
     pub round_trip: Duration,
+    /// Whether the programs are spread over all hosts, however many there are.
+    pub spread: bool,
 }
 
 impl Default for Placement {
@@ -86,6 +88,7 @@ impl Default for Placement {
             shards: None,
             gateways: None,
             round_trip: Duration::ZERO,
+            spread: false,
         }
     }
 }
@@ -155,7 +158,7 @@ impl Layout {
         placer.place_logs(network.sources.len(), counts.log_sets);
         placer.spread((0..counts.gateways).map(|index| (format!("gateway-{index}"), NodeKind::Gateway)), SERVER_WEIGHT);
         placer.place_evaluators(counts.shards as u32, placement.replicas);
-        placer.place_programs(&Vec::from_iter(network.programs.values().cloned()), placement.replicas);
+        placer.place_programs(&Vec::from_iter(network.programs.values().cloned()), placement);
         let examiners = 0..placement.replicas.min(placement.hosts.len());
         placer.spread(examiners.map(|index| (format!("examiner-{index}"), NodeKind::Examiner)), IDLE_WEIGHT);
         let slack = placement.round_trip.saturating_mul(SLACK_ROUND_TRIPS);
@@ -254,20 +257,29 @@ impl Placer<'_> {
         }
     }
 
-    /// Where there are hosts enough, no two programs' first copies share one.
-    fn place_programs(&mut self, programs: &[Program], replicas: usize) {
-        let host_each = self.hosts.len() >= programs.len();
-        let share = programs.iter().map(colocation::weight).sum::<usize>() * replicas / self.hosts.len();
-        let groups = colocation::form(programs, if host_each { 0 } else { share.min(MAX_GROUP_WEIGHT) });
-        let mut taken = vec![false; self.hosts.len()];
+    /// Where hosts enough are counted, no two programs' first copies share one.
+    fn place_programs(&mut self, programs: &[Program], &Placement { replicas, spread, .. }: &Placement) {
+        let hosts = self.hosts;
+        let counted = if spread { hosts.len() } else { hosts.len().min(MAX_HOSTS_COUNTED) };
+        let host_each = counted >= programs.len();
+        let share = programs.iter().map(colocation::weight).sum::<usize>() * replicas / counted;
+        let parts = colocation::parts(programs, if host_each { 0 } else { share.min(MAX_GROUP_WEIGHT) });
+        let mut taken = vec![false; hosts.len()];
         let mut copies = vec![Vec::new(); programs.len()];
         for copy in 0..replicas {
             let alone = copy == 0 && host_each;
-            for group in &groups {
-                let host = self.choose(&copies[group.programs[0]], group.weight, |host| !(alone && taken[host]));
-                taken[host] = true;
-                for &program in group.programs.iter() {
-                    copies[program].push(host);
+            let mut zones = Vec::new();
+            for groups in &parts {
+                let weight = groups.iter().map(|group| group.weight).sum::<usize>();
+                let needed = if alone { groups.len() } else { weight.div_ceil(share.max(1)).min(groups.len()) };
+                let siblings = Vec::from_iter(groups.iter().flat_map(|group| copies[group.programs[0]].clone()));
+                let zone = self.loads.best_zone(&siblings, needed, &zones, |host| !(alone && taken[host]));
+                zones.extend(zone);
+                for group in groups {
+                    let suits = |host: usize| !(alone && taken[host]) && zone.is_none_or(|it| hosts[host].zone == *it);
+                    let host = self.choose(&copies[group.programs[0]], group.weight, suits);
+                    taken[host] = true;
+                    group.programs.iter().for_each(|&program| copies[program].push(host));
                 }
             }
         }

@@ -50,9 +50,8 @@ fn servers_grow_with_the_network_and_with_the_hosts() {
     assert_eq!(sizes(100, Placement::default()), (9, 3, 2));
     assert_eq!(sizes(1, on(3, 1)), (3, 1, 3));
     assert_eq!(sizes(60, on(30, 3)), (9, 3, 6));
-    assert_eq!(sizes(60, on(100, 3)), (21, 12, 20));
-    assert_eq!(sizes(60, on(400, 3)), (81, 50, 80));
-    assert_eq!(sizes(60, on(1000, 3)), (81, 50, 80));
+    assert_eq!(sizes(60, on(100, 3)), (12, 6, 9));
+    assert_eq!(sizes(60, on(1000, 3)), (12, 6, 9));
     let chosen = Placement { log_servers: Some(6), shards: Some(5), gateways: Some(1), ..Placement::default() };
     assert_eq!(sizes(9, chosen), (6, 5, 1));
 }
@@ -111,7 +110,7 @@ fn names_and_ports_are_unique_and_the_first_port_is_a_gateways() {
 #[test]
 fn with_a_host_for_each_program_no_two_first_copies_share_one() {
     let network = network(25);
-    let layout = Layout::plan(&network, &on(network.programs.len(), 3)).unwrap();
+    let layout = Layout::plan(&network, &Placement { spread: true, ..on(network.programs.len(), 3) }).unwrap();
     let firsts = layout.nodes.values().filter(|node| matches!(node.kind, NodeKind::Program { copy: 0, .. }));
     assert_eq!(firsts.map(|node| &node.host).collect::<BTreeSet<_>>().len(), network.programs.len());
 }
@@ -140,6 +139,36 @@ fn small_programs_that_read_one_another_share_a_host() {
     for (source, copy) in (0..25).flat_map(|source| [(source, 0), (source, 1)]) {
         let chain: BTreeSet<_> = (0..5).map(|hop| host(format!("p{source}_{hop}-{copy}"))).collect();
         assert_eq!(chain.len(), 1);
+    }
+}
+
+/// Six parts that read nothing of one another, each a chain of sixty programs.
+fn network_in_parts() -> Network {
+    let mut text = "sources.s.schema = 'r'\n".to_owned();
+    for (part, hop) in (0..6).flat_map(|part| (0..60).map(move |hop| (part, hop))) {
+        let from = if hop == 0 { "s.a".to_owned() } else { format!("p{part}_{}.b", hop - 1) };
+        text += &format!("programs.p{part}_{hop} = {{ rules = 'r', inputs.a = '{from}' }}\n");
+    }
+    Network::check(&Definition::new(&text, [("r", ".decl a, b(n: number) .input a .output b b(n) :- a(n).")])).unwrap()
+}
+
+#[test]
+fn each_copy_of_a_connected_part_is_in_one_zone_and_on_few_hosts_however_many_there_are() {
+    for hosts in [3, 12, 48, 102, 1000] {
+        let layout = Layout::plan(&network_in_parts(), &on(hosts, 3)).unwrap();
+        let mut used_zones = BTreeSet::new();
+        for part in 0..6 {
+            let [first, second] = [0, 1].map(|copy| {
+                let is_member =
+                    |name: &str| name.starts_with(&format!("p{part}_")) && name.ends_with(&format!("-{copy}"));
+                let nodes = || layout.nodes.values().filter(|node| is_member(&node.name));
+                assert!(BTreeSet::from_iter(nodes().map(|node| &node.host)).len() <= 4);
+                BTreeSet::from_iter(nodes().map(|node| &node.zone))
+            });
+            assert!(first.len() == 1 && second.len() == 1 && first != second, "{hosts}: {first:?} {second:?}");
+            used_zones.extend(first);
+        }
+        assert_eq!(used_zones.len(), 3, "{hosts}");
     }
 }
 

@@ -58,7 +58,7 @@ pub struct Up {
     network: Option<PathBuf>,
     /// Join the running cluster that has one of these gateways, which then moves nodes to this machine
     #[arg(long, value_name = "URL,…", value_delimiter = ',', requires_all = ["host", "secret_file"])]
-    #[arg(conflicts_with_all = ["network", "hosts", "replicas", "log_servers", "shards", "gateways", "round_trip"])]
+    #[arg(conflicts_with_all = ["network", "hosts", "replicas", "log_servers", "shards", "gateways", "round_trip", "spread"])]
     join: Vec<Url>,
     /// Trust only this certificate of those gateways, in PEM
     #[arg(long, value_name = "FILE", requires = "join")]
