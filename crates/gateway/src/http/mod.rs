@@ -17,6 +17,7 @@ mod decode;
 mod encode;
 mod extract;
 mod fair_queue;
+mod gzip;
 mod heads;
 mod history;
 mod limits;

@@ -84,7 +84,7 @@ impl Accounts {
         }
     }
 
-    pub(super) fn get(&self, subject: &Subject) -> Arc<Account> {
+    pub(crate) fn get(&self, subject: &Subject) -> Arc<Account> {
         let mut accounts = self.by_subject.lock().expect("a panic ends the process");
         // Idle accounts are forgotten when the table would have to grow, and then half of it is left free.
         if accounts.len() == accounts.capacity() {
@@ -270,6 +270,7 @@ impl Windows {
 /// How much of a response is fetched ahead of its reader, and the permits that the response holds.
 ///
 /// A reader that stops thus costs its window and the frames in its connection's write buffer, however long its rows are.
+#[derive(Clone)]
 pub(crate) struct Window {
     pub(crate) bytes: usize,
     permits: Arc<[OwnedSemaphorePermit]>,

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
-    body::Body,
     extract::State,
     http::{HeaderMap, HeaderName, header},
     response::{IntoResponse, Response},
@@ -21,7 +20,7 @@ use crate::{
         AppState,
         encode::{AnswerBody, EventBody},
         extract::{Owner, PathParameter, QueryString, query_name, query_names},
-        history,
+        gzip, history,
         limits::Account,
         problem::HttpError,
     },
@@ -64,16 +63,19 @@ pub(super) async fn read_answer(
     Owner { tenant, account, expiry }: Owner,
     PathParameter(name): PathParameter,
     QueryString(parameters): QueryString<AnswerParameters>,
+    headers: HeaderMap,
 ) -> Result<Response, HttpError> {
+    let coding = gzip::Coding::accepted_by(&headers);
+    drop(headers);
     let at_least = confirmed_at_least(&app, &account, parameters.at_least.as_deref()).await?;
     history::check(&app, &at_least, parameters.history.as_deref(), true).await?;
     let begin = WatchStart::Answer { at_least };
     let window = account.read_window();
     let (queries, stale_ok) = (vec![query_name(&name)?], parameters.stale.is_some());
     let watch = Watch { tenant, queries, begin, stale_ok, progress: Duration::MAX, window: window.bytes };
-    let body = AnswerBody::open(&app, watch, window).await?;
+    let body = AnswerBody::open(&app, watch, window.clone()).await?;
     expiry.check()?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], Body::new(body)).into_response())
+    Ok(([(header::CONTENT_TYPE, "application/json")], coding.respond(window, body)).into_response())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -146,13 +148,14 @@ pub(super) async fn watch_queries(
             Some(since) => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: Some(since.parse()?) },
         },
     };
+    let coding = gzip::Coding::accepted_by(&headers);
     drop(headers);
     let (window, progress) = (account.admit_stream(queries.len())?, Duration::from_millis(progress_ms));
     let stale_ok = parameters.stale.is_some();
     let watch = Watch { tenant, queries, begin, stale_ok, progress, window: window.bytes };
-    let body = EventBody::open(app, watch, window, expiry.0).await?;
+    let body = EventBody::open(app, watch, window.clone(), expiry.0).await?;
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
-    Ok((headers, Body::new(body)).into_response())
+    Ok((headers, coding.respond(window, body)).into_response())
 }
 
 async fn confirmed_at_least(
