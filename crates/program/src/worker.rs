@@ -122,7 +122,7 @@ impl WorkerRunner {
                 self.list = (!rows.is_empty()).then_some((input, rows));
             } else if let Some((input, rows)) = self.input[0].changes.pop() {
                 self.input_bytes -= rows.weight();
-                self.list = Some((RelationId(input), rows.into_changes()));
+                self.list = Some((RelationId(input), rows.into_changes().expanded()));
             } else {
                 self.worker.advance_to(self.time_of(cut.next()));
                 self.in_flight.push(cut);

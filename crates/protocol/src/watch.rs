@@ -74,6 +74,8 @@ pub struct Subscription {
     pub credit: usize,
     /// A piece may be this large however little credit is left.
     pub min_piece_bytes: usize,
+    /// Whether the gateway has room to hold a coded chunk for it. If not, it is sent only plain rows.
+    pub takes_chunks: bool,
 }
 
 /// How a watch begins.
@@ -177,7 +179,7 @@ impl RowRun {
         let runs = Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.runs));
         let list = |runs: &[RowRun]| {
             let bytes = Vec::from_iter(runs.iter().map(|run| &run.bytes[..])).concat();
-            (runs[0].query, runs[0].sign, Changes::unpack(bytes.into()))
+            (runs[0].query, runs[0].sign, Changes::from_bytes(bytes.into()))
         };
         runs.chunk_by(|one, next| (one.query, one.sign) == (next.query, next.sign)).map(list).collect()
     }

@@ -89,6 +89,11 @@ impl Changes {
         rows.finish()
     }
 
+    /// The same list with only plain rows, which can be [split](Changes::split_front) between any two.
+    pub fn expanded(&self) -> Changes {
+        Changes::new(self.pack(), self.size)
+    }
+
     /// The list that has this [packed] encoding.
     pub fn unpack(bytes: Bytes) -> Self {
         Changes::from_bytes(bytes)

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, io};
 
 use cutwater_protocol::Cut;
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
+use cutwater_rows::{Changes, ChangesBuilder, STREAM_CHUNK_BYTES, Sign, Tally};
 
 use crate::{
     files::{BLOCK_BYTES, Block, SnapshotId, StreamFiles, read_chunks},
@@ -88,6 +88,6 @@ fn repack(chunks: impl Iterator<Item = Chunk>) -> impl Iterator<Item = Chunk> {
         while let Some(next) = chunks.next_if(|next| next.relation == relation && joined.size() < BLOCK_BYTES) {
             joined.append(&next.changes.into_changes());
         }
-        Some(Chunk { cut, relation, changes: joined.finish().into() })
+        Some(Chunk { cut, relation, changes: joined.finish().coded(STREAM_CHUNK_BYTES).into() })
     })
 }

@@ -150,7 +150,7 @@ impl Selection {
         };
         let changes = match self.partition {
             Partition::WHOLE => changes,
-            partition => changes.into_changes().filter(|row| partition.contains(row)).into(),
+            partition => partition.select(&changes.into_changes()).into(),
         };
         (changes.size() > 0).then_some(Chunk { cut: chunk.cut, relation: self.label, changes })
     }

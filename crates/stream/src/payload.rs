@@ -7,7 +7,7 @@
 //! Which form some rows have changes nothing that a reader is given, but for their order.
 
 use bytes::Bytes;
-use cutwater_rows::{Changes, Row, Value, packed::Packer};
+use cutwater_rows::{Changes, Divider, Value};
 use cutwater_topology::Shard;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ enum Form {
 struct Compressed {
     /// The size of the changes.
     size: usize,
+    /// The length of their bytes.
+    length: usize,
     bytes: Bytes,
     /// A column, and the shard of every tenant that it names.
     owner: Option<(usize, Shard)>,
@@ -55,33 +57,24 @@ impl Payload {
     pub fn compress(lists: &[Changes], sharding: Option<Sharding>) -> Vec<Payload> {
         let Some(Sharding { column, shards }) = sharding else {
             let lists = lists.iter().cloned().map(Payload::from).flat_map(Payload::split);
-            return lists.map(|list| compress(&list.into_changes().pack(), None)).collect();
+            return lists.map(|list| compress(&list.into_changes(), None)).collect();
         };
-        let (mut chunks, mut unfinished) = (Vec::new(), Vec::<(Shard, Packer)>::new());
-        // Neighbouring rows tend to be one tenant's.
-        let (mut last_tenant, mut index) = (None, 0);
-        for (sign, row) in lists.iter().flat_map(Changes::iter) {
-            let tenant = tenant(row, column).expect("a row of a view names its tenant");
-            if last_tenant.replace(tenant) != Some(tenant) {
-                let shard = Shard::of(tenant, shards);
-                index = unfinished.iter().position(|&(other, _)| other == shard).unwrap_or_else(|| {
-                    unfinished.push((shard, Packer::default()));
-                    unfinished.len() - 1
-                });
-            }
-            let (shard, rows) = &mut unfinished[index];
-            rows.push(sign, row);
-            if rows.size() >= CHUNK_BYTES {
-                chunks.push(compress(rows.as_bytes(), Some((column, *shard))));
-                rows.clear();
-            }
+        let (mut divider, mut owners) = (Divider::new(column, CHUNK_BYTES), Vec::new());
+        for list in lists {
+            divider.add(list, |value| {
+                let shard = Shard::of(tenant(value), shards);
+                owners.iter().position(|&owner| owner == shard).unwrap_or_else(|| {
+                    owners.push(shard);
+                    owners.len() - 1
+                })
+            });
         }
-        unfinished.retain(|(_, rows)| !rows.is_empty());
-        chunks.extend(unfinished.iter().map(|(shard, rows)| compress(rows.as_bytes(), Some((column, *shard)))));
-        chunks
+        let compress_all =
+            |(lists, shard): (Vec<_>, _)| lists.into_iter().map(move |list| compress(&list, Some((column, shard))));
+        divider.finish().zip(owners).flat_map(compress_all).collect()
     }
 
-    /// The size of the changes, when they are not compressed.
+    /// The [size](Changes::size) of the changes, as plain rows.
     pub fn size(&self) -> usize {
         match &self.0 {
             Form::Plain(changes) => changes.size(),
@@ -89,13 +82,14 @@ impl Payload {
         }
     }
 
-    /// What it counts for in credit, blocks and queues: its size as stored, but at least a fixed share of its size when
-    /// decompressed.
+    /// What it counts for in credit, blocks and queues: its size as stored, but at least a fixed share of its size as
+    /// plain rows, by which its reader's work goes.
     pub fn weight(&self) -> usize {
-        match &self.0 {
-            Form::Plain(changes) => changes.size(),
-            Form::Compressed(compressed) => compressed.bytes.len().max(compressed.size / MAX_WEIGHT_RATIO),
-        }
+        let stored = match &self.0 {
+            Form::Plain(changes) => changes.bytes(),
+            Form::Compressed(compressed) => &compressed.bytes,
+        };
+        stored.len().max(self.size() / MAX_WEIGHT_RATIO)
     }
 
     /// Whether [`Payload::into_changes`] has work to do.
@@ -108,8 +102,8 @@ impl Payload {
         match self.0 {
             Form::Plain(changes) => changes,
             Form::Compressed(compressed) => {
-                let bytes = lz4_flex::block::decompress(&compressed.bytes, compressed.size);
-                Changes::unpack(bytes.expect("a chunk that has passed its checksum").into())
+                let bytes = lz4_flex::block::decompress(&compressed.bytes, compressed.length);
+                Changes::from_bytes(bytes.expect("a chunk that has passed its checksum").into())
             }
         }
     }
@@ -135,19 +129,20 @@ impl Payload {
                 _ => return Changes::default().into(),
             }
         }
-        let is_in_shard = |tenant: Value| matches!(tenant, Value::Symbol(tenant) if shard.contains(tenant));
-        self.clone().into_changes().filter_by(column, is_in_shard).into()
+        self.clone().into_changes().filter_by(column, |value| shard.contains(tenant(value))).into()
     }
 }
 
-fn compress(changes: &[u8], owner: Option<(usize, Shard)>) -> Payload {
-    let bytes = Bytes::copy_from_slice(&lz4_flex::block::compress(changes));
-    Payload(Form::Compressed(Box::new(Compressed { size: changes.len(), bytes, owner })))
+fn compress(changes: &Changes, owner: Option<(usize, Shard)>) -> Payload {
+    let bytes = Bytes::copy_from_slice(&lz4_flex::block::compress(changes.bytes()));
+    let (size, length) = (changes.size(), changes.bytes().len());
+    Payload(Form::Compressed(Box::new(Compressed { size, length, bytes, owner })))
 }
 
 #[inline]
-fn tenant(row: Row<'_>, column: usize) -> Option<&[u8]> {
-    if let Some(Value::Symbol(tenant)) = row.values().nth(column) { Some(tenant) } else { None }
+fn tenant(value: Value<'_>) -> &[u8] {
+    let Value::Symbol(tenant) = value else { panic!("a row of a view names no tenant") };
+    tenant
 }
 
 #[cfg(test)]
@@ -166,7 +161,7 @@ mod tests {
             let sign = if number % 2 == 0 { Sign::Insert } else { Sign::Delete };
             rows.push_values(sign, [a.as_str().into(), number.into(), b.as_str().into()]);
         }
-        let lists = [rows.finish()];
+        let plain = rows.finish();
         let of_shard = |chunks: &[Payload], shard| {
             let held = Vec::from_iter(chunks.iter().map(|chunk| chunk.of_shard(0, shard).into_changes()));
             let mut rows = Vec::from_iter(held.iter().flat_map(Changes::iter).map(|entry| format!("{entry:?}")));
@@ -175,9 +170,10 @@ mod tests {
         };
         let shardings = [(0, 3), (0, 4), (2, 3)].map(|(column, shards)| Some(Sharding { column, shards }));
         for sharding in shardings.into_iter().chain([None]) {
-            let compressed = Payload::compress(&lists, sharding);
+            let lists = [plain.clone(), plain.coded(CHUNK_BYTES)];
+            let (compressed, twice) = (Payload::compress(&lists, sharding), [(); 2].map(|()| plain.clone().into()));
             for shard in (0..3).map(|index| Shard::Tenants { index, of: 3 }).chain([Shard::Operator]) {
-                assert_eq!(of_shard(&compressed, shard), of_shard(&[lists[0].clone().into()], shard), "{sharding:?}");
+                assert_eq!(of_shard(&compressed, shard), of_shard(&twice, shard), "{sharding:?}");
             }
         }
     }

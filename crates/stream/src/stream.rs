@@ -9,7 +9,6 @@
 use std::{borrow::Cow, collections::VecDeque, io, sync::Arc, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
-use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{Disk, Fatal, Instant, Io, Job, segment::Segments};
 
 use crate::{
@@ -134,7 +133,7 @@ impl Stream {
         add_up(&mut net, &content.tail.chunks, since, cut);
         let mut failure = Ok(());
         for Chunk { relation, changes, .. } in merge(&snapshot, &net, cut, &mut failure) {
-            let deleted: Changes = changes.into_changes().iter().map(|(_, row)| (Sign::Delete, row)).collect();
+            let deleted = changes.into_changes().negated();
             self.extend(Delta { cut, changes: vec![(relation, deleted)] })?;
         }
         failure?;
@@ -359,7 +358,7 @@ impl Content {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_rows::{ChangesBuilder, Value};
+    use cutwater_rows::{ChangesBuilder, Sign, Value};
     use cutwater_runtime::simulated::World;
 
     use super::*;

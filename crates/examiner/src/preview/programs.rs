@@ -116,7 +116,10 @@ fn load_on_a_worker(
     loop {
         match input.front_mut() {
             _ if worker.is_full() => {}
-            Some((relation, rows)) if !rows.is_empty() => worker.push(*relation, &rows.split_front(step_bytes)),
+            Some((relation, rows)) if !rows.is_empty() => {
+                *rows = rows.expanded();
+                worker.push(*relation, &rows.split_front(step_bytes));
+            }
             Some(_) => _ = input.pop_front(),
             None => worker.advance_to(1),
         }

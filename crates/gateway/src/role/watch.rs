@@ -428,6 +428,7 @@ impl WatchState {
             progress: self.request.progress.min(MAX_PROGRESS_INTERVAL),
             credit: self.request.window.saturating_sub(self.outstanding),
             min_piece_bytes: MIN_PIECE_BYTES,
+            takes_chunks: self.request.window >= cutwater_rows::WATCH_CHUNK_BYTES,
         };
         let handle = context.evaluators.subscribe(context.io, self.request_id, subscription, self.refused_by);
         self.stage = Stage::Subscribed { handle, since: context.io.now() };

@@ -3,6 +3,7 @@
 //! This is all computation and no I/O, so a large task can take the applier with it to another thread.
 
 use cutwater_protocol::{Cut, Epoch, Lineage, log::Reply};
+use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
 use cutwater_stream::Delta;
 
 use super::boundaries::CutBoundary;
@@ -74,13 +75,22 @@ impl Applier {
             let mut rows = Effects::default();
             self.state.list_rows(&mut rows);
             self.effects.undo_in(&mut rows);
-            outcome.snapshot = Some((epoch, lineage, Delta { cut, changes: rows.take_through(u64::MAX) }));
+            outcome.snapshot = Some((epoch, lineage, Delta { cut, changes: self.coded(rows.take_through(u64::MAX)) }));
         }
         for CutBoundary { cut, head } in boundaries {
             self.published_index = self.published_index.max(head.end.index);
-            outcome.deltas.push(Delta { cut, changes: self.effects.take_through(head.end.index) });
+            let changes = self.effects.take_through(head.end.index);
+            outcome.deltas.push(Delta { cut, changes: self.coded(changes) });
         }
         outcome
+    }
+
+    /// A source's rows go to evaluators, which read columns. Those of the other logs are read one by one.
+    fn coded(&self, mut changes: Vec<(usize, Changes)>) -> Vec<(usize, Changes)> {
+        if let StateMachine::Source(_) = self.state.machine {
+            changes.iter_mut().for_each(|(_, rows)| *rows = rows.coded(STREAM_CHUNK_BYTES));
+        }
+        changes
     }
 
     /// If this is the cut log, its latest cut.

@@ -87,10 +87,10 @@ fn count_in_partitions(tally: &mut Tally, delta: Delta) {
     let count = size(&delta).div_ceil(ROUND_BYTES);
     let mut partitions = vec![ChangesBuilder::default(); count];
     for (label, changes) in delta.changes {
-        for (sign, row) in changes.iter() {
+        changes.for_each(|sign, row| {
             let index = Partition::index_of(row.values().map(Value::partition_hash), count as u32);
             partitions[index as usize].push(if label == GAINED { sign } else { -sign }, row);
-        }
+        });
     }
     for mut partition in partitions {
         let mut net = Tally::default();

@@ -31,7 +31,7 @@ pub(crate) use self::reader::SpoolReader;
 
 /// An entry should end with the row that takes it to this size.
 pub(crate) const ENTRY_BYTES: usize = cutwater_store::table::codec::PIECE_BYTES;
-/// A longer list may be split into entries of half this size. Only a list with a long row reaches it.
+/// A longer list is split into entries of half this size, but never within a chunk.
 const UNSPLIT_BYTES: usize = cutwater_runtime::kib(48);
 /// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.
 const OVERHEAD_BYTES: usize = 192;
@@ -74,6 +74,8 @@ pub(crate) struct Entry {
     pub(crate) bytes: Bytes,
     /// Whether the next entry has more of the list.
     pub(crate) is_continued: bool,
+    /// In the last entry of a list, by how much the list is smaller than its plain rows.
+    saved: usize,
 }
 
 impl Entry {
@@ -119,6 +121,8 @@ struct Block {
     segment: Arc<Segment>,
     offset: u32,
     length: u32,
+    /// The sum of its entries'.
+    saved: usize,
     first: Cut,
     last: SpoolEntryId,
 }
@@ -190,28 +194,29 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// Adds an entry, of the queue's last cut or a later one.
     pub(crate) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
-        self.push_bytes(key, cut, rows.pack(), false);
+        self.push_bytes(key, cut, rows.bytes().clone(), Some(&rows));
     }
 
-    /// The same, but split into several entries if it has a long row, so that a reader can hold a part of that row.
+    /// The same, but split into several entries if it is long, so that a reader can hold a part of it, or of one row.
     pub(crate) fn push_split(&mut self, key: K, cut: Cut, rows: Changes) {
-        if rows.size() <= UNSPLIT_BYTES {
+        if rows.bytes().len() <= UNSPLIT_BYTES {
             return self.push(key, cut, rows);
         }
         // The parts are copied, or the last one in memory would keep the whole buffer alive.
-        let packed = rows.pack();
-        let mut parts = packed.chunks(UNSPLIT_BYTES / 2).peekable();
+        let mut parts = rows.parts(UNSPLIT_BYTES / 2).into_iter().peekable();
         while let Some(part) = parts.next() {
-            self.push_bytes(key, cut, Bytes::copy_from_slice(part), parts.peek().is_some());
+            self.push_bytes(key, cut, Bytes::copy_from_slice(part), parts.peek().is_none().then_some(&rows));
         }
     }
 
-    fn push_bytes(&mut self, key: K, cut: Cut, bytes: Bytes, is_continued: bool) {
+    /// Adds some bytes of a list, which is given if they end it.
+    fn push_bytes(&mut self, key: K, cut: Cut, bytes: Bytes, ended: Option<&Changes>) {
+        let (is_continued, saved) = (ended.is_none(), ended.map_or(0, |rows| rows.size() - rows.bytes().len()));
         let queue = self.queues.entry(key).or_default();
         let last = queue.last;
         assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
         let id = last.filter(|last| last.cut == cut).map_or(SpoolEntryId::start(cut), SpoolEntryId::next);
-        let weight = queue.tail.push_back_mut(Entry { id, bytes, is_continued }).weight();
+        let weight = queue.tail.push_back_mut(Entry { id, bytes, is_continued, saved }).weight();
         queue.resident += weight;
         self.resident += weight;
         self.recent[0] += weight;
@@ -263,11 +268,20 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// The cut with which the entries from `from` on come to about this size, if they do.
     pub(crate) fn cut_at_size(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
+        self.cut_at(key, from, bytes, |stored, _| stored)
+    }
+
+    /// The same by their size as plain rows, which is what the work of reading them goes by.
+    pub(crate) fn cut_at_plain_size(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
+        self.cut_at(key, from, bytes, |stored, saved| stored + saved)
+    }
+
+    fn cut_at(&self, key: K, from: Cut, bytes: usize, size: fn(usize, usize) -> usize) -> Option<Cut> {
         let queue = self.queues.get(&key)?;
         let from = SpoolEntryId::start(from);
         let mut sum = 0;
-        let blocks = queue.blocks_from(from).map(|block| (block.last, block.length as usize));
-        let mut sizes = blocks.chain(queue.tail_from(from).map(|entry| (entry.id, entry.weight())));
+        let blocks = queue.blocks_from(from).map(|block| (block.last, size(block.length as usize, block.saved)));
+        let mut sizes = blocks.chain(queue.tail_from(from).map(|entry| (entry.id, size(entry.weight(), entry.saved))));
         let full = sizes.find(|&(_, size)| {
             sum += size;
             sum >= bytes
@@ -432,22 +446,23 @@ impl Queue {
     fn write_block(&mut self, segment: &Arc<Segment>, out: &mut Vec<u8>) -> usize {
         let first = self.tail[0].id;
         let mut payload = Vec::new();
-        let mut freed = 0;
+        let (mut freed, mut saved) = (0, 0);
         let mut last = first;
         while let Some(entry) = self.tail.pop_front_if(|_| payload.len() < BLOCK_BYTES) {
             payload.put_u64_le(entry.id.cut.0);
             payload.put_u32_le(entry.id.part);
             payload.put_u8(entry.is_continued.into());
+            payload.put_u32_le(entry.saved.try_into().unwrap_or(u32::MAX));
             payload.put_u32_le(entry.bytes.len() as u32);
             payload.put_slice(&entry.bytes);
             last = entry.id;
-            freed += entry.weight();
+            (freed, saved) = (freed + entry.weight(), saved + entry.saved);
         }
         let start = out.len();
         record::put(out, &payload);
         let offset = segment.file.size() as u32 + start as u32;
         let length = (out.len() - start) as u32;
-        self.blocks.push_back(Block { segment: segment.clone(), offset, length, first: first.cut, last });
+        self.blocks.push_back(Block { segment: segment.clone(), offset, length, saved, first: first.cut, last });
         self.stored += length as usize;
         self.resident -= freed;
         freed
@@ -460,8 +475,8 @@ impl Block {
         Ok(std::iter::from_fn(move || {
             rest.has_remaining().then(|| {
                 let id = SpoolEntryId { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
-                let (is_continued, size) = (rest.get_u8() != 0, rest.get_u32_le() as usize);
-                Entry { id, bytes: rest.split_to(size), is_continued }
+                let (is_continued, [saved, size]) = (rest.get_u8() != 0, [(); 2].map(|()| rest.get_u32_le() as usize));
+                Entry { id, bytes: rest.split_to(size), is_continued, saved }
             })
         }))
     }

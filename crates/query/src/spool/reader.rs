@@ -19,10 +19,10 @@ pub(crate) struct SpoolReader {
 }
 
 impl SpoolReader {
-    /// About how many bytes are left.
+    /// About how many bytes are left, as plain rows.
     pub(crate) fn size(&self) -> usize {
-        let resident = self.ahead.iter().chain(&self.tail).map(Entry::weight);
-        resident.chain(self.blocks.iter().map(|block| block.length as usize)).sum()
+        let resident = self.ahead.iter().chain(&self.tail).map(|entry| entry.weight() + entry.saved);
+        resident.chain(self.blocks.iter().map(|block| block.length as usize + block.saved)).sum()
     }
 
     /// The cut of the next entry.
@@ -49,7 +49,7 @@ impl SpoolReader {
                 }
                 bytes = std::mem::take(&mut joined).into();
             }
-            take(&Changes::unpack(bytes));
+            take(&Changes::from_bytes(bytes));
         }
         Ok(())
     }

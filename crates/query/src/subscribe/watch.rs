@@ -12,11 +12,12 @@
 
 use std::{collections::VecDeque, io, sync::Arc, task::Poll, time::Duration};
 
+use bytes::{Buf, Bytes};
 use cutwater_protocol::{
     Cut, Gaps, QueryId,
     watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Start, Subscription},
 };
-use cutwater_rows::{Changes, Sign, packed};
+use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
 
 use crate::{
@@ -55,6 +56,8 @@ pub(crate) struct Watch {
     last_event: Instant,
     pub(crate) start: Start,
     state: State,
+    /// Only if its gateway takes no chunks.
+    expander: Option<Expander>,
 }
 
 enum State {
@@ -153,6 +156,7 @@ impl Watch {
             last_event: now,
             start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
+            expander: (!subscription.takes_chunks).then(Expander::default),
         });
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
         let mut first = since.max(subscription.not_before);
@@ -226,8 +230,11 @@ impl Watch {
     /// changed.
     pub(crate) fn receive(&mut self, ReadResult { cut, parts, .. }: ReadResult) {
         let State::Reading(kind) = self.state else { panic!("rows for a watch that requested none") };
-        let run =
-            |SignedRows { query, sign, rows }: &SignedRows| RowRun { query: *query, sign: *sign, bytes: rows.pack() };
+        let run = |SignedRows { query, sign, rows }: &SignedRows| RowRun {
+            query: *query,
+            sign: *sign,
+            bytes: rows.bytes().clone(),
+        };
         let runs = parts.iter().map(run).collect();
         let held = parts.into_iter().map(|part| part.rows).collect();
         self.state = State::Sending { kind, cut, runs, held };
@@ -268,7 +275,7 @@ impl Watch {
                 cut,
                 revision: tenants.revisions.id_at(cut),
                 kind,
-                runs: split_front(runs, room),
+                runs: split_front(runs, room, &mut self.expander),
                 last: runs.is_empty(),
             },
             State::Following if self.is_current && now < self.last_event + self.progress => {
@@ -365,8 +372,9 @@ impl Watch {
                 break;
             }
             let sign = at.sign.unwrap_or_else(|| packed::first_sign(&entry.bytes));
-            let (length, end) = (entry.bytes.len(), entry.bytes.len().min(at.offset + room));
-            let bytes = if end - at.offset == length { entry.bytes } else { entry.bytes.slice(at.offset..end) };
+            let (length, mut rest) = (entry.bytes.len(), entry.bytes);
+            rest.advance(at.offset);
+            let (bytes, end) = (take(&mut rest, room, &mut self.expander), length - rest.len());
             room = room.saturating_sub(runs.push_mut(RowRun { query: at.query, sign, bytes }).weight());
             if end < length {
                 at.offset = end;
@@ -395,12 +403,20 @@ fn live<'a>(tenants: &'a Tenants, tenant: TenantId, queries: &[QueryId]) -> Resu
 }
 
 /// Takes one piece's worth off the front.
-fn split_front(runs: &mut VecDeque<RowRun>, mut room: usize) -> Vec<RowRun> {
+fn split_front(runs: &mut VecDeque<RowRun>, mut room: usize, expander: &mut Option<Expander>) -> Vec<RowRun> {
     let mut front = Vec::new();
     while let Some(run) = runs.front_mut().filter(|_| room > 0) {
-        let bytes = run.bytes.split_to(room.min(run.bytes.len()));
+        let bytes = take(&mut run.bytes, room, expander);
         room = room.saturating_sub(front.push_mut(RowRun { bytes, ..*run }).weight());
         runs.pop_front_if(|run| run.bytes.is_empty());
     }
     front
+}
+
+/// Takes one run's worth off the front of some rows.
+fn take(rows: &mut Bytes, room: usize, expander: &mut Option<Expander>) -> Bytes {
+    match expander {
+        Some(expander) => expander.take(rows, room),
+        None => rows.split_to(room.min(rows.len())),
+    }
 }

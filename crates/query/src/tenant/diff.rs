@@ -15,7 +15,7 @@ pub(crate) struct Diff {
 
 impl Diff {
     pub(super) fn new(query: QueryId, cut: Cut, mut entries: Vec<Changes>) -> Self {
-        let sign = |entry: &Changes| entry.iter().next().expect("no list of an outcome is empty").0;
+        let sign = |entry: &Changes| entry.first_sign().expect("no list of an outcome is empty");
         let growth = entries.iter().map(|entry| sign(entry).count() as isize * entry.size() as isize).sum();
         let deletes = entries.partition_point(|entry| sign(entry) == Sign::Delete);
         entries.rotate_left(deletes);

@@ -199,7 +199,7 @@ impl Tenant {
 
     /// The last of the cuts up to `limit` that fit in one task.
     fn batch_end(&self, backlog: &Backlog, limit: Cut) -> Cut {
-        let end = |state: &ViewState| backlog.spool.cut_at_size(state.queue, state.pending?, TASK_BYTES);
+        let end = |state: &ViewState| backlog.spool.cut_at_plain_size(state.queue, state.pending?, TASK_BYTES);
         let public_end = |(&view, state): (_, &ViewState)| {
             backlog.public_cut_at_size(view, state.read_from(self.cut)?.next(), TASK_BYTES)
         };

@@ -290,6 +290,7 @@ impl Harness {
             progress,
             credit: 1,
             min_piece_bytes: PIECE_BYTES,
+            takes_chunks: true,
         }
     }
 

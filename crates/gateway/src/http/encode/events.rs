@@ -251,7 +251,7 @@ mod tests {
         for (query, name) in QUERIES.into_iter().enumerate() {
             let [inserts, deletes] = [Sign::Insert, Sign::Delete].map(|sign| {
                 let (rows, expected) = any_rows(rng, sign);
-                for bytes in any_split(rng, rows.pack()) {
+                for bytes in any_split(rng, rows.bytes().clone()) {
                     pieces.last_mut().unwrap().runs.push(RowRun { query, sign, bytes });
                     pieces.extend(rng.bool().then(piece));
                 }

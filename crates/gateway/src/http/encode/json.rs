@@ -7,6 +7,8 @@ use bytes::Bytes;
 use cutwater_rows::{Fragment, Row, Unpacker, Value};
 use serde::Serialize;
 
+use super::chunk::ChunkEncoder;
+
 /// For each byte, whether a string cannot hold it as it is. Most of the work on a row is to find that it has none.
 const IS_ESCAPED: [bool; 256] = {
     let mut table = [false; 256];
@@ -19,6 +21,8 @@ const IS_ESCAPED: [bool; 256] = {
 #[derive(Default)]
 pub(crate) struct RowEncoder {
     unpacker: Unpacker,
+    /// The chunk that has been written in part.
+    chunk: Option<Box<ChunkEncoder>>,
     /// Whether the list has a row yet.
     has_rows: bool,
     /// Within a long row, what must come before its next value.
@@ -33,10 +37,24 @@ impl RowEncoder {
     /// Writes a fragment, and more until `out` is long enough. Returns false if it needs another part before that.
     #[inline]
     pub(crate) fn render(&mut self, out: &mut Vec<u8>, limit_bytes: usize) -> bool {
-        self.unpacker.unpack(|fragment| {
-            put_fragment(out, fragment, &mut self.has_rows, &mut self.separator);
-            out.len() < limit_bytes
-        })
+        loop {
+            if let Some(chunk) = &mut self.chunk {
+                if chunk.render(out, limit_bytes, std::mem::replace(&mut self.has_rows, true)) {
+                    self.chunk = None;
+                }
+                if out.len() >= limit_bytes {
+                    return true;
+                }
+            }
+            let is_long_enough = self.unpacker.unpack(|fragment| {
+                put_fragment(out, fragment, &mut self.has_rows, &mut self.separator);
+                out.len() < limit_bytes
+            });
+            self.chunk = self.unpacker.take_chunk().map(|chunk| ChunkEncoder::new(chunk).into());
+            if is_long_enough || self.chunk.is_none() {
+                return is_long_enough;
+            }
+        }
     }
 
     /// The next row is the first of another list.
@@ -93,7 +111,13 @@ fn put_fragment(out: &mut Vec<u8>, fragment: Fragment<'_>, has_rows: &mut bool, 
 /// Writes a row's values, and closes it.
 #[inline]
 fn put_values(out: &mut Vec<u8>, row: Row<'_>) {
-    put_each(out, row.values(), |out, value| match value {
+    put_each(out, row.values(), put_value);
+    out.push(b']');
+}
+
+#[inline]
+pub(super) fn put_value(out: &mut Vec<u8>, value: Value<'_>) {
+    match value {
         Value::Number(number) => put_json(out, &number),
         Value::NULL => out.extend_from_slice(b"null"),
         Value::Symbol(text) => {
@@ -101,14 +125,25 @@ fn put_values(out: &mut Vec<u8>, row: Row<'_>) {
             put_text(out, text);
             out.push(b'"');
         }
-    });
-    out.push(b']');
+    }
+}
+
+/// Whether a string cannot hold a text as it is.
+#[inline]
+fn needs_escapes(text: &[u8]) -> bool {
+    // Without a branch, so that it is a few vector instructions.
+    let in_block =
+        |block: &[u8; 16]| block.iter().fold(false, |any, &it| any | (it < 0x20) | (it == b'"') | (it == b'\\'));
+    match text.last_chunk() {
+        Some(last) => text.as_chunks().0.iter().any(in_block) || in_block(last),
+        None => text.iter().any(|&byte| IS_ESCAPED[usize::from(byte)]),
+    }
 }
 
 /// Writes whole characters of a string, without its quotes.
 #[inline]
 pub(crate) fn put_text(out: &mut Vec<u8>, text: &[u8]) {
-    if text.iter().any(|&byte| IS_ESCAPED[usize::from(byte)]) {
+    if needs_escapes(text) {
         let quote = out.len();
         put_json(out, &String::from_utf8_lossy(text));
         out.pop();
@@ -150,6 +185,7 @@ pub(crate) mod tests {
         let (mut changes, mut rows) = (ChangesBuilder::default(), Vec::new());
         for _ in 0..rng.usize(..6) {
             let (width, most) = (rng.usize(..5), [1, 20, 500, 3000][rng.usize(..4)]);
+            let is_chunk = most <= 20 && rng.bool();
             let value = |_| match rng.u8(..3) {
                 0 => json!(rng.i64(..) >> rng.u8(..64)),
                 _ => {
@@ -161,8 +197,15 @@ pub(crate) mod tests {
             let row = Vec::from_iter((0..width).map(value));
             let values =
                 row.iter().map(|value| value.as_str().map_or_else(|| value.as_i64().unwrap().into(), Value::from));
-            changes.push_values(sign, values);
-            rows.push(row.into());
+            if is_chunk {
+                let picks = Vec::from_iter((0..40).map(|_| Vec::from_iter((0..width).map(|_| rng.usize(..width)))));
+                let (values, key) = (Vec::from_iter(values), |row: usize, column: usize| picks[row][column]);
+                let count = changes.push_chunk(sign, 0..picks.len(), width, 1 << 16, key, |_, pick| values[pick]);
+                rows.extend(picks[..count].iter().map(|picks| picks.iter().map(|&pick| row[pick].clone()).collect()));
+            } else {
+                changes.push_values(sign, values);
+                rows.push(row.into());
+            }
         }
         (changes.finish(), rows)
     }
@@ -180,7 +223,7 @@ pub(crate) mod tests {
         for mut rng in (0..1000).map(Rng::with_seed) {
             let (changes, expected) = any_rows(&mut rng, Sign::Insert);
             let (mut rows, mut out) = (RowEncoder::default(), b"[".to_vec());
-            for part in any_split(&mut rng, changes.pack()) {
+            for part in any_split(&mut rng, changes.bytes().clone()) {
                 rows.feed(part);
                 let mut fragment = Vec::new();
                 while rows.render(&mut fragment, 0) {

@@ -3,6 +3,7 @@
 //! A response may have millions of rows, and a row millions of characters, so neither is ever held whole. Every encoder here
 //! is incremental: it stops once its output has reached a limit, even within a row, and continues at the next call.
 
+mod chunk;
 mod events;
 mod json;
 mod log;
