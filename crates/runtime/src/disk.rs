@@ -2,6 +2,9 @@
 //!
 //! A loss of power may drop or tear whatever was written to a file since its last [`File::sync`], and may undo the
 //! creations, renames and removals since the last [`Disk::sync_names`].
+//!
+//! A role does not wait while a file is renamed, removed or closed, though it sees the effect at once. So a kill may undo those too, and
+//! the room of a removed file is free a little later.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -14,6 +17,11 @@ use rustix::io::Errno;
 /// Whether an error says that the disk has failed to deliver what it stores, and not that the process lacks something.
 pub fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::NODATA | Errno::BADMSG | Errno::UCLEAN))
+}
+
+/// Whether an error says that a file does not have what was written to it.
+pub fn is_damage(error: &io::Error) -> bool {
+    is_media_error(error) || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 
 /// A folder.

@@ -28,7 +28,7 @@ mod time;
 pub use address::{Address, AddressBook, Incarnation};
 pub use build::{Build, Formats};
 pub use catalog_check::CatalogCheck;
-pub use disk::{Disk, File, is_media_error};
+pub use disk::{Disk, File, is_damage, is_media_error};
 pub use encoding::{decode, decode_next, decode_positional, encode, encode_into, encode_unnamed_into};
 pub use fatal::Fatal;
 pub use io::{Clock, Event, Io, Jobs, Link, NodeId, Role, Service, Storage, Transport};

@@ -35,6 +35,11 @@ impl<Header> Block<Header> {
         Ok(Block { header, file: file.clone(), offset, length: bytes.len() })
     }
 
+    /// The record of this length that a file has at an offset.
+    pub fn at(file: &Arc<dyn File>, header: Header, offset: u64, length: usize) -> Self {
+        Block { header, file: file.clone(), offset, length }
+    }
+
     /// The encoding of its value, once that has passed the checksum.
     pub fn read(&self) -> io::Result<Bytes> {
         record::read(&*self.file, self.offset, self.length)

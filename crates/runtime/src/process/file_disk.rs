@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -20,6 +20,7 @@ use bytes::Bytes;
 use fiemap::{Fiemap, FiemapExtentFlags};
 use rustix::fs::{Advice, fadvise};
 
+use super::housekeeping::{Change, Housekeeping};
 use crate::{Disk, File, is_media_error};
 
 /// How much of a file is sent to the disk at a time, and how often at most. So a storm is not slowed down by it.
@@ -31,10 +32,17 @@ const PADDING_BYTES: usize = 128 << 10;
 const NEW_PARENTS: usize = 3;
 
 /// A node's folder.
-pub struct FileDisk(PathBuf);
+pub struct FileDisk {
+    path: PathBuf,
+    /// A role's has that. Any other does everything at once.
+    pub(super) housekeeping: Option<Arc<Housekeeping>>,
+    are_parents_synced: AtomicBool,
+}
 
 struct OpenFile {
-    file: fs::File,
+    /// `None` only while it is dropped.
+    file: Option<Arc<fs::File>>,
+    housekeeping: Option<Arc<Housekeeping>>,
     size: AtomicU64,
     /// Where the zeros end that have been written beyond its size.
     padded_to: AtomicU64,
@@ -42,13 +50,43 @@ struct OpenFile {
     written_back: Mutex<(u64, Instant)>,
 }
 
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if let Some((file, housekeeping)) = self.file.take().zip(self.housekeeping.take())
+            && file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+        {
+            housekeeping.blocks.run(|| drop(file));
+        }
+    }
+}
+
 impl OpenFile {
+    fn file(&self) -> &fs::File {
+        self.file.as_ref().expect("it is not being dropped")
+    }
+
+    /// A full disk may have room once the files that have been removed are free.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        match (self.file().write_all_at(bytes, offset), &self.housekeeping) {
+            (Err(error), Some(housekeeping)) if error.kind() == ErrorKind::StorageFull => {
+                housekeeping.await_room();
+                self.file().write_all_at(bytes, offset)
+            }
+            (written, _) => written,
+        }
+    }
+
     /// Starts the writeback of the next piece, if one is due. It waits for nothing and promises nothing.
     fn write_behind(&self) {
         let (written_back, since) = &mut *self.written_back.lock().expect("no panic under the lock");
         if self.size() >= *written_back + WRITEBACK_BYTES && since.elapsed() >= WRITEBACK_INTERVAL {
             // Linux starts to write the dirty pages of the range, and drops only those that were clean.
-            fadvise(&self.file, *written_back, NonZero::new(WRITEBACK_BYTES), Advice::DontNeed).ok();
+            if let Some((file, housekeeping)) = self.file.clone().zip(self.housekeeping.as_ref()) {
+                let offset = *written_back;
+                housekeeping
+                    .blocks
+                    .run(move || _ = fadvise(file, offset, NonZero::new(WRITEBACK_BYTES), Advice::DontNeed));
+            }
             *written_back += WRITEBACK_BYTES;
             *since = Instant::now();
         }
@@ -57,7 +95,7 @@ impl OpenFile {
     /// Where a failed writeback has left a file that is synced with a block that has no place on the disk. On ext4 such a
     /// block cannot be read until the next mount. It was never durable, so unlike a bad sector it hides nothing.
     fn first_lost_block(&self) -> Option<u64> {
-        let extents = Fiemap::new(&self.file).map_while(Result::ok);
+        let extents = Fiemap::new(self.file()).map_while(Result::ok);
         let unplaced = extents.filter(|extent| extent.fe_flags.contains(FiemapExtentFlags::DELALLOC));
         let mut offsets = unplaced.map(|extent| extent.fe_logical).filter(|&offset| offset < self.size());
         offsets.find(|&offset| self.read(offset, 1).is_err_and(|error| is_media_error(&error)))
@@ -68,63 +106,96 @@ impl FileDisk {
     /// Opens a folder, and makes it if there is none.
     pub fn open(path: &Path) -> io::Result<FileDisk> {
         fs::create_dir_all(path)?;
-        Ok(FileDisk(path.canonicalize()?))
+        Ok(FileDisk { path: path.canonicalize()?, housekeeping: None, are_parents_synced: false.into() })
+    }
+
+    /// The same for a role, which must not wait while a file is renamed, removed or closed.
+    pub(super) fn for_role(path: &Path) -> io::Result<FileDisk> {
+        let disk = FileDisk::open(path)?;
+        Ok(FileDisk { housekeeping: Some(Housekeeping::start(disk.path.clone())?), ..disk })
+    }
+
+    /// Waits for the renames and removals so far.
+    pub(super) fn await_names(&self) -> io::Result<()> {
+        self.housekeeping.as_ref().map_or(Ok(()), |housekeeping| housekeeping.await_names())
+    }
+
+    /// The path of a file, once no change of its name is under way.
+    fn settled(&self, name: &str) -> io::Result<PathBuf> {
+        self.housekeeping.iter().try_for_each(|housekeeping| housekeeping.await_name(name))?;
+        Ok(self.path.join(name))
+    }
+
+    fn change(&self, change: Change) -> io::Result<()> {
+        match &self.housekeeping {
+            Some(housekeeping) => housekeeping.queue(change),
+            None => change.make(&self.path),
+        }
     }
 }
 
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-        let mut names = fs::read_dir(&self.0)?.map(name).collect::<io::Result<Vec<_>>>()?;
-        names.sort();
-        Ok(names)
+        let list = || fs::read_dir(&self.path)?.map(name).collect();
+        self.housekeeping.as_ref().map_or_else(list, |housekeeping| housekeeping.as_changed(list)).map(Vec::from_iter)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?;
+        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(self.settled(name)?)?;
         let size = file.metadata()?.len();
         Ok(Arc::new(OpenFile {
-            file,
+            file: Some(Arc::new(file)),
+            housekeeping: self.housekeeping.clone(),
             size: size.into(),
             padded_to: size.into(),
             written_back: Mutex::new((size, Instant::now())),
         }))
     }
 
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if self.settled(name)?.try_exists()? {
+            self.remove(name)?;
+        }
+        self.open(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.0.join(from), self.0.join(to))
+        self.change(Change { from: from.to_owned(), to: Some(to.to_owned()) })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.0.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        }
+        self.change(Change { from: name.to_owned(), to: None })
     }
 
     fn birth_time(&self, name: &str) -> io::Result<Option<Duration>> {
-        Ok(fs::symlink_metadata(self.0.join(name))?
+        Ok(fs::symlink_metadata(self.settled(name)?)?
             .created()
             .ok()
             .and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        // The folder and its parents may themselves be new. One that cannot be opened was not made by this cluster.
-        fs::File::open(&self.0)?.sync_all()?;
-        let parents = self.0.ancestors().skip(1).take(NEW_PARENTS);
-        parents.filter_map(|parent| fs::File::open(parent).ok()).try_for_each(|parent| parent.sync_all())
+        self.await_names()?;
+        fs::File::open(&self.path)?.sync_all()?;
+        if !self.are_parents_synced.load(Ordering::Acquire) {
+            // The folder and its parents may themselves be new. One that cannot be opened was not made by this cluster.
+            let parents = self.path.ancestors().skip(1).take(NEW_PARENTS);
+            parents.filter_map(|parent| fs::File::open(parent).ok()).try_for_each(|parent| parent.sync_all())?;
+            self.are_parents_synced.store(true, Ordering::Release);
+        }
+        Ok(())
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::statvfs(&self.0)?;
+        let usage = rustix::fs::statvfs(&self.path)?;
         Ok(usage.f_bavail * usage.f_frsize)
     }
 
     /// A device's number is unique for as long as its kernel runs, even across containers.
     fn volume(&self) -> Option<u64> {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-        let device = fs::metadata(&self.0).ok()?.dev();
+        let device = fs::metadata(&self.path).ok()?.dev();
         Some(u64::from(crc32c::crc32c(&boot)) << 32 ^ device)
     }
 }
@@ -135,7 +206,7 @@ impl File for OpenFile {
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, self.size())?;
+        self.write_at(bytes, self.size())?;
         self.size.fetch_add(bytes.len() as u64, Ordering::Release);
         self.write_behind();
         Ok(())
@@ -145,7 +216,7 @@ impl File for OpenFile {
     fn prepare_for(&self, length: usize) -> io::Result<()> {
         let end = self.size() + length as u64;
         if end > self.padded_to.load(Ordering::Relaxed) {
-            self.file.write_all_at(&[0; PADDING_BYTES], end)?;
+            self.write_at(&[0; PADDING_BYTES], end)?;
             self.padded_to.store(end + PADDING_BYTES as u64, Ordering::Relaxed);
         }
         Ok(())
@@ -153,24 +224,24 @@ impl File for OpenFile {
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        self.file().read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)?;
+        self.file().set_len(size)?;
         self.size.store(size, Ordering::Release);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
         *self.written_back.lock().expect("no panic under the lock") = (self.size(), Instant::now());
-        self.file.sync_data()
+        self.file().sync_data()
     }
 
     fn evict(&self) -> io::Result<()> {
         self.sync()?;
-        fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        fadvise(self.file(), 0, None, Advice::DontNeed)?;
         self.first_lost_block().map_or(Ok(()), |offset| self.truncate(offset).and_then(|()| self.sync()))
     }
 }

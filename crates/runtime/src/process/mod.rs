@@ -13,6 +13,7 @@ mod coalescing;
 mod connection;
 mod datagrams;
 mod file_disk;
+mod housekeeping;
 mod links;
 mod noise;
 mod rss;
@@ -120,7 +121,7 @@ impl Waker {
 impl Process {
     /// Opens the folder and the port.
     pub fn new(config: Config) -> io::Result<Process> {
-        let disk = Arc::new(FileDisk::open(&config.dir)?);
+        let disk = Arc::new(FileDisk::for_role(&config.dir)?);
         let (incarnation, build) = (config.addresses.incarnation(config.me), config.build.clone());
         let (links, waker) = Links::new(config)?;
         let waker = Waker(Arc::new((waker, AtomicBool::new(false))));
@@ -169,6 +170,8 @@ impl Process {
     pub fn run(&mut self, role: &mut dyn Role) -> Fatal {
         loop {
             if let Err(fatal) = self.turn(role) {
+                // What the role has discarded should not be there at the next start.
+                _ = self.disk.await_names();
                 return fatal;
             }
         }
