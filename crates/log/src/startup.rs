@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use cutwater_protocol::catalog::StoredCatalog;
 use cutwater_runtime::{Disk, Fatal, Io, NodeId};
-use cutwater_stream::{Outlet, Stream};
+use cutwater_stream::{Outlet, Policy, Stream};
 use cutwater_topology::{Catalog, NodeKind, Publisher};
 
 use crate::{
@@ -47,7 +47,7 @@ pub(crate) fn recover(
     let mut found = BTreeMap::new();
     for (log, members) in logs_of(catalog, me)? {
         let files = LogFiles { disk: disk.clone(), log: name(catalog, log) };
-        let (store, state) = open(log, files, outlet)?;
+        let (store, state) = open(log, files, policy(catalog, log, me), outlet)?;
         found.insert(log, (members, store, state));
     }
     let names = read_source_names(&*disk)?;
@@ -187,7 +187,8 @@ pub(crate) fn add_logs(
 ) -> Result<(), Fatal> {
     let before = replicas.len();
     for (log, members) in logs_of(catalog, me)?.skip(before) {
-        let (store, state) = open(log, LogFiles { disk: io.disk(), log: name(catalog, log) }, outlet)?;
+        let (store, state) =
+            open(log, LogFiles { disk: io.disk(), log: name(catalog, log) }, policy(catalog, log, me), outlet)?;
         replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state));
     }
     if replicas.len() > before {
@@ -205,9 +206,18 @@ pub(crate) fn logs_at(catalog: &Catalog, server: NodeId) -> &[Publisher] {
     if let NodeKind::Log { logs } = &catalog.layout.node(server).kind { logs } else { &[] }
 }
 
+/// How a replica compacts its stream. Whoever follows the cut log needs every cut from the floor on.
+fn policy(catalog: &Catalog, log: Publisher, me: NodeId) -> Policy {
+    let turn = catalog.layout.copies(log).iter().position(|&replica| replica == me).unwrap_or_default();
+    Policy { turn, is_read_from_floor: log == Publisher::Cuts }
+}
+
 /// Offers a log's stream, and reads all that it has outside the write-ahead log.
-fn open(log: Publisher, files: LogFiles, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
-    outlet.offer(log, Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?);
+fn open(log: Publisher, files: LogFiles, policy: Policy, outlet: &mut Outlet) -> Result<(LogStore, State), Fatal> {
+    outlet.offer(
+        log,
+        Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?.with_policy(policy),
+    );
     let (mut store, state) = read_log(log, files)?;
     for parked in parked_under(log, &store.files) {
         parked.replay_parked(|vote, range| store.replay(vote, range))?;

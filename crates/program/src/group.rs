@@ -255,7 +255,7 @@ impl Group {
             self.start = all.iter().map(|start| start.earliest).max().max(wanted);
         }
         // An input that has turned to another copy since may have a later snapshot.
-        self.is_lost |= inlet.released().is_none() && !inlet.start_at(self.start.expect("agreed"));
+        self.is_lost |= inlet.released().is_none() && !inlet.start_at(io, self.start.expect("agreed"));
         if let Some(own) = self.own.as_mut().filter(|own| own.lineage != *inlet.lineage()) {
             own.lineage = inlet.lineage().clone();
             self.broadcast(io, &Message::Lineage(inlet.lineage().clone()));

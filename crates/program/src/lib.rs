@@ -35,7 +35,7 @@ use cutwater_protocol::{
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
 use cutwater_store::parallel::Parallelism;
-use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Selection, Stream};
+use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
@@ -131,12 +131,12 @@ impl ProgramNode {
     /// The node `me`, with whatever is intact of the stream on its disk.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
         let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
-        let NodeKind::Program { program, .. } = kind else { panic!("{me:?} is no program") };
+        let NodeKind::Program { program, copy, .. } = kind else { panic!("{me:?} is no program") };
         let network = catalog.network_of(program).expect("a program that has nodes");
         let is_superseded = catalog.is_superseded(program);
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
         let program = network.programs[&program].clone();
-        let stream = Stream::recover(io.disk(), "stream")?;
+        let stream = Stream::recover(io.disk(), "stream")?.with_policy(Policy { turn: copy, ..Policy::default() });
         let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
         io.set_background(span.is_staged);
         let mut outlet = Outlet::default();

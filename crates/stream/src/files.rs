@@ -1,29 +1,29 @@
-//! A stream on disk: a snapshot, and [`Segments`] of deltas. Each block of either is a header and some chunks.
+//! A stream on disk: a snapshot, segments of deltas, and a manifest. Each block of the first two is a header and some chunks.
 //!
-//! `NAME.snapshot-7` holds the rows at one cut, and `NAME.0000000007` the deltas from block 7 on. Nothing here need be
-//! durable, since all of it can be derived again. Instead each block has a header that says where it belongs, so that
-//! whatever is missing, stale or corrupt is noticed and never reads as "no change". `NAME.lineage` has the branches of
-//! the cuts. The snapshot's name has the [`FORMAT`], so a stream of another format counts as having none, and is
-//! discarded.
+//! ```text
+//!   NAME.snapshot-INCARNATION-CUT        the rows at one cut, and an index of its blocks
+//!   NAME.0000000007                      the deltas from block 7 on, and such an index once the segment is *sealed*
+//!   NAME.manifest-FORMAT-INCARNATION     names the snapshot and the sealed segments
+//!   NAME.lineage                         the branches of the cuts, if there are more than the manifest has
+//! ```
+//!
+//! Nothing here need be durable, since all of it can be derived again. Instead each block has a header that says where it belongs, so
+//! that whatever is missing, stale or corrupt is noticed and never reads as "no change". A stream of another [`FORMAT`] is discarded.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
-use cutwater_protocol::{BranchId, Cut, Epoch, Lineage};
-use cutwater_runtime::{Disk, File, record, segment, segment::Segments};
+use bytes::Bytes;
+use cutwater_protocol::{BranchId, Cut, Epoch, Gaps, Lineage};
+use cutwater_runtime::{Disk, File, record, record::Scan, segment};
 use cutwater_topology::FORMAT;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::frame::{Chunk, GAP};
 
 /// A block is written once its chunks come to this size.
 pub(crate) const BLOCK_BYTES: usize = cutwater_runtime::kib(32);
-
-/// A snapshot is written anew only to save this part of its size, or more.
-const COMPACTION_RATIO: usize = 16;
-/// A file takes this much of a disk, however little it holds.
-const PAGE_BYTES: usize = cutwater_runtime::kib(4);
-/// Recovery joins small segments once a stream has this many.
-const FEW_SEGMENTS: usize = 3;
+/// A block of so many chunks is compressed. Large ones have been by their publisher.
+const COMPRESSED_CHUNKS: usize = 2;
 
 /// Where a block belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,11 +66,83 @@ pub(crate) struct SnapshotId {
     pub(crate) branch: Option<BranchId>,
 }
 
-/// The valid part of a stream's files.
-pub(crate) struct Recovered {
-    pub(crate) snapshot: Vec<Block>,
-    pub(crate) deltas: Segments<BlockHeader>,
+/// All that a start need know of a stream up to its last sealed segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub(crate) snapshot: Sealed,
+    /// They have every cut after `since` and up to `upper`.
+    pub(crate) segments: Vec<Sealed>,
+    pub(crate) since: Cut,
+    pub(crate) upper: Cut,
+    /// The number of the block that follows them.
+    pub(crate) next_block: u64,
+    pub(crate) floor: Cut,
+    pub(crate) gaps: Gaps,
     pub(crate) lineage: Lineage,
+}
+
+impl Manifest {
+    /// The cut of the snapshot.
+    pub(crate) fn base(&self) -> Cut {
+        self.snapshot.last.through
+    }
+
+    pub(crate) fn files(&self) -> impl Iterator<Item = &Sealed> {
+        self.segments.iter().chain([&self.snapshot])
+    }
+}
+
+/// A file of blocks that ends with their index.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    pub(crate) name: String,
+    pub(crate) first: BlockHeader,
+    pub(crate) last: BlockHeader,
+    pub(crate) weight: usize,
+    pub(crate) is_synced: bool,
+    index_offset: u64,
+    index_bytes: usize,
+}
+
+impl Sealed {
+    /// Opens it, and reads its index.
+    pub(crate) fn blocks(&self, disk: &dyn Disk) -> io::Result<Arc<[Block]>> {
+        let file = disk.open(&self.name)?;
+        let index: Vec<(BlockHeader, u64, usize)> =
+            record::value(&record::read(&*file, self.index_offset, self.index_bytes)?)?;
+        if index.first().zip(index.last()).is_none_or(|(first, last)| (first.0, last.0) != (self.first, self.last)) {
+            return Err(misplaced());
+        }
+        Ok(index.into_iter().map(|(header, offset, length)| Block::at(&file, header, offset, length)).collect())
+    }
+}
+
+/// A file of at least one block, whose index is in memory.
+#[derive(Clone)]
+pub(crate) struct Unsealed {
+    pub(crate) name: String,
+    pub(crate) blocks: Vec<Block>,
+}
+
+impl Unsealed {
+    pub(crate) fn last(&self) -> &Block {
+        self.blocks.last().expect("a file has a block")
+    }
+
+    /// Appends its index.
+    pub(crate) fn seal(&self) -> io::Result<Sealed> {
+        let index = Vec::from_iter(self.blocks.iter().map(|it| (it.header, it.end() - it.size() as u64, it.size())));
+        let index = segment::Block::write(self.last().file(), (), &index)?;
+        Ok(Sealed {
+            name: self.name.clone(),
+            first: self.blocks[0].header,
+            last: self.last().header,
+            weight: self.blocks.iter().map(weight).sum(),
+            is_synced: false,
+            index_offset: index.end() - index.size() as u64,
+            index_bytes: index.size(),
+        })
+    }
 }
 
 /// A block that has been written. Its record holds its header, and then its chunks.
@@ -81,36 +153,47 @@ pub(crate) fn plain_bytes(chunks: &[Chunk]) -> usize {
     chunks.iter().map(|chunk| chunk.changes.size()).sum()
 }
 
-/// What the work of folding some blocks goes by.
-pub(crate) fn weight(blocks: &[Block]) -> usize {
-    blocks.iter().map(|block| block.size().max(block.header.plain_bytes)).sum()
-}
-
-/// The weight of deltas for which a snapshot is written anew.
-pub(crate) fn worth_compacting(snapshot: &[Block]) -> usize {
-    weight(snapshot).div_ceil(COMPACTION_RATIO)
-}
-
-/// Each segment takes an open file until it is compacted. So none is closed early unless it alone is worth a compaction.
-pub(crate) fn least_segment_bytes(snapshot: &[Block]) -> u64 {
-    worth_compacting(snapshot).max(PAGE_BYTES) as u64
+/// What the work of reading a block goes by.
+pub(crate) fn weight(block: &Block) -> usize {
+    block.size().max(block.header.plain_bytes)
 }
 
 pub(crate) fn has_mark(chunks: &[Chunk]) -> bool {
     chunks.iter().any(|chunk| chunk.relation == GAP)
 }
 
+/// The chunks of a block, as they are stored.
+#[derive(Serialize, Deserialize)]
+enum Body<Chunks> {
+    Plain(Chunks),
+    /// Their encoding, compressed with LZ4.
+    Compressed(Bytes),
+}
+
+pub(crate) fn write_block(file: &Arc<dyn File>, header: BlockHeader, chunks: &[Chunk]) -> io::Result<Block> {
+    if chunks.len() < COMPRESSED_CHUNKS || header.plain_bytes > 4 * BLOCK_BYTES {
+        return Block::write(file, header, &(header, Body::Plain(chunks)));
+    }
+    let encoded = postcard::to_stdvec(chunks).expect("every value can be encoded");
+    Block::write(
+        file,
+        header,
+        &(header, Body::<()>::Compressed(lz4_flex::block::compress_prepend_size(&encoded).into())),
+    )
+}
+
 pub(crate) fn read_chunks(block: &Block) -> io::Result<Vec<Chunk>> {
-    match postcard::from_bytes::<(BlockHeader, _)>(&block.read()?) {
-        Ok((header, chunks)) if header == block.header => Ok(chunks),
-        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a block of a stream is not the one that was written")),
+    match postcard::from_bytes::<(BlockHeader, _)>(&block.read()?).ok().filter(|(header, _)| *header == block.header) {
+        Some((_, Body::Plain(chunks))) => Ok(chunks),
+        Some((_, Body::Compressed(bytes))) => {
+            record::value(&lz4_flex::block::decompress_size_prepended(&bytes).map_err(|_| misplaced())?)
+        }
+        None => Err(misplaced()),
     }
 }
 
-/// The blocks of a file, as far as they are valid.
-fn scan(file: &Arc<dyn File>) -> Vec<Block> {
-    let scanned = segment::scan(file).map_while(Result::ok);
-    scanned.map_while(|(block, payload)| Some(block.with_header(postcard::take_from_bytes(&payload).ok()?.0))).collect()
+pub(crate) fn misplaced() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a block of a stream is not the one that was written")
 }
 
 /// The files of one stream.
@@ -121,17 +204,19 @@ pub(crate) struct StreamFiles {
 }
 
 impl StreamFiles {
-    /// Writes a snapshot to a temporary file, which recovery ignores until [`StreamFiles::install_snapshot`].
-    pub(crate) fn write_temporary_snapshot(
+    /// Writes a snapshot, which recovery ignores until a manifest names it. After each block `written` may object.
+    pub(crate) fn write_snapshot(
         &self,
         SnapshotId { epoch, incarnation, cut, branch }: SnapshotId,
-        chunks: impl Iterator<Item = Chunk>,
-    ) -> io::Result<Vec<Block>> {
-        let file = self.disk.create(&self.temporary(incarnation))?;
+        chunks: impl Iterator<Item = io::Result<Chunk>>,
+        mut written: impl FnMut(&Block) -> io::Result<()>,
+    ) -> io::Result<Unsealed> {
+        let name = format!("{}.snapshot-{incarnation:016x}-{cut}", self.name);
+        let file = self.disk.create(&name)?;
         let mut chunks = chunks.peekable();
         let mut blocks = Vec::new();
         loop {
-            let chunk = chunks.next();
+            let chunk = chunks.next().transpose()?;
             let whole = chunks.peek().is_none();
             let header = BlockHeader {
                 epoch,
@@ -140,106 +225,75 @@ impl StreamFiles {
                 after: cut,
                 through: cut,
                 branch,
-                floor: cut,
+                floor: Cut(0),
                 whole,
                 plain_bytes: plain_bytes(chunk.as_slice()),
                 has_mark: has_mark(chunk.as_slice()),
             };
-            blocks.push(Block::write(&file, header, &(header, chunk.as_slice()))?);
+            written(blocks.push_mut(write_block(&file, header, chunk.as_slice())?))?;
             if whole {
-                return Ok(blocks);
+                return Ok(Unsealed { name, blocks });
             }
         }
     }
 
-    pub(crate) fn install_snapshot(&self, incarnation: u64) -> io::Result<()> {
-        self.disk.rename(&self.temporary(incarnation), &self.snapshot())
-    }
-
-    pub(crate) fn remove_temporary_snapshot(&self, incarnation: u64) -> io::Result<()> {
-        let name = self.temporary(incarnation);
-        if self.list()?.contains(&name) { self.disk.remove(&name) } else { Ok(()) }
+    /// Writes a manifest, which is durable if its files are.
+    pub(crate) fn save_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        let (name, mut bytes) = (self.manifest(manifest), Vec::new());
+        record::put_value(&mut bytes, manifest);
+        if manifest.files().all(|file| file.is_synced) {
+            return self.disk.replace(&name, &bytes);
+        }
+        let draft = format!("{name}.draft");
+        self.disk.create(&draft)?.append(&bytes)?;
+        self.disk.rename(&draft, &name)
     }
 
     pub(crate) fn save_lineage(&self, incarnation: u64, lineage: &Lineage) -> io::Result<()> {
         let mut bytes = Vec::new();
         record::put_value(&mut bytes, &(incarnation, lineage));
-        self.disk.create(&self.lineage())?.append(&bytes)
+        let draft = format!("{}.draft-{}", self.lineage(), bytes.len());
+        self.disk.create(&draft)?.append(&bytes)?;
+        self.disk.rename(&draft, &self.lineage())
+    }
+
+    /// The value that is all of a file.
+    pub(crate) fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
+        Scan::new(&*self.disk.open(name)?).next_value()
     }
 
     pub(crate) fn remove_all(&self) -> io::Result<()> {
         self.list()?.iter().try_for_each(|name| self.disk.remove(name))
     }
 
-    /// The snapshot, if it is whole, and the segments that go on from it without a gap, up to the end of a cut.
-    /// All else is removed.
-    pub(crate) fn recover(&self) -> io::Result<Option<Recovered>> {
-        let snapshot = scan(&self.disk.open(&self.snapshot())?);
-        let saved = self
-            .read_lineage()?
-            .filter(|&(incarnation, _)| snapshot.first().is_some_and(|block| block.header.incarnation == incarnation));
-        let (_, lineage) = saved.unwrap_or_default();
-        let is_in_lineage = |header: &BlockHeader| header.branch == lineage.branch_at(header.through);
-        let whole = |last: &BlockHeader| last.whole && last.number + 1 == snapshot.len() as u64 && is_in_lineage(last);
-        let Some(start) = snapshot.last().map(|block| block.header).filter(whole) else {
-            return self.remove_all().map(|()| None);
-        };
-        let (mut deltas, least_bytes) = (Segments::new(self.disk.clone()), least_segment_bytes(&snapshot));
-        for name in self.list()?.into_iter().filter(|name| *name != self.snapshot() && *name != self.lineage()) {
-            let mut blocks = scan(&self.disk.open(&name)?);
-            let mut before = deltas.blocks().back().map(|block: &Block| block.header);
-            let follows = |block: &&Block| {
-                follows(start, before.replace(block.header), block.header) && is_in_lineage(&block.header)
-            };
-            blocks.truncate(blocks.iter().take_while(follows).count());
-            while blocks.pop_if(|block| !block.header.whole).is_some() {}
-            let has_its_name = blocks.first().is_some_and(|first| name == self.segment(first.header.number));
-            let is_needed = blocks.last().is_some_and(|last| last.header.through > start.after);
-            let blocks = if has_its_name && is_needed { blocks } else { Vec::new() };
-            // Each start begins a segment, and version 0.2.0 began one at each step of the floor.
-            if deltas.should_join(&blocks, FEW_SEGMENTS, least_bytes) {
-                deltas.recover_into_last(&name, blocks)?;
-            } else {
-                deltas.recover(name, blocks)?;
-            }
-        }
-        Ok(Some(Recovered { snapshot, deltas, lineage }))
+    /// Removes all but a manifest, what it names, and the segments after it.
+    pub(crate) fn remove_others(&self, manifest: &Manifest, unsealed: &[Unsealed]) -> io::Result<()> {
+        let mut others = self.list()?;
+        let named = manifest.files().map(|file| &file.name).chain(unsealed.iter().map(|file| &file.name));
+        named.chain(&[self.manifest(manifest), self.lineage()]).for_each(|name| _ = others.remove(name));
+        others.iter().try_for_each(|name| self.disk.remove(name))
     }
 
-    fn read_lineage(&self) -> io::Result<Option<(u64, Lineage)>> {
-        let file = self.disk.open(&self.lineage())?;
-        let first = segment::scan(&file).next().and_then(Result::ok);
-        Ok(first.and_then(|(_, payload)| postcard::from_bytes(&payload).ok()))
-    }
-
-    fn list(&self) -> io::Result<Vec<String>> {
+    pub(crate) fn list(&self) -> io::Result<BTreeSet<String>> {
         let prefix = format!("{}.", self.name);
         Ok(self.disk.list()?.into_iter().filter(|name| name.starts_with(&prefix)).collect())
     }
 
-    fn snapshot(&self) -> String {
-        format!("{}.snapshot-{FORMAT}", self.name)
+    /// Each incarnation has its own, as a compaction of one that has been discarded may still be running.
+    pub(crate) fn manifest(&self, manifest: &Manifest) -> String {
+        format!("{}{:016x}", self.manifest_prefix(), manifest.snapshot.first.incarnation)
     }
 
-    fn lineage(&self) -> String {
+    pub(crate) fn manifest_prefix(&self) -> String {
+        format!("{}.manifest-{FORMAT}-", self.name)
+    }
+
+    pub(crate) fn lineage(&self) -> String {
         format!("{}.lineage", self.name)
-    }
-
-    fn temporary(&self, incarnation: u64) -> String {
-        format!("{}.draft-{incarnation:016x}", self.name)
     }
 
     /// The name of the segment whose first block has this number.
     pub(crate) fn segment(&self, first: u64) -> String {
         format!("{}.{first:010}", self.name)
     }
-}
-
-/// Whether a block of deltas goes on from the one before it or, as the first, from the snapshot.
-fn follows(snapshot: BlockHeader, before: Option<BlockHeader>, header: BlockHeader) -> bool {
-    let joins = match before {
-        Some(before) => header.number == before.number + 1 && header.after == before.upper(),
-        None => header.after <= snapshot.after,
-    };
-    joins && (header.epoch, header.incarnation) == (snapshot.epoch, snapshot.incarnation)
 }

@@ -1,93 +1,87 @@
 //! Folds a stream's deltas into its snapshot, which gives its rows at a later cut.
 //!
-//! Only the deltas' net effect is held in memory, and the snapshot is merged with it block by block.
+//! It goes from the newest chunk to the oldest, and passes on each insert that no later delete cancels. So only the deletes that
+//! have yet to meet their inserts are held in memory, and nothing of a bulk load.
 
 use std::{collections::BTreeMap, io};
 
 use cutwater_protocol::Cut;
-use cutwater_rows::{Changes, ChangesBuilder, STREAM_CHUNK_BYTES, Sign, Tally};
+use cutwater_rows::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign, Tally};
 
 use crate::{
-    files::{BLOCK_BYTES, Block, SnapshotId, StreamFiles, read_chunks},
+    files::{BLOCK_BYTES, Block, read_chunks},
     frame::Chunk,
 };
 
-/// By relation.
-type NetEffect = BTreeMap<usize, Tally>;
+/// The chunks of some blocks, the last one first.
+pub(crate) fn newest_first(blocks: &[Block]) -> impl Iterator<Item = io::Result<Chunk>> {
+    blocks.iter().rev().flat_map(|block| {
+        let (chunks, failure) = read_chunks(block).map_or_else(|error| (Vec::new(), Some(error)), |it| (it, None));
+        chunks.into_iter().rev().map(Ok).chain(failure.map(Err))
+    })
+}
 
-/// The disk's room is checked each time that so much more of a snapshot has been written.
-const CHECKED_BYTES: usize = cutwater_runtime::mib(2);
-
-/// Writes the snapshot at a later cut to a temporary file. It fails with `StorageFull` rather than take the last of the disk.
+/// The rows at a cut, as its chunks. The deltas come [`newest_first`], and include all between the snapshot and that cut.
 pub(crate) fn fold(
-    files: &StreamFiles,
-    id: SnapshotId,
     snapshot: &[Block],
-    deltas: &[Block],
-) -> io::Result<Vec<Block>> {
-    let net = net_effect(deltas, snapshot[0].header.after, id.cut)?;
-    let (mut failure, mut room, mut unchecked) = (Ok(()), Ok(()), 0);
-    let chunks = merge(snapshot, &net, id.cut, &mut failure).take_while(|chunk| {
-        unchecked += chunk.weight();
-        if unchecked >= CHECKED_BYTES {
-            room = files.disk.check_room_to_compact(std::mem::take(&mut unchecked) as u64);
+    deltas: impl Iterator<Item = io::Result<Chunk>>,
+    cut: Cut,
+) -> impl Iterator<Item = io::Result<Chunk>> {
+    let base = snapshot[0].header.through;
+    let deltas = deltas.filter(move |chunk| chunk.as_ref().map_or(true, |chunk| base < chunk.cut && chunk.cut <= cut));
+    let mut deleted = BTreeMap::<usize, Tally>::new();
+    repack(deltas.chain(newest_first(snapshot)).map(move |chunk| {
+        let Chunk { cut: of, relation, changes } = chunk?;
+        let deleted = deleted.entry(relation).or_default();
+        if of == base && deleted.is_empty() {
+            return Ok(Chunk { cut, relation, changes });
         }
-        room.is_ok()
-    });
-    let blocks = files.write_temporary_snapshot(id, chunks)?;
-    failure.and(room).map(|()| blocks)
+        let kept = uncancelled(&changes.clone().into_changes(), deleted);
+        Ok(Chunk { cut, relation, changes: if kept.size() == changes.size() { changes } else { kept.into() } })
+    }))
 }
 
-/// The net effect of the cuts after `since` and up to `cut`, as far as they are in these blocks.
-pub(crate) fn net_effect<'a>(
-    deltas: impl IntoIterator<Item = &'a Block>,
-    since: Cut,
-    cut: Cut,
-) -> io::Result<NetEffect> {
-    let mut net = NetEffect::new();
-    for block in deltas {
-        add_up(&mut net, &read_chunks(block)?, since, cut);
+/// The inserts that none of the later deletes cancels. Those that do are taken out of the tally, and the list's own go into it.
+fn uncancelled(changes: &Changes, deleted: &mut Tally) -> Changes {
+    let (has_deletes, has_later_deletes) = (changes.growth() < changes.len() as i64, !deleted.is_empty());
+    let mut is_kept = |sign, row: Row<'_>| {
+        let is_counted = sign == Sign::Delete || deleted.count(row) < 0;
+        if is_counted {
+            deleted.add(sign, row);
+        }
+        !is_counted
+    };
+    if !has_deletes {
+        return if has_later_deletes { changes.filter(|row| is_kept(Sign::Insert, row)) } else { changes.clone() };
     }
-    Ok(net)
-}
-
-/// Adds to that the effect of some more chunks.
-pub(crate) fn add_up(net: &mut NetEffect, chunks: &[Chunk], since: Cut, cut: Cut) {
-    for chunk in chunks.iter().filter(|chunk| since < chunk.cut && chunk.cut <= cut) {
-        net.entry(chunk.relation).or_default().add_all(&chunk.changes.clone().into_changes());
-    }
-}
-
-/// The rows of a snapshot after a net effect, as chunks of a cut. They are incomplete if that leaves a `failure`.
-pub(crate) fn merge(
-    snapshot: &[Block],
-    net: &NetEffect,
-    cut: Cut,
-    failure: &mut io::Result<()>,
-) -> impl Iterator<Item = Chunk> {
-    let old =
-        snapshot.iter().map_while(|block| read_chunks(block).map_err(|error| *failure = Err(error)).ok()).flatten();
-    let kept = old.map(move |Chunk { relation, changes, .. }| match net.get(&relation) {
-        Some(net) => Chunk { cut, relation, changes: changes.into_changes().filter(|row| net.count(row) == 0).into() },
-        None => Chunk { cut, relation, changes },
+    let mut kept = ChangesBuilder::default();
+    changes.for_each(|sign, row| {
+        if is_kept(sign, row) {
+            kept.push(sign, row);
+        }
     });
-    let added = net.iter().flat_map(move |(&relation, net)| {
-        let rows = net.iter().filter(|&(_, count)| count > 0).map(|(row, _)| (Sign::Insert, row));
-        Chunk::split(cut, relation, rows.collect::<Changes>())
-    });
-    repack(kept.chain(added))
+    kept.finish().coded(STREAM_CHUNK_BYTES)
 }
 
-/// Joins small neighbouring chunks of one relation, which would otherwise grow in number with every compaction.
-fn repack(chunks: impl Iterator<Item = Chunk>) -> impl Iterator<Item = Chunk> {
-    let mut chunks = chunks.filter(|chunk| chunk.changes.size() > 0).peekable();
+/// Joins the small chunks of each relation, which would otherwise grow in number with every fold.
+fn repack(chunks: impl Iterator<Item = io::Result<Chunk>>) -> impl Iterator<Item = io::Result<Chunk>> {
+    let (mut chunks, mut small) = (chunks.fuse(), BTreeMap::<(usize, Cut), ChangesBuilder>::new());
+    let joined = |((relation, cut), mut rows): (_, ChangesBuilder)| {
+        Ok(Chunk { cut, relation, changes: rows.finish().coded(STREAM_CHUNK_BYTES).into() })
+    };
     std::iter::from_fn(move || {
-        let Chunk { cut, relation, changes } = chunks.next()?;
-        let mut joined = ChangesBuilder::default();
-        joined.append(&changes.into_changes());
-        while let Some(next) = chunks.next_if(|next| next.relation == relation && joined.size() < BLOCK_BYTES) {
-            joined.append(&next.changes.into_changes());
+        for chunk in chunks.by_ref() {
+            let (key, changes) = match chunk {
+                Ok(chunk) if chunk.changes.size() == 0 => continue,
+                Ok(Chunk { cut, relation, changes }) if changes.size() < BLOCK_BYTES => ((relation, cut), changes),
+                whole => return Some(whole),
+            };
+            let rows = small.entry(key).or_default();
+            rows.append(&changes.into_changes());
+            if rows.size() >= 2 * BLOCK_BYTES {
+                return small.remove_entry(&key).map(joined);
+            }
         }
-        Some(Chunk { cut, relation, changes: joined.finish().coded(STREAM_CHUNK_BYTES).into() })
+        small.pop_first().map(joined)
     })
 }

@@ -78,6 +78,8 @@ pub(crate) struct Follower {
     standby: bool,
     /// The gaps among the cuts that have come.
     pub(crate) gaps: Gaps,
+    /// Where the reader wants its snapshot.
+    pub(crate) wanted: Option<(Epoch, Cut)>,
     /// The preferred one first.
     copies: Vec<CopyLink>,
     /// What the layout adds to every silence and grace.
@@ -147,6 +149,7 @@ impl Follower {
             selections: input.selections,
             standby: input.standby,
             gaps: Gaps::default(),
+            wanted: None,
             copies: input.copies.into_iter().map(|node| CopyLink { node, link: None, probed: None }).collect(),
             slack: input.slack,
             current: 0,
@@ -332,8 +335,8 @@ impl Follower {
         let selections = self.selections.clone();
         let in_gap = frontier.is_some_and(|(_, cut)| self.gaps.contains(cut));
         self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), in_gap);
-        let (publisher, is_standby) = (self.publisher, self.standby);
-        io.send(link, &Request::Subscribe { publisher, selections, after: frontier, in_gap, in_batches, is_standby });
+        let (publisher, is_standby, after, wanted) = (self.publisher, self.standby, frontier, self.wanted);
+        io.send(link, &Request::Subscribe { publisher, selections, after, wanted, in_gap, in_batches, is_standby });
         self.subscribed = true;
         (self.is_late, self.late_rounds) = (false, 0);
         self.used_credit = 0;

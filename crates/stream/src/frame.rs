@@ -27,13 +27,15 @@ pub(crate) const GAP: usize = usize::MAX;
 /// From a reader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Send these parts of a stream: the cuts after the given one, or else the snapshot and all that follows.
+    /// Send these parts of a stream: the cuts after the given one, or else a snapshot and all that follows. That is
+    /// at the cut that is `wanted` or before it, unless the stream begins later.
     /// If `in_batches`, new cuts wait for a multiple of [`BATCH_CUTS`], but no longer than [`BATCH_WAIT`].
     /// `in_gap` says whether the reader has the given cut as one within a gap.
     Subscribe {
         publisher: Publisher,
         selections: Vec<Selection>,
         after: Option<(Epoch, Cut)>,
+        wanted: Option<(Epoch, Cut)>,
         in_gap: bool,
         in_batches: bool,
         is_standby: bool,
@@ -47,8 +49,8 @@ pub(crate) enum Request {
 /// From a publisher.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
-    /// The snapshot at `since` follows, as the chunks of that cut.
-    Begin { epoch: Epoch, since: Cut },
+    /// The snapshot at the cut `at` follows, as the chunks of that cut. It could have been as early as `since`.
+    Begin { epoch: Epoch, since: Cut, at: Cut },
     /// Some rows of a cut.
     Rows(Chunk),
     /// Every cut up to `upper` has been sent whole. The floor travels down the network with it.
@@ -60,6 +62,8 @@ pub(crate) enum Frame {
     Extent(Option<Extent>),
     /// The branches of the cuts that follow. It comes early in a subscription, and again before a new branch's first cut.
     Lineage(Epoch, Lineage),
+    /// More of a snapshot: changes that take the rows which have come back towards its cut. With none, it shows that work goes on.
+    Undo(Vec<Chunk>),
 }
 
 impl Frame {
@@ -67,6 +71,7 @@ impl Frame {
     pub(crate) fn weight(&self) -> usize {
         match self {
             Frame::Rows(chunk) => chunk.weight(),
+            Frame::Undo(chunks) => FRAME_BYTES + chunks.iter().map(Chunk::weight).sum::<usize>(),
             Frame::Progress { .. } => FRAME_BYTES,
             Frame::Begin { .. } | Frame::Gone | Frame::Extent(_) | Frame::Lineage(..) => 0,
         }
@@ -114,7 +119,7 @@ impl Chunk {
 pub struct Extent {
     /// The history to which its cuts belong.
     pub epoch: Epoch,
-    /// The cut of its snapshot. It is never above the floor.
+    /// The earliest cut whose rows it can give. That is never above the floor.
     pub since: Cut,
     /// The last cut that it has whole.
     pub upper: Cut,

@@ -172,8 +172,10 @@ impl Inlet {
     }
 
     /// Moves the snapshot to another cut, if the inputs allow that. It can be moved back only until a release is first asked for.
-    pub fn start_at(&mut self, cut: Cut) -> bool {
-        self.multiplexer.start_at(cut)
+    pub fn start_at(&mut self, io: &mut dyn Io, cut: Cut) -> bool {
+        let Some(too_late) = self.multiplexer.start_at(cut) else { return false };
+        too_late.into_iter().for_each(|input| self.followers[input].unsubscribe(io));
+        true
     }
 
     /// Follows the inputs from the cut after this one, without a snapshot. The `earlier` inlets have between them followed
@@ -295,7 +297,8 @@ impl Inlet {
                     self.followers[input].publisher()
                 )));
             }
-            Frame::Begin { epoch, since } if self.admits(epoch, since)? => self.multiplexer.begin(input, since),
+            Frame::Begin { epoch, since, at } if self.admits(epoch, since)? => self.multiplexer.begin(input, since, at),
+            Frame::Undo(chunks) => chunks.into_iter().for_each(|chunk| self.multiplexer.undo(input, chunk)),
             Frame::Begin { .. } | Frame::Gone => {
                 io.close(link);
                 self.followers[input].on_refused(io.now(), copy);
@@ -353,6 +356,9 @@ impl Inlet {
         let mut deadline = Instant::NEVER;
         for input in 0..self.followers.len() {
             let frontier = self.frontier(input);
+            if frontier.is_none() {
+                self.followers[input].wanted = self.epoch.zip(self.multiplexer.wanted()).or(self.resume);
+            }
             if self.followers[input].resubscribe(io, frontier) {
                 for other in self.multiplexer.withdraw(input) {
                     self.withdrawn = true;
@@ -474,7 +480,7 @@ mod tests {
             }]);
             inlet.poll(io);
             let link = inlet.followers[0].subscription().unwrap();
-            let earlier = [Frame::Begin { epoch: EPOCH, since: Cut(1) }, lineage(&[1, 5]), progress(9)];
+            let earlier = [Frame::Begin { epoch: EPOCH, since: Cut(1), at: Cut(1) }, lineage(&[1, 5]), progress(9)];
             let mut frames = earlier.into_iter().chain(frames).map(|frame| postcard::to_allocvec(&frame).unwrap());
             frames.all(|frame| inlet.handle(io, link, Event::Received(frame.into())).is_ok()).then_some(inlet)
         })
@@ -546,7 +552,7 @@ mod tests {
             }
             while inlet.epoch().is_none() {
                 let link = inlet.followers[0].subscription().expect("a subscription");
-                receive(&mut inlet, Some(link), |epoch| Frame::Begin { epoch, since: Cut(1) });
+                receive(&mut inlet, Some(link), |epoch| Frame::Begin { epoch, since: Cut(1), at: Cut(1) });
             }
             assert_eq!(inlet.epoch(), Some(later));
         });

@@ -1,6 +1,6 @@
 //! The one kind of stream that logs and programs publish and that every node follows.
 //!
-//! A stream is a snapshot at one cut, `since`, and the exact delta of every later cut up to `upper`. The two bounds
+//! A stream is the exact delta of every cut after `since` and up to `upper`, and a snapshot at any one of those, its *base*. The two bounds
 //! mean what they do for a collection in Materialize, except that `upper` is inclusive. A stream is a pure function of
 //! the logs and the rules, so its copies are interchangeable, and a reader fails over to another copy by naming its
 //! last cut.
@@ -14,6 +14,8 @@
 //! Flow control is by credit, as in HTTP/2: a publisher sends only as much as the reader has allowed. So under
 //! backpressure the backlog waits on the publisher's disk, and in nobody's memory.
 
+mod compaction;
+mod content;
 mod delta;
 mod files;
 mod fold;
@@ -23,11 +25,14 @@ mod inlet;
 mod multiplexer;
 mod outlet;
 mod payload;
+mod recovery;
+mod snapshot;
 mod stream;
 
+pub use compaction::Policy;
 pub use delta::Delta;
 pub use frame::{Extent, Selection};
 pub use inlet::{Arrival, Inlet, Input, Start};
 pub use outlet::Outlet;
 pub use payload::{Payload, Sharding};
-pub use stream::Stream;
+pub use stream::{Draft, FirstSnapshot, Stream};

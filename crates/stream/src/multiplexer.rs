@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cutwater_protocol::Cut;
-use cutwater_rows::Tally;
+use cutwater_rows::{Sign, Tally};
 
 use crate::{
     Delta, Payload,
@@ -51,13 +51,15 @@ struct InputBuffer {
     upper: Option<Cut>,
     /// The cut of its snapshot, once that has begun.
     since: Option<Cut>,
+    /// The earliest at which its copy could give one.
+    earliest: Option<Cut>,
     chunks: VecDeque<Chunk>,
     bytes: usize,
     /// The last cut of which rows have been released early, since the last release.
     early: Option<Cut>,
-    /// While loading, the net effect of the chunks up to the start, by relation.
+    /// While loading, the net effect of the changes between the snapshot and the start, by relation.
     folded: BTreeMap<usize, Tally>,
-    /// And those that need no folding: a snapshot that no delta has followed, or large cuts that the reader will add up.
+    /// And those that need no folding: the snapshot, or large cuts that the reader will add up.
     unfolded: Vec<Chunk>,
 }
 
@@ -87,13 +89,31 @@ impl InputBuffer {
         while let Some(chunk) = self.take_through(cut) {
             if Some(chunk.cut) == self.since || is_summed && is_large {
                 self.unfolded.push(chunk);
-                continue;
-            }
-            let snapshot = if is_summed { Vec::new() } else { std::mem::take(&mut self.unfolded) };
-            for chunk in snapshot.into_iter().chain([chunk]) {
-                self.folded.entry(chunk.relation).or_default().add_all(&chunk.changes.into_changes());
+            } else {
+                self.fold(chunk);
             }
         }
+    }
+
+    fn fold(&mut self, chunk: Chunk) {
+        self.folded.entry(chunk.relation).or_default().add_all(&chunk.changes.into_changes());
+    }
+
+    /// Takes the rows that have been deleted since out of the snapshot, and those deletes out of the net effect.
+    fn cancel_deletes(&mut self) {
+        for (&relation, net) in self.folded.iter_mut().filter(|(_, net)| net.iter().any(|(_, count)| count < 0)) {
+            for Chunk { changes, .. } in self.unfolded.iter_mut().filter(|chunk| chunk.relation == relation) {
+                let kept = changes.clone().into_changes().filter(|row| {
+                    let is_deleted = net.count(row) < 0;
+                    if is_deleted {
+                        net.add(Sign::Insert, row);
+                    }
+                    !is_deleted
+                });
+                *changes = kept.into();
+            }
+        }
+        self.unfolded.retain(|chunk| chunk.changes.size() > 0);
     }
 }
 
@@ -136,27 +156,38 @@ impl Multiplexer {
         if let State::Flowing { upper } = self.state { Some(upper) } else { None }
     }
 
-    /// An input starts with its snapshot at `since`.
-    pub(crate) fn begin(&mut self, input: usize, since: Cut) {
+    /// An input starts with its snapshot at `since`, and could have at any cut from `earliest` on.
+    pub(crate) fn begin(&mut self, input: usize, earliest: Cut, since: Cut) {
         let State::Loading { start } = &mut self.state else { panic!("a snapshot after the first release") };
         *start = since.max(*start);
-        self.buffers[input] = InputBuffer { since: Some(since), ..InputBuffer::default() };
+        self.buffers[input] = InputBuffer { since: Some(since), earliest: Some(earliest), ..InputBuffer::default() };
+    }
+
+    /// Some changes have come that take an input's snapshot back to its cut.
+    pub(crate) fn undo(&mut self, input: usize, chunk: Chunk) {
+        if self.is_taken_early { self.receive(input, chunk) } else { self.buffers[input].fold(chunk) }
+    }
+
+    /// While it loads, the cut that the first release will have, unless an input begins later.
+    pub(crate) fn wanted(&self) -> Option<Cut> {
+        if let State::Loading { start } = self.state { Some(start) } else { None }
     }
 
     /// While it loads, and once every input has begun: the earliest cut that the first release can have, and that which it will.
     pub(crate) fn start(&self) -> Option<(Cut, Cut)> {
-        let State::Loading { start } = self.state else { return None };
-        let earliest = self.buffers.iter().try_fold(Cut(0), |earliest, buffer| Some(earliest.max(buffer.since?)))?;
-        Some((earliest, start))
+        let earliest = self.buffers.iter().try_fold(Cut(0), |latest, buffer| Some(latest.max(buffer.earliest?)));
+        earliest.zip(self.wanted())
     }
 
-    /// Has the first release be of this cut, if it can be.
-    pub(crate) fn start_at(&mut self, start: Cut) -> bool {
-        let is_allowed = self.start().is_some_and(|(earliest, _)| earliest <= start);
-        if is_allowed {
-            self.state = State::Loading { start };
+    /// Has the first release be of this cut, if it can be. Returns the inputs that must then begin anew, as their snapshots are later.
+    pub(crate) fn start_at(&mut self, start: Cut) -> Option<Vec<usize>> {
+        self.start().filter(|&(earliest, _)| earliest <= start)?;
+        self.state = State::Loading { start };
+        let too_late = Vec::from_iter((0..self.buffers.len()).filter(|&input| self.buffers[input].since > Some(start)));
+        for &input in &too_late {
+            self.buffers[input] = InputBuffer { earliest: self.buffers[input].earliest, ..InputBuffer::default() };
         }
-        is_allowed
+        Some(too_late)
     }
 
     /// Some rows of an input have come, and so every earlier cut is whole.
@@ -210,7 +241,8 @@ impl Multiplexer {
         let withdrawn: Vec<_> = (0..self.buffers.len()).filter(|&input| self.buffers[input].early.is_some()).collect();
         let upper = self.released();
         for &other in &withdrawn {
-            self.buffers[other] = InputBuffer { upper, since: self.buffers[other].since, ..InputBuffer::default() };
+            let InputBuffer { since, earliest, .. } = self.buffers[other];
+            self.buffers[other] = InputBuffer { upper, since, earliest, ..InputBuffer::default() };
         }
         withdrawn
     }
@@ -265,6 +297,9 @@ impl Multiplexer {
         }
         let mut changes = Vec::new();
         for buffer in &mut self.buffers {
+            if !self.is_summed {
+                buffer.cancel_deletes();
+            }
             let unfolded = std::mem::take(&mut buffer.unfolded).into_iter();
             let rest = std::iter::from_fn(|| buffer.take_through(start));
             changes.extend(unfolded.chain(rest).map(|it| (it.relation, it.changes)));

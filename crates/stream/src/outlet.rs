@@ -13,9 +13,10 @@ use cutwater_topology::Publisher;
 
 use crate::{
     Selection, Stream,
-    files::{BLOCK_BYTES, read_chunks},
+    content::{Content, ReadBlock},
+    files::BLOCK_BYTES,
     frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
-    stream::{Content, ReadBlock},
+    snapshot::{SnapshotPart, SnapshotRead},
 };
 
 /// How many blocks one reader is served before the node attends to anything else.
@@ -66,7 +67,10 @@ struct Reader {
     selections: Vec<Selection>,
     /// The last cut that the reader has whole.
     frontier: Option<(Epoch, Cut)>,
-    /// Whether it has that cut as one within a gap, until this has been checked.
+    /// Until it has one: where it wants its snapshot, and what is left to send of that.
+    wanted: Option<(Epoch, Cut)>,
+    snapshot: Option<SnapshotRead>,
+    /// Whether it has its frontier as a cut within a gap, until this has been checked.
     in_gap: Option<bool>,
     /// The lineage that it was sent last.
     lineage: Option<Lineage>,
@@ -85,7 +89,7 @@ struct Reader {
 #[derive(Clone, Copy)]
 enum Next {
     Undecided,
-    Snapshot { incarnation: u64, since: Cut, block: usize },
+    Snapshot,
     Deltas { incarnation: u64, block: u64, chunk: usize },
     Nothing,
 }
@@ -126,7 +130,7 @@ impl Outlet {
             return Ok(());
         };
         match decode(&message)? {
-            Request::Subscribe { publisher, selections, after, in_gap, in_batches, is_standby } => {
+            Request::Subscribe { publisher, selections, after, wanted, in_gap, in_batches, is_standby } => {
                 // The reader may have heard of a new source before this node has.
                 let Some(offer) = self.offers.get_mut(&publisher) else {
                     io.close(link);
@@ -136,6 +140,8 @@ impl Outlet {
                 let reader = Reader {
                     selections,
                     frontier: after,
+                    wanted,
+                    snapshot: None,
                     in_gap: after.map(|_| in_gap),
                     lineage: None,
                     in_batches,
@@ -184,7 +190,7 @@ impl Outlet {
         let Offer { stream, readers, .. } = self.offers.get_mut(&publisher).expect("a stream that is on offer");
         let Some(content) = stream.content() else { return Ok(()) };
         for (&link, reader) in readers.iter_mut().filter(|(_, reader)| reader.caught_up && !reader.in_batches) {
-            reader.serve(io, link, content)?;
+            stream.discard_if_damaged(reader.serve(io, link, content))?;
         }
         io.flush();
         Ok(())
@@ -201,16 +207,16 @@ impl Outlet {
                 let batch_is_due = batch.end_at(content.extent.upper, now);
                 for (&link, reader) in readers.iter_mut() {
                     if !reader.caught_up {
-                        *is_dirty |= budget.serve(io, (publisher, link), reader, content)?;
+                        *is_dirty |= stream.discard_if_damaged(budget.serve(io, (publisher, link), reader, content))?;
                     } else if batch_is_due || !reader.in_batches {
-                        *is_dirty |= reader.serve(io, link, content)?;
+                        *is_dirty |= stream.discard_if_damaged(reader.serve(io, link, content))?;
                     }
                 }
             }
             if stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
                 deadline = deadline.min(batch.due);
             }
-            let needed = |cut| readers.values().any(|reader| reader.holds_back(now, cut));
+            let needed = || readers.values_mut().filter_map(|reader| reader.hold(now)).min();
             deadline = deadline.min(stream.compact(io, needed)?);
             if *is_dirty {
                 deadline = deadline.min(now);
@@ -257,10 +263,13 @@ impl Batch {
 }
 
 impl Reader {
-    /// Whether the stream must keep some cut up to this one for it.
-    fn holds_back(&self, now: Instant, cut: Cut) -> bool {
-        let timeout = if self.is_loading { LOADING_READER_TIMEOUT } else { SLOW_READER_TIMEOUT };
-        self.frontier.is_none_or(|(_, frontier)| frontier < cut) && now - self.served < timeout
+    /// The cut from which on the stream is kept for it. One that has been too slow for that lets go of its snapshot too.
+    fn hold(&mut self, now: Instant) -> Option<Cut> {
+        if now - self.served >= if self.is_loading { LOADING_READER_TIMEOUT } else { SLOW_READER_TIMEOUT } {
+            self.snapshot = None;
+            return None;
+        }
+        self.frontier.map(|(_, cut)| cut).or(self.snapshot.as_ref().map(|snapshot| snapshot.cut))
     }
 
     /// Takes one turn, and returns whether there is more that could be sent at once.
@@ -279,9 +288,12 @@ impl Reader {
                 Next::Nothing => return Ok(false),
                 Next::Undecided => match self.frontier {
                     None => {
-                        self.send(io, link, Frame::Begin { epoch: extent.epoch, since: extent.since });
+                        let wanted = self.wanted.filter(|&(epoch, _)| epoch == extent.epoch);
+                        let at =
+                            self.snapshot.insert(SnapshotRead::new(content, wanted.map_or(Cut(0), |it| it.1))?).cut;
+                        self.send(io, link, Frame::Begin { epoch: extent.epoch, since: extent.since, at });
                         self.send_lineage(io, link, content);
-                        Next::Snapshot { incarnation: content.incarnation, since: extent.since, block: 0 }
+                        Next::Snapshot
                     }
                     Some(frontier) if frontier > (extent.epoch, extent.upper) => return Ok(false),
                     Some(frontier) if frontier < (extent.epoch, extent.since) => self.send_gone(io, link),
@@ -290,20 +302,10 @@ impl Reader {
                         self.send_gone(io, link)
                     }
                     Some((_, cut)) => {
-                        Next::Deltas { incarnation: content.incarnation, block: content.block_after(cut), chunk: 0 }
+                        Next::Deltas { incarnation: content.incarnation, block: content.block_after(cut)?, chunk: 0 }
                     }
                 },
-                Next::Snapshot { incarnation, since, block }
-                    if (incarnation, since) == (content.incarnation, extent.since) =>
-                {
-                    let stored = &content.snapshot[block];
-                    self.send_block(io, link, content, &read_chunks(stored)?, stored.header.whole.then_some(since));
-                    if self.frontier.is_some() {
-                        Next::Undecided
-                    } else {
-                        Next::Snapshot { incarnation, since, block: block + 1 }
-                    }
-                }
+                Next::Snapshot => self.send_snapshot_part(io, link, content)?,
                 Next::Deltas { incarnation, block, chunk } if incarnation == content.incarnation => {
                     match content.read(block)? {
                         Some(ReadBlock { chunks, upper, is_tail }) => {
@@ -319,10 +321,28 @@ impl Reader {
                         None => Next::Undecided,
                     }
                 }
-                Next::Snapshot { .. } | Next::Deltas { .. } => self.send_gone(io, link),
+                Next::Deltas { .. } => self.send_gone(io, link),
             };
         }
         Ok(true)
+    }
+
+    fn send_snapshot_part(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<Next, Fatal> {
+        let Some(mut snapshot) = self.snapshot.take() else { return Ok(self.send_gone(io, link)) };
+        match snapshot.next(content)? {
+            SnapshotPart::Rows(chunks) => self.send_block(io, link, content, &chunks, None),
+            SnapshotPart::Undo(chunks) => {
+                let selected = chunks.iter().flat_map(|chunk| self.selections.iter().filter_map(|it| it.apply(chunk)));
+                self.send(io, link, Frame::Undo(selected.collect()));
+            }
+            SnapshotPart::End(mark) => {
+                self.send_block(io, link, content, mark.as_slice(), Some(snapshot.cut));
+                return Ok(Next::Undecided);
+            }
+            SnapshotPart::Gone => return Ok(self.send_gone(io, link)),
+        }
+        self.snapshot = Some(snapshot);
+        Ok(Next::Snapshot)
     }
 
     /// Sends the selected rows of cuts that the reader lacks, and then the progress that they complete.
@@ -388,6 +408,7 @@ mod tests {
                 publisher: Publisher::Cuts,
                 selections,
                 after: None,
+                wanted: None,
                 in_gap: false,
                 in_batches: false,
                 is_standby: false,

@@ -108,6 +108,11 @@ impl Payload {
         }
     }
 
+    /// The changes that undo these.
+    pub(crate) fn negated(&self) -> Payload {
+        self.clone().into_changes().negated().into()
+    }
+
     /// Divides it into chunks, none of which is empty. What is compressed has been divided before.
     pub(crate) fn split(self) -> impl Iterator<Item = Payload> {
         let (mut plain, compressed) = match self.0 {

@@ -42,6 +42,7 @@ struct State {
     volume: Option<u64>,
     /// How many operations have changed something.
     operations: u64,
+    bytes_read: usize,
     /// While a job runs, the operations since it began, which its syncs may have missed.
     overtaken: Range<u64>,
     /// The operation at which the power fails.
@@ -88,6 +89,7 @@ impl SimulatedDisk {
             capacity: CAPACITY,
             volume: None,
             operations: 0,
+            bytes_read: 0,
             overtaken: 0..0,
             power_until: u64::MAX,
             next_sync_fails: false,
@@ -150,6 +152,11 @@ impl SimulatedDisk {
     /// The size of all of its files.
     pub fn used_bytes(&self) -> u64 {
         lock(&self.0).used_bytes()
+    }
+
+    /// How much has ever been read from it.
+    pub fn bytes_read(&self) -> usize {
+        lock(&self.0).bytes_read
     }
 
     /// Makes it a disk of this size, which has nothing on it but these files.
@@ -374,6 +381,7 @@ impl File for SimulatedFile {
     }
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        lock(&self.disk).bytes_read += length;
         let content = lock(&self.content);
         let range = offset as usize..offset as usize + length;
         if content.bad_sector.is_some_and(|bad| range.contains(&bad)) {

@@ -21,4 +21,4 @@ wait ms=2000
 subscribe to second after cut 1
 the reader stops: Cuts no longer has what comes next
 subscribe to second from its snapshot
-release cut=3 +a +b +c
+release cut=3 +c +b +a

@@ -8,7 +8,7 @@ release cut=1 +a +b
 extend first cut=2 insert=c
 open_gap first second cut=2
 ---
-release cut=2 +c -a -b -c in a gap
+release cut=2 +c -c -a -b in a gap
 
 # Cuts go on within the gap, so the floor does too. A snapshot there has nothing but the mark.
 append first second cut=3

@@ -47,7 +47,7 @@ impl Runner for Story {
         let input = self.names.iter().position(|known| Some(known.as_str()) == name).ok_or("an unknown input")?;
         let cut = Cut(args.take_key("cut").unwrap_or("0").parse()?);
         match command.name.as_str() {
-            "begin" => multiplexer.begin(input, cut),
+            "begin" => multiplexer.begin(input, cut, cut),
             "progress" => multiplexer.advance(input, cut),
             "rewind" => {
                 let withdrawn = multiplexer.withdraw(input);

@@ -1,5 +1,6 @@
 //! Streams, outlets and inlets together, in a simulated world.
 
+mod base;
 mod graph;
 mod model;
 mod random;
@@ -7,7 +8,7 @@ mod random;
 use std::time::Duration;
 
 use cutwater_protocol::Cut;
-use cutwater_runtime::{NodeId, simulated::World};
+use cutwater_runtime::{Disk, NodeId, simulated::World};
 use graph::{Graph, Node, ReadMode, extent, reached};
 use model::LARGE;
 
@@ -116,7 +117,9 @@ fn compaction_frees_the_disk_and_a_new_reader_starts_at_the_floor() {
             floor = graph.cut([row]).previous();
             graph.world.run_until(|world| [source, reader].iter().all(|&node| since(world, node) == Some(floor)));
         }
-        assert!([source, reader].iter().all(|&node| graph.world.disk(node).used_bytes() < 10_000));
+        // The files go at each copy's next turn.
+        let are_freed = |world: &World| [source, reader].iter().all(|&node| world.disk(node).used_bytes() < 10_000);
+        assert!(graph.world.try_run_until(Duration::from_secs(4), are_freed));
         graph.add(&[1]);
         graph.settle();
         assert_eq!(since(&graph.world, graph.streams[2].copies[0]), Some(floor));
@@ -201,6 +204,7 @@ fn a_reader_that_the_floor_has_passed_starts_afresh() {
         graph.catch_up(&[source, graph.streams[1].copies[1]]);
         graph.raise_floor();
         graph.world.run_until(|world| [source, other].iter().all(|&node| since(world, node) == Some(floor)));
+        graph.world.run_until(|world| !world.disk(source).list().unwrap().contains(&"stream.0000000000".to_owned()));
         graph.world.resume(reader);
         graph.settle();
         assert_eq!((graph.world.deaths(reader), since(&graph.world, reader)), (1, Some(floor)));

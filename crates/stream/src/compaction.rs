@@ -1,0 +1,220 @@
+//! A stream's housekeeping. One job seals the closed segments, perhaps folds, and writes a manifest without what the floor has passed.
+//!
+//! A fold puts the base at the head, so that a reader which starts there has few deltas to add. Raising the floor then only removes
+//! segments. A file is removed only once a manifest without it has been written, and for a large stream synced.
+//!
+//! The copies of a stream get the same cuts, and so come to compact at the same moment. They take turns by the wall clock.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use cutwater_protocol::Cut;
+use cutwater_runtime::{Instant, Io, Job, kib, mib};
+
+use crate::{
+    content::Content,
+    files::{Block, Manifest, SnapshotId, StreamFiles, Unsealed},
+    fold::{fold, newest_first},
+};
+
+/// It folds when the deltas above the base weigh this part of the snapshot, and `SMALL_BYTES` at least.
+const FOLD_SHARE: usize = 4;
+/// Or when those below the floor weigh this part, to free their room.
+const GARBAGE_SHARE: usize = 16;
+/// A stream of no more than this is not synced. It is read whole at a start, and is soon derived again.
+const SMALL_BYTES: usize = mib(4);
+/// A file takes this much of a disk, however little it holds.
+const PAGE_BYTES: usize = kib(4);
+/// A fold syncs, and checks the disk's room, after so many bytes. So no fsync of a log waits behind more of it.
+const SYNCED_BYTES: usize = mib(2);
+/// How many copies take turns. A turn has a second, or for a fold about one for each `TURN_BYTES` of the stream.
+const TURNS: u128 = 3;
+const TURN_BYTES: usize = 256 << 20;
+
+/// When and where a stream is folded.
+#[derive(Clone, Copy, Default)]
+pub struct Policy {
+    /// Which copy or replica of the stream this is, from 0.
+    pub turn: usize,
+    /// Whether its readers all begin at the floor, so that the base is best kept there.
+    pub is_read_from_floor: bool,
+}
+
+pub(crate) enum Compaction {
+    Idle,
+    /// The disk had no room, so nothing is tried until the floor has risen or a segment is closed.
+    PutOff,
+    /// One of those has happened.
+    Considered,
+    Due(Instant),
+    Running(Job<io::Result<Compacted>>),
+}
+
+impl Compaction {
+    pub(crate) fn consider(&mut self) {
+        if let Compaction::Idle | Compaction::PutOff = self {
+            *self = Compaction::Considered;
+        }
+    }
+}
+
+pub(crate) struct Compacted {
+    manifest: Manifest,
+    snapshot: Arc<[Block]>,
+    /// Whether a fold was left out for that.
+    lacked_room: bool,
+}
+
+impl Content {
+    /// The size from which on a rise of the floor closes a segment.
+    pub(crate) fn least_segment_bytes(&self) -> u64 {
+        (self.manifest.snapshot.weight / GARBAGE_SHARE).max(PAGE_BYTES) as u64
+    }
+
+    /// Moves compaction along. `needed` gives the earliest cut from which on a reader must be served, if any.
+    pub(crate) fn compact(
+        &mut self,
+        io: &mut dyn Io,
+        policy: Policy,
+        mut needed: impl FnMut() -> Option<Cut>,
+    ) -> io::Result<Instant> {
+        loop {
+            let highest = self.floor.min(self.manifest.base());
+            if highest > self.extent.since {
+                self.raise_since(needed().map_or(highest, |needed| needed.min(highest)));
+            }
+            let is_far_from_head = self.is_far_from_head(policy);
+            self.compaction = match &mut self.compaction {
+                Compaction::Idle if is_far_from_head => Compaction::Considered,
+                Compaction::Idle | Compaction::PutOff => return Ok(Instant::NEVER),
+                Compaction::Considered => match self.is_worth_compacting(policy) {
+                    true => Compaction::Due(self.next_turn(io, policy)),
+                    false => Compaction::Idle,
+                },
+                Compaction::Due(due) if io.now() < *due => return Ok(*due),
+                Compaction::Due(_) if !self.is_whole => return Ok(Instant::NEVER),
+                Compaction::Due(_) => Compaction::Running(self.start(io, policy)?),
+                Compaction::Running(job) => match job.finished() {
+                    Some(outcome) => self.finish(outcome)?,
+                    None => return Ok(Instant::NEVER),
+                },
+            };
+        }
+    }
+
+    fn raise_since(&mut self, since: Cut) {
+        if since > self.extent.since {
+            self.extent.since = since;
+            self.gaps.forget_through(since);
+            self.compaction.consider();
+        }
+    }
+
+    fn is_far_from_head(&self, policy: Policy) -> bool {
+        !policy.is_read_from_floor && self.unfolded >= (self.manifest.snapshot.weight / FOLD_SHARE).max(SMALL_BYTES)
+    }
+
+    fn is_worth_folding(&self, policy: Policy) -> bool {
+        self.is_far_from_head(policy) || self.weight_through(self.floor) > self.manifest.snapshot.weight / GARBAGE_SHARE
+    }
+
+    fn is_worth_compacting(&self, policy: Policy) -> bool {
+        let has_garbage = self.manifest.segments.first().is_some_and(|first| first.last.through <= self.extent.since);
+        let is_unsynced = is_large(&self.manifest) && !self.manifest.snapshot.is_synced;
+        self.closed > 0 || has_garbage || is_unsynced || self.is_worth_folding(policy)
+    }
+
+    /// Some time in the first second of this copy's next turn, as many streams may share a host.
+    fn next_turn(&self, io: &mut dyn Io, policy: Policy) -> Instant {
+        let bytes = if self.is_worth_folding(policy) { self.manifest.snapshot.weight + self.unfolded } else { 0 };
+        let turn = 1000 * bytes.div_ceil(TURN_BYTES).next_power_of_two() as u128;
+        let (round, now) = (TURNS * turn, io.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis());
+        let wait = (policy.turn as u128 * turn + round - now % round) % round;
+        io.now() + Duration::from_millis(wait as u64 + io.random() % 1000)
+    }
+
+    fn start(&mut self, io: &mut dyn Io, policy: Policy) -> io::Result<Job<io::Result<Compacted>>> {
+        let cut = if policy.is_read_from_floor { self.floor.min(self.extent.upper) } else { self.extent.upper };
+        let (epoch, incarnation, branch) = (self.extent.epoch, self.incarnation, self.lineage.branch_at(cut));
+        let id = self.is_worth_folding(policy).then_some(SnapshotId { epoch, incarnation, cut, branch });
+        if id.is_some() {
+            self.flush()?;
+            self.closed = self.unsealed.len();
+        }
+        let (since, floor, gaps, lineage) = (self.extent.since, self.floor, self.gaps.clone(), self.lineage.clone());
+        let manifest = Manifest { since, floor, gaps, lineage, ..self.manifest.clone() };
+        let unchanged = Compacted { manifest, snapshot: self.snapshot.clone(), lacked_room: false };
+        let (files, closed) = (self.files.clone(), self.unsealed[..self.closed].to_vec());
+        Ok(Job::start(io, move || unchanged.compact(&files, &closed, id)))
+    }
+
+    fn finish(&mut self, outcome: io::Result<Compacted>) -> io::Result<Compaction> {
+        let lacked_room = match outcome {
+            Ok(Compacted { manifest, snapshot, lacked_room }) => {
+                self.closed -= self.unsealed.extract_if(.., |it| it.last().header.number < manifest.next_block).count();
+                (self.manifest, self.snapshot, self.last_read) = (manifest, snapshot, Default::default());
+                self.unfolded = self.weight_through(Cut(u64::MAX));
+                lacked_room
+            }
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => true,
+            Err(error) => return Err(error),
+        };
+        self.files.remove_others(&self.manifest, &self.unsealed)?;
+        if lacked_room {
+            tracing::warn!("{}: a compaction is put off, as the disk has no room for it", self.files.name);
+        }
+        Ok(if lacked_room { Compaction::PutOff } else { Compaction::Considered })
+    }
+}
+
+impl Compacted {
+    fn compact(mut self, files: &StreamFiles, closed: &[Unsealed], id: Option<SnapshotId>) -> io::Result<Self> {
+        let manifest = &mut self.manifest;
+        for segment in closed {
+            let last = manifest.segments.push_mut(segment.seal()?).last;
+            (manifest.next_block, manifest.upper) = (last.number + 1, last.through);
+        }
+        manifest.gaps.set(manifest.upper.next(), manifest.gaps.contains(manifest.upper));
+        manifest.segments.retain(|segment| segment.last.through > manifest.since);
+        match id.map_or(Ok(()), |id| self.fold(files, id)) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => self.lacked_room = true,
+            folded => folded?,
+        }
+        if is_large(&self.manifest) {
+            let Manifest { segments, snapshot, .. } = &mut self.manifest;
+            for file in segments.iter_mut().chain([snapshot]).filter(|file| !file.is_synced) {
+                files.disk.open(&file.name)?.sync()?;
+                file.is_synced = true;
+            }
+        }
+        files.save_manifest(&self.manifest).map(|()| self)
+    }
+
+    /// It fails with `StorageFull` rather than take the last of the disk.
+    fn fold(&mut self, files: &StreamFiles, id: SnapshotId) -> io::Result<()> {
+        let (deltas, mut unsynced) = (sealed_above_base(&self.manifest, files)?, 0);
+        let written = files.write_snapshot(id, fold(&self.snapshot, newest_first(&deltas), id.cut), |block| {
+            unsynced += block.size();
+            if unsynced >= SYNCED_BYTES {
+                files.disk.check_room_to_compact(std::mem::take(&mut unsynced) as u64)?;
+                block.file().sync()?;
+            }
+            Ok(())
+        })?;
+        (self.manifest.snapshot, self.snapshot) = (written.seal()?, written.blocks.into());
+        Ok(())
+    }
+}
+
+fn is_large(manifest: &Manifest) -> bool {
+    manifest.files().map(|file| file.weight).sum::<usize>() > SMALL_BYTES
+}
+
+/// The blocks of the sealed segments that have any cut above the base.
+pub(crate) fn sealed_above_base(manifest: &Manifest, files: &StreamFiles) -> io::Result<Vec<Block>> {
+    let segments = manifest.segments.iter().filter(|segment| segment.last.through > manifest.base());
+    Ok(segments.map(|segment| segment.blocks(&*files.disk)).collect::<io::Result<Vec<_>>>()?.concat())
+}

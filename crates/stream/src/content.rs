@@ -1,0 +1,217 @@
+//! What a stream holds once it has begun: a snapshot, sealed segments, unsealed ones, and a tail in memory.
+//!
+//! Blocks are numbered in order, and the tail is the block that is still being filled. A segment starts and ends between cuts.
+//! Of the sealed ones, only the one that was read last is open and has its index in memory.
+
+use std::{borrow::Cow, cell::RefCell, collections::VecDeque, io, sync::Arc};
+
+use cutwater_protocol::{Cut, Gaps, Lineage};
+
+use crate::{
+    Extent,
+    compaction::Compaction,
+    files::{
+        BLOCK_BYTES, Block, BlockHeader, Manifest, Sealed, StreamFiles, Unsealed, has_mark, plain_bytes, read_chunks,
+        weight, write_block,
+    },
+    frame::Chunk,
+    recovery::Recovered,
+};
+
+/// So many blocks of an unfinished cut stay in memory, for the readers that keep up with it.
+const RECENT_BLOCKS: usize = 64;
+/// A segment is closed once it has this size.
+const SEGMENT_BYTES: u64 = cutwater_runtime::mib(32) as u64;
+
+pub(crate) struct Content {
+    pub(crate) files: StreamFiles,
+    pub(crate) extent: Extent,
+    pub(crate) lineage: Lineage,
+    pub(crate) floor: Cut,
+    /// From `since` on.
+    pub(crate) gaps: Gaps,
+    pub(crate) incarnation: u64,
+    pub(crate) manifest: Manifest,
+    pub(crate) snapshot: Arc<[Block]>,
+    pub(crate) last_read: RefCell<Arc<[Block]>>,
+    pub(crate) unsealed: Vec<Unsealed>,
+    /// How many of those take no more blocks. Only the last may.
+    pub(crate) closed: usize,
+    /// The weight of the blocks above the base.
+    pub(crate) unfolded: usize,
+    /// The chunks of the last blocks, while these are of an unfinished cut.
+    recent: VecDeque<Vec<Chunk>>,
+    pub(crate) tail: Tail,
+    /// Whether it holds nothing of a cut after `upper`.
+    pub(crate) is_whole: bool,
+    pub(crate) compaction: Compaction,
+}
+
+pub(crate) struct Tail {
+    number: u64,
+    after: Cut,
+    pub(crate) chunks: Vec<Chunk>,
+    bytes: usize,
+}
+
+/// A block of deltas, read.
+pub(crate) struct ReadBlock<'a> {
+    pub(crate) chunks: Cow<'a, [Chunk]>,
+    /// The last cut that is whole with it.
+    pub(crate) upper: Cut,
+    /// Whether it will still grow.
+    pub(crate) is_tail: bool,
+}
+
+impl Content {
+    pub(crate) fn new(files: StreamFiles, Recovered { manifest, unsealed }: Recovered) -> io::Result<Self> {
+        let BlockHeader { epoch, incarnation, .. } = manifest.snapshot.first;
+        let last = unsealed.last().map(|segment| segment.last().header);
+        let (number, upper) =
+            last.map_or((manifest.next_block, manifest.upper), |last| (last.number + 1, last.through));
+        let mut gaps = manifest.gaps.clone();
+        for block in unsealed.iter().flat_map(|segment| &segment.blocks).filter(|block| block.header.has_mark) {
+            read_chunks(block)?.iter().for_each(|chunk| chunk.note_mark(&mut gaps));
+        }
+        let mut content = Content {
+            extent: Extent { epoch, since: manifest.since, upper },
+            lineage: manifest.lineage.clone(),
+            floor: last.map_or(manifest.floor, |last| last.floor.max(manifest.floor)),
+            gaps,
+            incarnation,
+            snapshot: manifest.snapshot.blocks(&*files.disk)?,
+            manifest,
+            files,
+            last_read: RefCell::default(),
+            closed: unsealed.len().saturating_sub(1),
+            unsealed,
+            unfolded: 0,
+            recent: VecDeque::new(),
+            tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
+            is_whole: true,
+            compaction: Compaction::Considered,
+        };
+        content.unfolded = content.weight_through(upper);
+        Ok(content)
+    }
+
+    /// Adds some chunks of a cut, and says whether that `ends` with them.
+    pub(crate) fn add(&mut self, cut: Cut, chunks: impl Iterator<Item = Chunk>, ends: bool) -> io::Result<()> {
+        let upper = self.extent.upper;
+        assert!(cut > upper && (self.is_whole || cut == upper.next()), "cut {cut} appended after cut {upper}");
+        let mut chunks = chunks.peekable();
+        while let Some(chunk) = chunks.next() {
+            chunk.note_mark(&mut self.gaps);
+            self.tail.bytes += chunk.weight();
+            self.tail.chunks.push(chunk);
+            if self.tail.bytes >= BLOCK_BYTES {
+                self.write_tail(cut, ends && chunks.peek().is_none())?;
+            }
+        }
+        self.is_whole = ends;
+        self.extent.upper = if ends { cut } else { cut.previous() };
+        if ends {
+            self.recent.clear();
+            self.close_if_at_least(SEGMENT_BYTES)?;
+        }
+        Ok(())
+    }
+
+    /// Between cuts: writes what only the tail has.
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
+        assert!(self.is_whole, "a segment would end within a cut");
+        if self.tail.after < self.extent.upper { self.write_tail(self.extent.upper, true) } else { Ok(()) }
+    }
+
+    /// Between cuts: has the next cut begin a segment, if the open one has so many bytes.
+    pub(crate) fn close_if_at_least(&mut self, bytes: u64) -> io::Result<()> {
+        if self.unsealed.get(self.closed).is_some_and(|open| open.last().end() >= bytes) {
+            self.flush()?;
+            self.closed += 1;
+            self.compaction.consider();
+        }
+        Ok(())
+    }
+
+    /// About the weight of the deltas after the base and up to a cut.
+    pub(crate) fn weight_through(&self, cut: Cut) -> usize {
+        let is_between = |after: Cut, through: Cut| through.min(cut) > after.max(self.manifest.base());
+        let sealed = self.manifest.segments.iter().filter(|it| is_between(it.first.after, it.last.through));
+        let unsealed = self.unsealed_blocks().filter(|it| is_between(it.header.after, it.header.through));
+        sealed.map(|segment| segment.weight).chain(unsealed.map(weight)).sum()
+    }
+
+    pub(crate) fn unsealed_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.unsealed.iter().flat_map(|segment| &segment.blocks)
+    }
+
+    /// The number of the first block that covers a cut after `cut`.
+    pub(crate) fn block_after(&self, cut: Cut) -> io::Result<u64> {
+        Ok(self.first_block(|header| header.through > cut)?.map_or(self.tail.number, |block| block.header.number))
+    }
+
+    /// The block of this number, unless it has been compacted away.
+    pub(crate) fn read(&self, number: u64) -> io::Result<Option<ReadBlock<'_>>> {
+        if number == self.tail.number {
+            let chunks = Cow::Borrowed(&self.tail.chunks[..]);
+            return Ok(Some(ReadBlock { chunks, upper: self.extent.upper, is_tail: true }));
+        }
+        let found = self.first_block(|header| header.number >= number)?;
+        let Some(block) = found.filter(|block| block.header.number == number) else { return Ok(None) };
+        let chunks = match self.recent.iter().nth_back((self.tail.number - number - 1) as usize) {
+            Some(chunks) => Cow::Borrowed(&chunks[..]),
+            None => Cow::Owned(read_chunks(&block)?),
+        };
+        Ok(Some(ReadBlock { chunks, upper: block.header.upper(), is_tail: false }))
+    }
+
+    /// The first written block that passes a test which, once one has passed it, all later ones pass.
+    fn first_block(&self, test: impl Fn(&BlockHeader) -> bool) -> io::Result<Option<Block>> {
+        let among = |blocks: &[Block]| blocks.get(blocks.partition_point(|block| !test(&block.header))).cloned();
+        let sealed = &self.manifest.segments;
+        Ok(match sealed.get(sealed.partition_point(|segment| !test(&segment.last))) {
+            Some(segment) => among(&self.index_of(segment)?),
+            None => self.unsealed.iter().find_map(|segment| among(&segment.blocks)),
+        })
+    }
+
+    fn index_of(&self, segment: &Sealed) -> io::Result<Arc<[Block]>> {
+        let mut last_read = self.last_read.borrow_mut();
+        if last_read.first().is_none_or(|first| first.header != segment.first) {
+            *last_read = segment.blocks(&*self.files.disk)?;
+        }
+        Ok(last_read.clone())
+    }
+
+    fn write_tail(&mut self, through: Cut, whole: bool) -> io::Result<()> {
+        let Tail { number, after, ref chunks, .. } = self.tail;
+        let header = BlockHeader {
+            epoch: self.extent.epoch,
+            incarnation: self.incarnation,
+            number,
+            after,
+            through,
+            branch: self.lineage.branch_at(through),
+            floor: self.floor,
+            whole,
+            plain_bytes: plain_bytes(chunks),
+            has_mark: has_mark(chunks),
+        };
+        self.unfolded += weight(match self.unsealed.get_mut(self.closed) {
+            Some(open) => open.blocks.push_mut(write_block(open.last().file(), header, chunks)?),
+            None => {
+                let name = self.files.segment(number);
+                let blocks = vec![write_block(&self.files.disk.create(&name)?, header, chunks)?];
+                self.unsealed.push_mut(Unsealed { name, blocks }).last()
+            }
+        });
+        let next = Tail { number: number + 1, after: header.upper(), chunks: Vec::new(), bytes: 0 };
+        self.recent.push_back(std::mem::replace(&mut self.tail, next).chunks);
+        if whole {
+            self.recent.clear();
+        } else if self.recent.len() > RECENT_BLOCKS {
+            self.recent.pop_front();
+        }
+        Ok(())
+    }
+}
