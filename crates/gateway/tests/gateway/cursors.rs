@@ -121,6 +121,14 @@ fn a_slow_reader_whose_diffs_are_dropped_gets_them_merged() {
         cluster.insert("forgetful", items);
         cluster.world.run_for(Duration::from_secs(1));
     }
+    // A copy that still had the diffs would serve them.
+    let has_diffs = |cluster: &mut Cluster, copy: NodeId| {
+        let Reply::Status(status) = cluster.call(Request::Status) else { panic!("no status") };
+        !status.nodes[&copy].as_ref().unwrap().report.counters.contains(&("history_bytes".to_owned(), 0))
+    };
+    while cluster.evaluators().into_iter().any(|copy| has_diffs(&mut cluster, copy)) {
+        cluster.world.run_for(Duration::from_millis(50));
+    }
     assert_eq!(cluster.event(request_id), Ok((PieceKind::Diff, 1)));
     assert_eq!(cluster.event(request_id), Ok((PieceKind::Merged, 1999)));
 }
