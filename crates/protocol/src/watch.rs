@@ -9,8 +9,11 @@
 //!      │ ◀── Heartbeat, ten times a second ─── │
 //!      │ ── Subscribe ───────────────────────▶ │
 //!      │ ◀── Accepted, Piece, Piece, … ─────── │   or, at any point, Ended
+//!      │ ◀── Watermark, for all watches ────── │
 //!      │ ── Credit, …, Cancel ───────────────▶ │
 //! ```
+//!
+//! A message from an evaluator is a list of replies. A quiet watch costs none: the gateway makes its progress from the watermarks.
 //!
 //! The cuts of a watch's events rise strictly, and both copies send the same diffs. So a watch moves to the other copy
 //! by subscribing there after its last whole event; the gateway says when to. Watches end with their link.
@@ -36,6 +39,10 @@ const RUN_OVERHEAD_BYTES: usize = 96;
 /// A gateway's name for a watch. It is never used twice on one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WatchId(pub u64);
+
+/// An evaluator's name for a tenant, for as long as that has a watch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TenantKey(pub u64);
 
 /// From a gateway. What concerns a watch that has ended is ignored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +75,7 @@ pub struct Subscription {
     pub not_before: Cut,
     /// The first event.
     pub start: Start,
-    /// After this long without an event, an advance of the cut is an event too.
+    /// How often its client wants progress. Watermarks come several times as often.
     pub progress: Duration,
     /// The first credit. A piece is sent while any credit is left, so the last one may overdraw it.
     pub credit: usize,
@@ -100,11 +107,51 @@ pub enum Reply {
     /// The evaluator is alive, and has come this far.
     Heartbeat(Heartbeat),
     /// The watch can be served. This comes before its first event, for which it may then have to wait.
-    Accepted(WatchId),
+    Accepted(WatchId, TenantKey),
     /// Part of an event.
     Piece(WatchId, Piece),
     /// The watch is over. If this interrupts an event, that event never happened.
     Ended(WatchId, EndReason),
+    /// How far all watches have come that were accepted before this, and had not ended.
+    Watermark(Watermark),
+}
+
+/// For each watch of a link, a cut at which its queries have answers, and up to which all its events have been sent. Or else
+/// one that is no later than its last event.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    /// Those of single watches, in order.
+    pub watches: Vec<(WatchId, Reached)>,
+    /// Those of all other watches of some tenants, in order.
+    pub tenants: Vec<(TenantKey, Reached)>,
+    /// That of all the rest.
+    pub rest: Reached,
+}
+
+impl Watermark {
+    /// What it says of one watch.
+    pub fn of(&self, watch: WatchId, tenant: TenantKey) -> Reached {
+        fn find<K: Copy + Ord>(sorted: &[(K, Reached)], key: K) -> Option<Reached> {
+            Some(sorted[sorted.binary_search_by_key(&key, |&(key, _)| key).ok()?].1)
+        }
+        find(&self.watches, watch).or_else(|| find(&self.tenants, tenant)).unwrap_or(self.rest)
+    }
+}
+
+/// A cut of a [`Watermark`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reached {
+    /// The cut.
+    pub cut: Cut,
+    /// The revision that is in force at it.
+    pub revision: RevisionId,
+}
+
+impl Reached {
+    /// The event that tells of it.
+    pub fn progress(self) -> Piece {
+        Piece { cut: self.cut, revision: self.revision, kind: PieceKind::Progress, runs: Vec::new(), last: true }
+    }
 }
 
 /// How far a copy has come.
@@ -158,7 +205,7 @@ pub enum PieceKind {
     Diff,
     /// The net effect of all cuts up to this one: from the acknowledged one, or across a gap.
     Merged,
-    /// Nothing has changed up to this cut.
+    /// Nothing has changed up to this cut. Only a gateway makes one.
     Progress,
 }
 

@@ -157,6 +157,7 @@ impl QueryEvaluator {
         let QueryEvaluator { inputs, tenants, watches, registry_client, .. } = self;
         for event in std::mem::take(&mut tenants.events) {
             match event {
+                TenantEvent::Diff(query, cut) => watches.note_diff(query, cut),
                 TenantEvent::Changed(query) => watches.changed(query),
                 TenantEvent::Ended(query) => {
                     watches.ended(io, query, tenants);
@@ -276,6 +277,7 @@ impl Role for QueryEvaluator {
         }
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + HEARTBEAT;
+            self.tenants.sample_registry(io.now());
             let heartbeat = self.heartbeat(io.now());
             self.watches.send_heartbeat(io, heartbeat);
             let is_awaited =

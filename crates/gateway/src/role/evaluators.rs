@@ -8,9 +8,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_protocol::watch::{Reply, Request, Subscription, WatchId};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode_positional};
+use cutwater_protocol::watch::{Reached, Reply, Request, Subscription, TenantKey, WatchId, Watermark};
+use cutwater_runtime::{Instant, Io, Link, NodeId, ReconnectingLink, Service};
 use cutwater_topology::{Layout, NodeKind, Shard};
+use foldhash::HashMap;
 
 use super::{RequestId, copy_selector::CopySelector};
 
@@ -18,7 +19,9 @@ use super::{RequestId, copy_selector::CopySelector};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SubscriptionHandle {
     link: Link,
-    id: WatchId,
+    pub(super) id: WatchId,
+    /// Once it is accepted: its tenant there, and how many watermarks the gateway had had by then.
+    pub(super) accepted: Option<(TenantKey, u64)>,
 }
 
 impl SubscriptionHandle {
@@ -35,6 +38,8 @@ impl SubscriptionHandle {
 pub(super) enum EvaluatorEvent {
     /// An evaluator's reply for a watch.
     Reply(RequestId, Reply),
+    /// A new watermark.
+    Watermark,
     /// These watches have a better copy to go to, or have none at all any more.
     Failovers(Vec<(RequestId, FailoverReason)>),
 }
@@ -54,6 +59,8 @@ pub(super) struct Evaluators {
     /// The shard of each copy, and which copy it is.
     nodes: BTreeMap<NodeId, (Shard, usize)>,
     next_id: u64,
+    /// How many have come, of all copies.
+    pub(super) watermarks: u64,
 }
 
 struct Evaluator {
@@ -73,12 +80,22 @@ struct Evaluator {
 struct CopyLink {
     name: String,
     connection: ReconnectingLink,
-    watches: BTreeMap<WatchId, RequestId>,
+    watches: HashMap<WatchId, RequestId>,
+    /// The latest, with its number among all.
+    watermark: (u64, Watermark),
+}
+
+impl CopyLink {
+    /// Its watches, in order.
+    fn requests(&self) -> BTreeSet<RequestId> {
+        self.watches.values().copied().collect()
+    }
 }
 
 impl Evaluators {
     pub(super) fn new(layout: &Layout) -> Self {
-        let mut evaluators = Evaluators { shards: 0, evaluators: BTreeMap::new(), nodes: BTreeMap::new(), next_id: 0 };
+        let mut evaluators =
+            Evaluators { shards: 0, evaluators: BTreeMap::new(), nodes: BTreeMap::new(), next_id: 0, watermarks: 0 };
         evaluators.add(layout);
         evaluators
     }
@@ -88,11 +105,9 @@ impl Evaluators {
         let mut lost = Vec::new();
         self.evaluators.values_mut().for_each(|evaluator| lost.extend(std::mem::take(&mut evaluator.unsubscribed)));
         for (_, (shard, _)) in self.nodes.extract_if(.., |node, _| !layout.nodes.contains_key(node)) {
-            for CopyLink { connection, watches, .. } in
-                self.evaluators.remove(&shard).into_iter().flat_map(|it| it.copies)
-            {
-                connection.link().into_iter().for_each(|link| io.close(link));
-                lost.extend(watches.into_values());
+            for copy in self.evaluators.remove(&shard).into_iter().flat_map(|it| it.copies) {
+                copy.connection.link().into_iter().for_each(|link| io.close(link));
+                lost.extend(copy.requests());
             }
         }
         self.add(layout);
@@ -146,7 +161,15 @@ impl Evaluators {
         };
         copy.watches.insert(id, request_id);
         io.send(link, &Request::Subscribe(id, subscription));
-        Some(SubscriptionHandle { link, id })
+        Some(SubscriptionHandle { link, id, accepted: None })
+    }
+
+    /// What the latest watermark says of a watch, if one has come since that was accepted.
+    pub(super) fn reached(&self, handle: SubscriptionHandle) -> Option<Reached> {
+        let ((tenant, earlier), &(shard, copy)) = handle.accepted.zip(self.nodes.get(&handle.link.peer))?;
+        let copy = &self.evaluators[&shard].copies[copy];
+        let (number, watermark) = &copy.watermark;
+        (*number > earlier && copy.connection.link() == Some(handle.link)).then(|| watermark.of(handle.id, tenant))
     }
 
     /// Ends a watch's subscription, or its wait for one. Nothing more is heard of it.
@@ -157,7 +180,7 @@ impl Evaluators {
         tenant: &str,
         handle: Option<SubscriptionHandle>,
     ) {
-        let Some(SubscriptionHandle { link, id }) = handle else {
+        let Some(SubscriptionHandle { link, id, .. }) = handle else {
             self.of(tenant).unsubscribed.remove(&request_id);
             return;
         };
@@ -167,33 +190,33 @@ impl Evaluators {
         }
     }
 
-    pub(super) fn handle(
-        &mut self,
-        io: &mut dyn Io,
-        link: Link,
-        event: Event,
-    ) -> Result<Option<EvaluatorEvent>, Fatal> {
-        let Some(&(shard, index)) = self.nodes.get(&link.peer) else { return Ok(None) };
+    /// Takes a reply, or with `None` the end of its link.
+    pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, reply: Option<Reply>) -> Option<EvaluatorEvent> {
+        let &(shard, index) = self.nodes.get(&link.peer)?;
         let evaluator = self.evaluators.get_mut(&shard).expect("every shard has an evaluator");
         let copy = &mut evaluator.copies[index];
-        let Event::Received(message) = event else {
+        let Some(reply) = reply else {
             copy.connection.on_closed();
             evaluator.selector.disconnect(index);
-            let watches = std::mem::take(&mut copy.watches);
-            return Ok(Some(EvaluatorEvent::Failovers(
-                watches.into_values().map(|request_id| (request_id, FailoverReason::Lost)).collect(),
-            )));
+            let lost = copy.requests().into_iter().map(|request_id| (request_id, FailoverReason::Lost)).collect();
+            copy.watches.clear();
+            return Some(EvaluatorEvent::Failovers(lost));
         };
-        Ok(match decode_positional(&message)? {
+        match reply {
+            Reply::Watermark(watermark) => {
+                self.watermarks += 1;
+                copy.watermark = (self.watermarks, watermark);
+                Some(EvaluatorEvent::Watermark)
+            }
             Reply::Heartbeat(heartbeat) => {
                 evaluator.loaded |= heartbeat.epoch.is_some();
                 evaluator.selector.receive(index, io.now(), heartbeat);
                 Some(EvaluatorEvent::Failovers(evaluator.failovers()))
             }
-            reply @ (Reply::Accepted(id) | Reply::Piece(id, _) | Reply::Ended(id, _)) => {
+            reply @ (Reply::Accepted(id, _) | Reply::Piece(id, _) | Reply::Ended(id, _)) => {
                 copy.watches.get(&id).map(|&request_id| EvaluatorEvent::Reply(request_id, reply))
             }
-        })
+        }
     }
 
     /// Keeps the links open.
@@ -218,7 +241,8 @@ impl Evaluator {
         let copy_link = |node| CopyLink {
             name: layout.node(node).name.clone(),
             connection: ReconnectingLink::new(node, Service::Watch),
-            watches: BTreeMap::new(),
+            watches: HashMap::default(),
+            watermark: Default::default(),
         };
         let copies: Vec<_> = layout.evaluators(shard).into_iter().map(copy_link).collect();
         let selector = CopySelector::new(copies.len(), layout.slack);
@@ -237,7 +261,7 @@ impl Evaluator {
         }
         for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best || !self.is_in_use) {
             let reason = if self.selector.is_lost(index) { FailoverReason::Lost } else { FailoverReason::Behind };
-            failovers.extend(copy.watches.values().map(|&request_id| (request_id, reason)));
+            failovers.extend(copy.requests().into_iter().map(|request_id| (request_id, reason)));
         }
         failovers
     }

@@ -13,6 +13,7 @@ mod evaluators;
 mod examinations;
 mod holds;
 mod profiles;
+mod progress_timers;
 mod request;
 mod shedding;
 mod stoppage;

@@ -1,18 +1,20 @@
 //! A priority queue of the requests that wait for a deadline or a position, so that only those that are due are looked at.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
 
 use super::RequestId;
 
 /// Requests, each with at most one key.
 pub(super) struct WaitQueue<K> {
     in_order: BTreeSet<(K, RequestId)>,
-    keys: BTreeMap<RequestId, K>,
+    keys: HashMap<RequestId, K>,
 }
 
 impl<K: Copy + Ord> WaitQueue<K> {
     pub(super) fn new() -> Self {
-        WaitQueue { in_order: BTreeSet::new(), keys: BTreeMap::new() }
+        WaitQueue { in_order: BTreeSet::new(), keys: HashMap::default() }
     }
 
     /// Gives a request id a key in place of the one it had, or removes it.

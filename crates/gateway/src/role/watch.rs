@@ -8,6 +8,8 @@
 //! No piece goes to the client before the gateway has its cut and its revision, and none goes twice. A watch that has passed on part of
 //! an event cannot change copy, as the copies need not agree on the order of its rows: it is interrupted instead.
 //!
+//! Progress is made here, from the latest watermark of the watch's copy, and only once all replies before that have been passed on.
+//!
 //! One copy's refusal of a cursor is not final. That copy may have restarted, or may have yet to read the acknowledgement. So the
 //! watch begins again with its lookup, which gives it a later tip, and asks the other copy.
 //!
@@ -29,7 +31,7 @@ use cutwater_protocol::{
     Cut, Epoch, Position, QueryId, log,
     log::Query,
     watch,
-    watch::{EndReason, Piece, PieceKind, Start, Subscription},
+    watch::{EndReason, Piece, PieceKind, Reached, Start, Subscription},
 };
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Publisher, Quota, QuotaExceeded, Revision, RevisionId, SourceId, ViewId};
@@ -49,7 +51,7 @@ const NO_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause between two lookups for a failure.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
-/// The evaluator tells of progress at least this often, even if the client wants less. Otherwise the cut after which a
+/// A watch makes progress at least this often, even if the client wants less. Otherwise the cut after which a
 /// quiet watch would go on at another copy could fall below the floor.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// An event of up to this size is never divided for lack of credit. A window may be overdrawn by as much.
@@ -70,6 +72,16 @@ pub(super) struct Wait {
     /// For the cuts to reach this.
     pub(super) position: Option<LogPosition>,
     pub(super) deadline: Instant,
+}
+
+/// What has come of a watch's timer for progress.
+pub(super) enum Progress {
+    /// It has an event to pass on, and then needs a new timer.
+    Made,
+    /// None is due before this interval has passed since that time.
+    NotDue(Instant, Duration),
+    /// One is due, and it is to be tried again with the next watermark.
+    NoneKnown,
 }
 
 /// Why a watch is over.
@@ -128,6 +140,10 @@ pub(super) struct WatchState {
     inbox: VecDeque<watch::Reply>,
     /// The weight of the pieces for which the client has not returned credit.
     outstanding: usize,
+    /// How much of that is progress, for which the evaluator has used no credit.
+    outstanding_progress: usize,
+    /// Whether it has a timer for progress.
+    has_timer: bool,
     /// Whether the client has had [`Reply::Opened`].
     pub(super) opened: bool,
     /// Whether the client has part of an event.
@@ -136,6 +152,8 @@ pub(super) struct WatchState {
     pub(super) began: Instant,
     /// When the client last had an event, or else when it asked.
     last_event: Instant,
+    /// The same, counting the progress that the client did not want.
+    last_advance: Instant,
 }
 
 impl WatchState {
@@ -156,10 +174,13 @@ impl WatchState {
             fell_back_from: None,
             inbox: VecDeque::new(),
             outstanding: 0,
+            outstanding_progress: 0,
+            has_timer: false,
             opened: false,
             is_within_event: false,
             began: context.io.now(),
             last_event: context.io.now(),
+            last_advance: context.io.now(),
         };
         watch.look_up(context);
         watch
@@ -228,8 +249,42 @@ impl WatchState {
         Ok(())
     }
 
-    pub(super) fn receive(&mut self, reply: watch::Reply) {
+    pub(super) fn receive(&mut self, reply: watch::Reply, evaluators: &Evaluators) {
+        if let (&watch::Reply::Accepted(_, tenant), Stage::Subscribed { handle: Some(handle), .. }) =
+            (&reply, &mut self.stage)
+        {
+            handle.accepted = Some((tenant, evaluators.watermarks));
+        }
         self.inbox.push_back(reply);
+    }
+
+    /// If it needs a timer for progress, from when and for how long.
+    pub(super) fn take_timer(&mut self) -> Option<(Instant, Duration)> {
+        let needs_one = self.is_between_events() && !std::mem::replace(&mut self.has_timer, true);
+        needs_one.then(|| (self.last_advance, self.progress_interval()))
+    }
+
+    /// That timer has fired.
+    pub(super) fn make_progress(&mut self, now: Instant, evaluators: &Evaluators) -> Progress {
+        if now - self.last_advance < self.progress_interval() {
+            return Progress::NotDue(self.last_advance, self.progress_interval());
+        }
+        // These end without any watermark.
+        if self.has_replies() || self.outstanding > self.request.window / 2 {
+            return Progress::NotDue(now, self.progress_interval());
+        }
+        let (Stage::Subscribed { handle: Some(handle), .. }, Start::After(cut)) = (&self.stage, self.start) else {
+            return Progress::NoneKnown;
+        };
+        let is_new = |it: &Reached| it.cut > cut && Some(it.cut) >= self.needs_cuts_from && !self.is_within_event;
+        let Some(reached) = evaluators.reached(*handle).filter(is_new) else { return Progress::NoneKnown };
+        self.inbox.push_back(watch::Reply::Piece(handle.id, reached.progress()));
+        self.has_timer = false;
+        Progress::Made
+    }
+
+    fn progress_interval(&self) -> Duration {
+        self.request.progress.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL)
     }
 
     pub(super) fn has_replies(&self) -> bool {
@@ -238,8 +293,12 @@ impl WatchState {
 
     pub(super) fn credit(&mut self, io: &mut dyn Io, weight: usize) {
         self.outstanding -= weight;
-        if let Stage::Subscribed { handle: Some(handle), .. } = self.stage {
-            handle.credit(io, weight);
+        let of_progress = weight.min(self.outstanding_progress);
+        self.outstanding_progress -= of_progress;
+        if let Stage::Subscribed { handle: Some(handle), .. } = self.stage
+            && weight > of_progress
+        {
+            handle.credit(io, weight - of_progress);
         }
     }
 
@@ -425,11 +484,12 @@ impl WatchState {
             branch: cuts.follower.lineage().branch_at(known),
             not_before,
             start: if self.start == Start::Answer && !may_wait { Start::StaleAnswer } else { self.start },
-            progress: self.request.progress.min(MAX_PROGRESS_INTERVAL),
+            progress: self.progress_interval(),
             credit: self.request.window.saturating_sub(self.outstanding),
             min_piece_bytes: MIN_PIECE_BYTES,
             takes_chunks: self.request.window >= cutwater_rows::WATCH_CHUNK_BYTES,
         };
+        self.outstanding_progress = 0;
         let handle = context.evaluators.subscribe(context.io, self.request_id, subscription, self.refused_by);
         self.stage = Stage::Subscribed { handle, since: context.io.now() };
         Ok(())
@@ -450,14 +510,14 @@ impl WatchState {
                 }
                 watch::Reply::Piece(_, piece) => self.emit(context, piece)?,
                 // What may yet be refused for taking too long opens only with its first piece.
-                watch::Reply::Accepted(_)
+                watch::Reply::Accepted(..)
                     if matches!(self.start, Start::Answer | Start::Check(_))
                         || self.needs_tip()
                         || !self.at_least().is_empty() => {}
-                watch::Reply::Accepted(_) => self.open(context.shared),
+                watch::Reply::Accepted(..) => self.open(context.shared),
                 watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked()),
                 watch::Reply::Ended(_, ending) => self.on_ended(context, ending)?,
-                watch::Reply::Heartbeat(_) => unreachable!("a heartbeat concerns no watch"),
+                watch::Reply::Heartbeat(_) | watch::Reply::Watermark(_) => unreachable!("that is for no single watch"),
             }
         }
         Ok(None)
@@ -499,12 +559,15 @@ impl WatchState {
             self.refused_by.take_if(|_| piece.cut >= self.tip);
         }
         self.needs_cuts_from = Some(piece.cut);
-        self.outstanding += piece.weight();
         let (now, progress) = (context.io.now(), self.request.progress);
-        if piece.kind == PieceKind::Progress && progress > MAX_PROGRESS_INTERVAL && now - self.last_event < progress {
-            self.credit(context.io, piece.weight());
-            return Ok(());
+        self.last_advance = now;
+        if piece.kind == PieceKind::Progress {
+            if progress > MAX_PROGRESS_INTERVAL && now - self.last_event < progress {
+                return Ok(());
+            }
+            self.outstanding_progress += piece.weight();
         }
+        self.outstanding += piece.weight();
         self.last_event = now;
         if self.catches_up_from.is_some() && now - self.began < context.shared.catalog.network().limits.tenant_lag {
             context.shared.cuts.holds.hold(piece.cut);

@@ -3,28 +3,30 @@
 //! A watch is looked at only when something has come for it, the cuts have reached what it waits for, or its time is
 //! up. So a cut costs nothing for the watches that it does not concern.
 
-use std::collections::BTreeMap;
-
 use cutwater_api::ErrorCode;
-use cutwater_protocol::{Cut, log};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
+use cutwater_protocol::{Cut, log, watch};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode_positional};
 use cutwater_topology::{Layout, Publisher, SourceId};
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 
 use super::{
     Ack, RedirectPolicy, Reply, RequestId, Shared, Watch,
     evaluators::{EvaluatorEvent, Evaluators},
+    progress_timers::ProgressTimers,
     wait_queue::WaitQueue,
-    watch::{Context, LogPosition, Wait, WatchEnd, WatchState},
+    watch::{Context, LogPosition, Progress, Wait, WatchEnd, WatchState},
 };
 use crate::{Cursor, Refusal};
 
 pub(super) struct Watches {
     evaluators: Evaluators,
-    watches: BTreeMap<RequestId, Box<WatchState>>,
+    watches: IndexMap<RequestId, Box<WatchState>, RandomState>,
     /// Those for which something has come since the last poll.
     due: Vec<RequestId>,
     waiting_for_cuts: WaitQueue<LogPosition>,
     deadlines: WaitQueue<Instant>,
+    progress: ProgressTimers,
     /// The latest cut, at the last poll.
     latest: Option<Cut>,
     /// The floor then.
@@ -35,10 +37,11 @@ impl Watches {
     pub(super) fn new(layout: &Layout) -> Self {
         Watches {
             evaluators: Evaluators::new(layout),
-            watches: BTreeMap::new(),
+            watches: IndexMap::default(),
             due: Vec::new(),
             waiting_for_cuts: WaitQueue::new(),
             deadlines: WaitQueue::new(),
+            progress: ProgressTimers::new(),
             latest: None,
             floor: Cut(0),
         }
@@ -77,7 +80,7 @@ impl Watches {
     }
 
     pub(super) fn remove(&mut self, io: &mut dyn Io, request_id: RequestId) -> Option<Box<WatchState>> {
-        let mut watch = self.watches.remove(&request_id)?;
+        let mut watch = self.watches.swap_remove(&request_id)?;
         watch.unsubscribe(io, &mut self.evaluators);
         self.waiting_for_cuts.set(request_id, None);
         self.deadlines.set(request_id, None);
@@ -118,11 +121,25 @@ impl Watches {
         link: Link,
         event: Event,
     ) -> Result<(), Fatal> {
-        match self.evaluators.handle(io, link, event)? {
+        match event {
+            Event::Received(message) => {
+                let replies: Vec<watch::Reply> = decode_positional(&message)?;
+                replies.into_iter().for_each(|reply| self.take(io, shared, link, Some(reply)));
+            }
+            Event::Closed => self.take(io, shared, link, None),
+        }
+        Ok(())
+    }
+
+    /// Takes an evaluator's reply, or with `None` the end of its link.
+    fn take(&mut self, io: &mut dyn Io, shared: &mut Shared, link: Link, reply: Option<watch::Reply>) {
+        match self.evaluators.handle(io, link, reply) {
             Some(EvaluatorEvent::Reply(request_id, reply)) => {
-                self.watches.get_mut(&request_id).expect("a watch that ends is unsubscribed").receive(reply);
+                let watch = self.watches.get_mut(&request_id).expect("a watch that ends is unsubscribed");
+                watch.receive(reply, &self.evaluators);
                 self.due.push(request_id);
             }
+            Some(EvaluatorEvent::Watermark) => self.progress.on_watermark(io.now()),
             Some(EvaluatorEvent::Failovers(failovers)) => {
                 for (request_id, reason) in failovers {
                     self.update(io, shared, request_id, |watch, context| watch.fail_over(context, reason));
@@ -130,7 +147,6 @@ impl Watches {
             }
             None => {}
         }
-        Ok(())
     }
 
     pub(super) fn poll(&mut self, io: &mut dyn Io, shared: &mut Shared) -> Instant {
@@ -142,16 +158,33 @@ impl Watches {
             self.due.push(request_id);
         }
         for request_id in std::mem::take(&mut self.due) {
+            self.advance(io, shared, request_id);
+        }
+        while let Some(request_id) = self.progress.pop(io.now(), self.watches.len()) {
             let Some(watch) = self.watches.get_mut(&request_id) else { continue };
-            match watch.advance(&mut Context { io, shared, evaluators: &mut self.evaluators }) {
-                Ok(Wait { position, deadline }) => {
-                    self.waiting_for_cuts.set(request_id, position);
-                    self.deadlines.set(request_id, (deadline < Instant::NEVER).then_some(deadline));
-                }
-                Err(over) => self.end(io, shared, request_id, over),
+            match watch.make_progress(io.now(), &self.evaluators) {
+                Progress::Made => self.advance(io, shared, request_id),
+                Progress::NotDue(since, interval) => self.progress.set(request_id, since, interval),
+                Progress::NoneKnown => self.progress.await_watermark(request_id),
             }
         }
-        self.evaluators.poll(io).min(self.deadlines.first().unwrap_or(Instant::NEVER))
+        let next = self.progress.next(self.watches.len()).min(self.deadlines.first().unwrap_or(Instant::NEVER));
+        self.evaluators.poll(io).min(next)
+    }
+
+    /// Has a watch go as far as it can, if it still exists.
+    fn advance(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId) {
+        let Some(watch) = self.watches.get_mut(&request_id) else { return };
+        match watch.advance(&mut Context { io, shared, evaluators: &mut self.evaluators }) {
+            Ok(Wait { position, deadline }) => {
+                self.waiting_for_cuts.set(request_id, position);
+                self.deadlines.set(request_id, (deadline < Instant::NEVER).then_some(deadline));
+                if let Some((since, interval)) = watch.take_timer() {
+                    self.progress.set(request_id, since, interval);
+                }
+            }
+            Err(over) => self.end(io, shared, request_id, over),
+        }
     }
 
     /// Makes due the watches that have a piece of a revision which the gateway did not know.

@@ -188,8 +188,8 @@ impl Tenants {
             return;
         }
         let is_result = |event: &TenantEvent| {
-            use TenantEvent::{Changed, CutReached, ReadCompleted, ReadSuspended};
-            matches!(event, Changed(_) | CutReached(_) | ReadSuspended(_) | ReadCompleted(_))
+            use TenantEvent::{Changed, CutReached, Diff, ReadCompleted, ReadSuspended};
+            matches!(event, Diff(..) | Changed(_) | CutReached(_) | ReadSuspended(_) | ReadCompleted(_))
         };
         if self.events.extract_if(earlier_events.., |event| !is_result(event)).count() > 0 {
             fork.shed_queries(&mut self.history);

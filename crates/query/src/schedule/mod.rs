@@ -22,6 +22,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
+    time::Duration,
 };
 
 use cutwater_protocol::{Cut, QueryId};
@@ -47,6 +48,8 @@ pub(crate) use self::lag::LagLimit;
 
 /// How many tenants are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;
+/// The views are in step while none is further than this behind the registry.
+const IN_STEP: Duration = Duration::from_millis(200);
 
 pub(crate) struct Tenants {
     limits: Limits,
@@ -68,6 +71,8 @@ pub(crate) struct Tenants {
     waiting: BTreeSet<(Upstream, Cut, TenantId)>,
     throttled: BTreeSet<TenantId>,
     pool: WorkerPool,
+    /// Samples of the registry's cut, and the one that is `IN_STEP` old.
+    registry_samples: (LagLimit, Cut),
     /// The count of undefined expressions of tenants that have been removed.
     undefined: u64,
 }
@@ -98,6 +103,7 @@ impl Tenants {
             round: 0,
             waiting: BTreeSet::new(),
             throttled: BTreeSet::new(),
+            registry_samples: (LagLimit::new(IN_STEP), Cut(0)),
             undefined: 0,
         }
     }
@@ -134,6 +140,29 @@ impl Tenants {
         let fork = self.forks.of(id).map(|fork| &mut fork.tenant);
         self.tenants.get_mut(&id).into_iter().chain(fork).for_each(|tenant| _ = tenant.catch_up(&self.backlog));
         self.foremost(id, queries).cut
+    }
+
+    /// The cut that each of a tenant's queries has reached, unless they may differ: for a fork, or for a gap.
+    pub(crate) fn cut_of_all_queries(&mut self, id: TenantId) -> Option<Cut> {
+        let tenant = self.tenants.get_mut(&id)?;
+        tenant.catch_up(&self.backlog);
+        (tenant.suspensions.len() == 0 && !self.forks.all.contains_key(&id.fork())).then_some(tenant.cut)
+    }
+
+    /// The tenants and forks that have work to do or wait for some, perhaps twice. All others have come as far as the slowest stream.
+    pub(crate) fn active(&self) -> impl Iterator<Item = TenantId> {
+        let waiting = self.waiting.iter().map(|&(.., id)| id);
+        self.run_queue.iter().chain(&self.throttled).copied().chain(waiting).chain(self.pool.tenants())
+    }
+
+    /// Whether the cut of the slowest stream is recent, and every query of a tenant that has reached it has an answer there.
+    pub(crate) fn are_in_step(&self, slowest: Cut) -> bool {
+        slowest >= self.registry_samples.1 && self.backlog.gaps.is_empty() && self.forks.all.is_empty()
+    }
+
+    /// Notes how far the registry has come. This is due with each heartbeat.
+    pub(crate) fn sample_registry(&mut self, now: Instant) {
+        self.registry_samples.1 = self.registry_samples.0.oldest(now, self.backlog.registry);
     }
 
     /// Requests a read, to be served once a tenant has reached a cut.

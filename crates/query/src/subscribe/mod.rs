@@ -1,13 +1,15 @@
 //! Subscriptions: all watches of an evaluator, and the links to gateways that they share.
 //!
-//! A watch is examined only when it is scheduled: by a diff, by credit, or by its timer for progress. Each link serves
-//! its tenants round-robin, a piece at a time, so neither a huge event nor a tenant with many watches delays another
-//! tenant.
+//! A watch is examined only when it is scheduled: by a diff, by credit, or by a read that has completed. A quiet one costs
+//! nothing, as its [`link`] has one watermark for all.
 
+mod link;
+mod next_diffs;
+mod subscribers;
 mod watch;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet},
     io,
     sync::Arc,
     time::Duration,
@@ -15,12 +17,16 @@ use std::{
 
 use cutwater_protocol::{
     Cut, Lineage, QueryId,
-    watch::{EndReason, Heartbeat, PIECE_BYTES, Reply, Request, Start, Subscription, WatchId},
+    watch::{EndReason, Heartbeat, PIECE_BYTES, Reply, Request, Start, Subscription},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use foldhash::HashMap;
 
-use self::watch::{Admission, Next};
+use self::{
+    link::GatewayLink,
+    subscribers::Subscribers,
+    watch::{Admission, Next},
+};
 use crate::{
     events::{ReadRequest, ReadResult, Requester, WatchKey},
     ingest::Origin,
@@ -30,15 +36,17 @@ use crate::{
 
 pub(crate) use self::watch::Watch;
 
-/// No piece is queued on a link behind this many bytes, and no heartbeat behind twice as many.
+/// No piece is queued on a link behind this many bytes, and no heartbeat or watermark behind twice as many.
 const UNSENT_BYTES: usize = cutwater_runtime::kib(512);
 /// How soon a link that was that full is looked at again.
 const DRAIN: Duration = Duration::from_millis(2);
-/// How many watches of a link, and how many subscriptions, are examined before the node attends to anything else.
+/// How many subscriptions are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 256;
-/// To examine one takes time in proportion to its queries. So the same holds for this many of those: among the
-/// subscriptions, and among one tenant's watches of a link.
+/// To examine one takes time in proportion to its queries. So the same holds for this many of those, and for this much
+/// [effort](Watch::effort) on one tenant's watches of a link.
 const QUERIES_PER_POLL: usize = 1024;
+/// The same for all watches of a link.
+const EFFORT_PER_POLL: usize = 4 * QUERIES_PER_POLL;
 
 #[derive(Default)]
 pub(crate) struct Watches {
@@ -49,22 +57,11 @@ pub(crate) struct Watches {
     /// The same, in the order of those cuts.
     pending_by_cut: BTreeSet<(Cut, WatchKey)>,
     watches: HashMap<WatchKey, Box<Watch>>,
-    subscribers: BTreeSet<(QueryId, WatchKey)>,
-    timers: BTreeSet<(Instant, WatchKey)>,
+    subscribers: Subscribers,
     /// The watches that hold more than a piece in memory, and since when.
     holders: BTreeMap<TenantId, BTreeSet<(Instant, WatchKey)>>,
     /// The tenants among them whose total has grown since the last poll.
     grown: BTreeSet<TenantId>,
-}
-
-/// A link to a gateway, with a send queue of scheduled watches for each tenant.
-struct GatewayLink {
-    link: Link,
-    order: VecDeque<TenantId>,
-    /// How many queries have been examined for each tenant in this poll, and those who wait for the next one.
-    examined: HashMap<TenantId, usize>,
-    postponed: Vec<TenantId>,
-    queues: HashMap<TenantId, VecDeque<WatchId>>,
 }
 
 impl Watches {
@@ -109,28 +106,30 @@ impl Watches {
     }
 
     /// Sends a heartbeat to every gateway.
-    pub(crate) fn send_heartbeat(&self, io: &mut dyn Io, heartbeat: Heartbeat) {
-        let reply = Reply::Heartbeat(heartbeat);
-        for gateway in self.gateways.values() {
+    pub(crate) fn send_heartbeat(&mut self, io: &mut dyn Io, heartbeat: Heartbeat) {
+        for gateway in self.gateways.values_mut() {
             if io.unsent(gateway.link) < 2 * UNSENT_BYTES {
-                io.send_positional(gateway.link, &reply);
+                gateway.send(io, Reply::Heartbeat(heartbeat.clone()));
+                gateway.flush(io);
             }
         }
     }
 
-    /// A query's history has grown.
+    /// A query has a diff at a cut.
+    pub(crate) fn note_diff(&mut self, query: QueryId, cut: Cut) {
+        self.notify(query, |watch, index| watch.note_diff(index, cut));
+    }
+
+    /// A query's history has changed in another way.
     pub(crate) fn changed(&mut self, query: QueryId) {
-        for key in self.subscribers_of(query) {
-            if let Some(watch) = self.watches.get_mut(&key) {
-                watch.is_current = false;
-            }
-            self.schedule(key);
-        }
+        self.notify(query, |watch, _| watch.invalidate());
     }
 
     /// A query has been deleted or given up.
     pub(crate) fn ended(&mut self, io: &mut dyn Io, query: QueryId, tenants: &mut Tenants) {
-        for key in self.subscribers_of(query) {
+        let mut keys = Vec::new();
+        self.subscribers.for_each(query, |key, _| keys.push(key));
+        for key in keys {
             let end_reason = self.watches[&key].end_reason(tenants).expect("one of its queries has ended");
             self.end(io, key, end_reason, tenants);
         }
@@ -161,9 +160,12 @@ impl Watches {
     /// By query, the earliest cut after which a watch has yet to send the diffs.
     pub(crate) fn unsent(&self) -> BTreeMap<QueryId, Cut> {
         let mut cuts = BTreeMap::new();
-        for (query, key) in &self.subscribers {
-            if let Some(cut) = self.watches[key].needs_diffs_after() {
-                cuts.entry(*query).and_modify(|least| *least = cut.min(*least)).or_insert(cut);
+        let keys =
+            self.gateways.iter().flat_map(|(&link, it)| it.unsettled.iter().map(move |&id| WatchKey { link, id }));
+        for watch in keys.filter_map(|key| self.watches.get(&key)) {
+            let Some(cut) = watch.needs_diffs_after() else { continue };
+            for &query in watch.queries.iter() {
+                cuts.entry(query).and_modify(|least| *least = cut.min(*least)).or_insert(cut);
             }
         }
         cuts
@@ -177,15 +179,7 @@ impl Watches {
         lineage: &Lineage,
         tenants: &mut Tenants,
     ) -> io::Result<Instant> {
-        let now = io.now();
         let mut deadline = self.validate(io, origin, lineage, tenants)?;
-        while let Some((_, key)) = self.timers.first().copied().filter(|&(due, _)| due <= now) {
-            self.timers.pop_first();
-            if let Some(watch) = self.watches.get_mut(&key) {
-                watch.timer = None;
-            }
-            self.schedule(key);
-        }
         for tenant in std::mem::take(&mut self.grown) {
             for key in self.to_evict(tenant, tenants) {
                 self.end(io, key, EndReason::Stalled, tenants);
@@ -194,7 +188,14 @@ impl Watches {
         for link in self.gateways.values().map(|gateway| gateway.link).collect::<Vec<_>>() {
             deadline = deadline.min(self.serve(io, link, tenants)?);
         }
-        Ok(deadline.min(self.timers.first().map_or(Instant::NEVER, |&(due, _)| due)))
+        let links = self.gateways.len();
+        for gateway in self.gateways.values_mut() {
+            if io.unsent(gateway.link) < 2 * UNSENT_BYTES {
+                deadline = deadline.min(gateway.send_watermark(io, links, &mut self.watches, tenants));
+            }
+            gateway.flush(io);
+        }
+        Ok(deadline)
     }
 
     /// Queues a subscription, to be validated once the registry has been read up to a cut.
@@ -227,7 +228,7 @@ impl Watches {
                 std::cmp::Ordering::Equal if subscription.branch != lineage.branch_at(subscription.known) => {
                     Admission::Defer
                 }
-                std::cmp::Ordering::Equal => Watch::validate(&subscription, origin.cut, io.now(), tenants)?,
+                std::cmp::Ordering::Equal => Watch::validate(&subscription, origin.cut, tenants)?,
                 // This evaluator is about to hear of the new epoch, and stop.
                 std::cmp::Ordering::Greater => Admission::Defer,
             };
@@ -235,8 +236,8 @@ impl Watches {
                 Admission::Defer => self.defer(key, read.next(), subscription),
                 Admission::Reject(end_reason) => self.end(io, key, end_reason, tenants),
                 Admission::Accept(mut watch, request) => {
-                    io.send_positional(self.gateways[&key.link].link, &Reply::Accepted(key.id));
-                    self.subscribers.extend(watch.queries.iter().map(|&query| (query, key)));
+                    self.gateway(key).accept(io, key.id, &watch);
+                    self.subscribers.insert(key, &watch.queries);
                     if let Some((cut, request)) = request {
                         watch.request_read(key, cut, request, tenants);
                     }
@@ -249,48 +250,48 @@ impl Watches {
     }
 
     fn serve(&mut self, io: &mut dyn Io, link: Link, tenants: &mut Tenants) -> io::Result<Instant> {
+        let mut effort = 0;
         self.gateways.get_mut(&link.serial).expect("an open link").begin_poll();
-        for _ in 0..STEPS_PER_POLL {
+        while effort < EFFORT_PER_POLL {
             let gateway = self.gateways.get_mut(&link.serial).expect("an open link");
-            if !gateway.order.is_empty() && io.unsent(link) >= UNSENT_BYTES {
+            if gateway.has_scheduled() && io.unsent(link) >= UNSENT_BYTES {
                 io.flush();
                 return Ok(if io.unsent(link) >= UNSENT_BYTES { io.now() + DRAIN } else { Instant::START });
             }
-            let queries = |id| self.watches.get(&WatchKey { link: link.serial, id }).map_or(0, |it| it.queries.len());
-            let Some(id) = gateway.pop(queries) else {
-                return Ok(if gateway.postponed.is_empty() { Instant::NEVER } else { Instant::START });
+            let Some(id) = gateway.pop() else {
+                return Ok(if gateway.has_scheduled() { Instant::START } else { Instant::NEVER });
             };
-            self.step(io, link, id, tenants)?;
+            effort += self.step(io, WatchKey { link: link.serial, id }, tenants)?;
         }
         Ok(Instant::START)
     }
 
-    fn step(&mut self, io: &mut dyn Io, link: Link, id: WatchId, tenants: &mut Tenants) -> io::Result<()> {
-        let key = WatchKey { link: link.serial, id };
-        let Some(watch) = self.watches.get_mut(&key) else { return Ok(()) };
+    /// Gives a watch its turn, and returns the effort.
+    fn step(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &mut Tenants) -> io::Result<usize> {
+        let Some(watch) = self.watches.get_mut(&key) else { return Ok(1) };
         watch.is_scheduled = false;
-        match watch.next(io.now(), tenants)? {
+        let (effort, next) = (watch.effort(), watch.next(tenants)?);
+        let effort = effort + if let Next::Piece(piece) = &next { piece.runs.len() } else { 0 };
+        let gateway = self.gateways.get_mut(&key.link).expect("an open link");
+        gateway.charge(watch.tenant, effort);
+        match next {
             Next::Piece(piece) => {
-                if piece.last {
+                let has_released = piece.last && watch.holds_since.is_some();
+                gateway.send(io, Reply::Piece(key.id, piece));
+                if !watch.is_settled() {
+                    gateway.schedule(key.id, watch);
+                }
+                if has_released {
                     self.release(key);
                 }
-                io.send_positional(link, &Reply::Piece(id, piece));
-                self.schedule(key);
             }
             Next::Nothing => {}
-            // An existing timer is due no later. When it fires, the watch sets the next.
-            Next::ProgressAt(due) => {
-                let due = *watch.timer.get_or_insert(due);
-                self.timers.insert((due, key));
-            }
-            Next::ProgressFrom(cut) => {
-                watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants)
-            }
+            Next::AwaitCut(cut) => watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants),
             Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),
             Next::Ended(end_reason) => self.end(io, key, end_reason, tenants),
             Next::Over => self.remove(key, tenants),
         }
-        Ok(())
+        Ok(effort)
     }
 
     /// The watches to evict so that the rest of a tenant's hold at most half its quota of memory. The newest is never
@@ -316,23 +317,27 @@ impl Watches {
         over
     }
 
-    fn subscribers_of(&self, query: QueryId) -> Vec<WatchKey> {
-        let from = self.subscribers.range((query, WatchKey { link: 0, id: WatchId(0) })..);
-        from.take_while(|subscriber| subscriber.0 == query).map(|&(_, key)| key).collect()
+    /// Updates and schedules each watch of a query, given the query's index among its own.
+    fn notify(&mut self, query: QueryId, update: impl Fn(&mut Watch, u32)) {
+        self.subscribers.for_each(query, |key, index| {
+            let watch = self.watches.get_mut(&key).expect("a subscriber is a watch");
+            update(watch, index);
+            self.gateways.get_mut(&key.link).expect("an open link").schedule(key.id, watch);
+        });
     }
 
     fn schedule(&mut self, key: WatchKey) {
-        if let Some(watch) = self.watches.get_mut(&key)
-            && !watch.is_scheduled
-            && let Some(gateway) = self.gateways.get_mut(&key.link)
-        {
-            watch.is_scheduled = true;
-            gateway.push(watch.tenant, key.id);
+        if let Some((watch, gateway)) = self.watches.get_mut(&key).zip(self.gateways.get_mut(&key.link)) {
+            gateway.schedule(key.id, watch);
         }
     }
 
+    fn gateway(&mut self, key: WatchKey) -> &mut GatewayLink {
+        self.gateways.get_mut(&key.link).expect("a watch ends with its link")
+    }
+
     fn end(&mut self, io: &mut dyn Io, key: WatchKey, end_reason: EndReason, tenants: &mut Tenants) {
-        io.send_positional(self.gateways[&key.link].link, &Reply::Ended(key.id, end_reason));
+        self.gateway(key).send(io, Reply::Ended(key.id, end_reason));
         self.remove(key, tenants);
     }
 
@@ -352,50 +357,10 @@ impl Watches {
         }
         self.release(key);
         let Some(watch) = self.watches.remove(&key) else { return };
-        for &query in watch.queries.iter() {
-            self.subscribers.remove(&(query, key));
-        }
-        if let Some(due) = watch.timer {
-            self.timers.remove(&(due, key));
-        }
+        self.subscribers.remove(key, &watch.queries);
+        self.gateway(key).remove(key.id, &watch);
         if let Some(cut) = watch.read_cut {
             tenants.cancel_read(watch.tenant, cut, Requester::Watch(key));
         }
-    }
-}
-
-impl GatewayLink {
-    fn new(link: Link) -> Self {
-        let (order, examined, postponed, queues) = Default::default();
-        GatewayLink { link, order, examined, postponed, queues }
-    }
-
-    fn begin_poll(&mut self) {
-        self.examined.clear();
-        self.order.extend(self.postponed.drain(..));
-    }
-
-    fn push(&mut self, tenant: TenantId, id: WatchId) {
-        let queue = self.queues.entry(tenant).or_default();
-        if queue.is_empty() {
-            self.order.push_back(tenant);
-        }
-        queue.push_back(id);
-    }
-
-    /// The next watch to examine. `queries` tells how many a watch has.
-    fn pop(&mut self, queries: impl Fn(WatchId) -> usize) -> Option<WatchId> {
-        let has_had_enough = |tenant: &mut TenantId| self.examined.get(tenant) >= Some(&QUERIES_PER_POLL);
-        self.postponed.extend(std::iter::from_fn(|| self.order.pop_front_if(has_had_enough)));
-        let tenant = self.order.pop_front()?;
-        let queue = self.queues.get_mut(&tenant).expect("a queue for each tenant in the order");
-        let id = queue.pop_front();
-        *self.examined.entry(tenant).or_default() += id.map_or(0, queries);
-        if queue.is_empty() {
-            self.queues.remove(&tenant);
-        } else {
-            self.order.push_back(tenant);
-        }
-        id
     }
 }

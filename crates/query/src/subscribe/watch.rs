@@ -20,6 +20,7 @@ use cutwater_protocol::{
 use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
 
+use super::next_diffs::NextDiffs;
 use crate::{
     events::{ReadRequest, ReadResult, Requester, SignedRows, WatchKey},
     schedule::Tenants,
@@ -28,32 +29,29 @@ use crate::{
     tenant_id::TenantId,
 };
 
-/// Progress comes at most one part in so many of its interval late.
-const PROGRESS_STEPS: u32 = 16;
-
 /// A watch that has been accepted.
 pub(crate) struct Watch {
     pub(crate) tenant: TenantId,
     pub(crate) queries: Arc<[QueryId]>,
     pub(crate) credit: isize,
-    /// Whether it is known to have sent every diff that the history holds.
-    pub(crate) is_current: bool,
-    /// Whether it is in its link's send queue.
-    pub(crate) is_scheduled: bool,
-    /// When it is next scheduled to report progress.
-    pub(crate) timer: Option<Instant>,
+    /// Whether it is known to have sent every event up to its tenant's cut.
+    is_current: bool,
+    /// Whether it is in its link's send queue, and in its list of unsettled watches.
+    pub(super) is_scheduled: bool,
+    pub(super) is_listed: bool,
     /// The cut of its pending read.
     pub(crate) read_cut: Option<Cut>,
     /// Since when it has held more than a piece of rows in memory.
     pub(crate) holds_since: Option<Instant>,
     /// The subscriber has the answers at this cut.
     cut: Cut,
-    /// For each query, the cut of its next diff, if that is after `cut`. To find one may take a read of the disk.
-    next_diffs: Box<[Cut]>,
-    not_before: Cut,
-    progress: Duration,
+    next_diffs: NextDiffs,
+    /// Whether those have to be looked up in the history, which may take a read of the disk for each query.
+    is_stale: bool,
+    /// Whether its queries had any gaps when it last looked for an event.
+    has_gaps: bool,
+    pub(super) progress: Duration,
     min_piece_bytes: usize,
-    last_event: Instant,
     pub(crate) start: Start,
     state: State,
     /// Only if its gateway takes no chunks.
@@ -81,10 +79,9 @@ enum NextEvent {
     Merged(Cut),
 }
 
-/// A position within a diff.
+/// A position within the first of a watch's next diffs.
 #[derive(Clone, Copy)]
 struct DiffOffset {
-    query: usize,
     /// An entry of that query's history, and how much of it has been sent.
     id: SpoolEntryId,
     offset: usize,
@@ -93,8 +90,8 @@ struct DiffOffset {
 }
 
 impl DiffOffset {
-    fn start(query: usize, cut: Cut) -> DiffOffset {
-        DiffOffset { query, id: SpoolEntryId::start(cut), offset: 0, sign: None }
+    fn start(cut: Cut) -> DiffOffset {
+        DiffOffset { id: SpoolEntryId::start(cut), offset: 0, sign: None }
     }
 }
 
@@ -112,10 +109,8 @@ pub(crate) enum Next {
     Piece(Piece),
     /// Nothing, until its queries change, its read completes or it gets credit.
     Nothing,
-    /// Progress, but not before this time.
-    ProgressAt(Instant),
-    /// Progress, once its tenant has reached this cut.
-    ProgressFrom(Cut),
+    /// Nothing, until its tenant has reached this cut.
+    AwaitCut(Cut),
     /// A merged diff at this cut, once it has been read.
     Read(Cut, ReadRequest),
     Ended(EndReason),
@@ -125,12 +120,7 @@ pub(crate) enum Next {
 
 impl Watch {
     /// Validates a subscription of this epoch, once the registry has been read as far as the gateway knew it.
-    pub(crate) fn validate(
-        subscription: &Subscription,
-        start: Cut,
-        now: Instant,
-        tenants: &mut Tenants,
-    ) -> io::Result<Admission> {
+    pub(crate) fn validate(subscription: &Subscription, start: Cut, tenants: &mut Tenants) -> io::Result<Admission> {
         let Some(tenant) = tenants.find(&subscription.tenant) else {
             return Ok(Admission::Reject(EndReason::Deleted(0)));
         };
@@ -145,15 +135,15 @@ impl Watch {
             credit: subscription.credit as isize,
             is_current: false,
             is_scheduled: false,
-            timer: None,
+            is_listed: false,
             read_cut: None,
             holds_since: None,
             cut: Cut(0),
-            next_diffs: vec![Cut(0); queries.len()].into(),
-            not_before: subscription.not_before,
+            next_diffs: NextDiffs::new(queries.len()),
+            is_stale: true,
+            has_gaps: false,
             progress: subscription.progress,
             min_piece_bytes: subscription.min_piece_bytes,
-            last_event: now,
             start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
             expander: (!subscription.takes_chunks).then(Expander::default),
@@ -238,6 +228,8 @@ impl Watch {
         let runs = parts.iter().map(run).collect();
         let held = parts.into_iter().map(|part| part.rows).collect();
         self.state = State::Sending { kind, cut, runs, held };
+        self.next_diffs = NextDiffs::new(self.queries.len());
+        self.invalidate();
     }
 
     /// The rows that it keeps in memory.
@@ -245,10 +237,45 @@ impl Watch {
         if let State::Sending { held, .. } = &self.state { held } else { &[] }
     }
 
-    /// The cut after which it has yet to send the diffs, unless it sends none.
+    /// The cut after which it has yet to send the diffs, unless there are none to send.
     pub(crate) fn needs_diffs_after(&self) -> Option<Cut> {
         let cut = if let State::Sending { cut, .. } = self.state { cut } else { self.cut };
-        matches!(self.start, Start::Snapshot | Start::After(_)).then_some(cut)
+        (matches!(self.start, Start::Snapshot | Start::After(_)) && !self.is_settled()).then_some(cut)
+    }
+
+    /// Whether it has sent all that the history has for it.
+    pub(super) fn is_settled(&self) -> bool {
+        self.is_current && self.next_diffs.first().is_none()
+    }
+
+    /// The query of this index has a diff at a cut. A tenant and its fork may both say so.
+    pub(super) fn note_diff(&mut self, query: u32, cut: Cut) {
+        let begun = if let State::SendingDiff(at) = self.state { at.id.cut } else { self.cut };
+        if !self.is_stale && cut > begun {
+            self.next_diffs.push(query, cut);
+        }
+        self.is_current = false;
+    }
+
+    /// The history of one of its queries has changed by more than a diff.
+    pub(super) fn invalidate(&mut self) {
+        (self.is_stale, self.is_current) = (true, false);
+    }
+
+    /// Its cut for a watermark.
+    pub(super) fn sent_through(&self, tenants: &mut Tenants) -> Cut {
+        if !self.is_current {
+            return Cut(0);
+        }
+        let reached = tenants.cut_of(self.tenant, &self.queries);
+        let reached = self.next_diffs.first().map_or(reached, |(next, _)| reached.min(next.previous()));
+        self.gaps(tenants).last_outside(reached)
+    }
+
+    /// How many of its queries it has to look at to find its next event.
+    pub(super) fn effort(&self) -> usize {
+        let looks = matches!(self.state, State::Following | State::SendingDiff(_));
+        if looks && (self.is_stale || self.has_gaps) { self.queries.len() } else { 1 }
     }
 
     /// Why it cannot go on, if one of its queries has ended.
@@ -257,7 +284,7 @@ impl Watch {
     }
 
     /// The next thing to send, as far as its credit allows.
-    pub(crate) fn next(&mut self, now: Instant, tenants: &mut Tenants) -> io::Result<Next> {
+    pub(crate) fn next(&mut self, tenants: &mut Tenants) -> io::Result<Next> {
         let room = (self.credit.max(0) as usize).clamp(self.min_piece_bytes, PIECE_BYTES);
         let piece = match self.state {
             State::Following if matches!(self.start, Start::Answer | Start::StaleAnswer) => return Ok(Next::Over),
@@ -266,7 +293,7 @@ impl Watch {
             State::Reading(_) => return Ok(Next::Ended(EndReason::Gone)),
             // The fork that had come there has been dropped.
             State::Checking(cut) if tenants.cut_of(self.tenant, &self.queries) < cut => {
-                return Ok(Next::ProgressFrom(cut));
+                return Ok(Next::AwaitCut(cut));
             }
             State::Checking(cut) if self.gaps(tenants).contains(cut) => return Ok(Next::Ended(EndReason::InGap)),
             State::Checking(_) => return Ok(Next::Ended(EndReason::Checked)),
@@ -278,55 +305,45 @@ impl Watch {
                 runs: split_front(runs, room, &mut self.expander),
                 last: runs.is_empty(),
             },
-            State::Following if self.is_current && now < self.last_event + self.progress => {
-                return Ok(Next::ProgressAt(self.progress_due()));
-            }
-            State::Following if self.is_current => {
-                let reached = tenants.cut_of(self.tenant, &self.queries);
-                let gaps = self.gaps(tenants);
-                let cut = gaps.last_outside(reached);
-                let needed = self.cut.next().max(self.not_before);
-                if cut < needed {
-                    return Ok(if gaps.is_open() { Next::Nothing } else { Next::ProgressFrom(needed) });
-                }
-                Piece {
-                    cut,
-                    revision: tenants.revisions.id_at(cut),
-                    kind: PieceKind::Progress,
-                    runs: Vec::new(),
-                    last: true,
-                }
-            }
             State::Following if self.has_lost_diffs(tenants) || self.is_in_gap(tenants) => {
                 return Ok(Next::Ended(EndReason::Gone));
             }
             State::Following => match self.next_event(tenants)? {
-                Some(NextEvent::Diff(cut)) => self.read_diff(DiffOffset::start(0, cut), room, tenants)?,
+                Some(NextEvent::Diff(cut)) => match self.read_diff(DiffOffset::start(cut), room, tenants)? {
+                    Some(piece) => piece,
+                    None => return Ok(Next::Ended(EndReason::Gone)),
+                },
                 Some(NextEvent::Merged(cut)) => {
                     self.state = State::Reading(PieceKind::Merged);
                     return Ok(Next::Read(cut, ReadRequest::Sum(self.queries.clone(), self.cut)));
                 }
                 None => {
-                    self.is_current = true;
-                    return self.next(now, tenants);
+                    let reached = tenants.foremost(self.tenant, &self.queries).cut;
+                    let ahead = self.next_diffs.first().filter(|&(cut, _)| cut > reached && self.read_cut != Some(cut));
+                    return Ok(ahead.map_or(Next::Nothing, |(cut, _)| Next::AwaitCut(cut)));
                 }
             },
             State::SendingDiff(_) if self.has_lost_diffs(tenants) => return Ok(Next::Ended(EndReason::Stalled)),
-            State::SendingDiff(offset) => self.read_diff(offset, room, tenants)?,
+            State::SendingDiff(offset) => match self.read_diff(offset, room, tenants)? {
+                Some(piece) => piece,
+                None => return Ok(Next::Ended(EndReason::Stalled)),
+            },
         };
         self.credit -= piece.weight() as isize;
         if piece.last {
             self.cut = piece.cut;
-            self.last_event = now;
             self.state = State::Following;
+            self.is_current = !self.is_stale && !self.has_gaps && self.next_diffs.first().is_none();
         }
         Ok(Next::Piece(piece))
     }
 
-    /// Whether a diff that it has not sent has been dropped.
+    /// Whether anything that it has not sent has been dropped. The loss of one of its next diffs shows when that is read.
     fn has_lost_diffs(&self, tenants: &Tenants) -> bool {
-        let tenant = tenants.get(self.tenant).expect("a watch ends with its queries");
-        self.queries.iter().any(|query| tenant.queries[query].since > self.cut)
+        (self.is_stale || self.has_gaps) && {
+            let tenant = tenants.get(self.tenant).expect("a watch ends with its queries");
+            self.queries.iter().any(|query| tenant.queries[query].since > self.cut)
+        }
     }
 
     fn gaps(&self, tenants: &Tenants) -> Gaps {
@@ -338,35 +355,43 @@ impl Watch {
         self.gaps(tenants).contains(self.cut) && self.cut <= tenants.foremost(self.tenant, &self.queries).cut
     }
 
-    /// The timers of all watches end on the same few steps, so that their progress shares packets.
-    fn progress_due(&self) -> Instant {
-        let step = (self.progress / PROGRESS_STEPS).as_nanos().max(1);
-        let due = (self.last_event + self.progress - Instant::START).as_nanos();
-        Instant::START + Duration::from_nanos(due.next_multiple_of(step).try_into().unwrap_or(u64::MAX))
-    }
-
     fn next_event(&mut self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
-        for (&query, next) in self.queries.iter().zip(&mut self.next_diffs).filter(|(_, next)| **next <= self.cut) {
-            *next = tenants.history.diffs.next_cut(query, self.cut.next())?.unwrap_or_default();
+        if std::mem::take(&mut self.is_stale) {
+            for (query, &id) in (0..).zip(self.queries.iter()) {
+                if !self.next_diffs.contains(query)
+                    && let Some(cut) = tenants.history.diffs.next_cut(id, self.cut.next())?
+                {
+                    self.next_diffs.push(query, cut);
+                }
+            }
         }
         // A fork may have taken some of its queries further than the others.
-        let reached = tenants.foremost(self.tenant, &self.queries).cut;
-        let next = self.next_diffs.iter().copied().filter(|&next| self.cut < next && next <= reached).min();
-        let gaps = self.gaps(tenants);
-        Ok(match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
+        let foremost = tenants.foremost(self.tenant, &self.queries);
+        let next = self.next_diffs.first().map(|(cut, _)| cut).filter(|&cut| cut <= foremost.cut);
+        let gaps = foremost.suspensions.gaps_of(&self.queries);
+        let event = match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
             Some(gap) => gaps.first_outside(gap).map(NextEvent::Merged),
             None => next.map(NextEvent::Diff),
-        })
+        };
+        (self.has_gaps, self.is_current) = (!gaps.is_empty(), event.is_none());
+        Ok(event)
     }
 
-    /// One piece of a diff, from an offset on.
-    fn read_diff(&mut self, mut at: DiffOffset, mut room: usize, tenants: &Tenants) -> io::Result<Piece> {
+    /// One piece of a diff, from an offset on; `None` if some of that has been dropped.
+    fn read_diff(&mut self, mut at: DiffOffset, mut room: usize, tenants: &Tenants) -> io::Result<Option<Piece>> {
         let (cut, mut runs) = (at.id.cut, Vec::new());
-        while let Some(&id) = self.queries.get(at.query) {
-            let entry = if self.next_diffs[at.query] == cut { tenants.history.diffs.next(id, at.id)? } else { None };
-            let Some(entry) = entry.filter(|entry| entry.id.cut == cut) else {
-                at = DiffOffset::start(at.query + 1, cut);
-                continue;
+        // A piece ends only before an entry that is there.
+        let mut was_there = true;
+        while let Some((_, query)) = self.next_diffs.first().filter(|&(next, _)| next == cut) {
+            let query = query as usize;
+            let entry = match tenants.history.diffs.next(self.queries[query], at.id)? {
+                Some(entry) if entry.id == at.id => entry,
+                _ if was_there => return Ok(None),
+                later => {
+                    self.next_diffs.advance(later.map(|entry| entry.id.cut));
+                    (at, was_there) = (DiffOffset::start(cut), true);
+                    continue;
+                }
             };
             if room == 0 {
                 break;
@@ -375,21 +400,17 @@ impl Watch {
             let (length, mut rest) = (entry.bytes.len(), entry.bytes);
             rest.advance(at.offset);
             let (bytes, end) = (take(&mut rest, room, &mut self.expander), length - rest.len());
-            room = room.saturating_sub(runs.push_mut(RowRun { query: at.query, sign, bytes }).weight());
+            room = room.saturating_sub(runs.push_mut(RowRun { query, sign, bytes }).weight());
             if end < length {
                 at.offset = end;
                 break;
             }
-            at = DiffOffset { id: at.id.next(), offset: 0, sign: entry.is_continued.then_some(sign), ..at };
+            at = DiffOffset { id: at.id.next(), offset: 0, sign: entry.is_continued.then_some(sign) };
+            was_there = false;
         }
         self.state = State::SendingDiff(at);
-        Ok(Piece {
-            cut,
-            revision: tenants.revisions.id_at(cut),
-            kind: PieceKind::Diff,
-            runs,
-            last: at.query == self.queries.len(),
-        })
+        let last = self.next_diffs.first().is_none_or(|(next, _)| next > cut);
+        Ok(Some(Piece { cut, revision: tenants.revisions.id_at(cut), kind: PieceKind::Diff, runs, last }))
     }
 }
 

@@ -76,11 +76,11 @@ impl Tenant {
             };
             query.answer = Weak::new();
             query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+            events.extend((!diff.entries.is_empty()).then_some(TenantEvent::Diff(diff.query, diff.cut)));
             // A tenant and its fork make the same diffs.
             if history.diffs.end(diff.query) < Some(diff.cut) {
                 diff.entries.into_iter().for_each(|entry| history.diffs.push_split(diff.query, diff.cut, entry));
             }
-            events.push(TenantEvent::Changed(diff.query));
         }
     }
 

@@ -165,6 +165,27 @@ fn progress_comes_when_the_cut_has_advanced_and_the_watch_has_been_quiet() {
 }
 
 #[test]
+fn a_watermark_names_only_the_tenants_and_watches_that_differ_from_the_rest() {
+    let mut harness = Harness::new(9);
+    let (ann, bob) = (harness.register("ann", "links(_, x)"), harness.register("bob", "tags(_, x)"));
+    harness.cut();
+    let [slow, ..] = [(); 50].map(|()| harness.watch("ann", &[ann], Start::Snapshot));
+    harness.watch("bob", &[bob], Start::Snapshot);
+    let latest = |harness: &mut Harness| {
+        let it = harness.settle().watermarks().pop().unwrap();
+        let (tenants, watches) = (it.tenants.iter().map(|it| it.1.cut.0), it.watches.iter().map(|it| it.0));
+        (it.rest.cut.0, Vec::from_iter(tenants), Vec::from_iter(watches))
+    };
+    assert_eq!(latest(harness.settle().write(LINKS, "+ann:x").cut()), (3, vec![], vec![]));
+    assert_eq!(harness.settle().watermarks(), []);
+    assert_eq!(latest(harness.hold(LINKS).cut()), (3, vec![4], vec![]));
+    harness.release(LINKS).set_reading(slow, false);
+    assert_eq!(latest(harness.write(LINKS, "+ann:y").cut().write(LINKS, "+ann:z").cut()), (6, vec![], vec![slow]));
+    harness.set_reading(slow, true);
+    assert_eq!(latest(&mut harness), (6, vec![], vec![]));
+}
+
+#[test]
 fn a_snapshot_waits_for_the_cut_that_was_asked_for() {
     let mut harness = Harness::new(10);
     let query = harness.register("ann", "links(_, x)");

@@ -1,9 +1,13 @@
 //! The gateway's end of the watch protocol, which checks the form of each event and keeps it as a line of text.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::watch::{
-    Heartbeat, PIECE_BYTES, Piece, PieceKind, Reply, Request, RowRun, Subscription, WatchId,
+use cutwater_protocol::{
+    Cut,
+    watch::{
+        Heartbeat, PIECE_BYTES, Piece, PieceKind, Reached, Reply, Request, RowRun, Start, Subscription, TenantKey,
+        WatchId, Watermark,
+    },
 };
 use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode_positional};
@@ -14,13 +18,25 @@ pub struct FakeGateway {
     pub links: BTreeMap<NodeId, Link>,
     pub heartbeats: BTreeMap<NodeId, Heartbeat>,
     pub watches: Vec<WatchLog>,
+    pub watermarks: Vec<Watermark>,
 }
 
 impl FakeGateway {
     pub fn subscribe(&mut self, io: &mut dyn Io, evaluator: NodeId, subscription: Subscription) -> WatchId {
         let link = *self.links.entry(evaluator).or_insert_with(|| io.connect(evaluator, Service::Watch));
         let id = WatchId(self.watches.len() as u64);
-        self.watches.push(WatchLog { link, owed: None, pieces: Vec::new(), lines: Vec::new() });
+        let cursor = if let Start::After(cut) = subscription.start { cut } else { Cut(0) };
+        self.watches.push(WatchLog {
+            link,
+            owed: None,
+            pieces: Vec::new(),
+            lines: Vec::new(),
+            tenant: None,
+            reached: Reached::default(),
+            next_cut: cursor.next().max(subscription.not_before),
+            last_event: io.now(),
+            progress: subscription.progress,
+        });
         io.send(link, &Request::Subscribe(id, subscription));
         id
     }
@@ -32,15 +48,24 @@ pub struct WatchLog {
     pub owed: Option<usize>,
     pieces: Vec<Piece>,
     pub lines: Vec<String>,
+    /// While it is accepted and has not ended.
+    tenant: Option<TenantKey>,
+    /// The furthest that a watermark has said.
+    reached: Reached,
+    /// The earliest that progress may have.
+    next_cut: Cut,
+    last_event: Instant,
+    progress: Duration,
 }
 
 impl WatchLog {
     /// Once an event is whole, it becomes a line such as `diff 7 +0:x -1:y`.
-    fn take(&mut self, piece: Piece) {
+    fn take(&mut self, now: Instant, piece: Piece) {
         let (cut, kind, last) = (piece.cut, piece.kind, piece.last);
         assert!(piece.runs.iter().all(|run| !run.bytes.is_empty()));
         assert!(piece.runs.iter().map(|run| run.bytes.len()).sum::<usize>() <= PIECE_BYTES);
         self.pieces.push(piece);
+        (self.next_cut, self.last_event) = (cut.next(), now);
         if !last {
             return;
         }
@@ -65,23 +90,44 @@ impl Role for FakeGateway {
             self.links.retain(|_, open| *open != link);
             return Ok(());
         };
-        match decode_positional(&message)? {
-            Reply::Heartbeat(heartbeat) => _ = self.heartbeats.insert(link.peer, heartbeat),
-            Reply::Accepted(id) => self.watches[id.0 as usize].lines.push("accepted".to_owned()),
-            Reply::Ended(id, ending) => self.watches[id.0 as usize].lines.push(format!("{ending:?}")),
-            Reply::Piece(id, piece) => {
-                let log = &mut self.watches[id.0 as usize];
-                match &mut log.owed {
-                    Some(owed) => *owed += piece.weight(),
-                    None => io.send(link, &Request::Credit(id, piece.weight())),
+        for reply in decode_positional::<Vec<Reply>>(&message)? {
+            match reply {
+                Reply::Heartbeat(heartbeat) => _ = self.heartbeats.insert(link.peer, heartbeat),
+                Reply::Accepted(id, tenant) => {
+                    self.watches[id.0 as usize].tenant = Some(tenant);
+                    self.watches[id.0 as usize].lines.push("accepted".to_owned());
                 }
-                log.take(piece);
+                Reply::Ended(id, ending) => {
+                    self.watches[id.0 as usize].tenant = None;
+                    self.watches[id.0 as usize].lines.push(format!("{ending:?}"));
+                }
+                Reply::Piece(id, piece) => {
+                    let log = &mut self.watches[id.0 as usize];
+                    assert!(piece.cut > log.reached.cut, "a watermark has overtaken {piece:?}");
+                    match &mut log.owed {
+                        Some(owed) => *owed += piece.weight(),
+                        None => io.send(link, &Request::Credit(id, piece.weight())),
+                    }
+                    log.take(io.now(), piece);
+                }
+                Reply::Watermark(watermark) => {
+                    self.watermarks.push(watermark.clone());
+                    for (id, log) in (0..).zip(&mut self.watches).filter(|(_, log)| log.link == link) {
+                        let reached = log.tenant.map(|tenant| watermark.of(WatchId(id), tenant));
+                        log.reached = reached.filter(|it| it.cut > log.reached.cut).unwrap_or(log.reached);
+                    }
+                }
             }
         }
         Ok(())
     }
 
-    fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        for log in self.watches.iter_mut().filter(|log| log.tenant.is_some() && log.reached.cut >= log.next_cut) {
+            if io.now() - log.last_event >= log.progress {
+                log.take(io.now(), log.reached.progress());
+            }
+        }
         Ok(Instant::NEVER)
     }
 }

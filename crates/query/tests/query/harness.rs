@@ -10,7 +10,7 @@ use cutwater_protocol::{
         envelope::{Call, Notice},
     },
     report::Report,
-    watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId},
+    watch::{Heartbeat, PIECE_BYTES, Request, Start, Subscription, WatchId, Watermark},
 };
 use cutwater_query::QueryEvaluator;
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Value};
@@ -310,6 +310,11 @@ impl Harness {
             let link = *gateway.links.entry(evaluator).or_insert_with(|| io.connect(evaluator, Service::Watch));
             io.send(link, &Request::Hello);
         });
+    }
+
+    /// Those that have come since this was last asked.
+    pub fn watermarks(&mut self) -> Vec<Watermark> {
+        self.world.with(GATEWAY, |gateway: &mut FakeGateway, _| std::mem::take(&mut gateway.watermarks))
     }
 
     pub fn cancel(&mut self, watch: WatchId) {

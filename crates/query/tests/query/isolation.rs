@@ -594,16 +594,17 @@ fn a_query_that_has_read_many_keys_is_not_deleted_on_the_shared_thread() {
 #[test]
 fn a_watch_of_very_many_queries_has_one_event_at_a_time_between_those_of_other_tenants() {
     let mut harness = Harness::new(17);
-    let mut queries = Vec::from_iter((0..1100).map(|_| harness.register("ann", "links(_, x)")));
-    queries.push(harness.register("ann", "notes(_, x)"));
-    let calm = harness.register("bob", "notes(_, x)");
+    let queries = Vec::from_iter((0..1101).map(|_| harness.register("ann", "notes(_, x)")));
+    // Queries that do not change cost an event nothing.
+    let mut calm = Vec::from_iter((0..1000).map(|_| harness.register("bob", "links(_, x)")));
+    calm.push(harness.register("bob", "notes(_, x)"));
     harness.cut();
     (0..100).for_each(|row| _ = harness.write(NOTES, &format!("+all:{row}")).cut());
     let step = Duration::from_secs(1)..Duration::from_millis(1001);
     harness.settle().world.set_latencies(Latencies { step, ..Latencies::CALM });
-    let [wide, narrow] = [("ann", &queries[..]), ("bob", &[calm])].map(|(tenant, queries)| {
+    let [wide, narrow] = [("ann", &queries[..]), ("bob", &calm)].map(|(tenant, queries)| {
         let subscription = harness.subscription(tenant, queries, Start::After(Cut(2)));
-        harness.subscribe(COPIES[0], Subscription { credit: 1 << 20, ..subscription })
+        harness.subscribe(COPIES[0], Subscription { credit: 1 << 30, ..subscription })
     });
     let early = harness.settle().settle().settle().lines(wide).len();
     assert_eq!((harness.lines(narrow).len(), early < 10), (101, true));
