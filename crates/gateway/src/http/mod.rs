@@ -54,6 +54,7 @@ use tokio::sync::watch;
 pub use self::{audit::AuditFile, oidc::IdentityProvider, routes::openapi, tls::Tls};
 use self::{
     audit::AuditLog,
+    encode::HeaderEncoders,
     limits::{Accounts, ConnectionLimiter},
     listener::Listener,
     metrics::Metrics,
@@ -99,6 +100,7 @@ struct AppState {
     verifier: Mutex<Verifier>,
     oidc: Option<Arc<OidcVerifier>>,
     role: RoleHandle,
+    headers: HeaderEncoders,
     redirector: Redirector,
 }
 
@@ -153,6 +155,7 @@ pub fn serve(
             verifier: Mutex::new(verifier.clone()),
             oidc: oidc.clone(),
             role,
+            headers: HeaderEncoders::default(),
             redirector: Redirector::new(me, tls.is_some(), driver.policy.subscribe()),
         };
         threads.push((runtime.handle().clone(), routes::router(app, audit_log.clone())));

@@ -5,60 +5,22 @@
 
 use std::{io::Write, sync::Arc, vec};
 
-use cutwater_api::{
-    StreamError,
-    history::{self, Claim},
-};
+use cutwater_api::StreamError;
 use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
-use cutwater_topology::{Catalog, SourceId};
 
-use super::json::{RowEncoder, put_each, put_json, put_key};
+use super::{
+    headers::HeaderEncoder,
+    json::{RowEncoder, put_json, put_key},
+};
 use crate::{EventHeader, Refusal};
 
 /// What an idle stream carries. It has no blank line, which would end an event that is under way.
 const COMMENT: &[u8] = b": idle\n";
 /// A `data:` line ends with the row that takes it to this size, as many clients limit the length of a line.
 const LINE_BYTES: usize = 16 << 10;
-/// About what an event takes without its rows.
-const HEADER_BYTES: usize = 384;
-
-/// Writes what an event or an answer says of its cut.
-#[derive(Default)]
-pub(crate) struct HeaderEncoder {
-    /// The sources whose positions are named, with their names.
-    sources: Vec<(SourceId, String)>,
-}
-
-impl HeaderEncoder {
-    pub(crate) fn new(catalog: &Catalog, sources: Vec<SourceId>) -> Self {
-        let named = |source| (source, catalog.source_name(source).expect("a source keeps its name").to_owned());
-        HeaderEncoder { sources: sources.into_iter().map(named).collect() }
-    }
-
-    /// The members `cut`, `revision`, `time`, `positions` and `history`.
-    fn put(&self, out: &mut Vec<u8>, header: &EventHeader) {
-        out.extend_from_slice(b"\"cut\":");
-        put_json(out, &header.cut);
-        out.extend_from_slice(b",\"revision\":");
-        put_json(out, &header.revision);
-        out.extend_from_slice(b",\"time\":\"");
-        out.extend_from_slice(header.time.as_bytes());
-        out.extend_from_slice(b"\",\"positions\":{");
-        put_each(out, &self.sources, |out, (source, name)| {
-            put_key(out, name);
-            put_json(out, &header.vector.position(*source));
-        });
-        out.extend_from_slice(b"},\"history\":\"");
-        let claims = self.sources.iter().map(|&(id, ref source)| Claim {
-            source,
-            position: header.vector.position(id).0,
-            mark: header.vector.mark(id).0,
-        });
-        history::put(out, header.epoch, claims);
-        out.push(b'"');
-    }
-}
+/// About what an event takes without its header and its rows.
+const FRAME_BYTES: usize = 192;
 
 /// A piece that is being rendered.
 pub(crate) struct PartialPiece {
@@ -77,15 +39,15 @@ impl PartialPiece {
         PartialPiece { header, kind, runs: runs.into_iter(), last, weight, is_done: false }
     }
 
-    fn buffer(&self, limit_bytes: usize) -> Vec<u8> {
+    fn buffer(&self, header_bytes: usize, limit_bytes: usize) -> Vec<u8> {
         let size: usize = self.runs.as_slice().iter().map(|run| run.bytes.len()).sum();
-        Vec::with_capacity(HEADER_BYTES + limit_bytes.min(2 * size))
+        Vec::with_capacity(FRAME_BYTES + header_bytes + limit_bytes.min(2 * size))
     }
 }
 
 /// Renders the events of one watch.
 pub(crate) struct EventEncoder {
-    pub(crate) headers: HeaderEncoder,
+    pub(crate) headers: Arc<HeaderEncoder>,
     queries: Vec<String>,
     /// Whether an event has begun and not ended.
     is_within_event: bool,
@@ -95,13 +57,13 @@ pub(crate) struct EventEncoder {
 }
 
 impl EventEncoder {
-    pub(crate) fn new(headers: HeaderEncoder, queries: Vec<String>) -> Self {
+    pub(crate) fn new(headers: Arc<HeaderEncoder>, queries: Vec<String>) -> Self {
         EventEncoder { headers, queries, is_within_event: false, list: None, rows: RowEncoder::default() }
     }
 
     /// Renders a piece until that is done, or the text is long enough.
     pub(crate) fn render(&mut self, piece: &mut PartialPiece, limit_bytes: usize) -> Vec<u8> {
-        let mut out = piece.buffer(limit_bytes);
+        let mut out = piece.buffer(self.headers.size(), limit_bytes);
         if !std::mem::replace(&mut self.is_within_event, true) {
             self.begin_event(&mut out, &piece.header, piece.kind);
         } else if !self.rows.is_within_row() {
@@ -196,18 +158,18 @@ impl EventEncoder {
 /// Renders one answer.
 pub(crate) struct AnswerEncoder {
     /// Until the first piece.
-    pub(crate) headers: Option<HeaderEncoder>,
+    pub(crate) headers: Option<Arc<HeaderEncoder>>,
     rows: RowEncoder,
 }
 
 impl AnswerEncoder {
-    pub(crate) fn new(headers: HeaderEncoder) -> Self {
+    pub(crate) fn new(headers: Arc<HeaderEncoder>) -> Self {
         AnswerEncoder { headers: Some(headers), rows: RowEncoder::default() }
     }
 
     /// Renders a piece until that is done, or the text is long enough.
     pub(crate) fn render(&mut self, piece: &mut PartialPiece, limit_bytes: usize) -> Vec<u8> {
-        let mut out = piece.buffer(limit_bytes);
+        let mut out = piece.buffer(0, limit_bytes);
         if let Some(headers) = self.headers.take() {
             write!(out, "{{\"cursor\":\"{}\",", piece.header.cursor).expect("a vector takes any write");
             headers.put(&mut out, &piece.header);
@@ -267,7 +229,7 @@ mod tests {
 
     #[test]
     fn an_event_is_the_same_however_it_is_cut_into_pieces_and_frames_with_comments_between() {
-        let headers = HeaderEncoder::default();
+        let headers = Arc::default();
         let mut events = EventEncoder::new(headers, QUERIES.map(String::from).into());
         let header = Arc::new(EventHeader {
             cut: Cut(1),

@@ -5,6 +5,7 @@
 
 mod chunk;
 mod events;
+mod headers;
 mod json;
 mod log;
 mod paged;
@@ -13,6 +14,7 @@ mod watch_body;
 #[cfg(test)]
 pub(super) use self::json::tests::any_split;
 pub(super) use self::{
+    headers::HeaderEncoders,
     json::{put_json, put_text},
     log::LogEncoder,
     paged::{PagedResponse, Step},

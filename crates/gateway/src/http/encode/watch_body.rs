@@ -15,14 +15,16 @@ use std::{
 use bytes::Bytes;
 use cutwater_api::TokenError;
 use cutwater_protocol::watch::PieceKind;
-use cutwater_topology::Catalog;
 use hyper::body::{Body, Frame};
 use tokio::{
-    sync::{mpsc::UnboundedReceiver, watch},
+    sync::mpsc::UnboundedReceiver,
     time::{Instant, Sleep, sleep_until},
 };
 
-use super::events::{AnswerEncoder, EventEncoder, HeaderEncoder, PartialPiece};
+use super::{
+    events::{AnswerEncoder, EventEncoder, PartialPiece},
+    headers::HeaderEncoder,
+};
 use crate::{
     Refusal, Reply, Watch,
     http::{AppState, limits::Window, role_handle::PendingRequest},
@@ -35,7 +37,7 @@ const CREDIT_BYTES: usize = 8 << 10;
 
 /// Receives the replies of an open watch, and returns credit for them. Dropping it cancels the watch.
 struct WatchReceiver {
-    catalog: watch::Receiver<Arc<Catalog>>,
+    app: Arc<AppState>,
     request: PendingRequest,
     replies: UnboundedReceiver<Reply>,
     window: Window,
@@ -46,24 +48,24 @@ struct WatchReceiver {
 }
 
 impl WatchReceiver {
-    async fn open(app: &AppState, watch: Watch, window: Window) -> Result<(Self, HeaderEncoder), Refusal> {
+    async fn open(app: &Arc<AppState>, watch: Watch, window: Window) -> Result<(Self, Arc<HeaderEncoder>), Refusal> {
         let (request, mut replies) = app.role.stream(&watch.tenant.clone(), crate::Request::Watch(watch));
         match replies.recv().await.unwrap_or(Reply::Interrupted) {
             Reply::Opened(sources) => Ok((
-                WatchReceiver { catalog: app.catalog.clone(), request, replies, window, partial: None, consumed: 0 },
-                HeaderEncoder::new(&app.catalog(), sources),
+                WatchReceiver { app: app.clone(), request, replies, window, partial: None, consumed: 0 },
+                app.headers.get(&app.catalog(), sources),
             )),
             other => Err(other.into_refusal()),
         }
     }
 
     /// The next piece, or the end. A change of the sources goes straight into the `headers`.
-    fn poll_reply(&mut self, context: &mut Context<'_>, mut headers: Option<&mut HeaderEncoder>) -> Poll<Reply> {
+    fn poll_reply(&mut self, context: &mut Context<'_>, mut headers: Option<&mut Arc<HeaderEncoder>>) -> Poll<Reply> {
         loop {
             match ready!(self.replies.poll_recv(context)).unwrap_or(Reply::Interrupted) {
                 Reply::Sources(sources) => {
                     *headers.as_deref_mut().expect("an answer is of one cut") =
-                        HeaderEncoder::new(&self.catalog.borrow(), sources);
+                        self.app.headers.get(&self.app.catalog(), sources);
                 }
                 reply => return Poll::Ready(reply),
             }
@@ -99,7 +101,7 @@ pub(crate) struct AnswerBody {
 }
 
 impl AnswerBody {
-    pub(crate) async fn open(app: &AppState, watch: Watch, window: Window) -> Result<Self, Refusal> {
+    pub(crate) async fn open(app: &Arc<AppState>, watch: Watch, window: Window) -> Result<Self, Refusal> {
         let (receiver, headers) = WatchReceiver::open(app, watch, window).await?;
         Ok(AnswerBody { receiver, encoder: AnswerEncoder::new(headers), has_last_piece: false })
     }
@@ -127,7 +129,6 @@ impl Body for AnswerBody {
 
 /// A stream of server-sent events, which ends when its token expires.
 pub(crate) struct EventBody {
-    app: Arc<AppState>,
     receiver: WatchReceiver,
     encoder: EventEncoder,
     expires: Instant,
@@ -152,7 +153,7 @@ impl EventBody {
         let timer = Box::pin(sleep_until(expires.min(now + KEEP_ALIVE)));
         app.metrics.streams.inc();
         let encoder = EventEncoder::new(headers, queries);
-        Ok(EventBody { app, receiver, encoder, expires, timer, opened, has_ended: false })
+        Ok(EventBody { receiver, encoder, expires, timer, opened, has_ended: false })
     }
 
     fn end(&mut self, refusal: &Refusal) -> Option<Bytes> {
@@ -179,7 +180,7 @@ impl EventBody {
             Poll::Pending => Some(Bytes::from_static(self.encoder.comment())),
             Poll::Ready(Reply::Piece(header, piece)) => {
                 if piece.last && piece.kind == PieceKind::Diff && header.taken() > self.opened {
-                    header.age().into_iter().for_each(|age| self.app.metrics.observe_diff(age));
+                    header.age().into_iter().for_each(|age| self.receiver.app.metrics.observe_diff(age));
                 }
                 self.render(PartialPiece::new(header, piece))
             }
@@ -203,6 +204,6 @@ impl Body for EventBody {
 
 impl Drop for EventBody {
     fn drop(&mut self) {
-        self.app.metrics.streams.dec();
+        self.receiver.app.metrics.streams.dec();
     }
 }

@@ -1,0 +1,85 @@
+//! What an event or an answer says of its cut.
+//!
+//! That is most of a small event, and is the same for all streams that depend on the same sources. So those of one thread share
+//! an encoder, which renders each cut once.
+
+use std::sync::{Arc, Mutex, Weak};
+
+use cutwater_api::history::{self, Claim};
+use cutwater_protocol::Cut;
+use cutwater_topology::{Catalog, SourceId};
+use foldhash::HashMap;
+
+use super::json::{put_each, put_json, put_key};
+use crate::EventHeader;
+
+const UNPOISONED: &str = "a panic ends the process";
+
+/// The encoders of one thread, by their sources. Only that thread takes the locks here.
+#[derive(Default)]
+pub(crate) struct HeaderEncoders(Mutex<HashMap<Vec<SourceId>, Weak<HeaderEncoder>>>);
+
+impl HeaderEncoders {
+    pub(super) fn get(&self, catalog: &Catalog, sources: Vec<SourceId>) -> Arc<HeaderEncoder> {
+        let mut all = self.0.lock().expect(UNPOISONED);
+        if let Some(encoder) = all.get(&sources).and_then(Weak::upgrade) {
+            return encoder;
+        }
+        if all.len() == all.capacity() {
+            all.retain(|_, encoder| encoder.strong_count() > 0);
+            let live = all.len();
+            all.reserve(live);
+        }
+        let named = |&source| (source, catalog.source_name(source).expect("a source keeps its name").to_owned());
+        let encoder = Arc::new(HeaderEncoder { sources: sources.iter().map(named).collect(), last: Mutex::default() });
+        all.insert(sources, Arc::downgrade(&encoder));
+        encoder
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct HeaderEncoder {
+    /// The sources whose positions are named, with their names.
+    sources: Vec<(SourceId, String)>,
+    /// The cut that it has last rendered, and the text.
+    last: Mutex<(Option<Cut>, Vec<u8>)>,
+}
+
+impl HeaderEncoder {
+    /// Writes the members `cut`, `revision`, `time`, `positions` and `history`.
+    pub(super) fn put(&self, out: &mut Vec<u8>, header: &EventHeader) {
+        let (cut, text) = &mut *self.last.lock().expect(UNPOISONED);
+        if cut.replace(header.cut) != Some(header.cut) {
+            text.clear();
+            self.render(text, header);
+        }
+        out.extend_from_slice(text);
+    }
+
+    /// About how long those are.
+    pub(super) fn size(&self) -> usize {
+        self.last.lock().expect(UNPOISONED).1.len()
+    }
+
+    fn render(&self, out: &mut Vec<u8>, header: &EventHeader) {
+        out.extend_from_slice(b"\"cut\":");
+        put_json(out, &header.cut);
+        out.extend_from_slice(b",\"revision\":");
+        put_json(out, &header.revision);
+        out.extend_from_slice(b",\"time\":\"");
+        out.extend_from_slice(header.time.as_bytes());
+        out.extend_from_slice(b"\",\"positions\":{");
+        put_each(out, &self.sources, |out, (source, name)| {
+            put_key(out, name);
+            put_json(out, &header.vector.position(*source));
+        });
+        out.extend_from_slice(b"},\"history\":\"");
+        let claims = self.sources.iter().map(|&(id, ref source)| Claim {
+            source,
+            position: header.vector.position(id).0,
+            mark: header.vector.mark(id).0,
+        });
+        history::put(out, header.epoch, claims);
+        out.push(b'"');
+    }
+}
