@@ -19,7 +19,7 @@ use cutwater_protocol::{
     EntryId,
     catalog::{CatalogChange, StoredCatalog},
     log::{
-        Command, PAGE_BYTES,
+        Command,
         backup::{Header, MAGIC},
     },
 };
@@ -29,52 +29,29 @@ use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    heap::Heap,
     machine::{Begins, CutEntry, Effects, Head, LogEntry, State, StateMachine, encode_entry},
     startup::name,
-    storage::{EntryRange, LogFiles, LogStore, Snapshot, decode_state, encode_state},
+    storage::{Assembler, EntryRange, LogFiles, LogStore, Page, Snapshot, Unreadable, read_unpaged},
 };
 
 /// No record of a backup is longer, so a damaged length allocates no more.
 const RECORD_BYTES: usize = cutwater_runtime::mib(256);
 
-/// The first byte of a source's value if entries come with its state. That of a snapshot's is 0.
-const WITH_ENTRIES: u8 = 1;
+/// What the errors of a log's pages call them.
+const A_LOG: &str = "a log";
 
-/// A state as a backup has it: a snapshot's value, and then a checksum. That covers the whole way from the log's leader,
-/// also if there was more than one.
-pub(crate) fn encode(format: u32, state: &State) -> Bytes {
-    with_checksum(encode_state(format, state).0)
-}
+/// The encoded pages of one log.
+pub(crate) type Pages<'a> = Box<dyn Iterator<Item = io::Result<Bytes>> + 'a>;
 
-/// The same for a source, with the entries that a hold keeps out of the cut.
-pub(crate) fn encode_source(state: &State, held: EntryRange) -> Bytes {
-    if held.entries.is_empty() {
-        return encode(FORMAT, state);
-    }
-    let value = (WITH_ENTRIES, Bytes::from(encode_state(FORMAT, state).0), held);
-    with_checksum(postcard::to_stdvec(&value).expect("entries can be encoded"))
-}
-
-fn with_checksum(mut bytes: Vec<u8>) -> Bytes {
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    bytes.into()
-}
-
-/// Writes a whole backup, given each source's encoded state.
-pub(crate) fn write<'a>(
-    mut out: impl Write,
-    header: &Header,
-    (registry, cuts): (&State, &State),
-    sources: impl Iterator<Item = &'a Bytes>,
-) -> io::Result<()> {
+/// Writes a whole backup, given the pages of its logs in their order.
+pub(crate) fn write<'a>(mut out: impl Write, header: &Header, logs: impl Iterator<Item = Pages<'a>>) -> io::Result<()> {
     let mut bytes = MAGIC.to_vec();
     record::put_value(&mut bytes, &FORMAT);
     record::put_value(&mut bytes, header);
-    for log in [encode(FORMAT, registry)].into_iter().chain(sources.cloned()).chain([encode(FORMAT, cuts)]) {
-        for page in log.chunks(PAGE_BYTES).chain([&[][..]]) {
-            record::put(&mut bytes, page);
-            out.write_all(&std::mem::take(&mut bytes))?;
-        }
+    for page in logs.flat_map(|pages| pages.chain([Ok(Bytes::new())])) {
+        record::put(&mut bytes, &page?);
+        out.write_all(&std::mem::take(&mut bytes))?;
     }
     Ok(())
 }
@@ -113,7 +90,7 @@ impl<R: Read> Backup<R> {
 
     /// Reads it to its end, and checks that it is whole, that every state decodes, and that all are of one cut.
     pub fn verify(mut self) -> io::Result<Summary> {
-        self.read_rest(|_, _, _| Ok(()))?;
+        self.read_rest(|_| Vec::new())?;
         let present = self.catalog.present();
         Ok(Summary { cut: self.header.at.1.0, revision: present.number })
     }
@@ -121,31 +98,28 @@ impl<R: Read> Backup<R> {
     /// Writes each log to the disks that are to have a replica of it here, which must be empty. The `catalog` is one from
     /// [`Catalog::restore`].
     pub fn restore(mut self, catalog: &Catalog, disks_of: impl Fn(Publisher) -> Vec<Arc<dyn Disk>>) -> io::Result<()> {
-        let write = |log, state: &State, held: Option<EntryRange>| {
-            let files = |disk| LogFiles { disk, log: name(catalog, log) };
-            disks_of(log).into_iter().try_for_each(|disk| write_log(files(disk), catalog.format, state, held.clone()))
+        let replicas = |log| {
+            Vec::from_iter(
+                disks_of(log).into_iter().map(|disk| NewReplica::new(LogFiles::new(disk, name(catalog, log)))),
+            )
         };
-        let (mut cuts, unsaved) = self.read_rest(write)?;
+        let write =
+            |log, state: State| copy_pages(state.into_image().into_pages(catalog.format), &mut replicas(log)).map(drop);
+        let (mut cuts, unsaved) = self.read_rest(replicas)?;
         append(&mut self.registry, &Command::SetCatalog(CatalogChange::to(catalog)));
-        write(Publisher::Registry, &self.registry, None)?;
         // The log of a source that was only staged begins anew.
         let unsaved = unsaved.into_iter().map(|slot| (slot, Head::default()));
         let heads = unsaved.chain([(slot(Publisher::Registry), self.registry.head)]).collect();
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
-        write(Publisher::Cuts, &cuts, None)
+        write(Publisher::Registry, self.registry)?;
+        write(Publisher::Cuts, cuts)
     }
 
-    /// Gives `take` each source's state, one at a time, and returns the cut log's, with the slots in it whose logs have no state here.
-    fn read_rest(
-        &mut self,
-        take: impl Fn(Publisher, &State, Option<EntryRange>) -> io::Result<()>,
-    ) -> io::Result<(State, Vec<usize>)> {
+    /// Copies each source to its new replicas, and returns the cut log's state, with the slots in it whose logs have no state here.
+    fn read_rest(&mut self, replicas: impl Fn(Publisher) -> Vec<NewReplica>) -> io::Result<(State, Vec<usize>)> {
         let mut saved = BTreeMap::from([(slot(Publisher::Registry), self.registry.head)]);
         for log in (0..self.header.sources).map(SourceId).map(Publisher::Source) {
-            let pages = read_pages(&mut self.reader)?;
-            if !pages.is_empty() {
-                let (state, held) = state_of(pages)?;
-                take(log, &state, held)?;
+            if let Some(state) = read_log(&mut self.reader, || replicas(log))? {
                 saved.insert(slot(log), state.head);
             }
         }
@@ -175,47 +149,110 @@ pub struct Summary {
 }
 
 fn read_state(reader: &mut impl Read) -> io::Result<State> {
-    Ok(state_of(read_pages(reader)?)?.0)
+    read_log(reader, Vec::new)?.ok_or_else(|| invalid("it is damaged: a log has no state"))
 }
 
-fn read_pages(reader: &mut impl Read) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    while let page @ [_, ..] = &read_record(reader)?[..] {
-        bytes.extend_from_slice(page);
-    }
-    Ok(bytes)
-}
-
-/// Gives an empty disk a log that begins at a state, and goes on with some committed entries.
-fn write_log(files: LogFiles, format: u32, state: &State, entries: Option<EntryRange>) -> io::Result<()> {
-    let base = state.head.end;
-    let snapshot = (base.index > 0).then(|| Snapshot::create(&files, base.index, 0)).transpose()?;
-    snapshot.iter().try_for_each(|snapshot| snapshot.write(format, state))?;
-    let Some(entries) = entries else { return Ok(()) };
-    let mut store = LogStore::recover(files.clone(), snapshot.map(|snapshot| (snapshot, base)))?;
-    store.append(entries);
-    store.checkpoint(store.end().index)?.1.iter().try_for_each(|archive| archive.sync())?;
-    files.disk.sync_names()
-}
-
-fn state_of(bytes: Vec<u8>) -> io::Result<(State, Option<EntryRange>)> {
-    let checked = bytes.split_last_chunk().filter(|(value, checksum)| xxh3_64(value).to_le_bytes() == **checksum);
-    let (value, _) = checked.ok_or_else(|| invalid("it is damaged: a log's checksum is wrong"))?;
-    let unreadable = |why: &dyn Display| invalid(format!("a log is unreadable: {why}"));
-    let (value, held) = match value {
-        [WITH_ENTRIES, rest @ ..] => {
-            let (value, entries) = postcard::take_from_bytes(rest).map_err(|why| unreadable(&why))?;
-            (value, Some(EntryRange::decode(&Bytes::copy_from_slice(entries)).map_err(|why| unreadable(&why))?))
+/// Checks the next log's pages, if it has any, and copies them to its new replicas. Gives its state without a source's rows.
+fn read_log(reader: &mut impl Read, replicas: impl FnOnce() -> Vec<NewReplica>) -> io::Result<Option<State>> {
+    let records = std::iter::repeat_with(|| read_record(reader));
+    let mut pages = records.take_while(|page| !page.as_ref().is_ok_and(Bytes::is_empty)).peekable();
+    match pages.peek() {
+        None => Ok(None),
+        Some(Ok(first)) if !Page::is_begin(first) => {
+            copy_pages(read_earlier_format(pages)?.into_image().into_pages(FORMAT), &mut replicas()).map(Some)
         }
-        _ => (value, None),
-    };
-    Ok((decode_state(value, State::decode).map_err(|why| unreadable(&why))?.0, held))
+        Some(_) => copy_pages(pages, &mut replicas()).map(Some),
+    }
+}
+
+/// Before format 10, a log's pages are the pieces of one value, and then a checksum.
+fn read_earlier_format(pages: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<State> {
+    let mut bytes = Vec::new();
+    for page in pages {
+        bytes.extend_from_slice(&page?);
+    }
+    let checked = bytes.split_last_chunk().filter(|(value, checksum)| xxh3_64(value).to_le_bytes() == **checksum);
+    bytes.truncate(checked.ok_or_else(|| invalid("it is damaged: a log's checksum is wrong"))?.0.len());
+    Ok(read_unpaged(A_LOG, bytes, Some(Heap::default())).map_err(unreadable)?.0)
+}
+
+fn copy_pages(pages: impl Iterator<Item = io::Result<Bytes>>, replicas: &mut [NewReplica]) -> io::Result<State> {
+    let (mut assembler, mut state, misplaced) = (None, None, || invalid("it is damaged: a log lacks a page"));
+    for bytes in pages {
+        let bytes = bytes?;
+        let page = Page::decode(A_LOG, &bytes).map_err(unreadable)?;
+        let fits = match page {
+            Page::Begin(..) => true,
+            Page::Held(_) => state.is_some(),
+            _ => assembler.is_some(),
+        };
+        if !fits {
+            return Err(misplaced());
+        }
+        replicas.iter_mut().try_for_each(|replica| replica.take(&page, &bytes))?;
+        match (page, assembler.take()) {
+            (Page::Begin(.., outline), _) => (assembler, state) = (Some(Assembler::new(A_LOG, outline, None)), None),
+            (Page::End, Some(whole)) => state = Some(whole.finish().map_err(unreadable)?.state),
+            (page, Some(partial)) => assembler.insert(partial).take(page, None).map_err(unreadable)?,
+            (_, None) => {}
+        }
+    }
+    replicas.iter_mut().try_for_each(NewReplica::sync)?;
+    state.ok_or_else(misplaced)
+}
+
+/// A log on an empty disk, which begins at a state and may go on with some committed entries.
+struct NewReplica {
+    files: LogFiles,
+    /// A log without entries has none.
+    snapshot: Option<(Snapshot, EntryId)>,
+    store: Option<LogStore>,
+}
+
+impl NewReplica {
+    fn new(files: LogFiles) -> Self {
+        NewReplica { files, snapshot: None, store: None }
+    }
+
+    fn take(&mut self, page: &Page, bytes: &[u8]) -> io::Result<()> {
+        if let Page::Held(entries) = page {
+            let store = match &mut self.store {
+                Some(store) => store,
+                none => none.insert(LogStore::recover(self.files.clone(), self.snapshot.clone())?),
+            };
+            let entries = EntryRange::decode(entries).map_err(invalid)?;
+            store.append(entries);
+            return store.archive_through(store.end().index);
+        }
+        if let Page::Begin(.., outline) = page {
+            self.snapshot.take().map_or(Ok(()), |(voided, _)| voided.remove())?;
+            let base = outline.head.end;
+            self.snapshot =
+                (base.index > 0).then(|| Snapshot::create(&self.files, base.index, 0)).transpose()?.zip(Some(base));
+        }
+        self.snapshot.iter().try_for_each(|(snapshot, _)| snapshot.append(bytes))
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if let Some(store) = &mut self.store {
+            store.checkpoint(store.end().index)?.1.iter().try_for_each(|archive| archive.sync())?;
+        }
+        self.snapshot.as_ref().map_or_else(|| self.files.disk.sync_names(), |(snapshot, _)| snapshot.sync())
+    }
+}
+
+/// Without the advice for a server's folder.
+fn unreadable(error: io::Error) -> io::Error {
+    match error.downcast::<Unreadable>() {
+        Ok(Unreadable { why, .. }) => invalid(format!("a log is unreadable: {why}")),
+        Err(other) => other,
+    }
 }
 
 /// Applies one more entry, as if its last leader had.
 pub(crate) fn append(state: &mut State, entry: &impl LogEntry) {
     let end = EntryId { index: state.head.end.index + 1, term: state.head.end.term.max(1) };
-    state.apply(end, &encode_entry(entry), &mut Effects::default());
+    state.apply(end, &encode_entry(entry), &mut Effects::default()).expect("only a source reads files");
 }
 
 fn read_value<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `storage` | entries on disk: the shared write-ahead log, each log's archive and snapshot |
 //! | `consensus` | Raft, the recovery protocol around it, and the links among servers |
+//! | `heap` | a source's rows, in files under an index |
 //! | `machine` | the state machines: a source's rows, and those of `cutwater-registry` and `cutwater-sequencer` |
 //! | `replica` | one log at one server: its requests, its state, its stream |
 //! | `cut_clock` | how much time lay between two cuts |
@@ -28,6 +29,7 @@ mod gateways;
 #[cfg(test)]
 mod golden;
 mod head_notifier;
+mod heap;
 mod machine;
 mod recorded_relations;
 mod recover;

@@ -64,7 +64,7 @@ pub struct Salvage {
 impl Salvage {
     /// Finds the files that cannot be read.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
-        let (bad_files, refilling) = (survey::survey(&*io.disk())?, survey::refilling(&*io.disk())?);
+        let (bad_files, refilling) = (survey::survey_all(&*io.disk())?, survey::refilling(&*io.disk())?);
         let doubts = Doubts::of_files(&catalog, me, bad_files.iter().map(|file| &file.name).chain(&refilling));
         let servers = doubts.0.iter().flat_map(|&log| catalog.layout.copies(log)).filter(|&server| server != me);
         let awaited = BTreeSet::from_iter(servers);

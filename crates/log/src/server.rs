@@ -320,15 +320,20 @@ impl LogServer {
             || self.cut_dispatcher.progress().is_some_and(|known| known.cut < taken.cut)
     }
 
-    /// Compacts one log at a time, each in turn, since a compaction holds a second copy of its log's rows.
+    /// Does the housekeeping of one log at a time, each in turn, since writes wait behind its syncs.
     fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Fatal> {
-        let was_running = self.replicas[self.compacting].is_compacting();
-        if self.replicas[self.compacting].poll_compaction(io)? || !(ticked || was_running) {
+        let was_running = self.replicas[self.compacting].is_housekeeping();
+        if self.replicas[self.compacting].poll_housekeeping(io)? || !(ticked || was_running) {
             return Ok(());
         }
         for _ in 0..self.replicas.len() {
             self.compacting = (self.compacting + 1) % self.replicas.len();
-            if self.replicas[self.compacting].begin_compacting(io, self.catalog.format)? {
+            if self.replicas[self.compacting].begin_housekeeping(
+                io,
+                &self.outlet,
+                self.catalog.format,
+                self.settings.retention,
+            )? {
                 break;
             }
         }

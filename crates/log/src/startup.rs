@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use cutwater_protocol::catalog::StoredCatalog;
-use cutwater_runtime::{Disk, Fatal, Io, NodeId};
+use cutwater_runtime::{Disk, Fatal, Io, NodeId, is_media_error};
 use cutwater_stream::{Outlet, Policy, Stream};
 use cutwater_topology::{Catalog, NodeKind, Publisher};
 
@@ -46,7 +46,7 @@ pub(crate) fn recover(
     Wal::remove_repeats(&*disk)?;
     let mut found = BTreeMap::new();
     for (log, members) in logs_of(catalog, me)? {
-        let files = LogFiles { disk: disk.clone(), log: name(catalog, log) };
+        let files = LogFiles::new(disk.clone(), name(catalog, log));
         let (store, state) = open(log, files, policy(catalog, log, me), outlet)?;
         found.insert(log, (members, store, state));
     }
@@ -61,7 +61,8 @@ pub(crate) fn recover(
         survey::note_damage(&*disk, &store.files.log)?;
     }
     let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
-    for (log, (members, store, state)) in found {
+    for (log, (members, mut store, state)) in found {
+        store.remove_leftovers()?;
         let mut group = Group::new(log, members, me, store, catalog.layout.slack)?;
         // While its id stands for another source, a log is left out of the write-ahead log. Its records stay parked.
         if written_name(&names, log).is_none_or(|written| *written == group.store().files.log) {
@@ -155,7 +156,7 @@ fn replay_registry(disk: Arc<dyn Disk>, index: fn(&LogStore) -> u64) -> io::Resu
     if let Some(file) = survey::survey(&*disk)?.pop() {
         return Err(io::Error::other(file));
     }
-    let files = LogFiles { disk: disk.clone(), log: REGISTRY.to_owned() };
+    let files = LogFiles::new(disk.clone(), REGISTRY.to_owned());
     let (mut store, mut state) = read_log(Publisher::Registry, files)?;
     Wal::recover(disk, |log, vote, range| {
         if log == Publisher::Registry {
@@ -171,7 +172,7 @@ fn replay_registry(disk: Arc<dyn Disk>, index: fn(&LogStore) -> u64) -> io::Resu
         }
         let through = index(&store).max(applied + 1);
         for (end, data) in store.read(applied, through, cutwater_runtime::mib(1))?.iter() {
-            state.apply(end, data, &mut Effects::default());
+            state.apply(end, data, &mut Effects::default())?;
         }
     }
 }
@@ -187,8 +188,9 @@ pub(crate) fn add_logs(
 ) -> Result<(), Fatal> {
     let before = replicas.len();
     for (log, members) in logs_of(catalog, me)?.skip(before) {
-        let (store, state) =
-            open(log, LogFiles { disk: io.disk(), log: name(catalog, log) }, policy(catalog, log, me), outlet)?;
+        let (mut store, state) =
+            open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
+        store.remove_leftovers()?;
         replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state));
     }
     if replicas.len() > before {
@@ -218,16 +220,19 @@ fn open(log: Publisher, files: LogFiles, policy: Policy, outlet: &mut Outlet) ->
         log,
         Stream::recover(files.disk.clone(), &format!("{}{}", survey::STREAM, files.log))?.with_policy(policy),
     );
-    let (mut store, state) = read_log(log, files)?;
+    let (mut store, state) = read_log(log, files.clone()).map_err(|error| match is_media_error(&error) {
+        true => Fatal::BadFile(format!("a file of {} cannot be read: {error}", files.log)),
+        false => error.into(),
+    })?;
     for parked in parked_under(log, &store.files) {
         parked.replay_parked(|vote, range| store.replay(vote, range))?;
     }
     Ok((store, state))
 }
 
-/// A log's snapshot and archive.
+/// A log's snapshot and archive, and the snapshot's state without a source's rows.
 pub(crate) fn read_log(log: Publisher, files: LogFiles) -> io::Result<(LogStore, State)> {
-    let (snapshot, state) = Snapshot::recover(&files, State::decode)?.unzip();
+    let (snapshot, state) = Snapshot::recover(&files)?.unzip();
     let state = state.unwrap_or_else(|| State::new(log));
     Ok((LogStore::recover(files, snapshot.map(|snapshot| (snapshot, state.head.end)))?, state))
 }

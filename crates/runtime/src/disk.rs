@@ -89,6 +89,9 @@ pub trait File: Send + Sync {
     /// Exactly `length` bytes from `offset` on.
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 
+    /// The same if that takes no wait for the disk. Otherwise it asks the disk for them, so that many reads can overlap.
+    fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes>;
+
     /// Drops all that lies beyond `size`.
     fn truncate(&self, size: u64) -> io::Result<()>;
 

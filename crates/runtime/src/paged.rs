@@ -18,6 +18,7 @@ pub const PAGE_ITEMS: usize = if IS_CRAMPED { 2 } else { 128 };
 const FILE: &str = "pages";
 
 /// Values in the order of their keys, which may repeat.
+#[derive(Clone)]
 pub struct PagedQueue<K, V> {
     /// At least one, unless there are no pages.
     oldest: VecDeque<(K, V)>,
@@ -36,6 +37,7 @@ pub struct PagedQueue<K, V> {
 
 type Items<K, V> = Arc<Vec<(K, V)>>;
 
+#[derive(Clone)]
 struct Page<K> {
     first: K,
     file: Arc<dyn File>,

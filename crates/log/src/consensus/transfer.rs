@@ -10,6 +10,7 @@ use raft::prelude::Message;
 
 use super::PeerMessage;
 use crate::{
+    heap::Heap,
     machine::State,
     storage::{LogFiles, Snapshot, SnapshotChunk},
 };
@@ -21,13 +22,16 @@ pub(super) struct Transfer {
     /// The leader's latest offer of this snapshot.
     pub(super) offer: Message,
     pub(super) snapshot: Snapshot,
+    files: LogFiles,
+    /// The number of the next chunk, unless all have come.
+    next: Option<u64>,
     pub(super) loading: Option<Loading>,
 }
 
 impl Transfer {
     pub(super) fn start(io: &mut dyn Io, files: &LogFiles, offer: Message) -> io::Result<Self> {
         let snapshot = Snapshot::create(files, offered_index(&offer), io.random())?;
-        Ok(Transfer { offer, snapshot, loading: None })
+        Ok(Transfer { offer, snapshot, files: files.clone(), next: Some(0), loading: None })
     }
 
     /// Whether an offer is of the same file.
@@ -37,10 +41,7 @@ impl Transfer {
 
     /// The request for the next chunk, unless all have come.
     pub(super) fn request(&self) -> Option<PeerMessage> {
-        self.loading.is_none().then(|| PeerMessage::FetchSnapshotChunk {
-            index: offered_index(&self.offer),
-            chunk: self.snapshot.chunks(),
-        })
+        self.next.map(|chunk| PeerMessage::FetchSnapshotChunk { index: offered_index(&self.offer), chunk })
     }
 
     /// Takes a chunk if it is the next, and returns whether it was.
@@ -51,14 +52,16 @@ impl Transfer {
         index: u64,
         chunk: &SnapshotChunk,
     ) -> io::Result<bool> {
-        let next = (self.offer.from, offered_index(&self.offer), self.snapshot.chunks());
-        if (from, index, chunk.number) != next {
+        let next = (self.offer.from, offered_index(&self.offer), self.next);
+        if (from, index, Some(chunk.number)) != next {
             return Ok(false);
         }
-        self.snapshot.append(chunk)?;
-        if chunk.is_last {
-            let snapshot = self.snapshot.clone();
-            self.loading = Some(Job::start(io, move || snapshot.sync().and_then(|()| snapshot.read(State::decode))));
+        self.snapshot.append(&chunk.bytes)?;
+        self.next = chunk.next;
+        if self.next.is_none() {
+            let (snapshot, heap) = (self.snapshot.clone(), Heap::new(self.files.clone(), io.random()));
+            self.loading =
+                Some(Job::start(io, move || snapshot.sync().and_then(|()| Ok(snapshot.read(Some(heap))?.state))));
         }
         Ok(true)
     }

@@ -8,7 +8,12 @@
 mod format7;
 mod format8;
 
-use std::{collections::BTreeMap, fmt::Debug, fs, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
+    fs,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use cutwater_datalog::plan::Column;
@@ -29,10 +34,11 @@ use cutwater_topology::{
 };
 
 use crate::{
+    heap::Heap,
     machine::{
         Begins, CutEntry, Effects, Head, LogEntry, State, declaration, decode_entry, encode_entry, mark_entry, slices,
     },
-    storage::{Entry, EntryRange, LogFiles, LogStore, Snapshot, Vote, Wal},
+    storage::{Checkpoint, Entry, EntryRange, Image, LogFiles, LogStore, Snapshot, Vote, Wal},
 };
 
 const LOGS: [(&str, Publisher); 3] =
@@ -42,6 +48,7 @@ const EPOCH: Epoch = Epoch { began: 1_800_000_000_000, nonce: u64::MAX - 1 };
 const MARK_ENTRY: [u8; 5] = [5, 0x4d, 0x3c, 0x2b, 0x1a];
 const WAL: &str = "all.00000000000000000000.ahead";
 const ARCHIVE: &str = "log.00000000000000000001.entries";
+const ROWS: &str = "log.00000000000000000001.rows";
 
 /// Entries and whole files, by name.
 type Stored = BTreeMap<String, Bytes>;
@@ -233,11 +240,15 @@ fn files_with(name: &str, bytes: &[u8]) -> LogFiles {
 }
 
 fn no_files() -> LogFiles {
-    LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() }
+    LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned())
 }
 
 fn only_file(disk: &dyn Disk) -> Bytes {
     let [name] = &disk.list().unwrap()[..] else { panic!("not exactly one file") };
+    bytes_of(disk, name)
+}
+
+fn bytes_of(disk: &dyn Disk, name: &str) -> Bytes {
     let file = disk.open(name).unwrap();
     file.read(0, file.size() as usize).unwrap()
 }
@@ -246,17 +257,18 @@ fn entries_of<'a>(stored: &'a Stored, log: &'a str) -> impl Iterator<Item = &'a 
     (0..).map_while(move |number| stored.get(&format!("{log}-entry-{number:02}")))
 }
 
-fn replay(stored: &Stored, (name, log): (&str, Publisher)) -> State {
-    let mut state = State::new(log);
+fn replay(stored: &Stored, (name, log): (&str, Publisher), heap: Heap) -> State {
+    let mut state = State::new(log).with_heap(heap);
     for (index, entry) in (1..).zip(entries_of(stored, name)) {
-        state.apply(EntryId { term: VOTE.term, index }, entry, &mut Effects::default());
+        state.apply(EntryId { term: VOTE.term, index }, entry, &mut Effects::default()).unwrap();
     }
     state
 }
 
-fn snapshot_of(format: u32, state: &State) -> Bytes {
+fn snapshot_of(format: u32, state: State) -> Bytes {
     let files = no_files();
-    Snapshot::create(&files, 1, 0).unwrap().write(format, state).unwrap();
+    let snapshot = Snapshot::create(&files, 1, 0).unwrap();
+    state.into_image().into_pages(format).for_each(|page| snapshot.append(&page.unwrap()).unwrap());
     only_file(&*files.disk)
 }
 
@@ -272,7 +284,14 @@ fn written(format: u32) -> Stored {
     ];
     let mut stored = Stored::from_iter(entries.into_iter().flatten());
     for log in LOGS {
-        stored.insert(format!("{}-snapshot", log.0), snapshot_of(format, &replay(&stored, log)));
+        stored.insert(format!("{}-snapshot", log.0), snapshot_of(format, replay(&stored, log, Heap::default())));
+    }
+
+    let files = no_files();
+    let image = replay(&stored, LOGS[0], Heap::new(files.clone(), 0)).freeze().unwrap().unwrap();
+    Checkpoint::write(&files, format, image, (EPOCH, Cut(500)), &[(Position(300), 400)]).unwrap();
+    for (name, file) in ["source-rows", "source-checkpoint"].into_iter().zip(files.disk.list().unwrap()) {
+        stored.insert(name.into(), bytes_of(&*files.disk, &file));
     }
 
     let disk = no_files().disk;
@@ -345,14 +364,32 @@ fn entries_of_every_format_decode_to_the_same_values() {
     }
 }
 
+#[track_caller]
+fn assert_holds(files: &LogFiles, expected: State) {
+    let (snapshot, _) = Snapshot::recover(files).unwrap().unwrap();
+    let [found, expected] = [snapshot.read(Some(Heap::default())).unwrap().state, expected].map(|state| {
+        let mut rows = BTreeSet::new();
+        state
+            .heap()
+            .inspect(|it| it.for_each(|index, row| assert!(rows.insert((index, row.as_bytes().to_vec())))).unwrap());
+        let Image { state, rows: frozen } = state.into_image();
+        (cutwater_runtime::encode(&state), frozen.contents, rows)
+    });
+    assert_eq!(found, expected);
+}
+
 /// One replica may start from an old snapshot while another replays the old entries, and both must come to one state.
 #[test]
 fn a_snapshot_of_every_format_holds_what_its_entries_come_to() {
     for stored in golden() {
         for log in LOGS {
             let files = files_with("log.1.state", &stored[&format!("{}-snapshot", log.0)]);
-            let (_, state) = Snapshot::recover(&files, State::decode).unwrap().unwrap();
-            assert_eq!(snapshot_of(FORMAT, &state), snapshot_of(FORMAT, &replay(&stored, log)), "{}", log.0);
+            assert_holds(&files, replay(&stored, log, Heap::default()));
+        }
+        if let Some(checkpoint) = stored.get("source-checkpoint") {
+            let files = files_with("log.1.state", checkpoint);
+            files.disk.create(ROWS).unwrap().append(&stored["source-rows"]).unwrap();
+            assert_holds(&files, replay(&stored, LOGS[0], Heap::default()));
         }
     }
 }

@@ -17,7 +17,7 @@ pub(crate) fn mark_entry(random: u64) -> Bytes {
 }
 
 /// Each mark in order, with the position after which its writes begin.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Marks(Vec<(Position, Mark)>);
 
 impl Marks {
@@ -41,11 +41,6 @@ impl Marks {
             None => return Position(0),
         };
         self.0.get(next).map_or(head, |&(after, _)| after)
-    }
-
-    /// About what they take of a snapshot.
-    pub(super) fn bytes(&self) -> u64 {
-        12 * self.0.len() as u64
     }
 }
 

@@ -3,13 +3,13 @@
 //! Applying an entry gives its reply, and records in [`Effects`] exactly which rows of the log's stream were inserted
 //! and deleted.
 
-mod keyed_rows;
 mod marks;
-mod positional;
+pub(crate) mod positional;
 mod relations;
-mod rows;
 pub(crate) mod slices;
 mod source;
+
+use std::{borrow::Cow, io};
 
 pub(crate) use cutwater_protocol::Head;
 use cutwater_protocol::{
@@ -17,6 +17,7 @@ use cutwater_protocol::{
     log::{Command, Reply},
 };
 pub(crate) use cutwater_registry::Registry;
+use cutwater_rows::Changes;
 pub(crate) use cutwater_rows::Effects;
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
@@ -27,9 +28,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use source::{Holders, Source};
 
 use self::slices::Part;
-use crate::storage::{unreadable, whole};
+use crate::{
+    heap::{Frozen, Heap},
+    storage::{EntryRange, Image, unreadable},
+};
 
-const FIRST_TAGGED_FORMAT: u32 = 10;
 /// The first byte of a tagged entry. That of a positional one is the number of a variant, which is far smaller.
 const TAGGED_ENTRY: u8 = 0xfd;
 
@@ -52,7 +55,7 @@ pub(crate) enum StateMachine {
 }
 
 impl State {
-    /// The state of an empty log.
+    /// The state of an empty log. A source keeps its rows in memory unless it is given [another heap](State::with_heap).
     pub(crate) fn new(log: Publisher) -> State {
         let machine = match log {
             Publisher::Source(_) => StateMachine::Source(source::Source::default()),
@@ -63,26 +66,81 @@ impl State {
         State { head: Head::default(), machine, partial_entry: Vec::new() }
     }
 
-    /// Reads a snapshot's state, in any format that has been written.
-    pub(crate) fn decode(format: u32, bytes: &[u8]) -> Result<State, String> {
-        match format {
-            ..FIRST_TAGGED_FORMAT => whole(positional::decode_state(format, bytes)),
-            _ => decode(bytes).map_err(|why| why.to_string()),
+    /// Gives a source its rows.
+    pub(crate) fn with_heap(mut self, heap: Heap) -> State {
+        if let Some(own) = self.heap_mut() {
+            *own = heap;
         }
+        self
     }
 
-    /// Applies the next entry.
-    pub(crate) fn apply(&mut self, end: EntryId, data: &[u8], effects: &mut Effects) -> Reply {
+    pub(crate) fn heap(&self) -> Option<&Heap> {
+        if let StateMachine::Source(source) = &self.machine { Some(&source.heap) } else { None }
+    }
+
+    pub(crate) fn heap_mut(&mut self) -> Option<&mut Heap> {
+        if let StateMachine::Source(source) = &mut self.machine { Some(&mut source.heap) } else { None }
+    }
+
+    /// A source's state as it is, with all its rows in files, unless the disk has no room for them.
+    pub(crate) fn freeze(&mut self) -> io::Result<Option<Image>> {
+        let StateMachine::Source(source) = &mut self.machine else { panic!("only a source has checkpoints") };
+        let machine = StateMachine::Source(source.without_rows());
+        let state = State { head: self.head, machine, partial_entry: Vec::new() };
+        Ok(source.heap.flush()?.then(|| Image { state, rows: source.heap.freeze() }))
+    }
+
+    pub(crate) fn into_image(mut self) -> Image {
+        let rows = self.heap_mut().map_or_else(Frozen::default, |heap| std::mem::take(heap).freeze());
+        Image { state: self, rows }
+    }
+
+    /// Fetches the rows that the next entries will look up, and returns whether they can be applied without waiting for the disk.
+    pub(crate) fn prefetch(&mut self, range: &EntryRange) -> bool {
+        let StateMachine::Source(source) = &mut self.machine else { return true };
+        for entry in &range.entries {
+            if let Part::Whole(whole) = Part::of(&entry.data) {
+                source.announce(whole);
+            }
+        }
+        source.heap.prefetch()
+    }
+
+    /// Applies the next entry. If that fails, as a source's rows cannot be read, the state is of no more use.
+    pub(crate) fn apply(&mut self, end: EntryId, data: &[u8], effects: &mut Effects) -> io::Result<Reply> {
         assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
         self.head.end = end;
         effects.begin_entry(end.index);
-        let Some(data) = &Part::assemble(&mut self.partial_entry, data) else { return Reply::Done };
-        match &mut self.machine {
+        let Some(data) = &Part::assemble(&mut self.partial_entry, data) else { return Ok(Reply::Done) };
+        Ok(match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
-            StateMachine::Source(source) => source.apply(data, &mut self.head, effects),
+            StateMachine::Source(source) => {
+                if let Cow::Owned(sliced) = data {
+                    source.announce(sliced);
+                    source.heap.prefetch();
+                }
+                source.apply(data, &mut self.head, effects)?
+            }
             StateMachine::Registry(registry) => registry.apply(decode_entry(data), &mut self.head.position, effects),
             StateMachine::Cuts(cuts) => cuts.apply(decode_entry(data), end, effects),
+        })
+    }
+
+    /// Applies entries whose effects nobody needs. `applied` is shown the state after each, and a write that has taken positions.
+    pub(crate) fn replay(
+        &mut self,
+        range: &EntryRange,
+        mut applied: impl FnMut(&State, Option<&[u8]>),
+    ) -> io::Result<()> {
+        self.prefetch(range);
+        let mut effects = Effects::default();
+        for (end, data) in range.iter() {
+            let sliced = matches!(Part::of(data), Part::EndMarker(_)).then(|| self.partial_entry.clone());
+            let before = self.head.position;
+            self.apply(end, data, &mut effects)?;
+            applied(self, (self.head.position > before).then(|| sliced.as_deref().unwrap_or(data)));
         }
+        self.heap_mut().map_or(Ok(()), |heap| heap.tidy(range.weight()))
     }
 
     /// The producers whose latest write to this source was `continued`.
@@ -103,7 +161,7 @@ impl State {
     /// About what its rows take of its stream, and so what it takes to delete them all.
     pub(crate) fn row_bytes(&self) -> u64 {
         match &self.machine {
-            StateMachine::Source(source) => source.row_bytes() + source.rows(),
+            StateMachine::Source(source) => source.heap.bytes() + source.rows(),
             StateMachine::Registry(registry) => registry.row_bytes(),
             StateMachine::Cuts(_) => 0,
         }
@@ -114,22 +172,24 @@ impl State {
         self.partial_entry.is_empty() && self.holders().is_none_or(|holders| holders.names.is_empty())
     }
 
-    /// About what its snapshot and its stream's take together. That of the cut log is next to nothing.
+    /// About what its snapshot and its stream's take together. That of the cut log is next to nothing, and a source writes none.
     pub(crate) fn snapshot_bytes(&self) -> u64 {
         match &self.machine {
-            StateMachine::Source(source) => source.snapshot_bytes(),
             StateMachine::Registry(registry) => registry.snapshot_bytes(),
-            StateMachine::Cuts(_) => 0,
+            StateMachine::Source(_) | StateMachine::Cuts(_) => 0,
         }
     }
 
-    /// Records every row that its stream has, as an insert.
-    pub(crate) fn list_rows(&self, rows: &mut Effects) {
+    /// Every row that its stream had before the latest effects, as an insert.
+    pub(crate) fn rows_before(&self, latest: &Effects) -> io::Result<Vec<(usize, Changes)>> {
+        let mut rows = Effects::default();
+        latest.undo_in(&mut rows);
         match &self.machine {
-            StateMachine::Source(source) => source.list_rows(rows),
-            StateMachine::Registry(registry) => registry.list_rows(rows),
-            StateMachine::Cuts(cuts) => cuts.list_rows(rows),
+            StateMachine::Source(source) => return source.rows_after(&rows.take_through(u64::MAX)),
+            StateMachine::Registry(registry) => registry.list_rows(&mut rows),
+            StateMachine::Cuts(cuts) => cuts.list_rows(&mut rows),
         }
+        Ok(rows.take_through(u64::MAX))
     }
 }
 

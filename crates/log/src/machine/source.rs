@@ -9,6 +9,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::Arc,
 };
 
@@ -19,29 +20,29 @@ use cutwater_protocol::{
         batch::{Change, Header, Preamble},
     },
 };
-use cutwater_rows::Sign;
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
 use cutwater_topology::RelationTable;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use super::{Effects, Head, keyed_rows::KeyedRows, marks, marks::Marks, relations, rows::RowSet};
-use crate::storage::unreadable;
+use super::{Effects, Head, marks, marks::Marks, relations};
+use crate::{heap::Heap, storage::unreadable};
 
 /// About what a producer takes of a snapshot, less its checkpoint.
 const PRODUCER_BYTES: u64 = 40;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Source {
-    pub(super) relations: BTreeMap<usize, RowSet>,
+    /// A snapshot has the rows in pages of their own.
+    #[serde(skip)]
+    pub(super) heap: Heap,
     pub(super) producers: Producers,
     pub(super) checkpoints: Checkpoints,
-    /// The relations that have a key. These are not among the others.
-    pub(super) keyed_relations: BTreeMap<usize, KeyedRows>,
     #[serde(default)]
     pub(super) marks: Marks,
-    /// A snapshot is made at a cut, so it has none.
+    /// A snapshot is made only where there are none.
     #[serde(skip)]
     pub(super) holders: Holders,
     /// What the indexes stand for. It is empty until the first declaration.
@@ -106,7 +107,7 @@ impl From<LastWrite> for (u64, u64, Position) {
 }
 
 /// Those of the producers whose latest write had one.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Checkpoints {
     texts: BTreeMap<ProducerKey, String>,
     bytes: u64,
@@ -122,14 +123,14 @@ impl Checkpoints {
 }
 
 impl Source {
-    pub(super) fn apply(&mut self, entry: &[u8], head: &mut Head, effects: &mut Effects) -> Reply {
+    pub(super) fn apply(&mut self, entry: &[u8], head: &mut Head, effects: &mut Effects) -> io::Result<Reply> {
         if let [marks::TAG, mark @ ..] = entry {
             self.marks.begin(head.position, mark);
-            return Reply::Done;
+            return Ok(Reply::Done);
         }
         if let [relations::TAG, table @ ..] = entry {
             let table = RelationTable::decode(table);
-            return self.declare(table.unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why))));
+            return Ok(self.declare(table.unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)))));
         }
         let batch = Preamble::decode(entry).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)));
         let end = Position(head.position.0 + batch.count as u64);
@@ -142,28 +143,28 @@ impl Source {
             let is_used = |last: &&LastWrite| idempotency_key.seq <= last.seq && !may_reuse_seq;
             if let Some(last) = self.producers.get(&producer).filter(is_used) {
                 let is_retry = write.seq == last.seq && write.digest == last.digest;
-                return if is_retry {
+                return Ok(if is_retry {
                     Reply::Written(last.position, self.marks.of(last.position))
                 } else {
                     Reply::Conflict
-                };
+                });
             }
             if batch.is_consecutive && idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq)) {
-                return Reply::Conflict;
+                return Ok(Reply::Conflict);
             }
             self.producers.insert(producer, write);
             self.checkpoints.set(producer, batch.header.checkpoint.clone());
             self.holders.on_write(&idempotency_key.producer, batch.header.continued);
         }
         self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
-        self.apply_changes(&batch, entry, effects);
+        self.apply_changes(&batch, entry, effects)?;
         (head.position, head.mark) = (end, self.marks.of(end));
-        Reply::Written(end, head.mark)
+        Ok(Reply::Written(end, head.mark))
     }
 
     fn declare(&mut self, table: RelationTable) -> Reply {
         // One that was emptied before format 10 may have another key than its index is to have.
-        self.keyed_relations.retain(|_, keyed| keyed.rows() > 0);
+        self.heap.forget_empty_tables();
         match relations::extend(&self.table, &self.rows_by_relation().into_keys().collect(), table) {
             Ok(table) => self.table = Arc::new(table),
             Err(why) => return Reply::Contradicted(why),
@@ -171,26 +172,47 @@ impl Source {
         Reply::Done
     }
 
-    fn apply_changes(&mut self, batch: &Preamble, entry: &[u8], effects: &mut Effects) {
-        let mut clears = batch.clears.iter().peekable();
-        batch.for_each_change(entry, |number, Change { relation, sign, row }| {
-            while let Some(&(_, cleared)) = clears.next_if(|&&(by, _)| by <= number) {
-                self.clear(cleared, effects);
-            }
-            if let Some(key) = batch.keys.get(&relation) {
-                let rows = self.keyed_relations.entry(relation).or_insert_with(|| KeyedRows::new(key.clone()));
-                rows.change(sign, row, |sign, row| effects.push(relation, sign, row));
-            } else if self.relations.entry(relation).or_default().change(sign, row) {
-                effects.push(relation, sign, row);
-            }
-        });
-        clears.for_each(|&(_, cleared)| self.clear(cleared, effects));
+    /// Tells the heap which rows an entry will change.
+    pub(super) fn announce(&mut self, entry: &[u8]) {
+        if !matches!(entry, [] | [marks::TAG | relations::TAG, ..])
+            && let Ok(batch) = Preamble::decode(entry)
+        {
+            batch.for_each_change(entry, |_, Change { relation, row, .. }| {
+                self.heap.announce((relation, batch.keys.get(&relation)), row)
+            });
+        }
     }
 
-    fn clear(&mut self, relation: usize, effects: &mut Effects) {
-        let (plain, keyed) = (self.relations.remove(&relation), self.keyed_relations.remove(&relation));
-        let rows = plain.iter().flat_map(RowSet::iter).chain(keyed.iter().flat_map(KeyedRows::iter));
-        rows.for_each(|row| effects.push(relation, Sign::Delete, row));
+    fn apply_changes(&mut self, batch: &Preamble, entry: &[u8], effects: &mut Effects) -> io::Result<()> {
+        let (mut clears, mut outcome) = (batch.clears.iter().peekable(), Ok(()));
+        let mut apply = |number, Change { relation, sign, row }: Change| {
+            while let Some(&(_, cleared)) = clears.next_if(|&&(by, _)| by <= number) {
+                self.clear(cleared, effects)?;
+            }
+            self.heap
+                .change((relation, batch.keys.get(&relation)), sign, row, |sign, row| effects.push(relation, sign, row))
+        };
+        batch.for_each_change(entry, |number, change| {
+            if outcome.is_ok() {
+                outcome = apply(number, change);
+            }
+        });
+        outcome.and_then(|()| clears.try_for_each(|&(_, cleared)| self.clear(cleared, effects)))
+    }
+
+    fn clear(&mut self, relation: usize, effects: &mut Effects) -> io::Result<()> {
+        self.heap.clear(relation, |row| effects.push(relation, Sign::Delete, row))
+    }
+
+    pub(super) fn without_rows(&self) -> Source {
+        Source {
+            heap: Heap::default(),
+            producers: self.producers.clone(),
+            checkpoints: self.checkpoints.clone(),
+            marks: self.marks.clone(),
+            holders: self.holders.clone(),
+            table: self.table.clone(),
+        }
     }
 
     pub(crate) fn latest_write(&self, producer: &str) -> Option<LatestWrite> {
@@ -212,32 +234,31 @@ impl Source {
 
     /// How many rows there are at each index that has any.
     pub(crate) fn rows_by_relation(&self) -> BTreeMap<usize, u64> {
-        let plain = self.relations.iter().map(|(&index, set)| (index, set.rows()));
-        let keyed = self.keyed_relations.iter().map(|(&index, keyed)| (index, keyed.rows()));
-        plain.chain(keyed).filter(|&(_, rows)| rows > 0).collect()
+        let mut counts = BTreeMap::new();
+        self.heap.rows_by_relation().for_each(|(relation, rows)| *counts.entry(relation).or_default() += rows);
+        counts
     }
 
     pub(super) fn rows(&self) -> u64 {
-        self.relations.values().map(RowSet::rows).chain(self.keyed_relations.values().map(KeyedRows::rows)).sum()
+        self.heap.rows_by_relation().map(|(_, rows)| rows).sum()
     }
 
-    /// The producers are not in the stream.
-    pub(super) fn snapshot_bytes(&self) -> u64 {
-        let producers = PRODUCER_BYTES * self.producers.len() as u64 + self.checkpoints.bytes;
-        2 * self.row_bytes() + producers + self.marks.bytes()
-    }
-
-    pub(super) fn row_bytes(&self) -> u64 {
-        self.relations.values().map(RowSet::bytes).chain(self.keyed_relations.values().map(KeyedRows::bytes)).sum()
-    }
-
-    pub(super) fn list_rows(&self, rows: &mut Effects) {
-        for (&relation, set) in &self.relations {
-            set.iter().for_each(|row| rows.push(relation, Sign::Insert, row));
+    /// Its rows as they would be after some exact changes, as inserts.
+    pub(super) fn rows_after(&self, changes: &[(usize, Changes)]) -> io::Result<Vec<(usize, Changes)>> {
+        let mut relations = BTreeMap::<usize, (Tally, ChangesBuilder)>::new();
+        for (relation, changes) in changes {
+            let (gone, rows) = relations.entry(*relation).or_default();
+            changes.iter().for_each(
+                |(sign, row)| if sign == Sign::Insert { rows.push(sign, row) } else { _ = gone.add(sign, row) },
+            );
         }
-        for (&relation, keyed) in &self.keyed_relations {
-            keyed.iter().for_each(|row| rows.push(relation, Sign::Insert, row));
-        }
+        self.heap.for_each(|relation, row| {
+            let (gone, rows) = relations.entry(relation).or_default();
+            if gone.is_empty() || gone.count(row) == 0 {
+                rows.push(Sign::Insert, row);
+            }
+        })?;
+        Ok(relations.into_iter().map(|(relation, (_, mut rows))| (relation, rows.finish())).collect())
     }
 }
 
@@ -274,7 +295,7 @@ mod tests {
         let mut write = |producer: u64| {
             let idempotency_key = Some(IdempotencyKey { producer: producer.to_string(), seq: 1 });
             let (_, entry) = Batch::from(Transaction { idempotency_key, ..Default::default() }).into_parts();
-            source.apply(&entry, &mut head, &mut Effects::default())
+            source.apply(&entry, &mut head, &mut Effects::default()).unwrap()
         };
         (1..=300_000).for_each(|producer| drop(write(producer)));
         assert_eq!(write(1), Reply::Written(Position(1), Mark::NONE));

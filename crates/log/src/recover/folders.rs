@@ -204,7 +204,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
     let stored = files.iter().filter_map(|file| Some(file.split_once('.')?.0)).filter(|log| log.starts_with(SOURCE));
     let mut logs = BTreeMap::new();
     for name in BTreeSet::from_iter(stored.chain(ids.values().map(String::as_str)).chain([CUTS, REGISTRY])) {
-        let files = LogFiles { disk: disk.clone(), log: name.to_owned() };
+        let files = LogFiles::new(disk.clone(), name.to_owned());
         let (mut store, _) = startup::read_log(kind_of(name), files.clone())?;
         let id = ids.iter().find(|(_, known)| *known == name).map(|(&id, _)| id);
         for parked in id.map(|id| LogFiles::of_unnamed(disk.clone(), id)).into_iter().chain([files]) {

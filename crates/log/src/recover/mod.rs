@@ -16,7 +16,7 @@ use cutwater_protocol::{
     catalog::{CatalogChange, StoredCatalog},
     log::{Command, backup::Header},
 };
-use cutwater_topology::{Catalog, Network, Publisher, RelationTable, Shard, SourceId, StageError};
+use cutwater_topology::{Catalog, FORMAT, Network, Publisher, RelationTable, Shard, SourceId, StageError};
 use serde::Serialize;
 
 pub use self::{
@@ -28,7 +28,7 @@ use self::{
     replay::RecoveredSource,
 };
 use crate::{
-    backup::{self, append},
+    backup::{self, Pages, append},
     machine::{Begins, CutEntry, Cuts, State, StateMachine},
     startup::{CUTS, REGISTRY, SOURCE},
 };
@@ -122,7 +122,8 @@ impl Recovery<'_> {
             replay::source(SourceId(id), name, furthest, self.network)
         };
         let names = self.source_names(latest.as_ref(), &survivors);
-        let sources = names.into_iter().enumerate().map(recover).collect::<io::Result<Vec<_>>>()?;
+        let (sources, pages): (Vec<_>, Vec<_>) =
+            names.into_iter().enumerate().map(recover).collect::<io::Result<_>>()?;
         report_losses(&survivors, (as_cuts(&cuts), &registry), &sources, &mut findings);
         sources.iter().for_each(|source| source.report(&sources, self.network, &mut findings));
 
@@ -144,7 +145,8 @@ impl Recovery<'_> {
         let StateMachine::Cuts(machine) = &mut cuts.machine else { panic!("the cut log's state") };
         machine.heads = [registry.head].into_iter().chain(sources.iter().map(|source| source.stable)).collect();
         let header = Header { id: self.id, at, sources: sources.len(), catalog: catalog.encode().into() };
-        backup::write(out, &header, (&registry, &cuts), sources.iter().map(|source| &source.encoded))?;
+        let [registry, cuts] = [registry, cuts].map(|state| Box::new(state.into_image().into_pages(FORMAT)) as Pages);
+        backup::write(out, &header, [registry].into_iter().chain(pages).chain([cuts]))?;
         let sources = sources.iter().filter_map(RecoveredSource::summary).collect();
         Ok(Recovered { cut: at.1.0, revision: catalog.present().number, sources, queries, findings })
     }

@@ -5,15 +5,15 @@
 
 use std::{collections::BTreeMap, io};
 
-use bytes::Bytes;
 use cutwater_protocol::{Position, log::batch::Preamble};
-use cutwater_topology::{Network, Publisher, RelationTable, SourceId};
+use cutwater_topology::{FORMAT, Network, Publisher, RelationTable, SourceId};
 
 use super::{Finding, SourceSummary, folders::Furthest};
 use crate::{
-    backup,
-    machine::{Effects, Head, State, StateMachine, slices::Part},
-    storage::{EntryRange, LogStore},
+    backup::Pages,
+    heap::Heap,
+    machine::{Head, State, StateMachine},
+    storage::{LogStore, Page},
 };
 
 const READ_BYTES: usize = cutwater_runtime::mib(1);
@@ -25,8 +25,6 @@ pub(super) struct RecoveredSource {
     pub(super) stable: Head,
     /// That of its last transaction.
     pub(super) position: Position,
-    /// Its part of the backup. It is empty if no replica is left.
-    pub(super) encoded: Bytes,
     from: Option<String>,
     /// By index, at the end.
     rows: BTreeMap<usize, u64>,
@@ -42,16 +40,16 @@ fn replay(
     through: u64,
     mut applied: impl FnMut(&State, Option<&[u8]>),
 ) -> io::Result<State> {
-    let mut state = store.snapshot().map_or(Ok(State::new(log)), |snapshot| snapshot.read(State::decode))?;
+    // The files that it has are numbered at random, and no two replays of a log run at once.
+    let heap = Heap::new(store.files.clone(), 0);
+    let mut state = match store.snapshot() {
+        Some(snapshot) => snapshot.read(Some(heap))?.state,
+        None => State::new(log).with_heap(heap),
+    };
     applied(&state, None);
     while state.head.end.index < through {
-        let mut effects = Effects::default();
-        for (end, data) in store.read(state.head.end.index, through, READ_BYTES)?.iter() {
-            let sliced = matches!(Part::of(data), Part::EndMarker(_)).then(|| state.partial_entry.clone());
-            let before = state.head.position;
-            state.apply(end, data, &mut effects);
-            applied(&state, (state.head.position > before).then(|| sliced.as_deref().unwrap_or(data)));
-        }
+        state.replay(&store.read(state.head.end.index, through, READ_BYTES)?, &mut applied)?;
+        store.files.sweep_row_files()?;
     }
     Ok(state)
 }
@@ -61,15 +59,16 @@ pub(super) fn to_end(log: Publisher, Furthest { store, .. }: Furthest) -> io::Re
     Ok(State { partial_entry: Vec::new(), ..replay(log, store, store.end().index, |_, _| {})? })
 }
 
-pub(super) fn source(
+/// With its part of the backup, which is empty if no replica is left.
+pub(super) fn source<'a>(
     id: SourceId,
     name: String,
-    furthest: Option<Furthest>,
+    furthest: Option<Furthest<'a>>,
     network: &Network,
-) -> io::Result<RecoveredSource> {
+) -> io::Result<(RecoveredSource, Pages<'a>)> {
     let mut source = RecoveredSource::default();
     source.table.source = name;
-    let Some(Furthest { folder, store }) = furthest else { return Ok(source) };
+    let Some(Furthest { folder, store }) = furthest else { return Ok((source, Box::new(std::iter::empty()))) };
     let log = Publisher::Source(id);
     let last = replay(log, store, store.end().index, |state, write| {
         source.stable = if state.is_stable() { state.head } else { source.stable };
@@ -86,15 +85,21 @@ pub(super) fn source(
     };
     let used = source.rows.keys().last().map_or(0, |last| last + 1);
     source.table.relations.resize(source.table.relations.len().max(used), None);
-    source.encoded = if last.is_stable() {
+    let (mut next, end) = (source.stable.end.index, store.end().index);
+    let stable = if last.is_stable() {
         source.release_unused_names(network);
-        backup::encode_source(&last, EntryRange::empty(last.head.end))
+        last
     } else {
         drop(last);
-        let (stable, end) = (source.stable.end.index, store.end().index);
-        backup::encode_source(&replay(log, store, stable, |_, _| {})?, store.read(stable, end, usize::MAX)?)
+        replay(log, store, next, |_, _| {})?
     };
-    Ok(source)
+    let held = std::iter::from_fn(move || {
+        let range = (next < end).then(|| store.read(next, end, READ_BYTES))?.inspect(|range| next = range.end().index);
+        Some(
+            range.map(|range| Page::Held(postcard::to_stdvec(&range).expect("entries can be encoded").into()).encode()),
+        )
+    });
+    Ok((source, Box::new(stable.into_image().into_pages(FORMAT).chain(held))))
 }
 
 impl RecoveredSource {

@@ -1,6 +1,8 @@
 //! Turns committed entries into replies, and their effects into the deltas of cuts.
 //!
-//! This is all computation and no I/O, so a large task can take the applier with it to another thread.
+//! A task that is large, or may wait for the files of a source's rows, takes the applier with it to another thread.
+
+use std::io;
 
 use cutwater_protocol::{Cut, Epoch, Lineage, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
@@ -8,8 +10,9 @@ use cutwater_stream::Delta;
 
 use super::boundaries::CutBoundary;
 use crate::{
+    heap::Heap,
     machine::{Effects, Head, State, StateMachine},
-    storage::EntryRange,
+    storage::{EntryRange, Image},
 };
 
 pub(super) struct Applier {
@@ -26,6 +29,8 @@ pub(super) struct Task {
     /// The stream has no use for the effects of the entries up to this index.
     pub(super) resume_index: u64,
     pub(super) publication: Option<Publication>,
+    /// Whether to freeze the first state that is stable.
+    pub(super) freezes: bool,
 }
 
 pub(super) struct Publication {
@@ -39,14 +44,16 @@ pub(super) struct Publication {
 
 #[derive(Default)]
 pub(super) struct Outcome {
-    /// For each entry, the log's head after it, and the reply.
-    pub(super) replies: Vec<(Head, Reply)>,
+    /// For each entry, the log's head after it, its weight, and the reply.
+    pub(super) replies: Vec<(Head, usize, Reply)>,
     /// The last of those heads at which a cut may end.
     pub(super) last_stable: Option<Head>,
     /// The cuts that the entries made, if this is the cut log.
     pub(super) new_cuts: Vec<(Epoch, CutBoundary)>,
     pub(super) snapshot: Option<(Epoch, Lineage, Delta)>,
     pub(super) deltas: Vec<Delta>,
+    /// If a state was to be frozen and one was stable: that, unless there was no room.
+    pub(super) frozen: Option<Option<Image>>,
 }
 
 impl Applier {
@@ -54,11 +61,28 @@ impl Applier {
         Applier { published_index: state.head.end.index, effects: Effects::default(), state }
     }
 
-    pub(super) fn execute(&mut self, task: Task) -> Outcome {
+    /// Executes a task, and does what may wait for the disk.
+    pub(super) fn execute_and_tidy(&mut self, task: Task) -> io::Result<Outcome> {
+        let bytes = task.range.weight();
+        self.state.prefetch(&task.range);
+        let outcome = self.execute(task)?;
+        self.state.heap_mut().map_or(Ok(()), |heap| heap.tidy(bytes))?;
+        Ok(outcome)
+    }
+
+    pub(super) fn execute(&mut self, task: Task) -> io::Result<Outcome> {
         let mut outcome = Outcome::default();
-        for (end, data) in task.range.iter() {
-            let reply = self.state.apply(end, data, &mut self.effects);
-            outcome.replies.push((self.state.head, reply));
+        let mut freeze = |state: &mut State| {
+            if task.freezes && outcome.frozen.is_none() && state.is_stable() {
+                outcome.frozen = Some(state.freeze()?);
+            }
+            io::Result::Ok(())
+        };
+        freeze(&mut self.state)?;
+        for ((end, data), entry) in task.range.iter().zip(&task.range.entries) {
+            let reply = self.state.apply(end, data, &mut self.effects)?;
+            outcome.replies.push((self.state.head, entry.weight(), reply));
+            freeze(&mut self.state)?;
             if self.state.is_stable() {
                 outcome.last_stable = Some(self.state.head);
             }
@@ -68,21 +92,22 @@ impl Applier {
                 outcome.new_cuts.push((epoch, boundary));
             }
         }
+        self.state.heap_mut().into_iter().for_each(Heap::forget_reads);
         self.published_index = self.published_index.max(task.resume_index.min(self.state.head.end.index));
         self.effects.drop_through(self.published_index);
-        let Some(Publication { epoch, lineage, snapshot_cut, boundaries }) = task.publication else { return outcome };
+        let Some(Publication { epoch, lineage, snapshot_cut, boundaries }) = task.publication else {
+            return Ok(outcome);
+        };
         if let Some(cut) = snapshot_cut {
-            let mut rows = Effects::default();
-            self.state.list_rows(&mut rows);
-            self.effects.undo_in(&mut rows);
-            outcome.snapshot = Some((epoch, lineage, Delta { cut, changes: self.coded(rows.take_through(u64::MAX)) }));
+            outcome.snapshot =
+                Some((epoch, lineage, Delta { cut, changes: self.coded(self.state.rows_before(&self.effects)?) }));
         }
         for CutBoundary { cut, head } in boundaries {
             self.published_index = self.published_index.max(head.end.index);
             let changes = self.effects.take_through(head.end.index);
             outcome.deltas.push(Delta { cut, changes: self.coded(changes) });
         }
-        outcome
+        Ok(outcome)
     }
 
     /// A source's rows go to evaluators, which read columns. Those of the other logs are read one by one.

@@ -1,4 +1,4 @@
-//! A log's state at a kept cut, for a backup. It is made as a compaction makes it, on another thread.
+//! A log's state at a kept cut, for a backup. It is made by a [`Replay`], and its pages are read ahead, on another thread.
 //!
 //! A backup reads one log after another, which may take longer than the retention. So it first *pins* each: the leader holds
 //! the files of the replay open, which keeps them readable after a compaction has removed them. A pin is only a cache.
@@ -6,53 +6,73 @@
 //! It asks for the pins of the logs that it has yet to read again now and then, which keeps them.
 //! Without a pin, as at a new leader, the state is made all the same while the floor has not passed the cut.
 
-use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cutwater_protocol::log::{
-    PAGE_BYTES, Reply, Tip,
+    Reply, Tip,
     backup::{Export, Exported},
 };
 use cutwater_runtime::{Instant, Io, Job};
 
-use super::{CutBoundaries, Replica, compaction::Replay};
-use crate::{backup, machine::Head};
+use super::{CutBoundaries, Replica, replay::Replay};
+use crate::machine::Head;
 
 /// A further pin takes the place of the oldest that is only tried, if there are so many of those.
 const MAX_TRIED: usize = 4;
 /// With so many in all, it takes that of any that is only tried, or else of the one that has gone unused for longest.
 const MAX_PINS: usize = 32;
-/// For how long a pin is kept after it was last used.
+/// So many pages are read at a time.
+const PAGES_AHEAD: usize = 32;
+/// For how long a pin or a cursor is kept after it was last used.
 const PIN_LASTS: Duration = Duration::from_secs(30 * 60);
-/// The same for a state that has been made, which takes memory, and for a pin that was tried and passed over.
-const STATE_LASTS: Duration = Duration::from_secs(30);
+/// The same for a pin that was tried and passed over.
+const PASSED_PIN_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Exports(VecDeque<Pin>);
+pub(super) struct Exports {
+    pins: VecDeque<Pin>,
+    /// The one that was used last is at the back.
+    cursors: VecDeque<Cursor>,
+}
 
 struct Pin {
     at: Tip,
     replay: Arc<Replay>,
-    stage: Stage,
     is_chosen: bool,
     /// Whether a backup has read its cut or a later one. Another may still be about to choose it.
     is_passed: bool,
     used: Instant,
 }
 
-enum Stage {
-    Pinned,
-    Replaying(Job<io::Result<Bytes>>),
-    Made(Bytes),
+type Pages = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
+/// Some pages, and the others.
+type ReadAhead = io::Result<(Vec<Bytes>, Pages)>;
+
+/// How far one backup has read.
+struct Cursor {
+    at: Tip,
+    /// That of the first of the pages, which is kept until the next is asked for. The last page of all is empty.
+    token: u64,
+    pages: VecDeque<Bytes>,
+    /// The others, while they are not being read.
+    rest: Option<Pages>,
+    reading: Option<Job<ReadAhead>>,
+    used: Instant,
 }
 
 impl Replica {
     /// Answers [`Request::Export`](cutwater_protocol::log::Request::Export).
-    pub(super) fn export(&mut self, io: &mut dyn Io, Export { at, offset, format, .. }: Export) -> io::Result<Reply> {
-        self.exports.0.iter_mut().filter(|pin| pin.at == at && offset.is_none()).for_each(|pin| pin.used = io.now());
+    pub(super) fn export(&mut self, io: &mut dyn Io, Export { at, token, format, .. }: Export) -> io::Result<Reply> {
+        if let Some(token) = token
+            && let Some(page) = self.exports.page(io, &at, token)?
+        {
+            return Ok(Reply::Exported(page));
+        }
+        self.exports.pins.iter_mut().filter(|pin| pin.at == at && token.is_none()).for_each(|pin| pin.used = io.now());
         // Two backups that choose one cut have a pin each, as the first to finish drops its own.
-        let is_for_it = |pin: &&mut Pin| pin.at == at && (offset.is_some() || !pin.is_chosen);
-        let head = match self.exports.0.iter_mut().find(is_for_it) {
+        let is_for_it = |pin: &&mut Pin| pin.at == at && (token.is_some() || !pin.is_chosen);
+        let head = match self.exports.pins.iter_mut().find(is_for_it) {
             Some(pin) => {
                 pin.is_chosen = true;
                 pin.replay.head
@@ -62,9 +82,9 @@ impl Replica {
                 Err(refusal) => return Ok(refusal),
             },
         };
-        Ok(Reply::Exported(match offset {
+        Ok(Reply::Exported(match token {
             None => Exported::Pinned { position: head.position, stable: self.last_stable.position },
-            Some(offset) => self.exports.page(io, &at, offset, format)?,
+            Some(_) => Exported::Pending(self.exports.begin(io, at, format)),
         }))
     }
 
@@ -84,59 +104,76 @@ impl Replica {
 
 impl Exports {
     fn pin(&mut self, now: Instant, at: Tip, replay: Replay) -> Head {
-        if self.0.len() == MAX_PINS || self.0.iter().filter(|pin| !pin.is_chosen).count() >= MAX_TRIED {
-            let spare = self.0.iter().enumerate().min_by_key(|(_, pin)| (pin.is_chosen, pin.used));
-            self.0.remove(spare.expect("several pins").0);
+        if self.pins.len() == MAX_PINS || self.pins.iter().filter(|pin| !pin.is_chosen).count() >= MAX_TRIED {
+            let spare = self.pins.iter().enumerate().min_by_key(|(_, pin)| (pin.is_chosen, pin.used));
+            self.pins.remove(spare.expect("several pins").0);
         }
         let head = replay.head;
-        self.0.push_back(Pin {
-            at,
-            replay: replay.into(),
-            stage: Stage::Pinned,
-            is_chosen: false,
-            is_passed: false,
-            used: now,
-        });
+        self.pins.push_back(Pin { at, replay: replay.into(), is_chosen: false, is_passed: false, used: now });
         head
     }
 
-    /// A page of a pinned state. A backup has then chosen its cut, so the pins of the earlier cuts that it tried go soon.
-    fn page(&mut self, io: &mut dyn Io, at: &Tip, offset: u64, format: u32) -> io::Result<Exported> {
-        let pins = self.0.iter().enumerate().filter(|(_, pin)| pin.at == *at);
-        let (index, _) =
-            pins.min_by_key(|(_, pin)| matches!(pin.stage, Stage::Pinned)).expect("a state that is pinned");
-        let Pin { at, replay, stage, .. } = self.0.remove(index).expect("a pin that was found");
-        self.0.iter_mut().for_each(|other| other.is_passed |= other.at.cut <= at.cut);
-        let stage = match stage {
-            Stage::Pinned => {
-                let replay = replay.clone();
-                Stage::Replaying(Job::start(io, move || Ok(backup::encode(format, &replay.run()?))))
-            }
-            Stage::Replaying(mut job) => job.finished().transpose()?.map_or(Stage::Replaying(job), Stage::Made),
-            made => made,
+    /// Begins to read a pinned state, and gives the token of its first page. A backup has then chosen its cut, so the pins of the
+    /// earlier cuts that it tried go soon.
+    fn begin(&mut self, io: &mut dyn Io, at: Tip, format: u32) -> u64 {
+        self.pins.iter_mut().for_each(|other| other.is_passed |= other.at.cut <= at.cut);
+        let pin = self.pins.iter_mut().find(|pin| pin.at == at).expect("a state that is pinned");
+        (pin.is_chosen, pin.used) = (true, io.now());
+        let (replay, token) = (pin.replay.clone(), io.random() / 2 + 1);
+        let reading =
+            Job::start(io, move || read_ahead(Box::new(replay.run()?.into_pages(format).chain([Ok(Bytes::new())]))));
+        self.cursors.push_back(Cursor {
+            at,
+            token,
+            pages: VecDeque::new(),
+            rest: None,
+            reading: Some(reading),
+            used: io.now(),
+        });
+        token
+    }
+
+    /// The page that a token names, if it is of one of the cursors.
+    fn page(&mut self, io: &mut dyn Io, at: &Tip, token: u64) -> io::Result<Option<Exported>> {
+        let is_its = |it: &Cursor| it.at == *at && (it.token..=it.token + 1).contains(&token);
+        let Some(mut cursor) = self.cursors.iter().position(is_its).and_then(|index| self.cursors.remove(index)) else {
+            return Ok(None);
         };
-        let reply = match &stage {
-            Stage::Made(state) if offset >= state.len() as u64 => return Ok(Exported::Page(Bytes::new())),
-            Stage::Made(state) => {
-                Exported::Page(state.slice(offset as usize..state.len().min(offset as usize + PAGE_BYTES)))
-            }
-            _ => Exported::Pending,
-        };
-        self.0.push_back(Pin { at, replay, stage, is_chosen: true, is_passed: true, used: io.now() });
-        Ok(reply)
+        if std::mem::replace(&mut cursor.token, token) < token {
+            cursor.pages.pop_front();
+        }
+        if let Some((pages, rest)) = cursor.reading.as_mut().and_then(Job::finished).transpose()? {
+            (cursor.rest, cursor.reading) = ((pages.len() == PAGES_AHEAD).then_some(rest), None);
+            cursor.pages.extend(pages);
+        }
+        if let Some(rest) = cursor.rest.take_if(|_| cursor.pages.len() <= PAGES_AHEAD) {
+            cursor.reading = Some(Job::start(io, move || read_ahead(rest)));
+        }
+        let page = cursor.pages.front().cloned();
+        if page.as_ref().is_some_and(Bytes::is_empty) {
+            let pin = self.pins.iter().position(|pin| pin.at == *at && pin.is_chosen).map(|it| self.pins.remove(it));
+            io.spawn(Box::new(move || drop((pin, cursor))));
+        } else {
+            self.cursors.push_back(Cursor { used: io.now(), ..cursor });
+        }
+        Ok(Some(page.map_or(Exported::Pending(token), |page| Exported::Page(page, token + 1))))
     }
 
     /// Drops what a backup has abandoned. A file that was removed is freed as it is closed, which takes a while.
     pub(super) fn expire(&mut self, io: &mut dyn Io) {
-        let now = io.now();
-        for pin in self.0.iter_mut().filter(|pin| pin.used + STATE_LASTS <= now && !matches!(pin.stage, Stage::Pinned))
-        {
-            let stage = mem::replace(&mut pin.stage, Stage::Pinned);
-            io.spawn(Box::new(move || drop(stage)));
+        let (now, are_many) = (io.now(), self.cursors.len() > MAX_PINS);
+        if let Some(expired) = self.cursors.pop_front_if(|cursor| are_many || cursor.used + PIN_LASTS <= now) {
+            io.spawn(Box::new(move || drop(expired)));
         }
-        let lasts = |pin: &Pin| if pin.is_passed && !pin.is_chosen { STATE_LASTS } else { PIN_LASTS };
-        if let Some(expired) = self.0.iter().position(|pin| pin.used + lasts(pin) <= now).map(|at| self.0.remove(at)) {
+        let lasts = |pin: &Pin| if pin.is_passed && !pin.is_chosen { PASSED_PIN_LASTS } else { PIN_LASTS };
+        if let Some(expired) =
+            self.pins.iter().position(|pin| pin.used + lasts(pin) <= now).map(|at| self.pins.remove(at))
+        {
             io.spawn(Box::new(move || drop(expired)));
         }
     }
+}
+
+fn read_ahead(mut rest: Pages) -> ReadAhead {
+    Ok((rest.by_ref().take(PAGES_AHEAD).collect::<io::Result<_>>()?, rest))
 }

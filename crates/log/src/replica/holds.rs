@@ -121,7 +121,7 @@ mod tests {
             let is_admitted = holds.admit(Instant::START, &batch);
             if is_admitted {
                 let end = EntryId { term: 1, index: state.head.end.index + 1 };
-                state.apply(end, &batch.into_parts().1, &mut Effects::default());
+                state.apply(end, &batch.into_parts().1, &mut Effects::default()).unwrap();
                 holds.update(state.holders().unwrap().clone(), state.is_stable());
             }
             is_admitted

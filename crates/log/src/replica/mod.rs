@@ -12,16 +12,18 @@
 
 mod applier;
 mod boundaries;
-mod compaction;
 mod declared;
 mod exports;
 mod holds;
+mod housekeeping;
+mod loading;
 mod lookahead;
 mod positions;
+mod replay;
 mod requests;
 mod reserve;
 
-use std::{io, time::Duration};
+use std::io;
 
 pub(crate) use boundaries::CutBoundaries;
 use cutwater_log_client::CutVector;
@@ -30,7 +32,7 @@ use cutwater_protocol::{
     log::{Hold, Overload, Reply, Request, batch},
     report::SourceReport,
 };
-use cutwater_runtime::{Fatal, Instant, Io, Job};
+use cutwater_runtime::{Fatal, Io, Job};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, Publisher, SourceId};
 pub(crate) use requests::ReplyTo;
@@ -38,9 +40,9 @@ pub(crate) use requests::ReplyTo;
 use self::{
     applier::{Applier, Outcome, Publication, Task},
     boundaries::{CutBoundary, ResumePoint},
-    compaction::Compaction,
     exports::Exports,
     holds::Holds,
+    housekeeping::Housekeeping,
     lookahead::Lookahead,
     positions::PositionIndex,
     requests::{Needs, Requests},
@@ -48,7 +50,9 @@ use self::{
 };
 use crate::{
     consensus::Group,
+    heap::Heap,
     machine::{Head, State, StateMachine, declaration, encode_entry},
+    storage::Loaded,
 };
 
 /// A task takes entries until they come to this size.
@@ -61,8 +65,6 @@ const EFFECTS_BYTES: usize = cutwater_runtime::mib(16);
 const BACKLOG_ENTRIES: u64 = 8192;
 /// A request for a page is refused while this much waits to be sent to its client. A page can hold a whole transaction.
 const UNSENT_BYTES: usize = cutwater_runtime::mib(64);
-/// A compaction that has found no room is tried again after this long.
-const COMPACTION_RETRY: Duration = Duration::from_secs(10);
 /// The status names no more of the producers that hold one source.
 const HOLDERS_REPORTED: usize = 8;
 
@@ -84,23 +86,24 @@ pub(crate) struct Replica {
     lookahead: Option<Lookahead>,
     /// The commit index as of when there was last nothing to do; `None` if there may be something.
     idle_at: Option<u64>,
-    compaction: Option<Compaction>,
-    /// The index at the last floor for which compaction was considered.
-    compaction_checked_at: u64,
-    no_compaction_before: Instant,
+    housekeeping: Housekeeping,
     exports: Exports,
 }
 
 /// Where the applier is.
 enum ApplierSlot {
     Local(Box<Applier>),
-    OnThread(Job<(Box<Applier>, Outcome)>),
+    OnThread(Job<(Box<Applier>, io::Result<Outcome>)>),
+    /// A source's state has yet to be [loaded](loading), from no later than this index.
+    Unloaded(Option<u64>),
+    /// From the checkpoint at this index, or from the snapshot.
+    Loading(Job<io::Result<Loaded>>, Option<u64>),
     /// Only while the applier is moved from one to the other.
     Moving,
 }
 
 impl Replica {
-    /// A replica whose state is that of its group's snapshot.
+    /// A replica whose state is that of its group's snapshot. A source's is without its rows, and stands in until those are loaded.
     pub(crate) fn new(log: Publisher, group: Group, state: State) -> Self {
         let mut replica = Replica {
             log,
@@ -115,13 +118,18 @@ impl Replica {
             requests: Requests::default(),
             lookahead: None,
             idle_at: None,
-            compaction: None,
-            compaction_checked_at: 0,
-            no_compaction_before: Instant::START,
+            housekeeping: Housekeeping::default(),
             exports: Exports::default(),
         };
         replica.start_from(state);
+        if replica.is_source() {
+            replica.applier = ApplierSlot::Unloaded(None);
+        }
         replica
+    }
+
+    fn is_source(&self) -> bool {
+        matches!(self.log, Publisher::Source(_))
     }
 
     /// The last entry that has been applied.
@@ -146,7 +154,8 @@ impl Replica {
     }
 
     pub(crate) fn is_replaying(&self) -> bool {
-        self.group.committed() - self.head().end.index > BACKLOG_ENTRIES
+        matches!(self.applier, ApplierSlot::Unloaded(_) | ApplierSlot::Loading(..))
+            || self.group.committed() - self.head().end.index > BACKLOG_ENTRIES
     }
 
     /// Not so if its source has only been staged. Such a log has nothing to lose by a move, and cannot begin without its third
@@ -161,7 +170,7 @@ impl Replica {
 
     /// Whether it is replaying on another thread.
     pub(crate) fn uses_a_thread(&self) -> bool {
-        matches!(self.applier, ApplierSlot::OnThread(_)) && self.is_replaying()
+        matches!(self.applier, ApplierSlot::OnThread(_) | ApplierSlot::Loading(..)) && self.is_replaying()
     }
 
     /// What its server reports of it, if it leads a source.
@@ -223,10 +232,19 @@ impl Replica {
             self.start_from(state);
             return Ok(true);
         }
-        if let ApplierSlot::OnThread(job) = &mut self.applier {
-            let Some((applier, outcome)) = job.finished() else { return Ok(false) };
-            self.applier = ApplierSlot::Local(applier);
-            self.finish_task(io, outlet, outcome)?;
+        match self.applier {
+            ApplierSlot::Unloaded(_) if !may_replay => return Ok(false),
+            ApplierSlot::Unloaded(through) => return Ok(self.begin_loading(io, outlet, through).map(|()| true)?),
+            ApplierSlot::Loading(ref mut job, checkpoint) => {
+                let Some(read) = job.finished() else { return Ok(false) };
+                return Ok(self.finish_loading(io, read, checkpoint).map(|()| true)?);
+            }
+            ApplierSlot::OnThread(ref mut job) => {
+                let Some((applier, outcome)) = job.finished() else { return Ok(false) };
+                self.applier = ApplierSlot::Local(applier);
+                self.finish_task(io, outlet, outcome?)?;
+            }
+            ApplierSlot::Local(_) | ApplierSlot::Moving => {}
         }
         self.answer_reads(io)?;
         self.exports.expire(io);
@@ -244,67 +262,22 @@ impl Replica {
         let ApplierSlot::Local(mut applier) = std::mem::replace(&mut self.applier, ApplierSlot::Moving) else {
             panic!("no applier")
         };
-        if weight > INLINE_BYTES {
+        if weight > INLINE_BYTES || !applier.state.prefetch(&task.range) {
             self.applier = ApplierSlot::OnThread(Job::start(io, move || {
-                let outcome = applier.execute(task);
+                let outcome = applier.execute_and_tidy(task);
                 (applier, outcome)
             }));
             return Ok(false);
         }
-        let outcome = applier.execute(task);
+        let outcome = applier.execute(task)?;
         self.applier = ApplierSlot::Local(applier);
         self.finish_task(io, outlet, outcome)?;
         Ok(true)
     }
 
-    /// Starts moving the snapshot up to the floor, if that is due, and returns whether it has.
-    pub(crate) fn begin_compacting(&mut self, io: &mut dyn Io, format: u32) -> io::Result<bool> {
-        let risen = self.boundaries.as_ref().filter(|boundaries| boundaries.has_risen);
-        let Some(head) = risen.map(|boundaries| boundaries.floor.head) else { return Ok(false) };
-        let ApplierSlot::Local(applier) = &self.applier else { return Ok(false) };
-        let is_new = head.end.index > self.compaction_checked_at.max(self.group.store().base().index);
-        if is_new
-            && io.now() >= self.no_compaction_before
-            && head.end.index <= applier.published_index
-            && !self.group.has_snapshot_in_flight()
-            && self.group.commit_if_present(head.end)
-        {
-            self.compaction_checked_at = head.end.index;
-            self.compaction =
-                Compaction::start(io, self.group.store_mut(), self.log, head, applier.state.snapshot_bytes(), format)?;
-        }
-        Ok(self.compaction.is_some())
-    }
-
-    pub(crate) fn is_compacting(&self) -> bool {
-        self.compaction.is_some()
-    }
-
-    /// Installs the new snapshot if it is ready, and returns whether one is still being made.
-    pub(crate) fn poll_compaction(&mut self, io: &mut dyn Io) -> io::Result<bool> {
-        let Some(outcome) = self.compaction.as_mut().and_then(Compaction::finished) else {
-            return Ok(self.compaction.is_some());
-        };
-        let compaction = self.compaction.take().expect("a compaction that has finished");
-        match outcome {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                tracing::warn!("{:?}: a compaction is put off, as the disk has no room for it", self.log);
-                (self.compaction_checked_at, self.no_compaction_before) = (0, io.now() + COMPACTION_RETRY);
-                compaction.give_up()?;
-            }
-            Err(error) => return Err(error),
-            Ok(()) => {
-                if let Some(base) = compaction.install(io, self.group.store_mut())? {
-                    self.positions.rebase(base)?;
-                }
-            }
-        }
-        Ok(false)
-    }
-
     fn start_from(&mut self, state: State) {
         self.last_stable = state.head;
-        self.holds = Holds::default();
+        (self.holds, self.housekeeping.wants_image, self.housekeeping.image) = Default::default();
         state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
         self.rows = state.rows();
         (self.sizes.rows, self.sizes.effects) = (state.row_bytes(), 0);
@@ -369,7 +342,10 @@ impl Replica {
             }
             _ => None,
         };
+        let freezes = self.housekeeping.wants_image && (applier.state.is_stable() || !range.entries.is_empty());
+        let clears = self.is_source() && range.entries.iter().any(|entry| batch::is_clearing(&entry.data));
         let weight = match &publication {
+            _ if freezes || clears || applier.state.heap().is_some_and(Heap::is_untidy) => usize::MAX,
             None if range.entries.is_empty() && resume_index.min(last_index) <= applier.published_index => {
                 return Ok(None);
             }
@@ -378,10 +354,7 @@ impl Replica {
             Some(Publication { snapshot_cut: Some(_), .. }) => usize::MAX,
         };
         let sliced = if range.entries.is_empty() { 0 } else { applier.state.partial_entry.len() };
-        let is_source = matches!(self.log, Publisher::Source(_));
-        let clears = is_source && range.entries.iter().any(|entry| batch::is_clearing(&entry.data));
-        let cleared = if clears { applier.state.snapshot_bytes() as usize } else { 0 };
-        Ok(Some((Task { range, resume_index, publication }, weight.saturating_add(sliced + cleared))))
+        Ok(Some((Task { range, resume_index, publication, freezes }, weight.saturating_add(sliced))))
     }
 
     /// Answers the requests that a task has applied, and adds its cuts to the stream.
@@ -398,8 +371,18 @@ impl Replica {
             (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.weight() as u64);
         }
         let disk = io.disk();
-        for (head, reply) in outcome.replies {
-            self.positions.extend(&*disk, head);
+        if let Some(image) = outcome.frozen {
+            if image.is_none() {
+                self.put_off_housekeeping(io.now());
+            }
+            (self.housekeeping.wants_image, self.housekeeping.image) = (false, image);
+        }
+        for (head, weight, reply) in outcome.replies {
+            if self.is_source() {
+                self.positions.extend(&*disk, head, weight);
+            } else {
+                self.positions.head = head;
+            }
             self.requests.applied(io, head.end, reply);
         }
         for (epoch, CutBoundary { cut, head }) in outcome.new_cuts {

@@ -1,7 +1,7 @@
 //! Reads a source's transactions back by position, a page at a time.
 //!
-//! An entry with one transaction takes one position, so only the others are remembered: a batch of several, and those
-//! that take none (a new leader's first, a retry, a conflict, a slice).
+//! A write says how many positions it takes, so a position is found by a short walk from an *anchor*. There is one after every few
+//! writes, and after each entry that takes no position (a new leader's first, a retry, a conflict, a slice). So a walk meets only writes.
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -25,30 +25,57 @@ use crate::{
         Head, Source,
         slices::{Part, SLICE_BYTES},
     },
-    storage::{EntryRange, LogStore},
+    storage::{Anchor, EntryRange, LogStore},
 };
 
-/// How many pages of the latest steps stay in memory. The others wait on the disk.
+/// How many pages of the latest anchors stay in memory. The others wait on the disk.
 const PAGES_IN_MEMORY: usize = 1;
+/// An anchor follows the write that takes those since the last to this weight.
+const WALK_BYTES: usize = cutwater_runtime::kib(64);
 
+#[derive(Clone)]
 pub(super) struct PositionIndex {
     /// The snapshot's end.
     base: Head,
-    /// The position and the index after each entry that did not take exactly one position. Only the first may be before the base.
-    steps: PagedQueue<Position, u64>,
+    /// Only the first may be before the base.
+    anchors: PagedQueue<Position, u64>,
+    /// The weight of the entries since the last.
+    unanchored_bytes: usize,
     pub(super) head: Head,
+}
+
+/// How far a read has walked, and the entries around there.
+struct Walk {
+    at: Anchor,
+    range: EntryRange,
 }
 
 impl PositionIndex {
     pub(super) fn new(base: Head) -> Self {
-        let steps = PagedQueue::starting_with(PAGES_IN_MEMORY, base.position, base.end.index);
-        PositionIndex { base, steps, head: base }
+        let anchors = PagedQueue::starting_with(PAGES_IN_MEMORY, base.position, base.end.index);
+        PositionIndex { base, anchors, unanchored_bytes: 0, head: base }
+    }
+
+    /// The index as a checkpoint has it, from this one's base on.
+    pub(super) fn with_anchors(&self, disk: &dyn Disk, anchors: Vec<Anchor>, head: Head) -> Self {
+        let mut index = PositionIndex { head, unanchored_bytes: WALK_BYTES, ..PositionIndex::new(self.base) };
+        let later = anchors.into_iter().filter(|&(_, index)| index > self.base.end.index);
+        later.for_each(|(position, at)| index.anchors.push(disk, position, at));
+        index
+    }
+
+    /// What a checkpoint at an index has.
+    pub(super) fn anchors_through(&self, index: u64) -> io::Result<Vec<Anchor>> {
+        let all = (0..).map_while(|number| self.anchors.get(number).transpose());
+        all.take_while(|read| !read.as_ref().is_ok_and(|&(_, at)| at > index)).collect()
     }
 
     /// The next entry has been applied.
-    pub(super) fn extend(&mut self, disk: &dyn Disk, head: Head) {
-        if head.position.0 != self.head.position.0 + 1 {
-            self.steps.push(disk, head.position, head.end.index);
+    pub(super) fn extend(&mut self, disk: &dyn Disk, head: Head, weight: usize) {
+        self.unanchored_bytes += weight;
+        if head.position == self.head.position || self.unanchored_bytes >= WALK_BYTES {
+            self.anchors.push(disk, head.position, head.end.index);
+            self.unanchored_bytes = 0;
         }
         self.head = head;
     }
@@ -56,7 +83,7 @@ impl PositionIndex {
     /// The log now starts at a later snapshot.
     pub(super) fn rebase(&mut self, base: Head) -> io::Result<()> {
         self.base = base;
-        self.steps.trim(base.position)
+        self.anchors.trim(base.position)
     }
 
     pub(super) fn read(
@@ -70,17 +97,13 @@ impl PositionIndex {
         if from.after < self.base.position || is_undone {
             return Ok(Reply::Gone);
         }
+        let mut walk =
+            Walk { at: (self.base.position, self.base.end.index), range: EntryRange::empty(EntryId::default()) };
         let last = Position(from.after.0.saturating_add(limit as u64)).min(self.head.position);
         let (mut page, mut next) = (Vec::new(), from);
-        let mut range = EntryRange::empty(EntryId::default());
         while next.after < last && page.len() < bytes {
-            let (index, first) = self.find(next.after)?;
-            if index > range.end().index {
-                range = store.read(index - 1, self.find(Position(last.0 - 1))?.0, bytes - page.len())?;
-            }
-            let entry = &range.entries[(index - range.after.index - 1) as usize];
-            let mut reader = EntryReader::new(store, index, &entry.data)?;
-            let batch = reader.preamble()?;
+            let (mut reader, batch) = self.find(store, &mut walk, next.after)?;
+            let first = (next.after.0 - walk.at.0.0) as usize;
             for number in (first..batch.count).take((last.0 - next.after.0) as usize) {
                 match reader.copy_transaction(&batch, number, next.offset, bytes - page.len(), &mut page)? {
                     Some(offset) => next.offset = offset,
@@ -95,13 +118,28 @@ impl PositionIndex {
         Ok(Reply::Page(Page { bytes: page.into(), next }))
     }
 
-    /// The index of the entry that has the transaction after a position, and that transaction's number within it.
-    fn find(&self, after: Position) -> io::Result<(u64, usize)> {
-        let next = self.steps.count_through(after)?;
-        let (position, index) = self.steps.get(next - 1)?.expect("a step at or before the base");
-        let one_each = index + 1 + (after.0 - position.0);
-        let index = self.steps.get(next)?.map_or(one_each, |(_, batch)| batch.min(one_each));
-        Ok((index, (one_each - index) as usize))
+    /// Walks on to just before the entry that has the transaction after a position, and gives that entry.
+    fn find<'a>(
+        &self,
+        store: &'a LogStore,
+        walk: &mut Walk,
+        after: Position,
+    ) -> io::Result<(EntryReader<'a>, Preamble)> {
+        walk.at = walk.at.max(self.anchors.at(after)?.expect("an anchor at or before the base"));
+        loop {
+            let (position, index) = (walk.at.0, walk.at.1 + 1);
+            if index > walk.range.end().index {
+                walk.range = store.read(index - 1, self.head.end.index, WALK_BYTES)?;
+            }
+            let entry = &walk.range.entries[(index - walk.range.after.index - 1) as usize];
+            let mut reader = EntryReader::new(store, index, &entry.data)?;
+            let batch = reader.preamble()?;
+            let reached = Position(position.0 + batch.count as u64);
+            if reached > after {
+                return Ok((reader, batch));
+            }
+            walk.at = (reached, index);
+        }
     }
 }
 

@@ -30,11 +30,13 @@ impl Replica {
         // One cut takes in all of a hold, and so only deletes rows from before it, and inserts those from its end.
         let unpublished = self.sizes.effects.min(largest_state.saturating_sub(self.sizes.held) + self.sizes.rows);
         let due = unarchived + unpublished + unapplied;
-        let (snapshots, deletions) = (store.bytes() + unarchived + largest_state, self.sizes.rows + unapplied);
+        // A source's rows are written once they are applied, and its snapshots share them.
+        let own_snapshot = if self.is_source() { unapplied } else { store.bytes() + unarchived };
+        let (snapshots, deletions) = (own_snapshot + largest_state, self.sizes.rows + unapplied);
         Reserve { total: due + snapshots + deletions, due }
     }
 
-    /// About what it has on its disk: its snapshot and archive, and the same in its stream.
+    /// About what it has on its disk: its own files, and its snapshot and entries again in its stream.
     pub(crate) fn bytes_stored(&self) -> u64 {
         self.group.store().bytes() + self.group.store().plain_bytes()
     }

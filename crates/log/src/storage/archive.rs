@@ -124,7 +124,7 @@ mod tests {
     fn recovery_joins_many_small_segments_and_loses_no_entry_wherever_the_power_fails() {
         for operations in 0..100 {
             let disk = Arc::new(SimulatedDisk::new(operations));
-            let files = LogFiles { disk: disk.clone(), log: "log".to_owned() };
+            let files = LogFiles::new(disk.clone(), "log".to_owned());
             let recover = |found: &mut u64| {
                 Archive::recover(files.clone(), EntryId::default(), |range| *found += range.entries.len() as u64)
             };

@@ -4,6 +4,7 @@
 //!   entries of all logs ─▶ write-ahead log (one fsync; dropped at each checkpoint)
 //!   committed entries   ─▶ each log's archive (blocks; synced at each checkpoint; dropped below its snapshot)
 //!   state at the floor  ─▶ each log's snapshot
+//!   a source's rows     ─▶ its heap (shared by its snapshot and its later checkpoints; synced with each of those)
 //! ```
 //!
 //! Every stored range of entries names the entry before it, and is used only if it fits there: the consistency check of
@@ -19,6 +20,7 @@
 mod archive;
 mod durable_length;
 mod entries;
+mod row_files;
 pub(crate) mod small_file;
 mod snapshot;
 mod source_names;
@@ -30,9 +32,11 @@ use std::{fmt::Display, io, sync::Arc};
 
 pub(crate) use archive::{Block, read_entries};
 use bytes::Bytes;
+pub(crate) use cutwater_runtime::is_damage;
 use cutwater_runtime::{Disk, File, record::Corruption, segment};
 pub(crate) use entries::{Entry, EntryRange};
-pub(crate) use snapshot::{Snapshot, SnapshotChunk, decode_state, encode_state, whole};
+pub(crate) use row_files::RowFile;
+pub(crate) use snapshot::{Anchor, Assembler, Checkpoint, Image, Loaded, Page, Snapshot, SnapshotChunk, read_unpaged};
 pub(crate) use source_names::{Parking, SourceNames, read_source_names, write_source_names};
 pub(crate) use store::{LogStore, Vote};
 pub(crate) use wal::{Lsn, Wal};
@@ -43,9 +47,14 @@ pub(crate) struct LogFiles {
     pub(crate) disk: Arc<dyn Disk>,
     /// What each of their names starts with, up to a dot.
     pub(crate) log: String,
+    row_files: row_files::RowFiles,
 }
 
 impl LogFiles {
+    pub(crate) fn new(disk: Arc<dyn Disk>, log: String) -> LogFiles {
+        LogFiles { disk, log, row_files: Arc::default() }
+    }
+
     /// The name of a file. Names of one kind sort by their numbers.
     fn name(&self, number: u64, kind: &str) -> String {
         format!("{}.{number:020}.{kind}", self.log)
@@ -86,12 +95,19 @@ fn valid_blocks(file: &Arc<dyn File>, name: &str) -> impl Iterator<Item = io::Re
 /// The error for bytes that pass their checksum and that this build cannot decode. Its kind is not `InvalidData`, which
 /// means corruption.
 pub(crate) fn unreadable(what: &str, why: impl Display) -> io::Error {
-    io::Error::other(format!(
-        "{what} has sound checksums but cannot be decoded: {why}. It is left as it is. Start the version of Cutwater \
-         that wrote it; or, only if both other replicas are healthy, move this node's folder away to have it refilled"
-    ))
+    io::Error::other(Unreadable { what: what.to_owned(), why: why.to_string() })
 }
 
-fn malformed(error: impl ToString) -> io::Error {
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{what} has sound checksums but cannot be decoded: {why}. It is left as it is. Start the version of Cutwater that wrote it; \
+     or, only if both other replicas are healthy, move this node's folder away to have it refilled"
+)]
+pub(crate) struct Unreadable {
+    what: String,
+    pub(crate) why: String,
+}
+
+pub(crate) fn malformed(error: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error.to_string())
 }

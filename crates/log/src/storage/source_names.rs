@@ -48,7 +48,7 @@ impl Parking {
     pub(crate) fn save(self, disk: &Arc<dyn Disk>) -> io::Result<()> {
         for (log, records) in self.0 {
             tracing::warn!("the catalog lacks {log}, or gives it another id; its data is kept");
-            let (files, mut earlier) = (LogFiles { disk: disk.clone(), log }, Vec::new());
+            let (files, mut earlier) = (LogFiles::new(disk.clone(), log), Vec::new());
             files.replay_parked(|vote, range| record::put_value(&mut earlier, &(vote, range)))?;
             // A start that failed may have parked the same.
             let earlier = earlier.strip_suffix(&records[..]).unwrap_or(&earlier);
@@ -61,7 +61,7 @@ impl Parking {
 impl LogFiles {
     /// Where the records of a source are parked whose name the folder does not know.
     pub(crate) fn of_unnamed(disk: Arc<dyn Disk>, source: SourceId) -> LogFiles {
-        LogFiles { disk, log: format!("unnamed-{}", source.0) }
+        LogFiles::new(disk, format!("unnamed-{}", source.0))
     }
 
     /// Calls `replay` with each parked record. They are older than any in the write-ahead log.

@@ -5,10 +5,10 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use cutwater_protocol::EntryId;
-use cutwater_runtime::File;
+use cutwater_runtime::{File, Instant};
 use serde::{Deserialize, Serialize};
 
-use super::{Block, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, read_entries};
+use super::{Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, read_entries};
 
 /// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(64);
@@ -25,6 +25,8 @@ pub(crate) struct LogStore {
     /// As last given to the write-ahead log.
     pub(crate) vote: Vote,
     snapshot: Option<Snapshot>,
+    /// Those after the snapshot, in order.
+    checkpoints: Vec<Checkpoint>,
     /// The snapshot's end, and then the first entry of each later term.
     terms: Vec<EntryId>,
     archive: Archive,
@@ -50,7 +52,9 @@ impl LogStore {
             archived = range.end().index;
         })?;
         let vote = Vote::default();
+        files.find_row_files()?;
         Ok(LogStore {
+            checkpoints: Checkpoint::recover_all(&files)?,
             files,
             vote,
             snapshot,
@@ -98,12 +102,51 @@ impl LogStore {
         self.snapshot.as_ref()
     }
 
-    /// The size of its snapshot and its archive.
-    pub(crate) fn bytes(&self) -> u64 {
-        self.snapshot.as_ref().map_or(0, Snapshot::size) + self.archive.bytes()
+    /// Removes the checkpoints whose last entries it lacks, and the rows that only a process had. Call it once all has been replayed.
+    pub(crate) fn remove_leftovers(&mut self) -> io::Result<()> {
+        let is_within = |end: EntryId| end > self.base() && self.contains(end);
+        let kept = Vec::from_iter(self.checkpoints.iter().map(|it| it.head.end).filter(|&end| is_within(end)));
+        self.remove_checkpoints(|checkpoint| !kept.contains(&checkpoint.head.end))?;
+        self.files.sweep_row_files()
     }
 
-    /// The same, were the snapshot not compressed.
+    pub(crate) fn checkpoints(&self) -> &[Checkpoint] {
+        &self.checkpoints
+    }
+
+    /// The index of the latest checkpoint or else of the snapshot, about what another checkpoint would take, and the size of its rows.
+    pub(crate) fn last_saved(&self) -> (u64, u64, u64) {
+        match (self.checkpoints.last(), &self.snapshot) {
+            (Some(last), _) => (last.head.end.index, last.size, last.row_bytes),
+            (None, Some(it)) => (self.base().index, if it.shares_rows() { it.size() } else { 0 }, it.plain_size()),
+            (None, None) => (0, 0, 0),
+        }
+    }
+
+    pub(crate) fn add_checkpoint(&mut self, mut checkpoint: Checkpoint, now: Instant) -> io::Result<()> {
+        checkpoint.taken = Some(now);
+        self.checkpoints.push(checkpoint);
+        let base = self.base();
+        self.remove_checkpoints(|checkpoint| checkpoint.head.end <= base)
+    }
+
+    /// Hands over the last checkpoint up to an index.
+    pub(crate) fn take_checkpoint(&mut self, through: u64) -> Option<Checkpoint> {
+        let last = self.checkpoints.iter().rposition(|checkpoint| checkpoint.head.end.index <= through)?;
+        Some(self.checkpoints.remove(last))
+    }
+
+    pub(crate) fn remove_checkpoints(&mut self, goes: impl Fn(&Checkpoint) -> bool) -> io::Result<()> {
+        self.checkpoints.extract_if(.., |checkpoint| goes(checkpoint)).try_for_each(Checkpoint::remove)
+    }
+
+    /// The size of all its files.
+    pub(crate) fn bytes(&self) -> u64 {
+        let states = self.snapshot.iter().map(Snapshot::size).chain(self.checkpoints.iter().map(|it| it.size));
+        states.sum::<u64>() + self.files.row_file_bytes() + self.archive.bytes()
+    }
+
+    /// The size of its snapshot and its archive, were they not compressed.
     pub(crate) fn plain_bytes(&self) -> u64 {
         self.snapshot.as_ref().map_or(0, Snapshot::plain_size) + self.archive.bytes()
     }
@@ -196,10 +239,10 @@ impl LogStore {
         Ok((self.read(self.archived, self.end().index, usize::MAX)?, self.archive.take_unsynced()))
     }
 
-    /// The blocks that take the snapshot's state to that at a committed index.
-    pub(crate) fn blocks_through(&mut self, index: u64) -> io::Result<Vec<Block>> {
-        self.archive_through(index)?;
-        Ok(self.archive.blocks(self.base().index, index).cloned().collect())
+    /// The blocks that take the state at one index to that at a committed one.
+    pub(crate) fn blocks_between(&mut self, after: u64, through: u64) -> io::Result<Vec<Block>> {
+        self.archive_through(through)?;
+        Ok(if after < through { self.archive.blocks(after, through).cloned().collect() } else { Vec::new() })
     }
 
     /// Starts the log at a later snapshot, which is durable. The entries after it stay if they follow on from it.
@@ -213,6 +256,7 @@ impl LogStore {
         self.terms.retain(|first| first.index > base.index);
         self.terms.insert(0, base);
         self.archive.drop_through(base.index)?;
+        self.remove_checkpoints(|checkpoint| checkpoint.head.end.index <= base.index)?;
         self.snapshot.replace(snapshot).map_or(Ok(()), Snapshot::remove)
     }
 
@@ -251,7 +295,7 @@ mod tests {
 
     /// The terms of the log that these records leave. Each is the term and index before it, and its entries' terms.
     fn replayed(records: &[((u64, u64), &[u64])]) -> Vec<u64> {
-        let files = LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() };
+        let files = LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned());
         let mut store = LogStore::recover(files, None).unwrap();
         for &((term, index), terms) in records {
             let entries = terms.iter().map(|&term| Entry { term, data: Default::default() }).collect();
@@ -262,7 +306,7 @@ mod tests {
 
     #[test]
     fn the_records_of_many_checkpoints_are_few_blocks_in_memory_also_after_a_restart() {
-        let files = LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() };
+        let files = LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned());
         let mut store = LogStore::recover(files.clone(), None).unwrap();
         for index in 1..=1000u64 {
             let entries = vec![Entry { term: 1, data: index.to_string().into() }];
@@ -270,7 +314,7 @@ mod tests {
             store.checkpoint(index).unwrap();
         }
         for mut store in [store, LogStore::recover(files, None).unwrap()] {
-            assert!(store.blocks_through(1000).unwrap().len() < 10);
+            assert!(store.blocks_between(0, 1000).unwrap().len() < 10);
             let read = store.read(499, 501, usize::MAX).unwrap();
             assert_eq!(Vec::from_iter(read.entries.into_iter().map(|entry| entry.data)), ["500", "501"]);
         }
@@ -279,7 +323,7 @@ mod tests {
     #[test]
     fn entries_are_lost_only_if_no_later_term_has_replaced_them() {
         for (archived_term, is_lost) in [(1, true), (2, false)] {
-            let files = LogFiles { disk: Arc::new(SimulatedDisk::new(0)), log: "log".to_owned() };
+            let files = LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned());
             let mut store = LogStore::recover(files, None).unwrap();
             let entries = vec![Entry { term: archived_term, data: Default::default() }];
             store.append(EntryRange { after: EntryId::default(), entries });

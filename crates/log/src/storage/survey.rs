@@ -2,12 +2,13 @@
 //!
 //! After a failed sync, the cache has bytes that the disk lacks. Recovery would take them for durable, and remove the older
 //! copy. So each file is [evicted](File::evict) first. It is then read through, before anything on the disk is changed.
+//! A start leaves out a source's rows and checkpoints: nothing names those before they are durable, and it reads the ones that it needs.
 
 use std::io;
 
 use cutwater_runtime::{Disk, File};
 
-use super::{Wal, archive, wal};
+use super::{Wal, archive, row_files, snapshot, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
@@ -36,10 +37,19 @@ pub(crate) struct BadFile {
     error: io::Error,
 }
 
-/// Evicts and reads every file that recovery relies on, and returns those that the disk fails to read.
+/// Evicts and reads the files that every start reads, and returns those that the disk fails to read.
 pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
+    survey_those(disk, |name| !name.ends_with(row_files::KIND))
+}
+
+/// The same for every file that the logs rely on.
+pub(crate) fn survey_all(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
+    survey_those(disk, |_| true)
+}
+
+fn survey_those(disk: &dyn Disk, is_wanted: fn(&str) -> bool) -> io::Result<Vec<BadFile>> {
     let mut bad_files = Vec::new();
-    for name in disk.list()?.into_iter().filter(|name| is_relied_on(name)) {
+    for name in disk.list()?.into_iter().filter(|name| is_relied_on(name) && is_wanted(name)) {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
         let read = match disk.open(&name) {
             Ok(file) => file.evict().map(|()| read_through(&*file)).map_err(named)?,
@@ -58,7 +68,7 @@ pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
 }
 
 fn is_relied_on(name: &str) -> bool {
-    is_worth_copying(name) && !DISPENSABLE.contains(&name)
+    is_worth_copying(name) && !DISPENSABLE.contains(&name) && !name.ends_with(snapshot::CHECKPOINT_KIND)
 }
 
 /// Whether a file of a log server's folder is neither derived, nor unfinished, nor set aside.

@@ -107,7 +107,7 @@ impl Wal {
         disk: Arc<dyn Disk>,
         mut replay: impl FnMut(Publisher, Vote, EntryRange) -> io::Result<()>,
     ) -> io::Result<Wal> {
-        let files = LogFiles { disk, log: Wal::NAME.to_owned() };
+        let files = LogFiles::new(disk, Wal::NAME.to_owned());
         let (recorded, mut replayed, mut is_damaged) = (durable_length::read_all(&files)?, BTreeMap::new(), false);
         for name in files.list(KIND)? {
             let (file, mut valid_bytes) = (files.disk.open(&name)?, 0);

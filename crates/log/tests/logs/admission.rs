@@ -291,6 +291,29 @@ fn servers_on_one_volume_leave_room_for_one_another() {
 
 #[test]
 fn a_compaction_without_room_is_put_off_until_there_is() {
+    let (mut cluster, mut rng) = (small_disks(), fastrand::Rng::with_seed(0));
+    for tenant in (0..32).map(|number| format!("tenant-{number}")) {
+        let text = String::from_iter((0..PAGE_BYTES).map(|_| rng.alphanumeric()));
+        let registration = Registration { tenant, name: "large".into(), text, views: vec![] };
+        assert!(matches!(cluster.ask(Request::Change(Command::Register(registration))), Reply::Created(_)));
+    }
+    let is_compacted = |cluster: &Cluster| {
+        let mut files = cluster.world.disk(cluster.servers[0]).image().into_iter();
+        files.any(|(name, bytes)| name.starts_with("registry") && name.ends_with(".state") && bytes.len() > 5 << 20)
+    };
+    cluster.world.run_for(2 * SECOND);
+    leave_free(&mut cluster, 5 << 20);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.world.fatal_errors(), []);
+    assert!(!is_compacted(&cluster));
+    leave_free(&mut cluster, 1 << 30);
+    cluster.world.run_for(30 * SECOND);
+    assert!(is_compacted(&cluster));
+    cluster.settle();
+}
+
+#[test]
+fn a_source_is_compacted_without_room_for_a_copy_of_its_rows() {
     let mut cluster = small_disks();
     for _ in 0..32 {
         let request_id = cluster.send_write(SOURCE, PAGE_BYTES);
@@ -300,9 +323,6 @@ fn a_compaction_without_room_is_put_off_until_there_is() {
     leave_free(&mut cluster, 5 << 20);
     cluster.world.run_for(30 * SECOND);
     assert_eq!(cluster.world.fatal_errors(), []);
-    assert_ne!(cluster.ask(read_after(0, 1)), Reply::Gone);
-    leave_free(&mut cluster, 1 << 30);
-    cluster.world.run_for(30 * SECOND);
     assert_eq!(cluster.ask(read_after(0, 1)), Reply::Gone);
     cluster.settle();
 }

@@ -46,8 +46,9 @@ pub struct Export {
     pub log: Publisher,
     /// The cut, and its history.
     pub at: Tip,
-    /// Where the page that is wanted begins. Without one, the leader only keeps what it will need to make the state.
-    pub offset: Option<u64>,
+    /// Names the page that is wanted: 0, and then what the last answer has said. A leader that does not know it begins again, with a
+    /// page that voids the earlier ones. Without one, the leader only keeps what it will need to make the state.
+    pub token: Option<u64>,
     /// That which was in force as the backup began, so that all pages are of one.
     pub format: u32,
 }
@@ -62,8 +63,8 @@ pub enum Exported {
         /// The furthest position that a cut could have now.
         stable: Position,
     },
-    /// The state is being made. Ask again.
-    Pending,
-    /// Some of it, or nothing at its end. Every replica has the same bytes.
-    Page(Bytes),
+    /// The state is being made. Ask again, with this token.
+    Pending(u64),
+    /// Some of it, or nothing at its end; and the token of the next page.
+    Page(Bytes, u64),
 }

@@ -18,7 +18,10 @@ use std::{
 
 use bytes::Bytes;
 use fiemap::{Fiemap, FiemapExtentFlags};
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::{ReadWriteFlags, preadv2},
+};
 
 use super::housekeeping::{Change, Housekeeping};
 use crate::{Disk, File, is_media_error};
@@ -226,6 +229,15 @@ impl File for OpenFile {
         let mut bytes = vec![0; length];
         self.file().read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
+    }
+
+    fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes> {
+        let mut bytes = vec![0; length];
+        if preadv2(self.file(), &mut [io::IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) == Ok(length) {
+            return Some(bytes.into());
+        }
+        fadvise(self.file(), offset, NonZero::new(length as u64), Advice::WillNeed).ok();
+        None
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

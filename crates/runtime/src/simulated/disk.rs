@@ -391,6 +391,11 @@ impl File for SimulatedFile {
         bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 
+    /// Some places are never in the cache.
+    fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes> {
+        self.read(offset, length).ok().filter(|_| offset % 5 != 1)
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         lock(&self.disk).operate()?;
         let Content { bytes, synced, truncated, writes, only_cached, .. } = &mut *lock(&self.content);

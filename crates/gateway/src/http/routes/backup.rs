@@ -68,7 +68,7 @@ pub(super) async fn take_backup(
         format: catalog.format,
         logs: Header::logs(sources).collect(),
         unused,
-        offset: 0,
+        token: 0,
         unsent,
         renewed: Instant::now(),
     };
@@ -112,7 +112,7 @@ async fn choose_cut(app: &AppState, logs: &[Publisher], format: u32) -> Result<T
 /// Gives each log's position at the cut, and its latest.
 async fn pin(app: &AppState, logs: &[Publisher], at: &Tip, format: u32) -> Result<Vec<(Position, Position)>, Refusal> {
     let pins =
-        logs.iter().map(async |&log| match ask(app, Export { log, at: at.clone(), offset: None, format }).await? {
+        logs.iter().map(async |&log| match ask(app, Export { log, at: at.clone(), token: None, format }).await? {
             Exported::Pinned { position, stable } => Ok((position, stable)),
             other => panic!("{other:?} is no reply to a pin"),
         });
@@ -135,9 +135,9 @@ async fn ask(app: &AppState, export: Export) -> Result<Exported, Refusal> {
 struct Backup {
     at: Tip,
     format: u32,
-    /// Those that are left, and how much has come of the first.
+    /// Those that are left, and the token of the next page of the first.
     logs: VecDeque<Publisher>,
-    offset: u64,
+    token: u64,
     /// Those that get no pages.
     unused: BTreeSet<Publisher>,
     unsent: Vec<u8>,
@@ -147,7 +147,7 @@ struct Backup {
 impl Backup {
     /// Keeps the pins of the logs that are yet to be read. Whether one is lost shows when its turn comes.
     async fn renew_pins(&mut self, app: &AppState) {
-        let export = |&log| Export { log, at: self.at.clone(), offset: None, format: self.format };
+        let export = |&log| Export { log, at: self.at.clone(), token: None, format: self.format };
         let later = self.logs.iter().skip(1).filter(|log| !self.unused.contains(log));
         futures_util::future::join_all(later.map(|log| app.role.call(Request::Export(export(log))))).await;
         self.renewed = Instant::now();
@@ -159,18 +159,20 @@ impl PagedResponse for Backup {
         if self.renewed.elapsed() >= RENEWAL_INTERVAL {
             self.renew_pins(app).await;
         }
-        let export = Export { log: self.logs[0], at: self.at.clone(), offset: Some(self.offset), format: self.format };
+        let export = Export { log: self.logs[0], at: self.at.clone(), token: Some(self.token), format: self.format };
         let is_unused = self.unused.contains(&export.log);
-        let exported = if is_unused { Exported::Page(Default::default()) } else { ask(app, export).await? };
-        let Exported::Page(page) = exported else {
+        let exported = if is_unused { Exported::Page(Default::default(), 0) } else { ask(app, export).await? };
+        if let Exported::Pending(next) | Exported::Page(_, next) = exported {
+            self.token = next;
+        }
+        let Exported::Page(page, _) = exported else {
             sleep(RETRY_INTERVAL).await;
             return Ok(());
         };
         record::put(&mut self.unsent, &page);
-        self.offset += page.len() as u64;
         if page.is_empty() {
             self.logs.pop_front();
-            self.offset = 0;
+            self.token = 0;
         }
         Ok(())
     }

@@ -1,0 +1,118 @@
+//! From the hash of a row, or of its key, to where the row lies: open addressing with linear probing, in slots of 8 bytes.
+//!
+//! A slot has enough of the hash to find its place, so the index grows without reading a row. It is divided into parts of unequal
+//! size, each of which grows by a quarter on its own. So no growth holds up a write, and a row takes about 11 bytes.
+
+use super::segments::{ID_BITS, RowId};
+
+const PARTS: usize = 256;
+/// A part grows when so many of each hundred slots are taken.
+const FULL_PERCENT: usize = 85;
+const VACANT: u64 = 0;
+
+pub(super) struct Index(Vec<Part>);
+
+#[derive(Clone, Default)]
+struct Part {
+    /// The high bits of a hash, and then an id plus one.
+    slots: Box<[u64]>,
+    len: usize,
+}
+
+fn slot(hash: u64, id: RowId) -> u64 {
+    hash >> ID_BITS << ID_BITS | (id.0 + 1)
+}
+
+fn id_in(slot: u64) -> RowId {
+    RowId(slot % (1 << ID_BITS) - 1)
+}
+
+impl Index {
+    /// One that need hardly grow for so many rows.
+    pub(super) fn with_room(rows: u64) -> Index {
+        let least = rows as usize / PARTS * 100 / FULL_PERCENT * 33 / 32 + 4;
+        Index((0..PARTS).map(|number| Part::new(least + least * number / (4 * PARTS))).collect())
+    }
+
+    /// The rows that may have this hash.
+    pub(super) fn candidates(&self, hash: u64) -> impl Iterator<Item = RowId> {
+        let part = &self.0[hash as usize % PARTS];
+        let taken = part.probe(hash).map(|at| part.slots[at]).take_while(|&slot| slot != VACANT);
+        taken.filter(move |slot| slot >> ID_BITS == hash >> ID_BITS).map(id_in)
+    }
+
+    /// Loads the first slot of each hash, so that their cache misses overlap.
+    pub(super) fn touch(&self, hashes: impl Iterator<Item = u64>) {
+        let first = |hash: u64| {
+            let part = &self.0[hash as usize % PARTS];
+            part.slots[part.home(hash)]
+        };
+        std::hint::black_box(hashes.fold(0, |all, hash| all ^ first(hash)));
+    }
+
+    pub(super) fn insert(&mut self, hash: u64, id: RowId) {
+        let part = &mut self.0[hash as usize % PARTS];
+        if (part.len + 1) * 100 > part.slots.len() * FULL_PERCENT {
+            let old = std::mem::replace(part, Part::new(part.slots.len() * 5 / 4 + 2 + hash as usize % 4));
+            old.slots.iter().filter(|&&slot| slot != VACANT).for_each(|&slot| part.put(slot));
+        }
+        part.put(slot(hash, id));
+    }
+
+    /// Closes the hole by moving later slots back (Knuth's algorithm R), so that there are no tombstones.
+    pub(super) fn remove(&mut self, hash: u64, id: RowId) {
+        let part = &mut self.0[hash as usize % PARTS];
+        let mut hole = part.place_of(slot(hash, id));
+        let (mut at, size) = (part.next(hole), part.slots.len());
+        while part.slots[at] != VACANT {
+            let distance = |from: usize| if at >= from { at - from } else { at + size - from };
+            if distance(part.home(part.slots[at])) >= distance(hole) {
+                (part.slots[hole], hole) = (part.slots[at], at);
+            }
+            at = part.next(at);
+        }
+        (part.slots[hole], part.len) = (VACANT, part.len - 1);
+    }
+
+    /// A row has moved, or another with its key has taken its place.
+    pub(super) fn replace(&mut self, hash: u64, old: RowId, new: RowId) {
+        let part = &mut self.0[hash as usize % PARTS];
+        part.slots[part.place_of(slot(hash, old))] = slot(hash, new);
+    }
+
+    /// All its rows, in the order in which they lie.
+    pub(super) fn into_ids(self) -> Vec<RowId> {
+        let slots = self.0.into_iter().flat_map(|part| part.slots);
+        let mut ids = Vec::from_iter(slots.filter(|&slot| slot != VACANT).map(id_in));
+        ids.sort_unstable();
+        ids
+    }
+}
+
+impl Part {
+    fn new(size: usize) -> Part {
+        Part { slots: vec![VACANT; size].into(), len: 0 }
+    }
+
+    fn home(&self, hash: u64) -> usize {
+        (((hash >> ID_BITS) * self.slots.len() as u64) >> (u64::BITS - ID_BITS)) as usize
+    }
+
+    fn next(&self, at: usize) -> usize {
+        if at + 1 == self.slots.len() { 0 } else { at + 1 }
+    }
+
+    fn probe(&self, hash: u64) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(self.home(hash)), |&at| Some(self.next(at)))
+    }
+
+    fn place_of(&self, slot: u64) -> usize {
+        let mut taken = self.probe(slot).take_while(|&at| self.slots[at] != VACANT);
+        taken.find(|&at| self.slots[at] == slot).expect("every live row is in the index")
+    }
+
+    fn put(&mut self, slot: u64) {
+        let at = self.probe(slot).find(|&at| self.slots[at] == VACANT).expect("no part is full");
+        (self.slots[at], self.len) = (slot, self.len + 1);
+    }
+}

@@ -1,0 +1,370 @@
+//! A source's rows: a heap of files that only grow, under a hash index in memory, as in Bitcask (Sheehy and Smith, 2010).
+//!
+//! ```text
+//!   hash of a row, or of its key ─▶ index ─▶ id ─▶ segment, block, place ─▶ the row
+//! ```
+//!
+//! Memory has a slot and a live bit for each row, and none of its bytes. A row is always read and compared before it counts as
+//! found, so no collision gives a wrong answer. A cleaner moves the live rows out of sparse segments, as in a log-structured file
+//! system. To [freeze](Heap::freeze) the heap copies nothing, and a checkpoint is only the live bits.
+//!
+//! Changing a row writes nothing. [`Heap::tidy`] does, and rows for which the disk has no room stay in memory.
+//! The replicas of a log have the same rows, but not in the same order.
+
+mod index;
+mod segment;
+mod segments;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, hash::BuildHasher, io, sync::Arc};
+
+use cutwater_rows::{Row, Sign};
+use cutwater_runtime::kib;
+use foldhash::quality::RandomState;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) use self::segment::{SEGMENT_BLOCKS, SavedSegment, Segment};
+use self::{
+    index::Index,
+    segment::{SEGMENT_BYTES, records},
+    segments::{RowId, Segments},
+};
+use crate::storage::LogFiles;
+
+/// So much is written at a time, and read where all of a segment is.
+pub(crate) const RUN_BYTES: usize = kib(256);
+/// The cleaner runs while the dead rows take more than half as much as the live ones, and this.
+const SLACK_BYTES: u64 = kib(256) as u64;
+/// Each start begins a segment. Those below this size are joined once there are more than so many.
+const SMALL_SEGMENT_BYTES: usize = SEGMENT_BYTES / 32;
+const SMALL_SEGMENTS: usize = 3;
+/// So many lookups have their cache misses together.
+const LOOKUP_BATCH: usize = 64;
+
+/// The rows of a relation that were written with a key, or those that were written without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TableId(usize);
+
+impl TableId {
+    fn new(relation: usize, key: Key<'_>) -> TableId {
+        TableId(2 * relation + usize::from(key.is_some()))
+    }
+
+    fn relation(self) -> usize {
+        self.0 / 2
+    }
+
+    /// What a row adds to a [digest](Contents::digest). Snapshots hold those, so this may never change.
+    fn digest(self, row: Row<'_>) -> u64 {
+        xxh3_64_with_seed(row.as_bytes(), self.0 as u64)
+    }
+}
+
+/// The indexes of a relation's key columns, if it has a key.
+pub(crate) type Key<'a> = Option<&'a Vec<usize>>;
+
+/// What a heap has, in brief.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// The key of each, and how many rows it has.
+    tables: BTreeMap<TableId, (Option<Vec<usize>>, u64)>,
+    /// The size of all records.
+    pub(crate) bytes: u64,
+    /// The sum of their hashes. It tells files that are whole but wrong.
+    pub(crate) digest: u64,
+}
+
+/// A heap as it was at some time. It can be read on any thread, whatever becomes of the heap.
+#[derive(Default)]
+pub(crate) struct Frozen {
+    pub(crate) contents: Contents,
+    pub(crate) segments: Vec<Arc<Segment>>,
+}
+
+/// The digest of some records.
+pub(crate) fn digest_of(bytes: &[u8]) -> u64 {
+    records(bytes).fold(0, |sum, (table, row, _)| sum.wrapping_add(table.digest(row)))
+}
+
+/// By default it has no files, and keeps all new rows in memory.
+#[derive(Default)]
+pub(crate) struct Heap {
+    files: Option<LogFiles>,
+    tables: BTreeMap<TableId, Table>,
+    segments: Segments,
+    digest: u64,
+    /// The segments that are being emptied, the last first, each with its next block.
+    cleaning: Vec<(usize, usize)>,
+    /// Whether the last attempt to write found no room.
+    lacks_room: bool,
+    /// The rows that have been announced and not yet looked up.
+    announced: Vec<(TableId, u64)>,
+    would_wait: bool,
+}
+
+struct Table {
+    key: Option<Vec<usize>>,
+    index: Index,
+    rows: u64,
+    hasher: RandomState,
+    /// The key of the row that was hashed last, and that of the one it was compared with.
+    keys: [Vec<u8>; 2],
+}
+
+impl Table {
+    fn new(key: Key<'_>, room: u64) -> Table {
+        let (hasher, keys) = Default::default();
+        Table { key: key.cloned(), index: Index::with_room(room), rows: 0, hasher, keys }
+    }
+
+    fn hash(&mut self, row: Row<'_>) -> u64 {
+        self.hasher.hash_one(identity(&self.key, row, &mut self.keys[0]))
+    }
+}
+
+/// What no two rows of a table share: the key, or without one the whole row.
+fn identity<'a>(key: &Option<Vec<usize>>, row: Row<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    let Some(columns) = key else { return row.as_bytes() };
+    row.project(columns, buffer);
+    buffer
+}
+
+fn row_in(record: &[u8]) -> Row<'_> {
+    records(record).next().expect("a record").1
+}
+
+impl Heap {
+    /// An empty heap, whose files are numbered from a random `nonce` on. So it shares no name with another of its log.
+    pub(crate) fn new(files: LogFiles, nonce: u64) -> Heap {
+        Heap { files: Some(files), segments: Segments::new(nonce), ..Heap::default() }
+    }
+
+    /// Inserts or deletes a row, and shows `changed` the rows that go and come. With a key an insert is an upsert, and in a delete
+    /// null matches any value.
+    pub(crate) fn change(
+        &mut self,
+        (relation, key): (usize, Key<'_>),
+        sign: Sign,
+        row: Row<'_>,
+        mut changed: impl FnMut(Sign, Row<'_>),
+    ) -> io::Result<()> {
+        let id = TableId::new(relation, key);
+        let Table { key, index, rows, hasher, keys: [own, other] } =
+            self.tables.entry(id).or_insert_with(|| Table::new(key, 0));
+        let sought = identity(key, row, own);
+        let (hash, mut gone) = (hasher.hash_one(sought), None);
+        for candidate in index.candidates(hash) {
+            let record = self.segments.read(candidate)?;
+            let (old, bytes) = (row_in(record), record.len());
+            if identity(key, old, other) != sought {
+                continue;
+            }
+            if if sign == Sign::Insert { old == row } else { key.is_some() && !row.matches(old) } {
+                return Ok(());
+            }
+            changed(Sign::Delete, old);
+            (self.digest, *rows, gone) = (self.digest.wrapping_sub(id.digest(old)), *rows - 1, Some(candidate));
+            self.segments.remove(candidate, bytes);
+            break;
+        }
+        match (sign, gone) {
+            (Sign::Delete, None) => {}
+            (Sign::Delete, Some(old)) => index.remove(hash, old),
+            (Sign::Insert, None) => index.insert(hash, self.segments.append(id, row)),
+            (Sign::Insert, Some(old)) => index.replace(hash, old, self.segments.append(id, row)),
+        }
+        if sign == Sign::Insert {
+            (self.digest, *rows) = (self.digest.wrapping_add(id.digest(row)), *rows + 1);
+            changed(Sign::Insert, row);
+        }
+        Ok(())
+    }
+
+    /// Deletes all rows of a relation, and shows each to `gone`.
+    pub(crate) fn clear(&mut self, relation: usize, mut gone: impl FnMut(Row<'_>)) -> io::Result<()> {
+        for (table, Table { index, .. }) in self.tables.extract_if(.., |table, _| table.relation() == relation) {
+            for id in index.into_ids() {
+                let record = self.segments.read(id)?;
+                let (row, bytes) = (row_in(record), record.len());
+                gone(row);
+                self.digest = self.digest.wrapping_sub(table.digest(row));
+                self.segments.remove(id, bytes);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a relation that has no rows its key.
+    pub(crate) fn add_table(&mut self, (relation, key): (usize, Key<'_>)) {
+        self.tables.insert(TableId::new(relation, key), Table::new(key, 0));
+    }
+
+    /// Lets the relations without rows have other keys.
+    pub(crate) fn forget_empty_tables(&mut self) {
+        self.tables.retain(|_, table| table.rows > 0);
+    }
+
+    /// Says that a row is about to change, so that the reads of many overlap.
+    pub(crate) fn announce(&mut self, (relation, key): (usize, Key<'_>), row: Row<'_>) {
+        let id = TableId::new(relation, key);
+        // An entry before this one may yet replace the table.
+        if let Some(table) = self.tables.get_mut(&id).filter(|table| table.key.as_ref() == key) {
+            self.announced.push((id, table.hash(row)));
+        }
+        if self.announced.len() == LOOKUP_BATCH {
+            self.would_wait = !self.prefetch();
+        }
+    }
+
+    /// Fetches what the announced changes will read, and returns whether they can do without waiting for the disk.
+    pub(crate) fn prefetch(&mut self) -> bool {
+        for same in self.announced.chunk_by(|one, other| one.0 == other.0) {
+            let (index, hashes) = (&self.tables[&same[0].0].index, same.iter().map(|&(_, hash)| hash));
+            index.touch(hashes.clone());
+            hashes
+                .flat_map(|hash| index.candidates(hash))
+                .for_each(|id| self.would_wait |= !self.segments.prefetch(id));
+        }
+        self.announced.clear();
+        !std::mem::take(&mut self.would_wait)
+    }
+
+    /// Frees what was prefetched.
+    pub(crate) fn forget_reads(&mut self) {
+        self.segments.forget_reads();
+    }
+
+    /// Whether [`Heap::tidy`] has something to do.
+    pub(crate) fn is_untidy(&self) -> bool {
+        self.files.is_some() && (self.segments.appended_bytes >= RUN_BYTES || self.is_cleaning())
+    }
+
+    /// Whether it has too many dead rows, and the room to do something about it.
+    pub(crate) fn is_cleaning(&self) -> bool {
+        let is_sparse = self.segments.dead_bytes > self.segments.live_bytes / 2 + SLACK_BYTES;
+        !self.lacks_room && (is_sparse || !self.cleaning.is_empty())
+    }
+
+    /// Cleans and writes a little, and enough to keep up with entries of so many bytes. This may wait for the disk.
+    pub(crate) fn tidy(&mut self, applied_bytes: usize) -> io::Result<()> {
+        self.forget_reads();
+        for _ in 0..=4 * applied_bytes / RUN_BYTES {
+            if self.files.is_some() && self.is_cleaning() {
+                self.clean()?;
+            }
+            if self.segments.appended_bytes >= RUN_BYTES {
+                self.write()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes all rows to the files, as a checkpoint needs, and returns whether there was room.
+    pub(crate) fn flush(&mut self) -> io::Result<bool> {
+        self.segments.end_block();
+        self.write().map(|()| !self.lacks_room)
+    }
+
+    pub(crate) fn freeze(&self) -> Frozen {
+        let tables = self.tables.iter().filter(|(_, table)| table.rows > 0 || table.key.is_some());
+        let tables = tables.map(|(&id, table)| (id, (table.key.clone(), table.rows))).collect();
+        let segments = self.segments.iter().map(|(_, segment)| segment).filter(|it| it.live_bytes > 0).cloned();
+        Frozen { contents: Contents { tables, bytes: self.bytes(), digest: self.digest }, segments: segments.collect() }
+    }
+
+    /// Readies an empty heap for the rows of a snapshot.
+    pub(crate) fn expect(&mut self, contents: &Contents) {
+        self.tables = contents.tables.iter().map(|(&id, (key, rows))| (id, Table::new(key.as_ref(), *rows))).collect();
+    }
+
+    /// Copies in some of those.
+    pub(crate) fn load(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let ids = Vec::from_iter(records(bytes).map(|(table, row, _)| self.segments.append(table, row)));
+        self.index_all(bytes, ids.into_iter());
+        self.tidy(0)
+    }
+
+    /// Takes some of those where they lie.
+    pub(crate) fn adopt(&mut self, segment: Segment) -> io::Result<()> {
+        let number = self.segments.add(segment);
+        for run in self.segments.get(number).clone().runs(RUN_BYTES) {
+            let run = run?;
+            self.index_all(&run.records, run.places.iter().map(|&place| RowId::new(number, place)));
+        }
+        let small = self.segments.iter().filter(|(_, segment)| segment.size() < SMALL_SEGMENT_BYTES);
+        let small = Vec::from_iter(small.map(|(number, _)| (number, 0)));
+        if small.len() > SMALL_SEGMENTS {
+            self.cleaning = small;
+        }
+        Ok(())
+    }
+
+    /// Shows each row with its relation.
+    pub(crate) fn for_each(&self, mut visit: impl FnMut(usize, Row<'_>)) -> io::Result<()> {
+        for run in self.segments.iter().flat_map(|(_, segment)| segment.clone().runs(RUN_BYTES)) {
+            records(&run?.records).for_each(|(table, row, _)| visit(table.relation(), row));
+        }
+        Ok(())
+    }
+
+    /// How many rows each relation has that has any.
+    pub(crate) fn rows_by_relation(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.tables.iter().map(|(id, table)| (id.relation(), table.rows)).filter(|&(_, rows)| rows > 0)
+    }
+
+    /// The size of its rows, with about two bytes for each.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.segments.live_bytes
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    fn index_all(&mut self, bytes: &[u8], ids: impl Iterator<Item = RowId>) {
+        let (rows, mut hashes) = (Vec::from_iter(records(bytes).zip(ids)), Vec::new());
+        for batch in rows.chunk_by(|one, other| one.0.0 == other.0.0).flat_map(|same| same.chunks(LOOKUP_BATCH)) {
+            let table = self.tables.get_mut(&batch[0].0.0).expect("a snapshot lists the tables of its rows");
+            hashes.splice(.., batch.iter().map(|&((_, row, _), _)| table.hash(row)));
+            table.index.touch(hashes.iter().copied());
+            for (&((table_id, row, _), id), &hash) in batch.iter().zip(&hashes) {
+                table.index.insert(hash, id);
+                self.digest = self.digest.wrapping_add(table_id.digest(row));
+            }
+            table.rows += batch.len() as u64;
+        }
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let dead = self.segments.iter().filter(|(_, segment)| segment.live_bytes == 0).map(|(number, _)| number);
+        for number in Vec::from_iter(dead) {
+            self.cleaning.retain(|&(other, _)| other != number);
+            self.segments.discard(number);
+        }
+        self.lacks_room = !self.files.as_ref().map_or(Ok(false), |files| self.segments.write(files))?;
+        Ok(())
+    }
+
+    /// Moves one run of rows out of the segment that is the furthest beyond its share of dead ones.
+    fn clean(&mut self) -> io::Result<()> {
+        let (number, block) = self.cleaning.pop().unwrap_or_else(|| {
+            let excess = |(_, it): &(usize, &Arc<Segment>)| it.dead_bytes as i64 - it.live_bytes as i64 / 2;
+            (self.segments.iter().max_by_key(excess).expect("a segment with the dead rows").0, 0)
+        });
+        self.segments.close(number);
+        let run = self.segments.get(number).run(block, RUN_BYTES)?;
+        for ((table_id, row, record), &place) in records(&run.records).zip(&run.places) {
+            let table = self.tables.get_mut(&table_id).expect("the table of a live row");
+            let (hash, old) = (table.hash(row), RowId::new(number, place));
+            table.index.replace(hash, old, self.segments.append(table_id, row));
+            self.segments.remove(old, record.len());
+        }
+        match run.next {
+            Some(next) => self.cleaning.push((number, next)),
+            None => self.segments.discard(number),
+        }
+        Ok(())
+    }
+}

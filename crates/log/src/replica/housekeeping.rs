@@ -1,0 +1,197 @@
+//! What keeps a log short and its start quick, on another thread: checkpoints, and compaction (Raft §7).
+//!
+//! Raft takes a snapshot of the current state. That is far ahead of the floor, and replacing three replicas in turn would then lose
+//! the history. So a source takes [checkpoints](Checkpoint) as it goes, and its snapshot is the last that the floor has passed. The
+//! registry and the cut log have their states in memory, and make a snapshot by a [`Replay`].
+//!
+//! A server does one such job at a time, and each replica waits for a share of its own, so that the three do theirs at different times.
+
+use std::{io, time::Duration};
+
+use cutwater_control::FLOOR_STEPS;
+use cutwater_runtime::{Instant, Io, Job};
+use cutwater_stream::Outlet;
+
+use super::{ApplierSlot, Replica, replay::Replay};
+use crate::{
+    machine::Head,
+    storage::{Checkpoint, Image, Snapshot},
+};
+
+/// A snapshot or a checkpoint is written only to save more than this part of its size.
+const COMPACTION_RATIO: u64 = 8;
+/// A checkpoint is due after entries of this size, if they are so many times as large as it is. That is what a start replays.
+const CHECKPOINT_BYTES: u64 = cutwater_runtime::mib(8) as u64;
+const CHECKPOINT_RATIO: u64 = 4;
+/// It is also due after this long, or after a step of the floor if that is shorter; but never sooner than that after the last.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the older checkpoints, about so many to a retention are kept. Each keeps the files that the cleaner has emptied since.
+const KEPT_PER_RETENTION: u32 = 4;
+/// What has found no room is tried again after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Housekeeping {
+    job: Option<Job<io::Result<Done>>>,
+    /// Whether the applier is to freeze the next state that is stable.
+    pub(super) wants_image: bool,
+    /// One that waits for a cut to take in its last entry.
+    pub(super) image: Option<Image>,
+    /// When the last checkpoint was asked for, and the part of each limit at which the next is.
+    schedule: Option<(Instant, f64)>,
+    /// The index at the last floor for which a replay was considered.
+    considered: u64,
+    not_before: Option<Instant>,
+}
+
+enum Done {
+    Checkpoint(Checkpoint),
+    Snapshot(Snapshot, Head),
+    Nothing,
+}
+
+impl Replica {
+    /// Starts a job if one is due, and returns whether it has.
+    pub(crate) fn begin_housekeeping(
+        &mut self,
+        io: &mut dyn Io,
+        outlet: &Outlet,
+        format: u32,
+        retention: Duration,
+    ) -> io::Result<bool> {
+        self.group.store().files.sweep_row_files()?;
+        if self.is_source() {
+            self.rewind_for_stream(io, outlet)?;
+        }
+        let may_write = Some(io.now()) >= self.housekeeping.not_before;
+        self.housekeeping.job = match self.passed_by_floor() {
+            Some(floor) if self.is_source() => self.promote_checkpoint(io, floor),
+            Some(floor) if may_write => self.replay_to_floor(io, floor, format)?,
+            _ => None,
+        };
+        if self.is_source() && may_write && !self.is_housekeeping() {
+            self.thin_checkpoints(io.now(), retention)?;
+            self.ask_for_image(io, retention);
+            self.housekeeping.job = self.write_checkpoint(io, outlet, format);
+        }
+        Ok(self.is_housekeeping())
+    }
+
+    pub(crate) fn is_housekeeping(&self) -> bool {
+        self.housekeeping.job.is_some()
+    }
+
+    /// Takes the result of the job if it has one, and returns whether that is still running.
+    pub(crate) fn poll_housekeeping(&mut self, io: &mut dyn Io) -> io::Result<bool> {
+        let Some(done) = self.housekeeping.job.as_mut().and_then(Job::finished) else {
+            return Ok(self.is_housekeeping());
+        };
+        self.housekeeping.job = None;
+        let store = self.group.store_mut();
+        match done {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => self.put_off_housekeeping(io.now()),
+            Err(error) => return Err(error),
+            Ok(Done::Nothing) => {}
+            Ok(Done::Checkpoint(checkpoint)) => store.add_checkpoint(checkpoint, io.now())?,
+            // A later one has come from the leader meanwhile.
+            Ok(Done::Snapshot(snapshot, head)) if store.base() >= head.end => snapshot.remove()?,
+            Ok(Done::Snapshot(snapshot, head)) => {
+                // A file that is removed is freed when it is last closed, which takes as long as it is large.
+                let old = (store.snapshot().cloned(), store.blocks_between(store.base().index, head.end.index)?);
+                store.rebase(snapshot, head.end)?;
+                io.spawn(Box::new(move || drop(old)));
+                self.positions.rebase(head)?;
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn put_off_housekeeping(&mut self, now: Instant) {
+        tracing::warn!("{:?}: a compaction is put off, as the disk has no room for it", self.log);
+        (self.housekeeping.considered, self.housekeeping.not_before) = (0, Some(now + RETRY_INTERVAL));
+    }
+
+    /// The head at the floor, if the snapshot may move up to there.
+    fn passed_by_floor(&mut self) -> Option<Head> {
+        let head = self.boundaries.as_ref().filter(|boundaries| boundaries.has_risen)?.floor.head;
+        let ApplierSlot::Local(applier) = &self.applier else { return None };
+        let may_move = (self.group.store().base().index + 1..=applier.published_index).contains(&head.end.index)
+            && !self.group.has_snapshot_in_flight()
+            && self.group.commit_if_present(head.end);
+        may_move.then_some(head)
+    }
+
+    fn promote_checkpoint(&mut self, io: &mut dyn Io, floor: Head) -> Option<Job<io::Result<Done>>> {
+        let checkpoint = self.group.store_mut().take_checkpoint(floor.end.index)?;
+        let head = checkpoint.head;
+        Some(Job::start(io, move || Ok(checkpoint.promote()?.map_or(Done::Nothing, |it| Done::Snapshot(it, head)))))
+    }
+
+    /// Small entries can drop much, so a replay is also worth it if the present state takes far less than the last snapshot.
+    fn replay_to_floor(
+        &mut self,
+        io: &mut dyn Io,
+        floor: Head,
+        format: u32,
+    ) -> io::Result<Option<Job<io::Result<Done>>>> {
+        let ApplierSlot::Local(applier) = &self.applier else { return Ok(None) };
+        if floor.end.index <= std::mem::replace(&mut self.housekeeping.considered, floor.end.index) {
+            return Ok(None);
+        }
+        let store = self.group.store_mut();
+        let (replay, size) = (Replay::new(store, self.log, floor)?, store.snapshot().map_or(0, Snapshot::plain_size));
+        if !is_worth_writing(size, replay.bytes() + size.saturating_sub(applier.state.snapshot_bytes())) {
+            return Ok(None);
+        }
+        let snapshot = Snapshot::create(&store.files, floor.end.index, io.random())?;
+        Ok(Some(Job::start(io, move || match snapshot.write_if_room(format, replay.run()?) {
+            Ok(()) => Ok(Done::Snapshot(snapshot, floor)),
+            Err(error) => snapshot.remove().and(Err(error)),
+        })))
+    }
+
+    fn ask_for_image(&mut self, io: &mut dyn Io, retention: Duration) {
+        let ApplierSlot::Local(applier) = &self.applier else { return };
+        let (now, store, own) = (io.now(), self.group.store(), &mut self.housekeeping);
+        let (asked, share) = *own.schedule.get_or_insert_with(|| (now, 0.5 + (io.random() % 512) as f64 / 1024.0));
+        let interval = CHECKPOINT_INTERVAL.min(retention / FLOOR_STEPS).max(SHORTEST_INTERVAL);
+        let (index, size, row_bytes) = store.last_saved();
+        let is_new = applier.state.head.end.index > index && own.image.is_none() && !self.holds.is_held();
+        if !is_new || now - asked < SHORTEST_INTERVAL.mul_f64(share) {
+            return;
+        }
+        let (entries, heap) = (store.bytes_after(index), applier.state.heap().expect("a source's state"));
+        // The last checkpoint before a lull comes after the cleaning, or it would keep what that frees.
+        let is_time = now - asked >= interval.mul_f64(share) && !heap.is_cleaning();
+        if entries as f64 >= share * CHECKPOINT_BYTES.max(CHECKPOINT_RATIO * size) as f64
+            || is_time && is_worth_writing(size, entries + row_bytes.saturating_sub(heap.bytes()))
+        {
+            (own.wants_image, own.schedule, self.idle_at) = (true, None, None);
+        }
+    }
+
+    fn write_checkpoint(&mut self, io: &mut dyn Io, outlet: &Outlet, format: u32) -> Option<Job<io::Result<Done>>> {
+        let (ApplierSlot::Local(applier), published) = (&self.applier, self.published(outlet)?) else { return None };
+        let image = self.housekeeping.image.take_if(|image| image.state.head.end.index <= applier.published_index)?;
+        let (files, positions) = (self.group.store().files.clone(), self.positions.clone());
+        Some(Job::start(io, move || {
+            let anchors = positions.anchors_through(image.state.head.end.index)?;
+            Checkpoint::write(&files, format, image, published, &anchors).map(Done::Checkpoint)
+        }))
+    }
+
+    /// Drops the last checkpoint but two, unless that leaves a long gap. A stream may lose its end, and so need the last but one.
+    /// While the floor is held, the gaps grow with the age of the oldest.
+    fn thin_checkpoints(&mut self, now: Instant, retention: Duration) -> io::Result<()> {
+        let store = self.group.store_mut();
+        let own = Vec::from_iter(store.checkpoints().iter().filter_map(|it| Some((it.taken?, it.head))));
+        let [.., (before, _), (_, spare), (after, _), _] = own[..] else { return Ok(()) };
+        let is_spare = after - before <= retention.max(now - own[0].0) / KEPT_PER_RETENTION;
+        store.remove_checkpoints(|checkpoint| is_spare && checkpoint.head == spare)
+    }
+}
+
+fn is_worth_writing(size: u64, saved: u64) -> bool {
+    saved * COMPACTION_RATIO >= size
+}

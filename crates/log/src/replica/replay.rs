@@ -1,0 +1,46 @@
+//! Makes a log's state at an earlier cut, from the last snapshot or checkpoint before that and the entries since.
+
+use std::io;
+
+use cutwater_topology::Publisher;
+
+use crate::{
+    heap::Heap,
+    machine::{Head, State},
+    storage::{Block, Checkpoint, Image, LogStore, Snapshot, read_entries},
+};
+
+/// It can be run on any thread, whatever becomes of the log. It writes nothing, so a backup needs no room on the disk.
+pub(super) struct Replay {
+    pub(super) head: Head,
+    snapshot: Option<Snapshot>,
+    log: Publisher,
+    blocks: Vec<Block>,
+}
+
+impl Replay {
+    /// The head must be committed, and not before the store's snapshot.
+    pub(super) fn new(store: &mut LogStore, log: Publisher, head: Head) -> io::Result<Replay> {
+        let checkpoint = store.checkpoints().iter().rfind(|checkpoint| checkpoint.head <= head);
+        let start = checkpoint.map_or(store.base(), |checkpoint| checkpoint.head.end);
+        let snapshot = checkpoint.map(Checkpoint::open).transpose()?.or_else(|| store.snapshot().cloned());
+        Ok(Replay { head, snapshot, log, blocks: store.blocks_between(start.index, head.end.index)? })
+    }
+
+    /// The size of its entries.
+    pub(super) fn bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.size() as u64).sum()
+    }
+
+    pub(super) fn run(&self) -> io::Result<Image> {
+        let loaded = self.snapshot.as_ref().map(|snapshot| snapshot.read(Some(Heap::default()))).transpose()?;
+        let mut state = loaded.map_or_else(|| State::new(self.log), |loaded| loaded.state);
+        for block in &self.blocks {
+            let range = read_entries(block)?.between(state.head.end.index, self.head.end.index);
+            state.replay(&range, |_, _| {})?;
+        }
+        assert_eq!(state.head, self.head, "a replay ends where the cut says");
+        assert!(state.is_stable(), "no cut ends in a slice, or in a source that is held");
+        Ok(state.into_image())
+    }
+}
