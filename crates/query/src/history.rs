@@ -10,21 +10,43 @@
 //!
 //! But the floor rises no further than the slowest view has been ingested. Once it is there, waiting frees nothing. So that
 //! view goes on, within a *reserve* of memory, which the floor's next rise frees again.
+//!
+//! The diffs outlive the process, up to the cut of the last [`Manifest`].
+
+mod diffs;
+mod manifest;
+mod queue;
+mod run;
+mod runs;
+#[cfg(test)]
+mod tests;
 
 use std::{io, sync::Arc};
 
-use cutwater_protocol::{Cut, QueryId};
-use cutwater_runtime::Disk;
-use cutwater_topology::Limits;
+use cutwater_protocol::Cut;
+use cutwater_runtime::{Disk, Io};
+use cutwater_topology::{Limits, Shard};
 
-use crate::{recompute::Requests, spool::Spool};
+pub(crate) use self::{
+    diffs::DiffReader,
+    manifest::{Kept, KeptQuery, Manifest, Resume},
+};
+use self::{diffs::Diffs, runs::Runs};
+use crate::recompute::Requests;
 
 /// The reserve is `Limits::unspilled_bytes` divided by this.
 const RESERVE_SHARE: usize = 4;
 
 pub(crate) struct History {
-    /// By query.
-    pub(crate) diffs: Spool<QueryId>,
+    pub(crate) diffs: Diffs,
+    /// The cut at which this process has started. A tenant has no answers before it, even if its diffs go further back.
+    pub(crate) start: Cut,
+    /// What the manifest has of the queries at that cut, until they have been registered.
+    pub(crate) kept: Kept,
+    /// The cut up to which the next manifest needs all diffs on disk, and whether flushes for it have yet to begin.
+    flush_through: (Cut, bool),
+    /// Whether a write has found the disk full in this second.
+    is_put_off: bool,
     /// No cursor before this is served, unless its answer has been saved.
     pub(crate) floor: Cut,
     /// The past answers to which no diffs lead back.
@@ -38,13 +60,34 @@ pub(crate) struct History {
 impl History {
     pub(crate) fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
         History {
-            diffs: Spool::new(disk.clone(), "history", limits),
+            diffs: Diffs::new(Runs::new(disk.clone(), None), Vec::new()),
+            start: Cut(0),
+            kept: Kept::default(),
+            flush_through: (Cut(0), false),
+            is_put_off: false,
             floor: Cut(0),
             recomputed: Requests::default(),
             reserve_end: 0,
             disk,
             limits,
         }
+    }
+
+    /// Takes over what an earlier process of this shard has left, and says where that ends.
+    pub(crate) fn recover(&mut self, shard: Shard) -> io::Result<Option<Resume>> {
+        let Some((manifest, runs)) = Manifest::recover(&*self.disk, shard)? else { return Ok(None) };
+        self.diffs = Diffs::new(Runs::new(self.disk.clone(), Some((manifest.resume.cut, runs))), manifest.spans);
+        self.kept = manifest.kept;
+        Ok(Some(manifest.resume))
+    }
+
+    /// The evaluator starts at a cut. Unless it `resumes` there, what was recovered is of no use.
+    pub(crate) fn start_at(&mut self, cut: Cut, resumes: bool) {
+        self.start = cut;
+        if !resumes {
+            self.kept = Kept::default();
+        }
+        self.diffs.retain(|query| self.kept.query(query).is_some());
     }
 
     /// Whether so many diffs wait for disk space that no more should be made.
@@ -66,19 +109,74 @@ impl History {
         self.diffs.resident() < self.reserve_end
     }
 
-    /// Moves some diffs to the disk, if they should go and there is room. Returns whether there is more to do at once.
-    pub(crate) fn spill(&mut self) -> io::Result<bool> {
-        if self.diffs.should_spill() && !self.lacks_room()? { self.diffs.spill() } else { Ok(false) }
+    /// Whether more is in memory than should stay there.
+    pub(crate) fn should_spill(&self) -> bool {
+        self.diffs.burst.is_exceeded(self.diffs.resident(), &self.limits)
+    }
+
+    /// Whether some of that is on its way to the disk.
+    pub(crate) fn is_spilling(&self) -> bool {
+        self.should_spill() && self.diffs.is_flushing()
     }
 
     /// Whether some diffs should go to the disk, and cannot.
     pub(crate) fn lacks_room(&self) -> io::Result<bool> {
-        Ok(self.diffs.should_spill() && self.disk.free_bytes()? <= self.limits.evaluator_free_bytes)
+        Ok(self.should_spill() && self.room()? == 0)
     }
 
-    /// Reclaims the space of diffs that were dropped ahead of the floor, and so left holes in the segments.
-    pub(crate) fn compact(&mut self) -> io::Result<()> {
-        while self.diffs.should_compact() && self.diffs.compact(self.disk.free_bytes()? as usize)? {}
+    /// Has all diffs up to a cut moved to the disk.
+    pub(crate) fn flush_through(&mut self, cut: Cut) {
+        self.flush_through = (cut, true);
+    }
+
+    /// Whether they are there, and a manifest can be written.
+    pub(crate) fn is_flushed(&self) -> bool {
+        !self.flush_through.1 && self.diffs.awaited == 0 && !self.diffs.runs.is_saving()
+    }
+
+    /// Has a manifest written at that cut, if there is room.
+    pub(crate) fn save(&mut self, io: &mut dyn Io, resume: Resume, kept: Kept) -> io::Result<()> {
+        if self.room()? > 0 {
+            let spans = self.diffs.spans_through(resume.cut);
+            self.diffs.runs.save(io, Manifest { resume, kept, spans, runs: Vec::new() });
+        }
         Ok(())
+    }
+
+    /// Takes the results of its jobs, and starts the next.
+    pub(crate) fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        match self.diffs.finish_flush().and_then(|has_flushed| Ok(has_flushed | self.diffs.runs.collect()?)) {
+            Ok(true) => self.diffs.merge(io, self.room()?),
+            Ok(false) => {}
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => self.is_put_off = true,
+            Err(error) => return Err(error),
+        }
+        // A flush that is running may have begun before the last of the manifest's diffs was made.
+        if !self.diffs.is_flushing() {
+            if std::mem::take(&mut self.flush_through.1) {
+                self.diffs.awaited = self.diffs.unflushed.len();
+            }
+            if (self.should_spill() || self.diffs.awaited > 0) && self.room()? > 0 {
+                self.diffs.start_flush(io, if self.should_spill() { Cut(u64::MAX) } else { self.flush_through.0 });
+            }
+        }
+        Ok(())
+    }
+
+    /// Reclaims the room of diffs that have been dropped. This is due once a second.
+    pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
+        self.is_put_off = false;
+        let room = self.room()?;
+        self.diffs.burst.age();
+        self.diffs.drop_runs();
+        self.diffs.runs.review_manifest(self.floor, room == 0)?;
+        self.diffs.merge(io, room);
+        Ok(())
+    }
+
+    /// How much more it may write.
+    fn room(&self) -> io::Result<usize> {
+        let free = if self.is_put_off { 0 } else { self.disk.free_bytes()? };
+        Ok(free.saturating_sub(self.limits.evaluator_free_bytes) as usize)
     }
 }

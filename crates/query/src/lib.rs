@@ -13,7 +13,7 @@
 //! - [`tenant`] is the state of one tenant: its queries, its frontier, and the task that applies its next cuts.
 //! - [`history`] keeps every query's diffs since the floor, and [`subscribe`] sends them to the watches.
 //! - [`recompute`] evaluates the past answers to which no diffs lead back.
-//! - [`spool`] holds the queued rows and the diffs, and spills them to disk.
+//! - [`spool`] holds the queued rows, and spills them to disk.
 //!
 //! Each tenant moves through the cuts at its own pace, so a lagging view, a storm or a runaway query delays only the
 //! tenants that it concerns. If a view lags for long, a *fork* of each of those goes on with the queries that do not read
@@ -24,9 +24,11 @@
 //! Limits that depend on a copy's speed or disk end no query: see
 //! [`LagLimit`] and [`history`].
 //!
-//! The disk only holds what does not fit in memory. At each start it is emptied, and all is rebuilt from the floor.
+//! No answer is saved. A process loads the views at the cut of its last [`checkpoint`], and keeps the diffs up to there. Without
+//! one it replays from the floor.
 
 mod backlog;
+mod checkpoint;
 mod events;
 mod history;
 mod ingest;
@@ -47,11 +49,13 @@ use cutwater_protocol::{
     report::{Progress, Report},
     watch::{HEARTBEAT, Heartbeat},
 };
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral, is_damage};
 use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
 
 use self::{
+    checkpoint::Checkpoint,
     events::{ReadResult, Requester, TenantEvent},
+    history::Manifest,
     ingest::{InputStreams, NO_LIMIT},
     recompute::Recomputations,
     registry_client::RegistryClient,
@@ -72,6 +76,7 @@ pub struct QueryEvaluator {
     watches: Watches,
     registry_client: RegistryClient,
     recomputations: Recomputations,
+    checkpoint: Checkpoint,
     reporter: Reporter,
     /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
     reported: (RevisionId, Option<RevisionId>),
@@ -121,7 +126,9 @@ impl QueryEvaluator {
         let cores = own_cores(io.cores(), &layout, me);
         let mut tenants = Tenants::new(io, &catalog, cores);
         tenants.backlog.is_operators = shard == Shard::Operator;
+        let resume = tenants.history.recover(shard)?;
         Ok(QueryEvaluator {
+            checkpoint: Checkpoint::Due,
             reported: Default::default(),
             is_standby: layout.node(me).kind.is_standby(),
             deferral: Deferral::default(),
@@ -133,7 +140,7 @@ impl QueryEvaluator {
             watches: Watches::default(),
             registry_client: RegistryClient::new(io, &catalog),
             reporter: Reporter::new(&catalog),
-            inputs: InputStreams::new(catalog, me, shard),
+            inputs: InputStreams::new(catalog, me, shard, resume),
             next_heartbeat: Instant::START,
             next_report: Instant::START,
         })
@@ -249,6 +256,23 @@ impl Reconfigure for QueryEvaluator {
 
 impl Role for QueryEvaluator {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.route(io, link, event).inspect_err(|fatal| review_manifest(io, fatal))
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        self.advance(io).inspect_err(|fatal| review_manifest(io, fatal))
+    }
+}
+
+/// Removes the manifest, if the next process might stop for the same reason.
+fn review_manifest(io: &mut dyn Io, fatal: &Fatal) {
+    if matches!(fatal, Fatal::Restored(_) | Fatal::OtherGaps) || matches!(fatal, Fatal::Io(error) if is_damage(error)) {
+        _ = Manifest::remove(&*io.disk());
+    }
+}
+
+impl QueryEvaluator {
+    fn route(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match link.service {
             Service::Stream if self.recomputations.owns(link) => self.recomputations.handle(io, link, event),
             Service::Stream if link.dialed => self.inputs.handle(io, link, event, self.tenants.applied())?,
@@ -260,7 +284,7 @@ impl Role for QueryEvaluator {
         Ok(())
     }
 
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         self.deferral.set_unread_standby(io, self.is_standby && self.watches.len() == 0);
         if self.tenants.is_between_rounds() {
             while let Some(events) = self.inputs.ingest(io, self.tenants.applied())? {
@@ -286,7 +310,7 @@ impl Role for QueryEvaluator {
         }
         let is_due = io.now() >= self.next_report;
         if is_due {
-            self.tenants.maintain()?;
+            self.tenants.maintain(io)?;
             self.recomputations.maintain(io, &self.inputs, &mut self.tenants, &mut self.registry_client)?;
         }
         let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
@@ -301,7 +325,11 @@ impl Role for QueryEvaluator {
             self.next_report = self.reporter.poll(io, || report);
         }
         deadline = deadline.min(self.recomputations.poll(io, &self.inputs, &mut self.tenants));
-        let is_spilling = self.tenants.spill()?;
+        if is_due {
+            self.checkpoint.maintain(io.now(), &self.inputs, &mut self.tenants);
+        }
+        let is_spilling = self.tenants.spill(io)?;
+        self.checkpoint.poll(io, &mut self.tenants, &self.registry_client)?;
         let has_more = is_spilling || self.tenants.has_more() || self.inputs.has_more(self.tenants.applied());
         Ok(if has_more { Instant::START } else { deadline.min(self.next_heartbeat).min(self.next_report) })
     }

@@ -73,6 +73,8 @@ pub(crate) struct RegistryClient {
     pub(crate) pieces: usize,
     /// How many queries this evaluator has given up.
     pub(crate) given_up: u64,
+    /// How many of those the registry has logged.
+    logged: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -123,6 +125,7 @@ impl RegistryClient {
             fetches: BTreeMap::new(),
             pieces: 1,
             given_up: 0,
+            logged: 0,
         }
     }
 
@@ -137,6 +140,11 @@ impl RegistryClient {
         self.given_up += 1;
         let command = Command::Fail { tenant: tenant.to_owned(), id: query, reason };
         self.queue.push_front((Instant::START, PendingRequest::Fail(command)));
+    }
+
+    /// Whether the registry may not know of some query that has been given up.
+    pub(crate) fn has_unlogged_failures(&self) -> bool {
+        self.logged < self.given_up
     }
 
     /// Queues these answers to be saved.
@@ -200,11 +208,12 @@ impl RegistryClient {
         for (answer, mut since) in std::mem::take(&mut self.awaited) {
             let Some(query) = tenants.query(answer.tenant, answer.query) else { continue };
             let (is_postponed, is_stalled) = (query.is_postponed, self.stalled.contains_key(&answer.tenant));
-            if query.unsaved() != Some(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= answer.cut {
+            let readable = answer.cut.max(tenants.history.start);
+            if query.unsaved() != Some(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= readable {
                 self.unsaved.insert((Reason::Acked, answer));
                 continue;
             }
-            if !is_stalled && !tenants.is_working_towards(answer.tenant, answer.cut) {
+            if !is_stalled && !tenants.is_working_towards(answer.tenant, readable) {
                 since = now;
             } else if answer.cut <= ingested
                 && now - since >= limit
@@ -287,7 +296,7 @@ impl RegistryClient {
                 }
             } else if reading.is_some() {
                 later.push((reason, answer));
-            } else if tenants.cut(tenant) < cut {
+            } else if tenants.cut(tenant) < cut.max(tenants.history.start) {
                 self.awaited.entry(answer).or_insert(now);
             } else {
                 self.reading.insert((query, cut), Reading { reason, tenant, since: now });
@@ -402,7 +411,8 @@ impl RegistryClient {
     /// A request is complete, which frees its slot.
     fn complete(&mut self, pending: &PendingRequest) {
         match pending {
-            PendingRequest::Tip | PendingRequest::Fail(_) | PendingRequest::Postpone(_) | PendingRequest::Forgo(_) => {}
+            PendingRequest::Tip | PendingRequest::Postpone(_) | PendingRequest::Forgo(_) => {}
+            PendingRequest::Fail(_) => self.logged += 1,
             &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
             &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
             PendingRequest::Seal(tenant, _) => _ = self.sealing.remove(tenant),

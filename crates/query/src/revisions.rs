@@ -20,6 +20,17 @@ impl Revisions {
         Revisions { kept: vec![(cut, revision)], forgotten: Vec::new() }
     }
 
+    /// The same, after those that were in force [before](Revisions::before) that cut.
+    pub(crate) fn following(forgotten: Vec<(RevisionId, Cut)>, cut: Cut, revision: Revision) -> Self {
+        Revisions { kept: vec![(forgotten.last().map_or(cut, |&(_, until)| until), revision)], forgotten }
+    }
+
+    /// The ids of those that have been replaced by a cut, each with the first cut of the next.
+    pub(crate) fn before(&self, cut: Cut) -> Vec<(RevisionId, Cut)> {
+        let kept = self.kept.windows(2).map(|pair| (pair[0].1.id, pair[1].0));
+        self.forgotten.iter().copied().chain(kept).take_while(|&(_, until)| until <= cut).collect()
+    }
+
     pub(crate) fn push(&mut self, cut: Cut, revision: Revision) {
         self.kept.push((cut, revision));
     }

@@ -64,6 +64,17 @@ pub fn value<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
     postcard::from_bytes(payload).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
+/// The encoding of a value, compressed with LZ4.
+pub fn compress(value: &impl Serialize) -> Vec<u8> {
+    lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(value).expect("every value can be encoded"))
+}
+
+/// The value that has been [compressed](compress) to these bytes.
+pub fn decompress<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    let decompressed = lz4_flex::block::decompress_size_prepended(bytes);
+    value(&decompressed.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?)
+}
+
 fn header(payload: &[u8]) -> [u8; HEADER_BYTES] {
     assert!(payload.len() <= MAX_BYTES, "a payload of {} bytes", payload.len());
     let mut header = [VERSION; HEADER_BYTES];

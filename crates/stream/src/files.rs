@@ -174,20 +174,13 @@ pub(crate) fn write_block(file: &Arc<dyn File>, header: BlockHeader, chunks: &[C
     if chunks.len() < COMPRESSED_CHUNKS || header.plain_bytes > 4 * BLOCK_BYTES {
         return Block::write(file, header, &(header, Body::Plain(chunks)));
     }
-    let encoded = postcard::to_stdvec(chunks).expect("every value can be encoded");
-    Block::write(
-        file,
-        header,
-        &(header, Body::<()>::Compressed(lz4_flex::block::compress_prepend_size(&encoded).into())),
-    )
+    Block::write(file, header, &(header, Body::<()>::Compressed(record::compress(&chunks).into())))
 }
 
 pub(crate) fn read_chunks(block: &Block) -> io::Result<Vec<Chunk>> {
     match postcard::from_bytes::<(BlockHeader, _)>(&block.read()?).ok().filter(|(header, _)| *header == block.header) {
         Some((_, Body::Plain(chunks))) => Ok(chunks),
-        Some((_, Body::Compressed(bytes))) => {
-            record::value(&lz4_flex::block::decompress_size_prepended(&bytes).map_err(|_| misplaced())?)
-        }
+        Some((_, Body::Compressed(bytes))) => record::decompress(&bytes),
         None => Err(misplaced()),
     }
 }

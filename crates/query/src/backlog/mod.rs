@@ -138,7 +138,7 @@ impl Backlog {
 
     /// The cut with which a public view's changes from `from` on come to about this size, if they do.
     pub(crate) fn public_cut_at_size(&self, view: ViewId, from: Cut, bytes: usize) -> Option<Cut> {
-        self.spool.cut_at_size((EVERYONE, view), from, bytes)
+        self.spool.cut_at_plain_size((EVERYONE, view), from, bytes)
     }
 
     /// Forgets the gaps up to a cut that every tenant has reached, and what no reader of each public view needs.

@@ -13,8 +13,9 @@ use crate::{
 
 /// Something that the streams have brought.
 pub(crate) enum Ingested {
-    /// The evaluator starts at this cut, at which this revision is in force. It is the first event.
-    Start(Cut, Revision),
+    /// The evaluator starts at this cut, at which this revision is in force. If it `resumes`, that is the cut of its
+    /// manifest. It is the first event.
+    Start { cut: Cut, revision: Revision, resumes: bool },
     /// The registry's next delta, and the revision that comes into force with it, if any.
     Registry(Origin, Delta, Option<Revision>),
     /// A view is followed from now on. Its snapshot is yet to come.
@@ -40,6 +41,8 @@ pub(crate) struct Applied<'a> {
 pub(crate) struct Origin {
     pub(crate) epoch: Epoch,
     pub(crate) cut: Cut,
+    /// The same, but a start from a manifest does not count.
+    pub(crate) first_cut: Cut,
     /// What is known of the queries there. The floor waits for their verdicts, but an epoch begins at any cut.
     pub(crate) basis: Basis,
 }

@@ -4,8 +4,8 @@
 //! Each is read as far as the registry has come, and partitioned by tenant. It changes nothing of the tenants: its caller applies
 //! each step's events before it asks for the next.
 //!
-//! The evaluator starts at one cut: the registry's first or the floor, whichever is later. Every view has a snapshot
-//! there. A cut of the registry that brings a revision waits until the catalog has that.
+//! The evaluator starts at one cut: the latest of the registry's first, the floor, and that of its manifest. Every view has a
+//! snapshot there. A cut of the registry that brings a revision waits until the catalog has that.
 //!
 //! An epoch may begin before a registry that was lost has resumed its catalog. Those cuts name no revision, which would mean the first,
 //! though an earlier epoch has replaced that. No evaluator serves them: it starts at the cut that names one.
@@ -34,7 +34,10 @@ use self::{
     input::{InputStream, ROUND_BYTES},
     view::{Reader, ViewStream, revision_is_gone},
 };
-use crate::backlog::{Owner, Upstream};
+use crate::{
+    backlog::{Owner, Upstream},
+    history::Resume,
+};
 
 pub(super) const NO_LIMIT: Cut = Cut(u64::MAX);
 
@@ -49,6 +52,8 @@ pub(crate) struct InputStreams {
     views: Vec<ViewStream>,
     /// For each node, the indexes of the views that it has been seen to serve.
     served: HashMap<NodeId, Vec<usize>>,
+    /// Where the manifest ends, unless the evaluator has started elsewhere.
+    resume: Option<Resume>,
     /// The cut of the origin, from the registry's first delta on.
     start: Option<Cut>,
     origin: Option<Origin>,
@@ -71,10 +76,12 @@ enum Step {
 }
 
 impl InputStreams {
-    pub(crate) fn new(catalog: Arc<Catalog>, me: NodeId, shard: Shard) -> Self {
+    pub(crate) fn new(catalog: Arc<Catalog>, me: NodeId, shard: Shard, resume: Option<Resume>) -> Self {
+        let start = resume.as_ref().map(|resume| (resume.epoch, resume.cut));
         let wanted = registry::selections(shard, 0).map(|selection| (Publisher::Registry, selection));
         InputStreams {
-            registry: InputStream::new(Inlet::new(Input::gather(&catalog.layout, me, wanted))),
+            registry: InputStream::new(Inlet::resuming(Input::gather(&catalog.layout, me, wanted), start)),
+            resume,
             reader: Reader { catalog, me, shard },
             held: VecDeque::new(),
             awaits_catalog: false,
@@ -100,6 +107,14 @@ impl InputStreams {
     /// Known once the registry has been loaded.
     pub(crate) fn origin(&self) -> Option<Origin> {
         self.origin
+    }
+
+    /// What a later process must know to start at a cut that every stream has reached; `None` if that would be of no use.
+    pub(crate) fn resume_at(&self, cut: Cut, Applied { backlog, .. }: Applied) -> Option<Resume> {
+        let Origin { epoch, first_cut, .. } = self.origin.filter(|origin| cut >= origin.cut.max(self.floor()))?;
+        let is_in_gap = |view| backlog.gaps.get(&view).is_some_and(|gaps| gaps.contains(cut));
+        let gaps = backlog.views.keys().map(|&view| (view, is_in_gap(view))).collect();
+        Some(Resume { shard: self.reader.shard, epoch, lineage: self.lineage().clone(), cut, gaps, first_cut })
     }
 
     /// The branches of the cuts that the registry has reached.
@@ -150,6 +165,8 @@ impl InputStreams {
             return Ok(None);
         };
         let opened = self.views.push_mut(ViewStream::open(io, &self.reader, applied.revisions, view, (epoch, cut))?);
+        let resume = self.resume.as_ref().filter(|resume| resume.cut == cut);
+        opened.began_in_gap = resume.and_then(|resume| resume.gaps.get(&view).copied());
         Ok(Some(Ingested::ViewOpened { view, is_public: opened.is_public() }))
     }
 
@@ -235,6 +252,12 @@ impl InputStreams {
 
     /// Finds the origin, once it is known which revision is in force there.
     fn begin(&mut self, events: &mut Vec<Ingested>) -> Result<Step, Fatal> {
+        // The registry might never come to the manifest's cut.
+        if let Some(resume) = self.resume.as_ref().filter(|resume| Some(resume.epoch) == self.registry.inlet.epoch())
+            && resume.lineage.conflicts_with(Some(resume.cut), self.lineage())
+        {
+            return Err(Fatal::Restored("this evaluator's diffs are"));
+        }
         let Some(first) = self.held.front() else { return Ok(Step::View(0)) };
         // No query exists at cut 0, so starting after it loses nothing and leaves a cut before every registration.
         let mut cut = *self.start.get_or_insert(first.cut.max(self.registry.inlet.floor()).max(Cut(1)));
@@ -248,12 +271,15 @@ impl InputStreams {
             (cut, last) = resumed;
         }
         let Some(revision) = self.revision(last.unwrap_or(RevisionId::FIRST))? else { return Ok(Step::View(0)) };
-        tracing::info!(%cut, revision = revision.number, "starts");
-        events.push(Ingested::Start(cut, revision));
-        let inlet = &self.registry.inlet;
+        let (inlet, epoch) = (&self.registry.inlet, self.registry.inlet.epoch().expect("known by the first release"));
+        self.resume.take_if(|resume| (resume.epoch, resume.cut) != (epoch, cut));
+        let resumes = self.resume.is_some();
+        tracing::info!(%cut, revision = revision.number, resumes, "starts");
+        events.push(Ingested::Start { cut, revision, resumes });
         let has_risen = cut <= inlet.floor() && inlet.lineage().branch_at(cut).is_some();
-        let basis = if has_risen { Basis::Passed } else { Basis::Merged };
-        self.origin = Some(Origin { epoch: inlet.epoch().expect("known by the first release"), cut, basis });
+        let basis = if has_risen || resumes { Basis::Passed } else { Basis::Merged };
+        let first_cut = self.resume.as_ref().map_or(cut, |resume| resume.first_cut);
+        self.origin = Some(Origin { epoch, cut, first_cut, basis });
         Ok(Step::Follow(cut))
     }
 

@@ -79,6 +79,8 @@ pub(super) struct ViewStream {
     from: Vec<Output>,
     /// A cut at which it has those. Its snapshot is needed at the first such cut.
     since: Cut,
+    /// If a manifest ends there: whether that has it in a gap, until the snapshot has shown the same.
+    pub(super) began_in_gap: Option<bool>,
     stream: InputStream,
     /// A large delta that is being prepared on another thread.
     preparing: Option<Job<(Cut, ViewUpdate)>>,
@@ -100,8 +102,18 @@ impl ViewStream {
         let found = revisions.at(since).network.views.get(&view).ok_or_else(revision_is_gone)?;
         let (owner, from) = (reader.owner(found.audience), found.from.clone());
         let stream = InputStream::new(Inlet::pinned(reader.inputs(owner, &labelled(&from))?, (epoch, since)));
-        let mut opened =
-            ViewStream { view, owner, epoch, from, since, stream, preparing: None, difference: None, carried: None };
+        let mut opened = ViewStream {
+            view,
+            owner,
+            epoch,
+            from,
+            since,
+            began_in_gap: None,
+            stream,
+            preparing: None,
+            difference: None,
+            carried: None,
+        };
         opened.look_ahead(io, reader, revisions)?;
         Ok(opened)
     }
@@ -235,6 +247,10 @@ impl ViewStream {
             return Ok(events);
         }
         let last = deltas.last().map(|delta| delta.cut);
+        // A snapshot within a gap has a round of its own.
+        if self.began_in_gap.take() == Some(!(self.stream.inlet.is_in_gap() && last == Some(self.since))) {
+            return Err(Fatal::OtherGaps);
+        }
         for delta in deltas {
             events.extend(self.deliver(io, delta, round_bytes, applied));
         }

@@ -26,7 +26,10 @@ impl Tenants {
 
     pub(crate) fn apply(&mut self, event: Ingested) {
         match event {
-            Ingested::Start(cut, revision) => self.revisions = Revisions::new(cut, revision),
+            Ingested::Start { cut, revision, resumes } => {
+                self.history.start_at(cut, resumes);
+                self.revisions = Revisions::following(std::mem::take(&mut self.history.kept.revisions), cut, revision);
+            }
             Ingested::Registry(origin, delta, None) => self.ingest_registry(origin, delta),
             Ingested::Registry(origin, delta, Some(revision)) => {
                 self.revisions.push(delta.cut, revision);
@@ -111,6 +114,8 @@ impl Tenants {
                 }
             }
         }
+        // A manifest is of the registry's first delta.
+        self.history.kept = Default::default();
         self.backlog.registry = cut;
         self.wake(Upstream::Registry, cut);
     }
@@ -155,6 +160,7 @@ impl Tenants {
                     );
                 }
                 tenant.register(id, cut.max(origin.cut), text);
+                tenant.restore(id, &mut self.history.kept);
                 false
             }
             (Sign::Delete, QueryAttribute::Registered { .. }, _) => tenant.end(id, None, &mut self.history),

@@ -148,7 +148,11 @@ impl Tenants {
     /// Who is to serve a read at a cut: a tenant, or its fork.
     pub(super) fn route(&self, id: TenantId, cut: Cut, request: &ReadRequest) -> TenantId {
         let Some((fork, tenant)) = self.forks.all.get(&id.fork()).zip(self.get(id)) else { return id };
-        if cut.max(fork.tenant.cut) > tenant.cut && fork.has(request.queries()) { id.fork() } else { id }
+        if cut.max(self.history.start).max(fork.tenant.cut) > tenant.cut && fork.has(request.queries()) {
+            id.fork()
+        } else {
+            id
+        }
     }
 
     /// Routes the pending reads of a tenant's watches anew.

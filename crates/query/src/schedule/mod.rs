@@ -37,7 +37,7 @@ use crate::{
     backlog::{Backlog, Upstream},
     earliest,
     events::{ReadRequest, Requester, SavedAnswer, TenantEvent},
-    history::History,
+    history::{History, Kept},
     revisions::Revisions,
     spool::SPILL_BYTES,
     tenant::{Query, Step, Task, Tenant},
@@ -58,6 +58,8 @@ pub(crate) struct Tenants {
     former_quotas: Option<QuotaTable>,
     pub(crate) backlog: Backlog,
     pub(crate) history: History,
+    /// A cut that every stream and every tenant has passed.
+    pub(crate) passed: Cut,
     /// The events that have yet to be dispatched.
     pub(crate) events: Vec<TenantEvent>,
     ids: HashMap<Box<[u8]>, TenantId>,
@@ -94,6 +96,7 @@ impl Tenants {
             limits,
             revisions: Revisions::new(Cut(0), catalog.present().clone()),
             former_quotas: catalog.former_quotas().cloned(),
+            passed: Cut(0),
             events: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),
@@ -312,18 +315,23 @@ impl Tenants {
     }
 
     /// Moves to the disk some of what does not fit in memory. Returns whether there is more to do at once.
-    pub(crate) fn spill(&mut self) -> io::Result<bool> {
-        let has_more_diffs = self.history.spill()?;
-        if !has_more_diffs {
+    pub(crate) fn spill(&mut self, io: &mut dyn Io) -> io::Result<bool> {
+        self.history.poll(io)?;
+        if !self.history.is_spilling() {
             std::mem::take(&mut self.throttled).into_iter().for_each(|id| _ = self.schedule(id));
         }
-        Ok(self.backlog.spool.spill()? | has_more_diffs)
+        self.backlog.spool.spill()
+    }
+
+    /// What a manifest is to keep of a cut that all have passed; `None` if some of that is gone.
+    pub(crate) fn kept_at(&self, cut: Cut) -> Option<Kept> {
+        let mut kept = Kept { revisions: self.revisions.before(cut), ..Kept::default() };
+        self.tenants.values().try_for_each(|tenant| tenant.keep(cut, &mut kept)).map(|()| kept)
     }
 
     /// Lets the spools age, and holds each tenant's history to its quota. This is due once a second.
-    pub(crate) fn maintain(&mut self) -> io::Result<()> {
+    pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
         self.backlog.spool.age();
-        self.history.diffs.age();
         // What is kept for slow readers, and for those that wait for a gap to end, must not hold anybody else back.
         if self.history.lacks_room()? {
             self.tenants.values_mut().for_each(|tenant| tenant.make_room(&mut self.history));
@@ -332,7 +340,7 @@ impl Tenants {
             let cuts = tenant.excess_history(&self.history);
             self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant.id, cuts)));
         }
-        self.history.compact()
+        self.history.maintain(io)
     }
 
     /// Gathers the statistics, and compacts each public view by its readers. Once a second is enough.
@@ -342,10 +350,10 @@ impl Tenants {
             let pending = tenant.catch_up(&self.backlog).pending;
             passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
         }
+        self.passed = passed.min(self.backlog.slowest().0.unwrap_or_default());
         let with_forks = || self.tenants.values().chain(self.forks.tenants());
-        self.backlog.compact(io, passed, |view| with_forks().flat_map(|tenant| tenant.needs(view)).collect());
-        let ingested = self.backlog.slowest().0.unwrap_or_default();
-        self.revisions.forget_before(passed.min(ingested).min(self.history.floor));
+        self.backlog.compact(io, self.passed, |view| with_forks().flat_map(|tenant| tenant.needs(view)).collect());
+        self.revisions.forget_before(self.passed.min(self.history.floor));
         let sum = |count: fn(&Tenant) -> u64| self.tenants.values().map(count).sum::<u64>();
         let counters = vec![
             ("tenants", self.tenants.len() as u64),
@@ -427,7 +435,7 @@ impl Tenants {
             self.route_reads(id);
         }
         self.reconcile_fork(id, earlier_events);
-        if self.history.diffs.resident() > before + SPILL_BYTES && self.history.diffs.should_spill() {
+        if self.history.diffs.resident() > before + SPILL_BYTES && self.history.should_spill() {
             self.throttled.insert(id);
         }
         self.schedule(id);

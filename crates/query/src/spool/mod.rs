@@ -1,19 +1,18 @@
 //! The spool: many queues of rows, each in the order of its cuts, that spill to disk beyond a shared budget of memory.
 //!
-//! A lagging tenant's backlog, and every answer's history, can be far larger than memory, but most of it is read at
-//! once or never. So a queue's newest entries stay in memory until the spool is full, and are then appended as blocks
-//! to segment files that all queues share. A segment is removed when its last block is dropped. [`Spool::compact`]
-//! moves the live blocks out of sparse segments, like the cleaner of a log-structured file system (Rosenblum and
-//! Ousterhout, 1992), but nothing here outlives the process.
+//! A lagging tenant's backlog can be far larger than memory, but most of it is read at once. So a queue's newest entries
+//! stay in memory until the spool is full, and are then appended as blocks to segment files that all queues share.
+//! A segment is removed when its last block is dropped, and nothing here outlives the process.
 //!
 //! Once [`Spool::spill`] has caught up, at most `Limits::spool_bytes` are in memory, besides a few words for each
 //! block. What was pushed in the last second or two may stay too, up to `Limits::spool_burst_bytes`, because a burst is
 //! usually read at once.
 
+mod entry;
 mod reader;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     hash::Hash,
     io,
     sync::{Arc, Weak},
@@ -27,14 +26,13 @@ use cutwater_topology::Limits;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
-pub(crate) use self::reader::SpoolReader;
+pub(crate) use self::{
+    entry::{Entry, Joiner, SpoolEntryId},
+    reader::SpoolReader,
+};
 
 /// An entry should end with the row that takes it to this size.
 pub(crate) const ENTRY_BYTES: usize = cutwater_store::table::codec::PIECE_BYTES;
-/// A longer list is split into entries of half this size, but never within a chunk.
-const UNSPLIT_BYTES: usize = cutwater_runtime::kib(48);
-/// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.
-const OVERHEAD_BYTES: usize = 192;
 /// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(8);
 /// How much is written at once, and how many times at most before the node attends to anything else.
@@ -48,39 +46,23 @@ pub(crate) fn clear(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.ends_with(SUFFIX)).try_for_each(|name| disk.remove(name))
 }
 
-/// An entry's position in its queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SpoolEntryId {
-    pub(crate) cut: Cut,
-    part: u32,
-}
+/// How much has been pushed in this second, and in the one before.
+#[derive(Default)]
+pub(crate) struct Burst([usize; 2]);
 
-impl SpoolEntryId {
-    /// The position of a cut's first entry.
-    pub(crate) fn start(cut: Cut) -> SpoolEntryId {
-        SpoolEntryId { cut, part: 0 }
+impl Burst {
+    pub(crate) fn add(&mut self, bytes: usize) {
+        self.0[0] += bytes;
     }
 
-    /// The position of the same cut's next entry.
-    pub(crate) fn next(self) -> SpoolEntryId {
-        SpoolEntryId { part: self.part + 1, ..self }
+    /// A second has passed.
+    pub(crate) fn age(&mut self) {
+        self.0 = [0, self.0[0]];
     }
-}
 
-/// A list of rows, or some of one.
-#[derive(Clone)]
-pub(crate) struct Entry {
-    pub(crate) id: SpoolEntryId,
-    pub(crate) bytes: Bytes,
-    /// Whether the next entry has more of the list.
-    pub(crate) is_continued: bool,
-    /// In the last entry of a list, by how much the list is smaller than its plain rows.
-    saved: usize,
-}
-
-impl Entry {
-    fn weight(&self) -> usize {
-        OVERHEAD_BYTES + self.bytes.len()
+    /// Whether so much is more than should stay in memory.
+    pub(crate) fn is_exceeded(&self, resident: usize, limits: &Limits) -> bool {
+        resident > limits.spool_bytes + limits.spool_burst_bytes.min(self.0.iter().sum())
     }
 }
 
@@ -92,17 +74,14 @@ pub(crate) struct Spool<K> {
     /// None is empty.
     queues: IndexMap<K, Queue, RandomState>,
     resident: usize,
-    /// How much has been pushed since the last call of [`Spool::age`], and between the two before.
-    recent: [usize; 2],
-    /// The size of all queues' blocks.
-    stored: usize,
+    burst: Burst,
     /// The index of the queue to spill next. They spill round-robin, so that each has time to gather a worthwhile
     /// block.
     spilling: usize,
     /// What was in memory when `spill` last returned.
     last_resident: usize,
-    /// Its files, by their numbers. The last is being written.
-    segments: BTreeMap<u64, Weak<Segment>>,
+    /// The file that is being written, and its number.
+    open: Weak<Segment>,
     last_number: u64,
 }
 
@@ -113,7 +92,6 @@ struct Queue {
     blocks: VecDeque<Block>,
     tail: VecDeque<Entry>,
     resident: usize,
-    stored: usize,
 }
 
 #[derive(Clone)]
@@ -129,7 +107,6 @@ struct Block {
 
 struct Segment {
     disk: Arc<dyn Disk>,
-    number: u64,
     name: String,
     file: Arc<dyn File>,
 }
@@ -144,97 +121,28 @@ impl Drop for Segment {
 
 impl<K: Copy + Hash + Eq> Spool<K> {
     pub(crate) fn new(disk: Arc<dyn Disk>, name: &'static str, limits: Limits) -> Self {
-        let (queues, segments) = Default::default();
-        Spool {
-            disk,
-            name,
-            limits,
-            queues,
-            resident: 0,
-            recent: [0; 2],
-            stored: 0,
-            spilling: 0,
-            last_resident: 0,
-            segments,
-            last_number: 0,
-        }
-    }
-
-    /// How many bytes all queues have, in memory and on disk.
-    pub(crate) fn size(&self) -> usize {
-        self.resident + self.stored
-    }
-
-    /// The same for one queue.
-    pub(crate) fn size_of(&self, key: K) -> usize {
-        self.queues.get(&key).map_or(0, |queue| queue.resident + queue.stored)
-    }
-
-    /// How many bytes are in memory.
-    pub(crate) fn resident(&self) -> usize {
-        self.resident
+        let (queues, burst, open) = Default::default();
+        Spool { disk, name, limits, queues, resident: 0, burst, spilling: 0, last_resident: 0, open, last_number: 0 }
     }
 
     /// Whether more is in memory than should stay there.
-    pub(crate) fn should_spill(&self) -> bool {
-        let Limits { spool_bytes, spool_burst_bytes, .. } = self.limits;
-        self.resident > spool_bytes + spool_burst_bytes.min(self.recent.iter().sum())
+    fn should_spill(&self) -> bool {
+        self.burst.is_exceeded(self.resident, &self.limits)
     }
 
     /// A second has passed.
     pub(crate) fn age(&mut self) {
-        self.recent = [0, self.recent[0]];
-    }
-
-    /// Whether most of its files' bytes are of blocks that have been dropped.
-    pub(crate) fn should_compact(&self) -> bool {
-        let on_disk: u64 = self.segments.values().filter_map(Weak::upgrade).map(|segment| segment.file.size()).sum();
-        on_disk > 2 * self.stored as u64 + SEGMENT_BYTES
+        self.burst.age();
     }
 
     /// Adds an entry, of the queue's last cut or a later one.
     pub(crate) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
-        self.push_bytes(key, cut, rows.bytes().clone(), Some(&rows));
-    }
-
-    /// The same, but split into several entries if it is long, so that a reader can hold a part of it, or of one row.
-    pub(crate) fn push_split(&mut self, key: K, cut: Cut, rows: Changes) {
-        if rows.bytes().len() <= UNSPLIT_BYTES {
-            return self.push(key, cut, rows);
-        }
-        // The parts are copied, or the last one in memory would keep the whole buffer alive.
-        let mut parts = rows.parts(UNSPLIT_BYTES / 2).into_iter().peekable();
-        while let Some(part) = parts.next() {
-            self.push_bytes(key, cut, Bytes::copy_from_slice(part), parts.peek().is_none().then_some(&rows));
-        }
-    }
-
-    /// Adds some bytes of a list, which is given if they end it.
-    fn push_bytes(&mut self, key: K, cut: Cut, bytes: Bytes, ended: Option<&Changes>) {
-        let (is_continued, saved) = (ended.is_none(), ended.map_or(0, |rows| rows.size() - rows.bytes().len()));
         let queue = self.queues.entry(key).or_default();
-        let last = queue.last;
-        assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
-        let id = last.filter(|last| last.cut == cut).map_or(SpoolEntryId::start(cut), SpoolEntryId::next);
-        let weight = queue.tail.push_back_mut(Entry { id, bytes, is_continued, saved }).weight();
+        let id = *queue.last.insert(SpoolEntryId::following(queue.last, cut));
+        let weight = queue.tail.push_back_mut(Entry::whole(id, &rows)).weight();
         queue.resident += weight;
         self.resident += weight;
-        self.recent[0] += weight;
-        queue.last = Some(id);
-    }
-
-    /// The cut of a queue's last entry.
-    pub(crate) fn end(&self, key: K) -> Option<Cut> {
-        Some(self.queues.get(&key)?.last?.cut)
-    }
-
-    /// The first entry at or after a position.
-    pub(crate) fn next(&self, key: K, from: SpoolEntryId) -> io::Result<Option<Entry>> {
-        let Some(queue) = self.reaching(key, from) else { return Ok(None) };
-        match queue.blocks_from(from).next() {
-            Some(block) => Ok(block.read()?.find(|entry| entry.id >= from)),
-            None => Ok(queue.tail_from(from).next().cloned()),
-        }
+        self.burst.add(weight);
     }
 
     /// The first cut from `from` on that has an entry.
@@ -248,40 +156,13 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         })
     }
 
-    /// The last cut up to `through` that has an entry.
-    pub(crate) fn last_cut(&self, key: K, through: Cut) -> io::Result<Option<Cut>> {
-        let Some(queue) = self.queues.get(&key) else { return Ok(None) };
-        let in_tail = queue.tail.iter().map(|entry| entry.id.cut).rfind(|&cut| cut <= through);
-        match queue.blocks.iter().rfind(|block| block.first <= through).filter(|_| in_tail.is_none()) {
-            Some(block) => Ok(block.read()?.map(|entry| entry.id.cut).take_while(|&cut| cut <= through).last()),
-            None => Ok(in_tail),
-        }
-    }
-
-    /// How many bytes [`Spool::drop_through`] would free.
-    pub(crate) fn size_through(&self, key: K, cut: Cut) -> usize {
-        let Some(queue) = self.queues.get(&key) else { return 0 };
-        let blocks = queue.blocks.iter().map(|block| (block.last, block.length as usize));
-        let sizes = blocks.chain(queue.tail.iter().map(|entry| (entry.id, entry.weight())));
-        sizes.take_while(|(id, _)| id.cut <= cut).map(|(_, size)| size).sum()
-    }
-
-    /// The cut with which the entries from `from` on come to about this size, if they do.
-    pub(crate) fn cut_at_size(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
-        self.cut_at(key, from, bytes, |stored, _| stored)
-    }
-
-    /// The same by their size as plain rows, which is what the work of reading them goes by.
+    /// The cut with which the entries from `from` on come to about this size as plain rows, if they do.
     pub(crate) fn cut_at_plain_size(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
-        self.cut_at(key, from, bytes, |stored, saved| stored + saved)
-    }
-
-    fn cut_at(&self, key: K, from: Cut, bytes: usize, size: fn(usize, usize) -> usize) -> Option<Cut> {
         let queue = self.queues.get(&key)?;
         let from = SpoolEntryId::start(from);
         let mut sum = 0;
-        let blocks = queue.blocks_from(from).map(|block| (block.last, size(block.length as usize, block.saved)));
-        let mut sizes = blocks.chain(queue.tail_from(from).map(|entry| (entry.id, size(entry.weight(), entry.saved))));
+        let blocks = queue.blocks_from(from).map(|block| (block.last, block.length as usize + block.saved));
+        let mut sizes = blocks.chain(queue.tail_from(from).map(|entry| (entry.id, entry.weight() + entry.saved)));
         let full = sizes.find(|&(_, size)| {
             sum += size;
             sum >= bytes
@@ -306,8 +187,6 @@ impl<K: Copy + Hash + Eq> Spool<K> {
         let queue = self.queues.get_mut(&key)?;
         let mut lost = None;
         while let Some(block) = queue.blocks.pop_front_if(|block| block.last.cut <= cut) {
-            queue.stored -= block.length as usize;
-            self.stored -= block.length as usize;
             lost = Some(block.last.cut);
         }
         while let Some(entry) = queue.tail.pop_front_if(|entry| entry.id.cut <= cut) {
@@ -325,7 +204,6 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     pub(crate) fn copy(&mut self, from: K, to: K) {
         if let Some(queue) = self.queues.get(&from).cloned() {
             self.resident += queue.resident;
-            self.stored += queue.stored;
             assert!(self.queues.insert(to, queue).is_none(), "a queue was copied over another");
         }
     }
@@ -334,7 +212,6 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     pub(crate) fn remove(&mut self, key: K) {
         if let Some(queue) = self.queues.swap_remove(&key) {
             self.resident -= queue.resident;
-            self.stored -= queue.stored;
         }
     }
 
@@ -371,40 +248,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
                 break;
             }
         }
-        self.stored += out.len();
         segment.file.append(&out)
-    }
-
-    /// Frees the emptiest segments by moving the blocks that are left in them, of at most `free` bytes. Returns false
-    /// if there is none to free that is at least half empty.
-    pub(crate) fn compact(&mut self, free: usize) -> io::Result<bool> {
-        let mut left = BTreeMap::<u64, usize>::new();
-        for block in self.queues.values().flat_map(|queue| &queue.blocks) {
-            *left.entry(block.segment.number).or_default() += block.length as usize;
-        }
-        left.retain(|&number, &mut bytes| number != self.last_number && bytes as u64 <= SEGMENT_BYTES / 2);
-        let mut emptiest = Vec::from_iter(left.into_iter().map(|(number, bytes)| (bytes, number)));
-        emptiest.sort_unstable();
-        let (mut victims, mut moved) = (Vec::new(), 0);
-        for (bytes, number) in emptiest {
-            if moved < SPILL_BYTES && moved + bytes <= free {
-                moved += bytes;
-                victims.push(number);
-            }
-        }
-        if victims.is_empty() {
-            return Ok(false);
-        }
-        let (segment, mut out) = (self.open_segment()?, Vec::with_capacity(moved));
-        let blocks = self.queues.values_mut().flat_map(|queue| &mut queue.blocks);
-        for block in blocks.filter(|block| victims.contains(&block.segment.number)) {
-            let record = block.segment.file.read(block.offset.into(), block.length as usize)?;
-            block.offset = segment.file.size() as u32 + out.len() as u32;
-            block.segment = segment.clone();
-            out.put(record);
-        }
-        segment.file.append(&out)?;
-        Ok(true)
     }
 
     /// A queue, if it has an entry at or after a position.
@@ -413,16 +257,13 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     }
 
     fn open_segment(&mut self) -> io::Result<Arc<Segment>> {
-        let last = self.segments.get(&self.last_number).and_then(Weak::upgrade);
-        if let Some(segment) = last.filter(|segment| segment.file.size() < SEGMENT_BYTES) {
+        if let Some(segment) = self.open.upgrade().filter(|segment| segment.file.size() < SEGMENT_BYTES) {
             return Ok(segment);
         }
         self.last_number += 1;
-        let number = self.last_number;
-        let name = format!("{}-{number}{SUFFIX}", self.name);
-        let segment = Arc::new(Segment { file: self.disk.open(&name)?, disk: self.disk.clone(), number, name });
-        self.segments.retain(|_, segment| segment.strong_count() > 0);
-        self.segments.insert(number, Arc::downgrade(&segment));
+        let name = format!("{}-{}{SUFFIX}", self.name, self.last_number);
+        let segment = Arc::new(Segment { file: self.disk.open(&name)?, disk: self.disk.clone(), name });
+        self.open = Arc::downgrade(&segment);
         Ok(segment)
     }
 }
@@ -433,12 +274,7 @@ impl Queue {
     }
 
     fn tail_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
-        // As a rule only the newest entry is wanted, and a search would pass through cold memory.
-        let start = match self.tail.iter().rev().take(2).position(|entry| entry.id < from) {
-            Some(wanted) => self.tail.len() - wanted,
-            None => self.tail.partition_point(|entry| entry.id < from),
-        };
-        self.tail.range(start..)
+        Entry::all_from(&self.tail, from)
     }
 
     /// Moves the oldest entries of the tail into `out`, which is to be appended to the segment.
@@ -451,7 +287,6 @@ impl Queue {
         while let Some(entry) = self.tail.pop_front_if(|_| payload.len() < BLOCK_BYTES) {
             payload.put_u64_le(entry.id.cut.0);
             payload.put_u32_le(entry.id.part);
-            payload.put_u8(entry.is_continued.into());
             payload.put_u32_le(entry.saved.try_into().unwrap_or(u32::MAX));
             payload.put_u32_le(entry.bytes.len() as u32);
             payload.put_slice(&entry.bytes);
@@ -463,7 +298,6 @@ impl Queue {
         let offset = segment.file.size() as u32 + start as u32;
         let length = (out.len() - start) as u32;
         self.blocks.push_back(Block { segment: segment.clone(), offset, length, saved, first: first.cut, last });
-        self.stored += length as usize;
         self.resident -= freed;
         freed
     }
@@ -475,8 +309,8 @@ impl Block {
         Ok(std::iter::from_fn(move || {
             rest.has_remaining().then(|| {
                 let id = SpoolEntryId { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
-                let (is_continued, [saved, size]) = (rest.get_u8() != 0, [(); 2].map(|()| rest.get_u32_le() as usize));
-                Entry { id, bytes: rest.split_to(size), is_continued, saved }
+                let [saved, size] = [(); 2].map(|()| rest.get_u32_le() as usize);
+                Entry { id, bytes: rest.split_to(size), is_continued: false, saved }
             })
         }))
     }

@@ -37,19 +37,10 @@ impl SpoolReader {
         Ok(self.ahead.front().map(|entry| entry.id.cut))
     }
 
-    /// Passes each list up to a cut to `take`, with split ones joined again.
+    /// Passes each list up to a cut to `take`.
     pub(crate) fn drain_through(&mut self, cut: Cut, mut take: impl FnMut(&Changes)) -> io::Result<()> {
-        let mut joined = Vec::new();
         while self.peek()?.is_some_and(|next| next <= cut) {
-            let Entry { mut bytes, is_continued, .. } = self.ahead.pop_front().expect("an entry that was just seen");
-            if is_continued || !joined.is_empty() {
-                joined.extend_from_slice(&bytes);
-                if is_continued {
-                    continue;
-                }
-                bytes = std::mem::take(&mut joined).into();
-            }
-            take(&Changes::from_bytes(bytes));
+            take(&Changes::from_bytes(self.ahead.pop_front().expect("an entry that was just seen").bytes));
         }
         Ok(())
     }

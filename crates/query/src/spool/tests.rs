@@ -14,10 +14,10 @@ fn it_acts_like_queues_in_memory_while_memory_and_disk_stay_level() {
     for now in (kept..6 * kept).map(Cut) {
         for _ in 0..8 {
             let (key, mut rows) = (rng.usize(..40).min(rng.usize(..40)), ChangesBuilder::default());
-            let most = if rng.u16(..1000) == 0 { 4 * UNSPLIT_BYTES } else { 4000 };
+            let most = if rng.u16(..1000) == 0 { 192 << 10 } else { 4000 };
             rows.push_values(Sign::Insert, [Value::Symbol(&vec![rng.u8(..); rng.usize(..most)])]);
             let rows = rows.finish();
-            spool.push_split(key, now, rows.clone());
+            spool.push(key, now, rows.clone());
             model[key].push((now, rows));
         }
         (0..2).for_each(|_| spool.age());
@@ -38,7 +38,7 @@ fn it_acts_like_queues_in_memory_while_memory_and_disk_stay_level() {
     }
     assert!((1..3 * SEGMENT_BYTES).contains(&most_on_disk), "{most_on_disk}");
     (0..40).for_each(|key| spool.remove(key));
-    assert_eq!((spool.resident, spool.stored, disk.used_bytes()), (0, 0, 0));
+    assert_eq!((spool.resident, disk.used_bytes()), (0, 0));
 }
 
 #[test]
@@ -46,8 +46,8 @@ fn a_burst_stays_in_memory_only_for_a_while_and_up_to_its_limit() {
     let limits = Limits { spool_bytes: 1 << 20, spool_burst_bytes: 2 << 20, ..Limits::default() };
     let (mut spool, mut rows) =
         (Spool::new(Arc::new(SimulatedDisk::new(1)), "test", limits), ChangesBuilder::default());
-    rows.push_values(Sign::Insert, [Value::Symbol(&vec![0; 8 << 20])]);
-    spool.push_split(0, Cut(1), rows.finish());
+    rows.push_values(Sign::Insert, [Value::Symbol(&[0; 24 << 10])]);
+    vec![rows.finish(); (8 << 10) / 24].into_iter().for_each(|rows| spool.push(0, Cut(1), rows));
     let mebibytes_left = [(); 3].map(|()| {
         while spool.spill().unwrap() {}
         spool.age();

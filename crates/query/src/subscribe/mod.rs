@@ -228,7 +228,7 @@ impl Watches {
                 std::cmp::Ordering::Equal if subscription.branch != lineage.branch_at(subscription.known) => {
                     Admission::Defer
                 }
-                std::cmp::Ordering::Equal => Watch::validate(&subscription, origin.cut, tenants)?,
+                std::cmp::Ordering::Equal => Watch::validate(&subscription, origin.first_cut, tenants)?,
                 // This evaluator is about to hear of the new epoch, and stop.
                 std::cmp::Ordering::Greater => Admission::Defer,
             };

@@ -174,7 +174,7 @@ impl Watch {
             }
         };
         // A query that is there from the start may be much older.
-        if let Some(younger) = queries.iter().position(|query| query.registered > cursor.max(start)) {
+        if let Some(younger) = queries.iter().position(|query| query.first_cut > cursor.max(start)) {
             return Ok(Admission::Reject(EndReason::Younger(younger)));
         }
         watch.cut = cursor;

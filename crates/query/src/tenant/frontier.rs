@@ -23,8 +23,7 @@ use crate::{
     backlog::{Backlog, Upstream},
     earliest,
     events::{ReadRequest, ReadResult, Requester, TenantEvent},
-    history::History,
-    spool::SpoolReader,
+    history::{DiffReader, History},
 };
 
 /// A task takes the cuts of each view until they reach this size.
@@ -270,7 +269,9 @@ impl Tenant {
         let enough = input.read_bytes + READ_BYTES.min(self.quotas.memory.max(1) as usize);
         while input.read_bytes < enough {
             let reads = if of_saves { &mut self.saves } else { &mut self.pending_reads };
-            let Some(due) = reads.first_entry().filter(|due| due.key().0 <= self.cut) else { return };
+            let Some(due) = reads.first_entry().filter(|due| due.key().0.max(history.start) <= self.cut) else {
+                return;
+            };
             let ((requested, requester), request) = due.remove_entry();
             let (ids, not_before, less) = match &request {
                 ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
@@ -279,7 +280,7 @@ impl Tenant {
                     if ids.iter().all(|&id| self.live(id).is_some_and(|it| it.since <= *after)) =>
                 {
                     let diffs = Vec::from_iter(ids.iter().map(|&id| history.diffs.reader(id, after.next(), requested)));
-                    input.read_bytes += diffs.iter().map(SpoolReader::size).sum::<usize>();
+                    input.read_bytes += diffs.iter().map(DiffReader::size).sum::<usize>();
                     input.sums.push((requester, requested, diffs));
                     continue;
                 }

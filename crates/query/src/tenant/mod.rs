@@ -11,6 +11,7 @@ mod compiled;
 mod diff;
 mod fork;
 mod frontier;
+mod kept;
 mod mode;
 mod past;
 mod publish;
@@ -230,7 +231,10 @@ impl Tenant {
     /// Adds a query that starts at a cut which the tenant has not reached.
     pub(crate) fn register(&mut self, query: QueryId, cut: Cut, text: QueryText) {
         assert!(self.cut < cut, "a query registered at cut {cut} for a tenant at cut {}", self.cut);
-        self.queries.insert(query, Query { registered: cut, since: cut, text: Some(text.clone()), ..Query::default() });
+        self.queries.insert(
+            query,
+            Query { registered: cut, first_cut: cut, since: cut, text: Some(text.clone()), ..Query::default() },
+        );
         self.uncompiled.insert((cut, query), text);
     }
 

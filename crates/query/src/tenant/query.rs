@@ -15,6 +15,8 @@ use super::compiled::QueryText;
 pub(crate) struct Query {
     /// The cut of its registration, or the one at which the evaluator started if that is later.
     pub(crate) registered: Cut,
+    /// The same, but a start from a manifest does not count.
+    pub(crate) first_cut: Cut,
     /// The history has every diff after this cut.
     pub(crate) since: Cut,
     /// The last cut whose diff was dropped for the quota of history, ahead of the floor.

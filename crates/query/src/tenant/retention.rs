@@ -139,9 +139,9 @@ impl Tenant {
             self.gap_answers = GapAnswers::default();
             return Ok(None);
         }
-        // Nothing is known of the gaps before the evaluator's start.
+        // Nothing is known of the gaps before the history began.
         let live = self.queries.values().filter(|query| query.failure.is_none());
-        let floor = history.floor.max(live.map(|query| query.registered).min().unwrap_or_default());
+        let floor = history.floor.max(live.map(|query| query.first_cut).min().unwrap_or_default());
         let is_over = |cut: Cut, end: Option<Cut>| {
             end.is_some_and(|end| {
                 let is_long_ago = present.0.saturating_sub(end.0) > GAP_ANSWER_LIFETIMES * (end.0 - cut.0);

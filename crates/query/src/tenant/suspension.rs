@@ -18,6 +18,7 @@ use crate::{
     backlog::Backlog,
     earliest,
     events::{ReadRequest, Requester, TenantEvent},
+    history::Kept,
 };
 
 /// What a tenant keeps of gaps, which as a rule is nothing.
@@ -25,7 +26,9 @@ use crate::{
 pub(crate) struct Suspensions {
     /// The last answer of each query that is suspended.
     pub(super) answers: BTreeMap<QueryId, Arc<Changes>>,
-    /// Each query's gaps, up to the tenant's cut.
+    /// The same from a manifest, until the tenant has come to its cut and suspended them again.
+    restored: BTreeMap<QueryId, Arc<Changes>>,
+    /// Each query's gaps, up to the tenant's cut or the manifest's.
     gaps: BTreeMap<QueryId, Gaps>,
     /// The reads that wait for a gap to end.
     pub(crate) reads: BTreeMap<(Cut, Requester), ReadRequest>,
@@ -60,18 +63,40 @@ impl Suspensions {
 
     /// How many queries are suspended.
     pub(crate) fn len(&self) -> usize {
-        self.answers.len()
+        self.answers.len() + self.restored.len()
     }
 
     /// Copies what another has of a query. Returns whether that is suspended.
     pub(super) fn copy(&mut self, query: QueryId, from: &Suspensions) -> bool {
         self.gaps.extend(from.gaps.get(&query).map(|gaps| (query, gaps.clone())));
         self.answers.extend(from.answers.get(&query).map(|answer| (query, answer.clone())));
+        self.restored.extend(from.restored.get(&query).map(|answer| (query, answer.clone())));
         self.answers.contains_key(&query)
+    }
+
+    /// Adds a query's gaps up to a cut, and its last answer if it is suspended there. Fails if that is gone.
+    pub(super) fn keep(&self, query: QueryId, cut: Cut, kept: &mut Kept) -> Option<()> {
+        let Some(mut gaps) = self.gaps.get(&query).cloned() else { return Some(()) };
+        let answer = match gaps.contains(cut) {
+            true => Some(self.answers.get(&query).filter(|_| gaps.next_bound(cut).is_none())?.clone()),
+            false => None,
+        };
+        gaps.set(cut.next(), answer.is_some());
+        kept.gaps.extend((!gaps.is_empty()).then_some((query, (gaps, answer))));
+        Some(())
+    }
+
+    /// Takes those back.
+    pub(super) fn restore(&mut self, query: QueryId, kept: &mut Kept) {
+        if let Some((gaps, answer)) = kept.gaps.remove(&query) {
+            self.gaps.insert(query, gaps);
+            self.restored.extend(answer.map(|answer| (query, answer)));
+        }
     }
 
     pub(super) fn forget(&mut self, query: QueryId) {
         self.answers.remove(&query);
+        self.restored.remove(&query);
         self.gaps.remove(&query);
     }
 }
@@ -108,13 +133,18 @@ impl Tenant {
 
     /// Records a switch that a task has made.
     pub(super) fn finish_switch(&mut self, cut: Cut, switch: Switch, events: &mut Vec<TenantEvent>) {
-        for (id, answer) in switch.suspended {
-            if self.live(id).is_some() {
+        let mut restored = std::mem::take(&mut self.suspensions.restored);
+        for (id, mut answer) in switch.suspended {
+            if let Some(query) = self.queries.get_mut(&id).filter(|query| query.failure.is_none()) {
+                if let Some(last) = restored.remove(&id) {
+                    (query.answer_bytes, answer) = (last.size(), last);
+                }
                 self.suspensions.answers.insert(id, answer);
                 self.suspensions.gaps.entry(id).or_default().set(cut, true);
             }
         }
-        for id in switch.resumed.into_keys() {
+        // A tenant may have skipped from the manifest's cut to beyond a gap.
+        for id in switch.resumed.into_keys().chain(restored.into_keys()) {
             self.suspensions.answers.remove(&id);
             self.suspensions.gaps.entry(id).and_modify(|gaps| gaps.set(cut, false));
             self.pending_reads.append(&mut self.suspensions.reads);

@@ -29,6 +29,7 @@ use crate::{
     backlog::Interests,
     earliest,
     events::{ReadResult, Requester, SignedRows},
+    history::DiffReader,
     spool::SpoolReader,
     tenant_id::TenantId,
 };
@@ -92,7 +93,7 @@ pub(crate) struct TaskInput {
     pub(crate) plan_bytes: usize,
     pub(crate) reads: Vec<AsOfRead>,
     /// The reads of a sum of diffs, each with its cut.
-    pub(crate) sums: Vec<(Requester, Cut, Vec<SpoolReader>)>,
+    pub(crate) sums: Vec<(Requester, Cut, Vec<DiffReader>)>,
     pub(crate) removed: Vec<QueryId>,
     /// The views whose rows are to be forgotten.
     pub(crate) closed: Vec<ViewId>,
@@ -141,7 +142,7 @@ pub(crate) struct AsOfRead {
     pub(crate) requester: Requester,
     pub(crate) cut: Cut,
     /// Each query, its diffs since that cut, and an earlier answer to subtract from the result.
-    pub(crate) queries: Vec<(QueryId, SpoolReader, Changes)>,
+    pub(crate) queries: Vec<(QueryId, DiffReader, Changes)>,
 }
 
 impl Task {

@@ -21,10 +21,18 @@ fn harness(history: u64, disk: u64) -> Harness {
     harness
 }
 
+/// A text that does not compress, and so takes its length of a disk.
+fn noise(seed: usize, length: usize) -> String {
+    let mut rng = fastrand::Rng::with_seed(seed as u64);
+    (0..length).map(|_| rng.alphanumeric()).collect()
+}
+
 /// Registers a query whose answer has so many kilobytes, all of which each note replaces.
 fn register(harness: &mut Harness, tenant: &str, kilobytes: usize) -> (QueryId, WatchId) {
-    let body = format!("notes(_, y), n = range(0, {kilobytes}), x = cat(y, to_string(n), \"{}\")", "x".repeat(1000));
-    let query = harness.register(tenant, &body);
+    let (prefix, seed) = (format!("{:04}", harness.cut.0), 1000 * harness.cut.0 as usize);
+    (0..kilobytes).for_each(|row| _ = harness.write(LINKS, &format!("+{tenant}:{prefix}{}", noise(seed + row, 999))));
+    let query =
+        harness.register(tenant, &format!(r#"notes(_, y), links(_, z), substr(z, 0, 4) = "{prefix}", x = cat(y, z)"#));
     let registered = harness.cut().cut;
     (query, harness.watch(tenant, &[query], Start::After(registered)))
 }
@@ -159,8 +167,9 @@ fn a_tenant_makes_diffs_no_faster_than_they_go_to_the_disk() {
     let limits = Limits { spool_burst_bytes: 0, ..Limits::default() };
     let mut harness = Harness::with_limits(17, Quotas::default(), limits);
     harness.world.kill(COPIES[1]);
-    let doubling = String::from_iter((0..18).map(|n| format!("s{} = cat(s{n}, s{n}), ", n + 1)));
-    harness.register("ann", &format!("notes(_, s0), {doubling} n = range(0, 30), x = cat(s18, to_string(n))"));
+    let first = format!(r#"notes(_, y), s0 = cat(y, "{}")"#, noise(0, (32 << 10) - 2));
+    let doubling = String::from_iter((0..4).map(|n| format!("s{} = cat(s{n}, s{n}), ", n + 1)));
+    harness.register("ann", &format!("{first}, {doubling} n = range(0, 30), x = cat(s4, to_string(n))"));
     let small = harness.register("ann", "notes(_, x), !tags(_, x)");
     let watch = harness.write(NOTES, "+all:10").cut().watch("ann", &[small], Start::After(Cut(2)));
     harness.settle().hold(TAGS);

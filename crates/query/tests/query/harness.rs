@@ -227,6 +227,17 @@ impl Harness {
         self.bounds.insert((publisher, self.cut.next()), is_in_gap);
     }
 
+    /// Has a stream begin anew, as one that gains a row at a cut and has been in a gap ever since the next.
+    pub fn rewrite(&mut self, publisher: Publisher, cut: Cut, row: &str) {
+        self.world.with(UPSTREAM, |upstream: &mut Upstream, io| {
+            upstream.outlet.stream_mut(publisher).begin(io, EPOCH, &lineage(), <Delta>::default()).unwrap();
+        });
+        let changes = self.write(publisher, &format!("+{row}")).next.remove(&publisher).unwrap();
+        self.append(publisher, Delta { cut, changes });
+        self.bounds.insert((publisher, cut.next()), true);
+        (cut.0 + 1..=self.cut.0).for_each(|cut| self.append(publisher, Delta { cut: Cut(cut), changes: Vec::new() }));
+    }
+
     /// The last cut that every stream has said.
     pub fn upper(&self) -> Cut {
         self.held.values().filter_map(|held| Some(held.first()?.cut.previous())).fold(self.cut, Cut::min)

@@ -190,6 +190,18 @@ fn a_copy_does_not_claim_its_streams_while_it_works_through_their_snapshots() {
     assert!(!trails(&harness));
 }
 
+/// The size of the first copy's files whose names end so.
+fn bytes_in(harness: &Harness, suffix: &str) -> usize {
+    harness
+        .world
+        .disk(COPIES[0])
+        .image()
+        .iter()
+        .filter(|(name, _)| name.ends_with(suffix))
+        .map(|file| file.1.len())
+        .sum()
+}
+
 #[test]
 fn a_backlog_waits_on_disk_and_leaves_nothing_there() {
     let mut harness = Harness::new(4);
@@ -202,7 +214,7 @@ fn a_backlog_waits_on_disk_and_leaves_nothing_there() {
     assert!(harness.world.disk(COPIES[0]).used_bytes() > 15 << 20);
 
     harness.release(TAGS).expect(watch, &["diff 27 +0:x"]);
-    assert_eq!(harness.world.disk(COPIES[0]).used_bytes(), 0);
+    assert_eq!(bytes_in(&harness, ".spool"), 0);
 }
 
 /// Damages the file of a backlog, checks that the answer is right all the same, and says how often the copy died.
@@ -218,14 +230,14 @@ fn deaths_by_damage(damage: impl FnOnce(&dyn Disk, &str)) -> u64 {
         harness.write(LINKS, &bulk('+', "ann", round)).cut();
     }
     let disk = harness.settle().world.disk(COPIES[0]);
-    damage(disk, &disk.list().unwrap()[0]);
+    damage(disk, disk.list().unwrap().iter().find(|name| name.ends_with(".spool")).unwrap());
     harness.write(LINKS, "+ann:x").write(TAGS, "+ann:x").cut().release(TAGS).settle();
 
     let watch = harness.watch("ann", &[query], Start::After(Cut(2)));
     harness.expect(watch, &["accepted", "diff 15 +0:x"]);
     let watch = harness.watch("ann", &[sum], Start::Answer);
     harness.expect(watch, &["accepted", &format!("snapshot 15 +0:{}", 12 * (1..=1000).sum::<u32>())]);
-    assert_eq!(harness.world.disk(COPIES[0]).used_bytes(), 0);
+    assert_eq!(bytes_in(&harness, ".spool"), 0);
     harness.world.deaths(COPIES[0])
 }
 
@@ -267,7 +279,7 @@ fn a_slow_reader_delays_only_itself_and_loses_nothing_to_the_floor() {
     }
     let lines = harness.settle().lines(quick);
     assert_eq!(lines.iter().map(|line| line.split(' ').count()).collect::<Vec<_>>()[1..], [1002; 12]);
-    assert!(harness.world.disk(COPIES[0]).used_bytes() > 0);
+    assert!(bytes_in(&harness, ".diffs") > 0);
 
     harness.set_reading(slow, true);
     assert!(harness.settle().lines(slow) == lines);
@@ -276,7 +288,7 @@ fn a_slow_reader_delays_only_itself_and_loses_nothing_to_the_floor() {
     harness.raise_floor(floor).settle().set_reading(stuck, true);
     assert!(harness.settle().lines(stuck) == lines);
     harness.raise_floor(floor.next()).settle();
-    assert_eq!(harness.world.disk(COPIES[0]).used_bytes(), 0);
+    assert_eq!(bytes_in(&harness, ".diffs"), 0);
 }
 
 #[test]

@@ -9,4 +9,5 @@ mod harness;
 mod isolation;
 mod random;
 mod registry;
+mod restarts;
 mod standby;

@@ -1,0 +1,309 @@
+//! The diffs of all queries, as a log-structured merge tree (O'Neil et al., 1996).
+//!
+//! Each query's newest entries are in memory. A *flush* writes some megabytes of them as a run, on another thread. That happens beyond
+//! `Limits::spool_bytes`, and before a manifest. What was pushed in the last second or two may stay too, up to
+//! `Limits::spool_burst_bytes`, because a burst is usually read at once.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use cutwater_protocol::{Cut, QueryId};
+use cutwater_rows::Changes;
+use cutwater_runtime::{Io, Job};
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+
+use super::{
+    queue::{Queue, Span},
+    run::Run,
+    runs::{Firsts, Runs},
+};
+use crate::spool::{Burst, Entry, Joiner, SpoolEntryId};
+
+/// A flush takes about so much out of memory. To gather it, and later to free it, holds up the role's thread.
+const FLUSH_BYTES: usize = cutwater_runtime::mib(2);
+const DROPPED_SHARE: usize = 64;
+
+pub(crate) struct Diffs {
+    /// None is empty, unless it is listed.
+    queues: IndexMap<QueryId, Queue, RandomState>,
+    pub(super) runs: Runs,
+    resident: usize,
+    stored: usize,
+    /// How much of that has been dropped since runs last were.
+    dropped: usize,
+    pub(super) burst: Burst,
+    /// The queries that have entries in memory, in the order in which they are flushed.
+    pub(super) unflushed: VecDeque<QueryId>,
+    /// How many of the first of those the next manifest waits for.
+    pub(super) awaited: usize,
+    flush: Option<Flush>,
+}
+
+struct Flush {
+    /// For the first of the unflushed queries, the last entry that it takes, if any.
+    taken: Vec<Option<SpoolEntryId>>,
+    /// Whether the last of those has more that was to be taken.
+    is_partial: bool,
+    job: Job<io::Result<Run>>,
+}
+
+impl Diffs {
+    /// The diffs that some runs have in these spans.
+    pub(super) fn new(runs: Runs, spans: Vec<(QueryId, Span)>) -> Self {
+        let mut queues = IndexMap::<_, Queue, _>::default();
+        for &(query, span) in &spans {
+            let queue = queues.entry(query).or_default();
+            queue.spans.push(span);
+            (queue.last, queue.stored) = (Some(SpoolEntryId::end(span.last)), queue.stored + span.bytes);
+        }
+        let (stored, unflushed) = (spans.iter().map(|(_, span)| span.bytes).sum(), VecDeque::new());
+        Diffs {
+            queues,
+            runs,
+            resident: 0,
+            stored,
+            dropped: 0,
+            burst: Burst::default(),
+            unflushed,
+            awaited: 0,
+            flush: None,
+        }
+    }
+
+    /// How many bytes all queries have, in memory and on disk.
+    pub(crate) fn size(&self) -> usize {
+        self.resident + self.stored
+    }
+
+    /// The same for one query.
+    pub(crate) fn size_of(&self, query: QueryId) -> usize {
+        self.queues.get(&query).map_or(0, |queue| queue.resident + queue.stored)
+    }
+
+    /// How many bytes are in memory.
+    pub(crate) fn resident(&self) -> usize {
+        self.resident
+    }
+
+    /// Adds a list of the query's last cut or a later one, as several entries if it is long.
+    pub(crate) fn push_split(&mut self, query: QueryId, cut: Cut, rows: Changes) {
+        let (queue, mut weight) = (self.queues.entry(query).or_default(), 0);
+        Entry::split(SpoolEntryId::following(queue.last, cut), &rows, |entry| {
+            queue.last = Some(entry.id);
+            weight += queue.tail.push_back_mut(entry).weight();
+        });
+        queue.resident += weight;
+        self.resident += weight;
+        self.burst.add(weight);
+        if !std::mem::replace(&mut queue.is_listed, true) {
+            self.unflushed.push_back(query);
+        }
+    }
+
+    /// A cut beyond which a query has no entry, and up to which it lacks none.
+    pub(crate) fn end(&self, query: QueryId) -> Option<Cut> {
+        Some(self.queues.get(&query)?.last?.cut)
+    }
+
+    /// The first entry at or after a position.
+    pub(crate) fn next(&self, query: QueryId, from: SpoolEntryId) -> io::Result<Option<Entry>> {
+        let Some(queue) = self.queues.get(&query).filter(|queue| queue.last >= Some(from)) else { return Ok(None) };
+        let span = queue.spans.iter().find(|span| span.last >= from.cut);
+        let stored =
+            span.and_then(|span| stored(&self.runs.live, query, from.max(SpoolEntryId::start(span.first))).next());
+        Ok(stored.transpose()?.or_else(|| queue.tail_from(from).next().cloned()))
+    }
+
+    /// The first cut from `from` on that has an entry.
+    pub(crate) fn next_cut(&self, query: QueryId, from: Cut) -> io::Result<Option<Cut>> {
+        Ok(self.next(query, SpoolEntryId::start(from))?.map(|entry| entry.id.cut))
+    }
+
+    /// The last cut up to `through` that has an entry. As a rule that is the last of all, and else it is found by bisection.
+    pub(crate) fn last_cut(&self, query: QueryId, through: Cut) -> io::Result<Option<Cut>> {
+        let (mut found, mut left) = (None, 0..self.end(query).map_or(0, |end| end.min(through).0 + 1));
+        let mut probe = left.end.saturating_sub(1);
+        while !left.is_empty() {
+            match self.next_cut(query, Cut(probe))?.filter(|cut| cut.0 < left.end) {
+                Some(cut) => (found, left.start) = (Some(cut), cut.0 + 1),
+                None => left.end = probe,
+            }
+            probe = left.start.midpoint(left.end);
+        }
+        Ok(found)
+    }
+
+    /// About how many bytes [`Diffs::drop_through`] would free.
+    pub(crate) fn size_through(&self, query: QueryId, cut: Cut) -> usize {
+        self.queues.get(&query).map_or(0, |queue| queue.sizes(Cut(0), cut).map(|span| span.bytes).sum())
+    }
+
+    /// The cut with which the entries from `from` on come to about this size, if they do.
+    pub(crate) fn cut_at_size(&self, query: QueryId, from: Cut, mut bytes: usize) -> Option<Cut> {
+        for Span { first, last, bytes: size, .. } in self.queues.get(&query)?.sizes(from, Cut(u64::MAX)) {
+            if bytes <= size {
+                return Some(Cut(first.0 + ((last.0 - first.0) as f64 * bytes as f64 / size as f64).ceil() as u64));
+            }
+            bytes -= size;
+        }
+        None
+    }
+
+    /// A reader of the entries of some cuts. It works on any thread, and is unaffected by later changes.
+    pub(crate) fn reader(&self, query: QueryId, from: Cut, through: Cut) -> DiffReader {
+        let mut reader = DiffReader { query, span: None, runs: Vec::new(), tail: Vec::new(), size: 0 };
+        if let Some(queue) = self.queues.get(&query) {
+            let first = queue.spans.iter().find_map(|span| span.within(from, through));
+            reader.span = first.map(|span| (span.first, through));
+            reader.runs.extend(first.iter().flat_map(|_| &self.runs.live).cloned());
+            reader
+                .tail
+                .extend(queue.tail_from(SpoolEntryId::start(from)).take_while(|it| it.id.cut <= through).cloned());
+            reader.size = queue.sizes(from, through).map(|span| span.bytes + span.saved).sum();
+        }
+        reader
+    }
+
+    /// Drops a query's entries up to a cut. Returns a cut up to that one, after which none was lost; `None` if none was at all.
+    pub(crate) fn drop_through(&mut self, query: QueryId, cut: Cut) -> Option<Cut> {
+        self.change(query, |queue| queue.drop_through(cut)).flatten()
+    }
+
+    /// Drops all of them.
+    pub(crate) fn remove(&mut self, query: QueryId) {
+        self.drop_through(query, self.end(query).unwrap_or_default());
+    }
+
+    /// Drops those of all other queries.
+    pub(super) fn retain(&mut self, is_kept: impl Fn(QueryId) -> bool) {
+        let others = Vec::from_iter(self.queues.keys().copied().filter(|&query| !is_kept(query)));
+        others.into_iter().for_each(|query| self.remove(query));
+        // Cuts of another history may be used again.
+        self.drop_runs();
+    }
+
+    /// Changes a queue, and keeps the totals.
+    fn change<T>(&mut self, query: QueryId, change: impl FnOnce(&mut Queue) -> T) -> Option<T> {
+        let queue = self.queues.get_mut(&query)?;
+        let (resident, stored, outcome) = (queue.resident, queue.stored, change(queue));
+        (self.resident, self.stored) = (self.resident + queue.resident - resident, self.stored + queue.stored - stored);
+        self.dropped += stored.saturating_sub(queue.stored);
+        if queue.resident + queue.stored == 0 && !queue.is_listed {
+            self.queues.swap_remove(&query);
+        }
+        Some(outcome)
+    }
+
+    /// Drops the runs of which all has been dropped. That looks at every query, so it waits until it may free a good part.
+    pub(super) fn drop_runs(&mut self) {
+        if self.runs.live.is_empty() || self.dropped < self.stored / DROPPED_SHARE {
+            return;
+        }
+        self.runs.dropped += std::mem::take(&mut self.dropped);
+        let firsts = self.queues.values().filter_map(|queue| Some(queue.spans.first()?.first));
+        self.runs.drop_before(firsts.min().unwrap_or(Cut(u64::MAX)));
+    }
+
+    pub(super) fn merge(&mut self, io: &mut dyn Io, room: usize) {
+        let firsts =
+            || Firsts::from_iter(self.queues.iter().filter_map(|(&id, it)| Some((id, it.spans.first()?.first))));
+        self.runs.merge(io, self.stored, room, firsts);
+    }
+
+    /// What is on disk up to a cut.
+    pub(super) fn spans_through(&self, cut: Cut) -> Vec<(QueryId, Span)> {
+        let all = self.queues.iter().flat_map(|(&query, queue)| queue.spans.iter().map(move |span| (query, span)));
+        all.filter_map(|(query, span)| Some((query, span.within(Cut(0), cut)?))).collect()
+    }
+
+    pub(super) fn is_flushing(&self) -> bool {
+        self.flush.is_some()
+    }
+
+    /// Starts to flush the next queries' entries up to a cut.
+    pub(super) fn start_flush(&mut self, io: &mut dyn Io, through: Cut) {
+        let (mut entries, mut taken, mut bytes, mut is_partial) = (Vec::new(), Vec::new(), 0, false);
+        while let Some(&query) = self.unflushed.get(taken.len()).filter(|_| bytes < FLUSH_BYTES) {
+            let last = taken.push_mut(None);
+            for entry in self.queues[&query].tail.iter().take_while(|entry| entry.id.cut <= through) {
+                is_partial = bytes >= FLUSH_BYTES;
+                if is_partial {
+                    break;
+                }
+                (*last, bytes) = (Some(entry.id), bytes + entry.weight());
+                entries.push((query, entry.clone()));
+            }
+        }
+        if entries.is_empty() {
+            return self.store(taken, false);
+        }
+        let (id, disk) = (io.random(), self.runs.disk.clone());
+        let job = Job::start(io, move || {
+            entries.sort_by_key(|&(query, _)| query);
+            Run::write(&*disk, id, 0, entries.into_iter().map(Ok))
+        });
+        self.flush = Some(Flush { taken, is_partial, job });
+    }
+
+    /// If a flush has finished, takes its entries out of memory. Returns whether it has.
+    pub(super) fn finish_flush(&mut self) -> io::Result<bool> {
+        let Some(run) = self.flush.as_mut().and_then(|flush| flush.job.finished()) else { return Ok(false) };
+        let Flush { taken, is_partial, .. } = self.flush.take().expect("just seen");
+        self.runs.live.push(Arc::new(run?));
+        self.store(taken, is_partial);
+        Ok(true)
+    }
+
+    fn store(&mut self, taken: Vec<Option<SpoolEntryId>>, is_partial: bool) {
+        let finished = taken.len() - usize::from(is_partial);
+        self.awaited = self.awaited.saturating_sub(finished);
+        for (index, last) in taken.into_iter().enumerate() {
+            let query = self.unflushed[0];
+            let is_listed = self.change(query, |queue| {
+                last.into_iter().for_each(|last| queue.store_through(last));
+                queue.is_listed = index == finished || !queue.tail.is_empty();
+                queue.is_listed
+            });
+            if index < finished {
+                self.unflushed.pop_front();
+                self.unflushed.extend(Some(query).filter(|_| is_listed == Some(true)));
+            }
+        }
+    }
+}
+
+/// A query's entries on disk, from a position on.
+fn stored(runs: &[Arc<Run>], query: QueryId, from: SpoolEntryId) -> impl Iterator<Item = io::Result<Entry>> {
+    let later = runs.iter().filter(move |run| run.info.through >= from.cut);
+    later.flat_map(move |run| run.range((query, from), query)).map(|found| Ok(found?.1))
+}
+
+/// The entries of one query in a range of cuts.
+pub(crate) struct DiffReader {
+    query: QueryId,
+    /// The first and the last cut to read from the runs, if any.
+    span: Option<(Cut, Cut)>,
+    runs: Vec<Arc<Run>>,
+    tail: Vec<Entry>,
+    size: usize,
+}
+
+impl DiffReader {
+    /// About how many bytes they have, as plain rows. With 0, there are none.
+    pub(crate) fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Passes each list to `take`, with split ones joined again.
+    pub(crate) fn drain(self, mut take: impl FnMut(&Changes)) -> io::Result<()> {
+        let mut joiner = Joiner::default();
+        let on_disk = self.span.into_iter().flat_map(|(first, last)| {
+            let entries = stored(&self.runs, self.query, SpoolEntryId::start(first));
+            entries.take_while(move |entry| !entry.as_ref().is_ok_and(|entry| entry.id.cut > last))
+        });
+        for entry in on_disk.chain(self.tail.into_iter().map(Ok)) {
+            joiner.push(entry?).iter().for_each(&mut take);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! What memory has of one query's diffs: the newest entries, and a rough account of those on disk.
+
+use std::collections::VecDeque;
+
+use cutwater_protocol::Cut;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::run::stored_size;
+use crate::spool::{Entry, SpoolEntryId};
+
+/// A span takes no further cut once it has this size, and this share of its queue. So their number grows with the logarithm of that.
+const SPAN_BYTES: usize = cutwater_runtime::kib(64);
+const SPAN_SHARE: usize = 16;
+
+/// The entries that a query has on disk in a range of cuts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub(super) first: Cut,
+    pub(super) last: Cut,
+    /// Their size, which is an estimate once the span has been divided. It is never 0.
+    pub(super) bytes: usize,
+    /// By how much their plain rows are larger.
+    pub(super) saved: usize,
+}
+
+impl Span {
+    /// The part of it in a range of cuts, as if its entries were spread evenly.
+    pub(super) fn within(self, from: Cut, through: Cut) -> Option<Span> {
+        let (first, last) = (self.first.max(from), self.last.min(through));
+        let share = (last.0.checked_sub(first.0)? + 1) as f64 / (self.last.0 - self.first.0 + 1) as f64;
+        let [bytes, saved] = [self.bytes, self.saved].map(|whole| (whole as f64 * share).ceil() as usize);
+        Some(Span { first, last, bytes, saved })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// No entry is beyond this position. Most readers are past it, and need not search.
+    pub(super) last: Option<SpoolEntryId>,
+    /// What the runs have outside these has been dropped.
+    pub(super) spans: SmallVec<[Span; 1]>,
+    pub(super) tail: VecDeque<Entry>,
+    pub(super) resident: usize,
+    pub(super) stored: usize,
+    /// Whether it waits for a flush, or is in one.
+    pub(super) is_listed: bool,
+}
+
+impl Queue {
+    pub(super) fn tail_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
+        Entry::all_from(&self.tail, from)
+    }
+
+    /// The spans in a range of cuts, and then each entry in memory as one.
+    pub(super) fn sizes(&self, from: Cut, through: Cut) -> impl Iterator<Item = Span> {
+        let tail = self.tail_from(SpoolEntryId::start(from)).take_while(move |entry| entry.id.cut <= through);
+        let tail = tail.map(|entry| Span {
+            first: entry.id.cut,
+            last: entry.id.cut,
+            bytes: entry.weight(),
+            saved: entry.saved,
+        });
+        self.spans.iter().filter_map(move |span| span.within(from, through)).chain(tail)
+    }
+
+    /// The entries up to a position are on disk now.
+    pub(super) fn store_through(&mut self, last: SpoolEntryId) {
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.id <= last) {
+            let (cut, bytes, saved) = (entry.id.cut, stored_size(&entry), entry.saved);
+            let is_open = |span: &&mut Span| span.last == cut || span.bytes < SPAN_BYTES.max(self.stored / SPAN_SHARE);
+            match self.spans.last_mut().filter(is_open) {
+                Some(span) => (span.last, span.bytes, span.saved) = (cut, span.bytes + bytes, span.saved + saved),
+                None => self.spans.push(Span { first: cut, last: cut, bytes, saved }),
+            }
+            (self.resident, self.stored) = (self.resident - entry.weight(), self.stored + bytes);
+        }
+        self.tail.shrink_to(2 * self.tail.len());
+    }
+
+    /// Drops the entries up to a cut. Returns a cut up to that one, after which none was lost; `None` if none was at all.
+    pub(super) fn drop_through(&mut self, cut: Cut) -> Option<Cut> {
+        let mut lost = self.spans.iter().map_while(|span| span.within(Cut(0), cut)).last().map(|span| span.last);
+        if lost.is_some() {
+            self.spans = self.spans.iter().filter_map(|span| span.within(cut.next(), span.last)).collect();
+            self.stored = self.spans.iter().map(|span| span.bytes).sum();
+        }
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.id.cut <= cut) {
+            self.resident -= entry.weight();
+            lost = Some(entry.id.cut);
+        }
+        lost
+    }
+}

@@ -1,0 +1,198 @@
+//! A run: an immutable file of entries, sorted by query and cut, like a table of LevelDB.
+//!
+//! Entries lie in compressed blocks. A *page* of the index points to some hundred of those, and only the pointers to the pages are
+//! in memory and in the manifest.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, atomic::AtomicBool, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use cutwater_protocol::{Cut, QueryId};
+use cutwater_runtime::{Disk, File, IS_CRAMPED, record};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::spool::{Entry, SpoolEntryId};
+
+/// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
+const BLOCK_BYTES: usize = cutwater_runtime::kib(16);
+const PAGE_BLOCKS: usize = if IS_CRAMPED { 2 } else { 256 };
+/// A long run is synced after so many bytes, so that no fsync of a log waits behind more of it.
+const SYNCED_BYTES: u64 = cutwater_runtime::mib(8) as u64;
+/// What an entry on disk counts for beyond its rows.
+const ENTRY_BYTES: usize = 12;
+pub(super) const SUFFIX: &str = ".diffs";
+
+pub(super) type Key = (QueryId, SpoolEntryId);
+/// An entry's rows, and whether they are continued.
+type Rows = (Bytes, bool);
+/// The offset and the length of a record.
+type Place = (u64, usize);
+/// A block, with the key of each entry. Or a page, with the last key of each block.
+type Node<T> = Arc<Vec<(Key, T)>>;
+
+/// What an entry counts for, on disk. That is before compression, so that it depends on the entry alone.
+pub(super) fn stored_size(entry: &Entry) -> usize {
+    ENTRY_BYTES + entry.bytes.len()
+}
+
+/// What a manifest has of a run.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RunInfo {
+    /// A random number, which names the file.
+    pub(super) id: u64,
+    /// How many merges its entries have been through.
+    pub(super) level: u8,
+    /// Only the entries up to this cut count.
+    pub(super) through: Cut,
+    /// The [`stored_size`] of all entries, and the size of the file.
+    pub(super) bytes: usize,
+    file_bytes: u64,
+    pages: Node<Place>,
+}
+
+pub(super) struct Run {
+    pub(super) info: RunInfo,
+    file: Arc<dyn File>,
+    is_synced: AtomicBool,
+    last_page: Cache<Place>,
+    last_block: Cache<Rows>,
+}
+
+/// The node that was read last, with its offset.
+type Cache<T> = Mutex<Option<(u64, Node<T>)>>;
+
+pub(super) fn file_name(id: u64) -> String {
+    format!("{id:016x}{SUFFIX}")
+}
+
+impl Run {
+    /// Writes entries that are sorted. After an error nothing is left.
+    pub(super) fn write(
+        disk: &dyn Disk,
+        id: u64,
+        level: u8,
+        entries: impl Iterator<Item = io::Result<(QueryId, Entry)>>,
+    ) -> io::Result<Run> {
+        let file = disk.create(&file_name(id))?;
+        let mut info = RunInfo { id, level, through: Cut(0), bytes: 0, file_bytes: 0, pages: Node::default() };
+        info.write(&*file, entries).inspect_err(|_| drop(disk.remove(&file_name(id))))?;
+        Ok(Run::new(info, file, false))
+    }
+
+    /// Opens one that a manifest names, and reads nothing of it.
+    pub(super) fn open(disk: &dyn Disk, info: RunInfo) -> io::Result<Run> {
+        let file = disk.open(&file_name(info.id))?;
+        if file.size() == info.file_bytes { Ok(Run::new(info, file, true)) } else { Err(misplaced()) }
+    }
+
+    fn new(info: RunInfo, file: Arc<dyn File>, is_synced: bool) -> Run {
+        Run { info, file, is_synced: is_synced.into(), last_page: Cache::default(), last_block: Cache::default() }
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        if !self.is_synced.load(Ordering::Acquire) {
+            self.file.sync()?;
+            self.is_synced.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// All entries that count.
+    pub(super) fn entries(&self) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
+        self.range((QueryId(0), SpoolEntryId::start(Cut(0))), QueryId(u64::MAX))
+    }
+
+    /// Those from a key on, up to the end of a query.
+    pub(super) fn range(&self, mut from: Key, last: QueryId) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
+        let (mut block, mut index) = (Node::<Rows>::default(), 0);
+        let mut next = move || loop {
+            if index == block.len() {
+                let Some(found) = self.block_with(from)? else { return Ok(None) };
+                (index, block) = (position(&found, from), found);
+            }
+            let ((query, id), (bytes, is_continued)) = block[index].clone();
+            if query > last {
+                return Ok(None);
+            }
+            (from, index) = ((query, id.next()), index + 1);
+            if id.cut <= self.info.through {
+                return Ok(Some((query, Entry { id, bytes, is_continued, saved: 0 })));
+            }
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+
+    /// The first block that has this key or a later one.
+    fn block_with(&self, key: Key) -> io::Result<Option<Node<Rows>>> {
+        let Some(&pointer) = self.info.pages.get(position(&self.info.pages, key)) else { return Ok(None) };
+        let page = self.read(&self.last_page, pointer)?;
+        self.read(&self.last_block, page[position(&page, key)]).map(Some)
+    }
+
+    fn read<T: DeserializeOwned>(
+        &self,
+        cache: &Cache<T>,
+        (last, (offset, length)): (Key, Place),
+    ) -> io::Result<Node<T>> {
+        let cached = || cache.lock().expect("no panic under the lock");
+        if let Some((_, node)) = cached().as_ref().filter(|(at, _)| *at == offset) {
+            return Ok(node.clone());
+        }
+        let node: Node<T> = record::decompress(&record::read(&*self.file, offset, length)?)?;
+        if node.last().is_none_or(|(key, _)| *key != last) {
+            return Err(misplaced());
+        }
+        Ok(cached().insert((offset, node)).1.clone())
+    }
+}
+
+impl RunInfo {
+    /// The same run without its entries beyond a cut.
+    pub(super) fn up_to(&self, cut: Cut) -> RunInfo {
+        RunInfo { through: self.through.min(cut), ..self.clone() }
+    }
+
+    fn write(
+        &mut self,
+        file: &dyn File,
+        entries: impl Iterator<Item = io::Result<(QueryId, Entry)>>,
+    ) -> io::Result<()> {
+        let (mut entries, mut block, mut page) = (entries.peekable(), Vec::new(), Vec::new());
+        let (mut block_end, mut synced) = (BLOCK_BYTES, 0);
+        while let Some((query, entry)) = entries.next().transpose()? {
+            (self.through, self.bytes) = (self.through.max(entry.id.cut), self.bytes + stored_size(&entry));
+            block.push(((query, entry.id), (entry.bytes, entry.is_continued)));
+            let is_last = entries.peek().is_none();
+            if self.bytes >= block_end || is_last {
+                page.push(write_node(file, &mut block)?);
+                block_end = self.bytes + BLOCK_BYTES;
+            }
+            if page.len() == PAGE_BLOCKS || is_last {
+                Arc::make_mut(&mut self.pages).push(write_node(file, &mut page)?);
+                self.file_bytes = file.size();
+                if self.file_bytes >= synced + SYNCED_BYTES {
+                    synced = file.sync().map(|()| self.file_bytes)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes and empties a node, and returns the pointer to it.
+fn write_node<T: Serialize>(file: &dyn File, node: &mut Vec<(Key, T)>) -> io::Result<(Key, Place)> {
+    let (mut bytes, offset, last) = (Vec::new(), file.size(), node.last().expect("no node is empty").0);
+    record::put(&mut bytes, &record::compress(node));
+    node.clear();
+    file.append(&bytes).map(|()| (last, (offset, bytes.len())))
+}
+
+fn position<T>(node: &[(Key, T)], key: Key) -> usize {
+    node.partition_point(|(other, _)| *other < key)
+}
+
+fn misplaced() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a file of diffs is not the one that was written")
+}

@@ -1,0 +1,104 @@
+//! The entries of a queue, be that a tenant's backlog or a query's history.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use cutwater_protocol::Cut;
+use cutwater_rows::Changes;
+use serde::{Deserialize, Serialize};
+
+/// A longer list is split into entries of half this size, but never within a chunk.
+const UNSPLIT_BYTES: usize = cutwater_runtime::kib(48);
+/// What an entry in memory counts for beyond its rows: its slot, its buffer's header, and the slack of both.
+const OVERHEAD_BYTES: usize = 192;
+
+/// An entry's position in its queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SpoolEntryId {
+    pub(crate) cut: Cut,
+    pub(super) part: u32,
+}
+
+impl SpoolEntryId {
+    /// The position of a cut's first entry.
+    pub(crate) fn start(cut: Cut) -> SpoolEntryId {
+        SpoolEntryId { cut, part: 0 }
+    }
+
+    /// One that no entry of a cut is beyond.
+    pub(crate) fn end(cut: Cut) -> SpoolEntryId {
+        SpoolEntryId { cut, part: u32::MAX }
+    }
+
+    /// The position of the same cut's next entry.
+    pub(crate) fn next(self) -> SpoolEntryId {
+        SpoolEntryId { part: self.part + 1, ..self }
+    }
+
+    /// That of a new entry, which is of the last one's cut or a later one.
+    pub(crate) fn following(last: Option<SpoolEntryId>, cut: Cut) -> SpoolEntryId {
+        assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
+        last.filter(|last| last.cut == cut).map_or(SpoolEntryId::start(cut), SpoolEntryId::next)
+    }
+}
+
+/// A list of rows, or some of one.
+#[derive(Clone)]
+pub(crate) struct Entry {
+    pub(crate) id: SpoolEntryId,
+    pub(crate) bytes: Bytes,
+    /// Whether the next entry has more of the list.
+    pub(crate) is_continued: bool,
+    /// In the last entry of a list, by how much the list is smaller than its plain rows.
+    pub(crate) saved: usize,
+}
+
+impl Entry {
+    pub(crate) fn whole(id: SpoolEntryId, rows: &Changes) -> Entry {
+        Entry { id, bytes: rows.bytes().clone(), is_continued: false, saved: rows.size() - rows.bytes().len() }
+    }
+
+    /// Passes on a list as several entries if it is long, so that a reader can hold a part of it, or of one row.
+    pub(crate) fn split(mut id: SpoolEntryId, rows: &Changes, mut take: impl FnMut(Entry)) {
+        let whole = Entry::whole(id, rows);
+        if whole.bytes.len() <= UNSPLIT_BYTES {
+            return take(whole);
+        }
+        // The parts are copied, or the last one in memory would keep the whole buffer alive.
+        let mut parts = rows.parts(UNSPLIT_BYTES / 2).into_iter().peekable();
+        while let Some(bytes) = parts.next().map(Bytes::copy_from_slice) {
+            let is_continued = parts.peek().is_some();
+            take(Entry { id, bytes, is_continued, saved: if is_continued { 0 } else { whole.saved } });
+            id = id.next();
+        }
+    }
+
+    /// Those of a queue from a position on.
+    pub(crate) fn all_from(entries: &VecDeque<Entry>, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
+        // As a rule only the newest entry is wanted, and a search would pass through cold memory.
+        let start = match entries.iter().rev().take(2).position(|entry| entry.id < from) {
+            Some(wanted) => entries.len() - wanted,
+            None => entries.partition_point(|entry| entry.id < from),
+        };
+        entries.range(start..)
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        OVERHEAD_BYTES + self.bytes.len()
+    }
+}
+
+/// Joins the entries of a split list again.
+#[derive(Default)]
+pub(crate) struct Joiner(Vec<u8>);
+
+impl Joiner {
+    /// The list that ends with this entry, if one does.
+    pub(crate) fn push(&mut self, Entry { bytes, is_continued, .. }: Entry) -> Option<Changes> {
+        if !is_continued && self.0.is_empty() {
+            return Some(Changes::from_bytes(bytes));
+        }
+        self.0.extend_from_slice(&bytes);
+        (!is_continued).then(|| Changes::from_bytes(std::mem::take(&mut self.0).into()))
+    }
+}

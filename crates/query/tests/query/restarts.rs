@@ -1,0 +1,97 @@
+//! An evaluator starts near the head with the diffs that it has kept, or else replays. A subscriber cannot tell which.
+
+use cutwater_protocol::{Cut, QueryId, watch::Start};
+use cutwater_runtime::simulated::Image;
+
+use crate::harness::*;
+
+const DIFFS: [&str; 4] = ["accepted", "diff 3 +0:a", "diff 4 +0:b -0:a", "diff 5 +0:c"];
+
+/// The first copy has a manifest at cut 4, and has lost its power after cut 5.
+fn stopped() -> (Harness, QueryId) {
+    let mut harness = Harness::new(3);
+    let query = harness.register("ann", "tags(_, x)");
+    harness.cut().write(TAGS, "+ann:a").cut().write(TAGS, "-ann:a +ann:b").cut().settle().settle();
+    harness.write(TAGS, "+ann:c").cut().world.cut_power(COPIES[0]);
+    (harness, query)
+}
+
+fn change_files(harness: &mut Harness, change: impl FnOnce(&mut Image)) {
+    let mut image = harness.world.disk(COPIES[0]).image();
+    change(&mut image);
+    harness.world.disk(COPIES[0]).restore(image);
+}
+
+fn file<'a>(image: &'a mut Image, part: &str) -> &'a mut Vec<u8> {
+    image.iter_mut().find(|(name, _)| name.contains(part)).expect("such a file").1
+}
+
+#[test]
+fn the_same_diffs_come_from_a_disk_that_is_kept_torn_or_lost() {
+    let faults: [fn(&mut Image); 5] = [
+        |_| {},
+        |image| image.clear(),
+        |image| image.retain(|name, _| !name.ends_with(".diffs")),
+        |image| _ = file(image, ".diffs").pop(),
+        |image| file(image, "manifest")[20] ^= 1,
+    ];
+    for fault in faults {
+        let (mut harness, query) = stopped();
+        change_files(&mut harness, fault);
+        harness.restart(COPIES[0]);
+        let watch = harness.watch("ann", &[query], Start::After(Cut(2)));
+        harness.expect(watch, &DIFFS);
+        assert_eq!(harness.world.fatal_errors(), []);
+    }
+}
+
+/// That also shows that a start reads no diffs, and does not make them again.
+#[test]
+fn a_damaged_diff_is_never_sent_and_costs_one_restart() {
+    let (mut harness, query) = stopped();
+    change_files(&mut harness, |image| file(image, ".diffs")[15] ^= 1);
+    harness.restart(COPIES[0]);
+    let recent = harness.watch("ann", &[query], Start::After(Cut(4)));
+    harness.expect(recent, &["accepted", "diff 5 +0:c"]);
+    let old = harness.watch("ann", &[query], Start::After(Cut(2)));
+    assert!(harness.settle().lines(old).iter().all(|line| !line.starts_with("diff")));
+    harness.restart(COPIES[0]);
+    let old = harness.watch("ann", &[query], Start::After(Cut(2)));
+    harness.expect(old, &DIFFS);
+    assert_eq!(harness.world.fatal_errors().len(), 1);
+}
+
+#[test]
+fn no_answer_is_read_before_the_views_have_been_loaded() {
+    let (mut harness, query) = stopped();
+    harness.world.delay_jobs(COPIES[0], std::time::Duration::from_millis(500));
+    harness.restart(COPIES[0]);
+    let watch = harness.watch("ann", &[query], Start::Snapshot);
+    let lines = harness.settle().lines(watch).concat();
+    assert_eq!(["+0:b", "+0:c", ":"].map(|row| lines.matches(row).count()), [1, 1, 2], "{lines}");
+}
+
+#[test]
+fn a_suspended_query_keeps_its_last_answer() {
+    let (mut harness, query) = stopped();
+    harness.restart(COPIES[0]);
+    harness.set_gap(TAGS, true);
+    harness.cut().cut();
+    for _ in 0..2 {
+        harness.settle().settle().restart(COPIES[0]);
+    }
+    let watch = harness.watch("ann", &[query], Start::After(Cut(4)));
+    harness.settle().set_gap(TAGS, false);
+    harness.write(TAGS, "+ann:c +ann:d").cut().expect(watch, &["accepted", "diff 5 +0:c", "merged 8 +0:d -0:b"]);
+}
+
+#[test]
+fn a_manifest_is_discarded_if_its_cut_has_come_to_be_within_a_gap() {
+    let (mut harness, query) = stopped();
+    harness.rewrite(TAGS, Cut(3), "ann:a");
+    harness.restart(COPIES[0]);
+    harness.settle().restart(COPIES[0]);
+    let watch = harness.watch("ann", &[query], Start::After(Cut(3)));
+    harness.set_gap(TAGS, false);
+    harness.write(TAGS, "+ann:c").cut().expect(watch, &["accepted", "merged 6 +0:c -0:a"]);
+}
