@@ -6,7 +6,7 @@
 
 use cutwater_rows::Type;
 use cutwater_store::{
-    symbols::{Symbols, temporaries::Temporaries},
+    symbols::Symbols,
     table::{IndexId, IntervalColumns, Table, hash::RowId},
 };
 use smallvec::SmallVec;
@@ -54,22 +54,14 @@ pub trait Reads: Sync {
     /// Whether a key has to be fetched before its first search along this path.
     fn is_public(&self, path: PathId) -> bool;
 
-    /// Hashes the key of a search, and charges for recording it. Also returns whether its rows have yet to be fetched.
-    fn prepare(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<(ReadChange, bool)>;
+    /// Hashes the keys of a search, and charges for recording them. Also returns whether the rows of each have yet to be fetched.
+    fn prepare(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<Vec<(ReadChange, bool)>>;
 }
 
 /// The same record, for the one query that runs.
 pub trait Recorder: Reads {
-    /// Records a search, and first fetches its rows into the store if it must. Those may hold any of the temporary symbols.
-    fn record(
-        &mut self,
-        search: &KeySearch,
-        into: (&mut Store, &mut Symbols, &mut Temporaries),
-        meter: &mut Meter,
-    ) -> Metered;
-
-    /// Records searches that need no fetch.
-    fn record_all(&mut self, reads: Vec<ReadChange>, meter: &mut Meter) -> Metered;
+    /// Records a search, and first fetches its rows into the store if it must.
+    fn record(&mut self, search: &KeySearch, into: (&mut Store, &mut Symbols), meter: &mut Meter) -> Metered;
 }
 
 /// One query's access to the views, during one run.
@@ -93,27 +85,21 @@ pub struct SharedReader<'a> {
     pub reads: &'a dyn Reads,
 }
 
-impl Reader<'_> {
-    pub(crate) fn shared(&self) -> SharedReader<'_> {
-        SharedReader { tables: &self.store.tables, hits: self.hits, reads: self.recorder }
-    }
-}
-
-/// A search of a view that a run from scratch would now make, or no longer make.
+/// A batch of searches of a view that a run from scratch would now make, or no longer make.
 pub struct KeySearch<'a> {
     /// Of which table, and by which columns.
     pub path: PathId,
-    /// The place of each word of the key among the `registers`.
-    pub key: &'a [u32],
-    /// Those of the join.
-    pub registers: &'a [u32],
-    /// What is to run when a row with that key changes.
+    /// The words of each key, end to end.
+    pub keys: &'a [u32],
+    /// How many keys those are.
+    pub count: usize,
+    /// What is to run when a row with such a key changes.
     pub trigger: u32,
     /// 1 or -1.
     pub change: i32,
 }
 
-/// A [`KeySearch`] whose key has been hashed.
+/// One search of a [`KeySearch`], whose key has been hashed.
 #[derive(Clone, Copy)]
 #[allow(missing_docs)]
 pub struct ReadChange {

@@ -2,8 +2,12 @@
 //!
 //! - [`table`] stores counted rows, as words, with their indexes.
 //! - [`symbols`] interns the texts that those words stand for.
-//! - [`parallel`] divides a large task in a way that does not depend on the threads.
+//! - [`parallel`] runs independent tasks side by side. No table and no join has threads of its own.
 
+mod array;
+pub mod buffer;
+mod id_table;
+mod ids;
 pub mod parallel;
 pub mod symbols;
 pub mod table;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
 use cutwater_rows::{Row, Sign, Value};
-use cutwater_store::{symbols::Symbols, table::words::gather};
+use cutwater_store::symbols::Symbols;
 use foldhash::HashMap;
 
 use crate::{
@@ -113,7 +113,7 @@ impl Tenant {
             kept.flat_map(|row| texts(row)).for_each(|text| _ = holders.remove(text));
             for table in self.views.own_tables() {
                 let offsets = table.symbol_offsets();
-                let words = table.ids().flat_map(|row| gather(table.words(row), &offsets));
+                let words = table.ids().flat_map(|row| table.key(row, &offsets));
                 words.for_each(|word| _ = holders.remove(self.context.symbols.text(word)));
             }
         }

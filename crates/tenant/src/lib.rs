@@ -53,7 +53,7 @@ pub use self::{
 /// What a commit did to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// Its answer changed. Each list has rows of one sign, and about [`PIECE_BYTES`](codec::PIECE_BYTES) at most. The
+    /// Its answer changed. Each list has rows of one sign, and ends with the row or the chunk that takes it to [`PIECE_BYTES`](codec::PIECE_BYTES). The
     /// deletes come first. Otherwise the order of the rows depends on the tenant's whole history.
     Changed(Vec<Changes>),
     /// It exceeded the budget and was removed.
@@ -173,7 +173,7 @@ impl Tenant {
             for id in table.ids() {
                 let count = table.count(id);
                 for _ in 0..count.unsigned_abs() {
-                    codec::encode(&mut rows, count, table.kinds(), table.words(id), &self.context.symbols);
+                    codec::encode_row(&mut rows, count, table, id, &self.context.symbols);
                 }
                 if rows.size() >= COPIED_BYTES {
                     copy.change(view, &rows.finish());
@@ -199,7 +199,7 @@ impl Tenant {
         let table = self.views.table(view, || first.values().map(kind).collect());
         self.afford_indexes(view, table, lists);
         let (before, rows) = (self.context.symbols.bytes(), self.views.tables()[table as usize].present());
-        views::add(&mut self.views.store.tables[table as usize], lists, (&mut self.context.symbols, self.parallelism));
+        codec::load(&mut self.views.store.tables[table as usize], lists, &mut self.context.symbols, |_| {});
         self.view_symbol_bytes += self.context.symbols.bytes() - before;
         self.note_growth(view, self.views.tables()[table as usize].present() as i64 - rows as i64);
     }

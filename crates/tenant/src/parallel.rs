@@ -18,7 +18,7 @@ use cutwater_engine::{
     budget::{Limit, Meter, Metered, OverBudget, Size},
     eval::{
         Run,
-        join::{Context, Scratch, parallel::Shared},
+        join::{Context, Scratch, Shared},
         store::Uncounted,
     },
     views::{READ_BYTES, ReadChange, SharedReader},
@@ -199,7 +199,7 @@ impl Tenant {
                 return Err(Limit::Bytes);
             }
             let left = meter.headroom;
-            let (changes, growth) = query.finish(*answer_room, (&self.context.symbols, context.parallelism), meter)?;
+            let (changes, growth) = query.finish(*answer_room, &self.context.symbols, meter)?;
             (*headroom, *answer_room) = (left, *answer_room - growth);
             Ok((changes, growth))
         });
@@ -219,7 +219,7 @@ impl Tenant {
         task: impl FnOnce(&mut Query, Run) -> Metered<T>,
     ) -> Ran<T> {
         let reads = &AllReads { views: &self.views, reads: &self.reads };
-        let reader = Some(SharedReader { tables: self.views.tables(), hits: routes.to(*slot), reads });
+        let reader = SharedReader { tables: self.views.tables(), hits: routes.to(*slot), reads };
         let shared = Some(&Shared { symbols: &self.context.symbols, reader });
         let (context, scratch) = (&mut Context { parallelism, ..Context::default() }, &mut Scratch::default());
         let before = meter.work;
@@ -244,9 +244,7 @@ impl Tenant {
         let (all, parallelism) = (groups.iter().map(|(seeds, _)| seeds).sum::<usize>(), self.context.parallelism);
         let groups = groups.into_iter().filter(|(_, group)| !group.is_empty());
         // A query may run for seconds, and so must not occupy the pool that all tenants share.
-        map_on_new_threads(parallelism.for_rows(all), groups, |(seeds, mut group)| {
-            task(&mut group, parallelism.for_share(seeds, all))
-        })
+        map_on_new_threads(parallelism.for_rows(all), groups, |(_, mut group)| task(&mut group, parallelism))
     }
 
     fn share_of_headroom(&self) -> Size {

@@ -12,15 +12,10 @@ use cutwater_engine::{
     },
     planner::{self, Inputs, rewrite::rewrite_within},
 };
-use cutwater_rows::{Changes, ChangesBuilder};
+use cutwater_rows::{Changes, ChangesBuilder, WATCH_CHUNK_BYTES};
 use cutwater_store::{
-    parallel::{Parallelism, Partitions},
     symbols::Symbols,
-    table::{
-        OLD, Table,
-        codec::{self, Pieces},
-        words::gather,
-    },
+    table::{OLD, Table, codec},
 };
 
 use crate::{
@@ -111,34 +106,30 @@ impl Query {
     /// The rows that the answer had at the last commit.
     pub fn answer(&self, symbols: &Symbols) -> Changes {
         let (table, mut out) = (self.answer_table(), ChangesBuilder::default());
-        for row in table.ids().filter(|&row| table.flags(row) & OLD != 0) {
-            codec::encode(&mut out, 1, table.kinds(), table.words(row), symbols);
+        let mut rows = &Vec::from_iter(table.ids().filter(|&row| table.flags(row) & OLD != 0))[..];
+        while !rows.is_empty() {
+            rows = &rows[codec::encode_rows(&mut out, (1, WATCH_CHUNK_BYTES), table, rows, symbols)..];
         }
         out.finish()
     }
 
     /// Ends a run, unless the answer grows by more than `room` bytes. Returns its changes, and by how much it has grown.
-    pub fn finish(
-        &mut self,
-        room: i64,
-        (symbols, parallelism): (&Symbols, Parallelism),
-        meter: &mut Meter,
-    ) -> Metered<(Vec<Changes>, i64)> {
+    pub fn finish(&mut self, room: i64, symbols: &Symbols, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
         meter.headroom.bytes = room;
-        let (changes, growth) = self.changes(symbols, parallelism, meter)?;
+        let (changes, growth) = self.changes(symbols, meter)?;
         self.answer_bytes += growth;
-        self.end_step(parallelism);
+        self.end_step();
         Ok((changes, growth))
     }
 
     /// Makes what it has derived the state from which its next run starts.
-    pub fn end_step(&mut self, parallelism: Parallelism) {
-        self.derived.store.commit(parallelism);
+    pub fn end_step(&mut self) {
+        self.derived.store.commit();
         self.uncounted = Uncounted::Changes;
     }
 
     /// The changes of the answer in this step, and by how many bytes they grow it. That is charged to the meter.
-    fn changes(&self, symbols: &Symbols, parallelism: Parallelism, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
+    fn changes(&self, symbols: &Symbols, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
         let (table, mut lists, mut growth, mut uncharged_bytes) = (self.answer_table(), Vec::new(), 0, 0);
         if self.gains_too_long_a_row(symbols) {
             return Err(Limit::Row);
@@ -147,21 +138,17 @@ impl Query {
             if sign > 0 && self.gains_more_text_than(meter.headroom.bytes.max(0) as usize, symbols) {
                 return Err(Limit::Bytes);
             }
-            let mut partitions = Partitions::of_rows(table.touched().len(), parallelism);
-            while !partitions.is_empty() {
-                let encode = |partition: &mut _| {
-                    let mut pieces = Pieces::default();
-                    pieces.add_touched(table, partition, |change| change == sign, (symbols, parallelism));
-                    pieces
-                };
-                for mut pieces in partitions.run_morsels(parallelism, encode) {
-                    growth += sign * pieces.bytes as i64;
-                    uncharged_bytes += pieces.bytes;
-                    meter.spend(pieces.rows + uncharged_bytes / BYTES_PER_WORK)?;
-                    uncharged_bytes %= BYTES_PER_WORK;
-                    meter.grow(Size { rows: 0, bytes: sign * pieces.bytes as i64 })?;
-                    lists.append(&mut pieces.finish());
-                }
+            let mut rows = &table.changed(sign)[..];
+            while !rows.is_empty() {
+                let mut list = ChangesBuilder::default();
+                let encoded = codec::encode_rows(&mut list, (sign, WATCH_CHUNK_BYTES), table, rows, symbols);
+                rows = &rows[encoded..];
+                growth += sign * list.size() as i64;
+                uncharged_bytes += list.size();
+                meter.spend(encoded + uncharged_bytes / BYTES_PER_WORK)?;
+                uncharged_bytes %= BYTES_PER_WORK;
+                meter.grow(Size { rows: 0, bytes: sign * list.size() as i64 })?;
+                lists.push(list.finish());
             }
         }
         Ok((lists, growth))
@@ -186,7 +173,7 @@ impl Query {
     pub fn footprint(&self, symbols: &Symbols) -> Need {
         let texts = self.derived.store.tables.iter().map(|table| {
             let offsets = table.symbol_offsets();
-            let words = table.ids().flat_map(|row| gather(table.words(row), &offsets));
+            let words = table.ids().flat_map(|row| table.key(row, &offsets));
             words.map(|word| Symbols::bytes_of(symbols.text(word).len())).sum::<usize>()
         });
         Need { size: self.size + Size::of_bytes(texts.sum()), answers: self.answer_bytes }
@@ -198,7 +185,7 @@ impl Query {
             && self.gained_texts(symbols).any(|bytes| bytes >= MAX_ROW_BYTES)
     }
 
-    /// The same for all rows together. A morsel ends between rows, so it bounds the rest of their encoding but not this.
+    /// The same for all rows together. A piece ends between rows, so it bounds the rest of their encoding but not this.
     fn gains_more_text_than(&self, room: usize, symbols: &Symbols) -> bool {
         let table = self.answer_table();
         table.touched().len() * table.kinds().len() * symbols.longest() > room
@@ -209,7 +196,7 @@ impl Query {
     fn gained_texts(&self, symbols: &Symbols) -> impl Iterator<Item = usize> {
         let (table, offsets) = (self.answer_table(), self.answer_table().symbol_offsets());
         let gained = table.changes().filter(|&(_, change)| change > 0);
-        gained.map(move |(row, _)| gather(table.words(row), &offsets).map(|word| symbols.text(word).len()).sum())
+        gained.map(move |(row, _)| table.key(row, &offsets).map(|word| symbols.text(word).len()).sum())
     }
 
     fn answer_table(&self) -> &Table {

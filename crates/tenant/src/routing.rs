@@ -1,17 +1,17 @@
 //! Routes the changed rows of views to the queries that have read their keys, and records what a running query reads.
 
 use cutwater_engine::{
-    budget::{BYTES_PER_WORK, COUNT_WORK, Meter, Metered, Size},
+    budget::{COUNT_WORK, Meter, Metered, Size},
     eval::store::Store,
     views::{Hit, Hits, KeySearch, PathId, ReadChange, Reader, Reads, Recorder},
 };
 use cutwater_store::{
     parallel::{Parallelism, parallel_map},
-    symbols::{Symbols, temporaries::Temporaries},
+    symbols::Symbols,
     table::{
         Table,
         hash::RowId,
-        words::{BATCH_ROWS, gather},
+        words::{BATCH_ROWS, borrow, transpose},
     },
 };
 
@@ -19,6 +19,9 @@ use crate::{
     read_set::{QuerySlot, ReadSet},
     views::{AccessPath, Purpose, Views},
 };
+
+/// How many keys of a public view are fetched at once.
+const FETCHED_KEYS: usize = 64;
 
 /// Which changed rows concern which queries.
 #[derive(Default)]
@@ -70,12 +73,9 @@ impl ReadSet {
         let (mut hashed, mut work) = (Vec::new(), 0);
         for rows in table.touched().chunks(BATCH_ROWS) {
             // With the hashes computed first, the cache misses of the searches overlap.
-            let mut hashes = [0; BATCH_ROWS];
-            for (&row, hash) in rows.iter().zip(&mut hashes) {
-                let bytes;
-                (*hash, bytes) = path.hash(gather(table.words(row), &path.offsets), symbols);
-                work += 1 + bytes / BYTES_PER_WORK;
-            }
+            let keys = transpose(&borrow(&table.columns(rows, path.offsets.iter().copied())), rows.len());
+            let (hashes, text_work) = path.hashes(&keys, rows.len(), symbols);
+            work += rows.len() + text_work;
             for (&row, hash) in rows.iter().zip(hashes) {
                 if hashed.last().is_some_and(|&(last, _)| last == hash) || self.has(id, hash) {
                     hashed.push((hash, row));
@@ -118,12 +118,16 @@ pub(crate) struct AllReads<'a> {
 }
 
 impl AllReads<'_> {
-    #[inline(always)]
-    fn hash(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<ReadChange> {
-        let &KeySearch { path, key, registers, trigger, change } = search;
-        let (hash, bytes) = self.views.path(path).hash(gather(registers, key), symbols);
-        meter.spend(COUNT_WORK + bytes / BYTES_PER_WORK)?;
-        Ok(ReadChange { path, hash, trigger, change })
+    fn hash(
+        &self,
+        search: &KeySearch,
+        symbols: &Symbols,
+        meter: &mut Meter,
+    ) -> Metered<impl Iterator<Item = ReadChange> + use<>> {
+        let &KeySearch { path, keys, count, trigger, change } = search;
+        let (hashes, text_work) = self.views.path(path).hashes(keys, count, symbols);
+        meter.spend(COUNT_WORK * count + text_work)?;
+        Ok(hashes.into_iter().map(move |hash| ReadChange { path, hash, trigger, change }))
     }
 
     /// Whether a search is the first of a public view for its key.
@@ -138,8 +142,8 @@ impl Reads for AllReads<'_> {
         self.views.is_public(path)
     }
 
-    fn prepare(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<(ReadChange, bool)> {
-        self.hash(search, symbols, meter).map(|read| (read, self.needs_fetch(&read)))
+    fn prepare(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<Vec<(ReadChange, bool)>> {
+        Ok(self.hash(search, symbols, meter)?.map(|read| (read, self.needs_fetch(&read))).collect())
     }
 }
 
@@ -148,7 +152,7 @@ impl Reads for QueryRecorder<'_> {
         self.views.is_public(path)
     }
 
-    fn prepare(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<(ReadChange, bool)> {
+    fn prepare(&self, search: &KeySearch, symbols: &Symbols, meter: &mut Meter) -> Metered<Vec<(ReadChange, bool)>> {
         self.all().prepare(search, symbols, meter)
     }
 }
@@ -157,22 +161,21 @@ impl Recorder for QueryRecorder<'_> {
     fn record(
         &mut self,
         search: &KeySearch,
-        (store, symbols, temporaries): (&mut Store, &mut Symbols, &mut Temporaries),
+        (store, symbols): (&mut Store, &mut Symbols),
         meter: &mut Meter,
     ) -> Metered {
-        let read = self.all().hash(search, symbols, meter)?;
-        if self.all().needs_fetch(&read) {
-            let before = self.views.fetched_rows;
-            let fetched = self.views.fetch(store, (read.path, &[read.hash]), symbols, meter);
-            if self.views.fetched_rows > before {
-                temporaries.keep_all();
-            }
-            fetched?;
+        let reads = self.all().hash(search, symbols, meter)?;
+        if search.change < 0 || !self.views.is_public(search.path) {
+            return self.add(reads, meter);
         }
-        self.add([read], meter)
-    }
-
-    fn record_all(&mut self, reads: Vec<ReadChange>, meter: &mut Meter) -> Metered {
+        let reads = Vec::from_iter(reads);
+        let mut missing =
+            Vec::from_iter(reads.iter().filter(|read| self.all().needs_fetch(read)).map(|read| read.hash));
+        missing.sort_unstable();
+        missing.dedup();
+        for hashes in missing.chunks(FETCHED_KEYS) {
+            self.views.fetch(store, (search.path, hashes), symbols, meter)?;
+        }
         self.add(reads, meter)
     }
 }
@@ -192,7 +195,7 @@ impl QueryRecorder<'_> {
         reads.sort_unstable_by_key(|read| (read.path, read.hash, read.trigger));
         reads.dedup_by_key(|read| (read.path, read.hash));
         let mut store = std::mem::take(&mut self.views.store);
-        let mut batches = reads.chunk_by(|a, b| a.path == b.path).flat_map(|reads| reads.chunks(BATCH_ROWS));
+        let mut batches = reads.chunk_by(|a, b| a.path == b.path).flat_map(|reads| reads.chunks(FETCHED_KEYS));
         let fetched = batches.try_for_each(|reads| {
             let hashes = Vec::from_iter(reads.iter().map(|read| read.hash));
             self.views.fetch(&mut store, (reads[0].path, &hashes), symbols, meter)?;

@@ -165,7 +165,7 @@ impl Tenant {
         })?;
         if rewinds {
             self.reads.commit();
-            query.end_step(self.context.parallelism);
+            query.end_step();
             return Ok(());
         }
         // It cannot pass the verdict, and must leave the others their room until then.
@@ -174,7 +174,7 @@ impl Tenant {
         }
         self.reads.commit();
 
-        let (changes, growth) = query.finish(room, (&self.context.symbols, self.context.parallelism), meter)?;
+        let (changes, growth) = query.finish(room, &self.context.symbols, meter)?;
         self.answer_bytes += growth;
         if !changes.is_empty() {
             commit.outcomes.push((query.id, Outcome::Changed(changes)));

@@ -20,9 +20,6 @@ use crate::{
     read_set::QuerySlot,
 };
 
-/// How many dropped indexes may keep their links in a view's table while it grows. Nobody is charged for those.
-const MAX_DROPPED: usize = 4;
-
 impl Tenant {
     /// Stages the changes of the public views up to a version, or to the latest if that is earlier. This takes time in
     /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
@@ -37,7 +34,7 @@ impl Tenant {
                     Err(slots) => slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot)),
                 }
             };
-            self.views.advance(view, update, (&mut self.context.symbols, self.parallelism));
+            self.views.advance(view, update, &mut self.context.symbols);
         }
     }
 
@@ -82,11 +79,6 @@ impl Tenant {
             self.apply_removals();
             let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum();
             self.bound_indexes(view, self.views.tables()[table as usize].present() as i64, growth);
-        }
-        let table = &mut self.views.store.tables[table as usize];
-        // That copies the table, so it waits for changes that are worth it, unless too many are left.
-        if lists.iter().map(Changes::size).sum::<usize>() > table.present() || table.dropped_indexes() > MAX_DROPPED {
-            table.shed_dropped_indexes();
         }
     }
 

@@ -29,7 +29,7 @@ impl Tenant {
             let mut meter = Meter::new(Meter::UNLIMITED, headroom);
             let refreshed = match &growths {
                 Some(growths) => meter.grow(growths[summary]),
-                None => store.refresh(summary, Uncounted::Changes, (symbols, *parallelism), &mut meter),
+                None => store.refresh(summary, Uncounted::Changes, symbols, &mut meter),
             };
             match refreshed {
                 Ok(()) => headroom = meter.headroom,

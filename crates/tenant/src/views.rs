@@ -10,16 +10,14 @@ use cutwater_engine::{
     eval::store::{Store, SummaryShape, TableId, Uncounted},
     views::{Catalog, PathId},
 };
-use cutwater_rows::{Changes, Sign, Type};
+use cutwater_rows::{Sign, Type};
 use cutwater_store::{
     parallel::Parallelism,
     symbols::Symbols,
-    table::{
-        IndexId, IntervalColumns, Table, codec,
-        hash::{RowId, hash_from},
-    },
+    table::{IndexId, IntervalColumns, Table, codec, hash::hash_from},
 };
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::{
     cache::{Interest, PublicCache, Update},
@@ -71,19 +69,29 @@ pub(crate) struct AccessPath {
 }
 
 impl AccessPath {
-    /// The hash of a key, and the bytes of text in it. A key may be a computed symbol that no table holds, whose word
-    /// could change while the read lasts. So it is the text that counts.
-    #[inline]
-    pub fn hash(&self, key: impl Iterator<Item = u32>, symbols: &Symbols) -> (u32, usize) {
-        let mut bytes = 0;
-        let values = key.zip(&self.is_symbol).map(|(word, &is_symbol)| {
-            if !is_symbol {
-                return word.into();
-            }
-            bytes += symbols.text(word).len();
-            hash_text(symbols.text(word))
-        });
-        (hash_from(1, values), bytes)
+    /// The hashes of so many keys that are end to end, and the work of going over their texts. A key may be a computed symbol that
+    /// no table holds, whose word could change while the read lasts. So it is the text that counts.
+    pub fn hashes(&self, keys: &[u32], count: usize, symbols: &Symbols) -> (Vec<u32>, usize) {
+        // Neighbouring keys tend to share symbols. For each word of a key, this has the last one with its hash and its length.
+        let (mut last, mut work) = (SmallVec::<[Option<(u32, u64, usize)>; 8]>::from_elem(None, self.offsets.len()), 0);
+        let hash = |at: usize| {
+            let mut bytes = 0;
+            let values = keys[at * last.len()..].iter().zip(&self.is_symbol).zip(&mut last).map(
+                |((&word, &is_symbol), last)| {
+                    if !is_symbol {
+                        return word.into();
+                    }
+                    let new = || (word, hash_text(symbols.text(word)), symbols.text(word).len());
+                    let (_, hash, length) = *last.insert(last.filter(|&(same, ..)| same == word).unwrap_or_else(new));
+                    bytes += length;
+                    hash
+                },
+            );
+            let hash = hash_from(1, values);
+            work += bytes / BYTES_PER_WORK;
+            hash
+        };
+        ((0..count).map(hash).collect(), work)
     }
 }
 
@@ -223,11 +231,11 @@ impl Views {
     }
 
     /// Stages the changes of a cache up to a version of its view. Only between steps.
-    pub fn advance(&mut self, view: usize, (version, update): (u64, Update), context: (&mut Symbols, Parallelism)) {
+    pub fn advance(&mut self, view: usize, (version, update): (u64, Update), symbols: &mut Symbols) {
         let cache = self.caches.get_mut(&view).expect("a shared view");
         let changes = cache.advance(version, update);
         if let Some(table) = cache.table.filter(|_| changes.iter().any(|changes| !changes.is_empty())) {
-            add(&mut self.store.tables[table as usize], &changes, context);
+            codec::load(&mut self.store.tables[table as usize], &changes, symbols, |_| {});
         }
     }
 
@@ -240,9 +248,9 @@ impl Views {
         for (&view, cache) in &mut self.caches {
             let changes = cache.evict(ended.as_deref(), &paths_into(&self.paths, view), reads);
             let Some(table) = cache.table.filter(|_| !changes.is_empty()) else { continue };
-            add(&mut self.store.tables[table as usize], &[changes], (symbols, parallelism));
+            codec::load(&mut self.store.tables[table as usize], &[changes], symbols, |_| {});
             self.store.refresh_all(symbols, parallelism);
-            self.store.commit(parallelism);
+            self.store.commit();
         }
     }
 
@@ -280,7 +288,8 @@ impl Views {
                 continue;
             }
             let symbol_bytes = symbols.bytes();
-            let rows = add_and_list(&mut store.tables[table as usize], changes, (symbols, Parallelism::default()));
+            let mut rows = Vec::new();
+            codec::load(&mut store.tables[table as usize], &[changes], symbols, |ids| rows.extend_from_slice(ids));
             self.fetched_rows += rows.len();
             self.fetched_symbol_bytes += symbols.bytes() - symbol_bytes;
             let summaries = store.summaries.iter().filter(|summary| summary.shape.source == table).count();
@@ -305,8 +314,8 @@ impl Views {
         let table = self.store.summaries[summary].table;
         self.acquire_path(table, &[], Purpose::Summary, refs, meter)?;
         if summary == known {
-            self.store.refresh(summary, Uncounted::All, (symbols, Parallelism::default()), meter)?;
-            self.store.tables[table as usize].commit(Parallelism::default());
+            self.store.refresh(summary, Uncounted::All, symbols, meter)?;
+            self.store.tables[table as usize].commit();
         }
         Ok(table)
     }
@@ -451,22 +460,4 @@ fn surcharge(indexes: usize) -> usize {
 fn paths_into(paths: &[Option<AccessPath>], view: usize) -> Vec<(PathId, Columns)> {
     let public = (0..).zip(paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_ref()?)));
     public.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key.clone())).collect()
-}
-
-/// Counts changes in a view's table.
-pub(crate) fn add(table: &mut Table, lists: &[Changes], context: (&mut Symbols, Parallelism)) {
-    let columns: Vec<_> = (0..table.kinds().len()).collect();
-    codec::decode((lists, &columns), table, context, &mut [], |row, change, _| row.add(change));
-}
-
-/// The same. Returns the row of each change, in the order of the rows.
-fn add_and_list(table: &mut Table, changes: Changes, context: (&mut Symbols, Parallelism)) -> Vec<RowId> {
-    let (columns, mut listed): (Vec<_>, _) = ((0..table.kinds().len()).collect(), [Vec::new()]);
-    codec::decode((&[changes], &columns), table, context, &mut listed, |row, change, [rows]| {
-        row.add(change);
-        rows.push(row.id);
-    });
-    let [mut rows] = listed;
-    rows.sort_unstable();
-    rows
 }

@@ -68,7 +68,7 @@ def test_it_goes_on_though_the_only_host_without_a_ulimit_has_died():
         assert has(cluster.write("s", delete={"bad": [[0]]}), 60), failure(cluster)
 
 
-@pytest.mark.known_issue(204, match="its process has taken")
+@pytest.mark.bug(204)
 def test_its_process_takes_at_most_twice_its_memory():
     """It has 200 MiB, is two thirds full, and meets one bad row. It gets 50 MiB of slack."""
     rules = """.decl bad, o(n: number) .input bad .output o .decl far(n: number, m: number)

@@ -91,7 +91,7 @@ def test_a_query_whose_rows_are_replaced_outlasts_the_reader_of_a_key_that_grows
             tenant = f"t{gain}"
             old, new = own(1000, 2000, tenant=tenant), own(2000, 3000, tenant=tenant)
             begin(cluster, queries, tenant, uses=[[tenant, gain]], alarm=old)
-            growth = [[gain, f"{n:060}"] for n in range(gain)]
+            growth = [[gain, f"{n:084}"] for n in range(gain)]
             position = cluster.write("s", delete={"alarm": old}, insert={"entry": growth, "alarm": new})
             assert ended(cluster, position, queries, tenant) == ["large"], f"at a gain of {gain}"
 

@@ -10,7 +10,7 @@ use cutwater_rows::Type;
 use cutwater_store::{
     symbols::Symbols,
     table::{
-        NEW, OLD, Table,
+        NEW, OLD, Record, Table,
         hash::RowId,
         words::{join_words, split_words},
     },
@@ -92,7 +92,7 @@ impl Accumulator {
 
     /// Forgets the members of each group, but not their number or the aggregate's value.
     pub fn clear(&mut self, groups: &mut Table) {
-        (0..groups.bound()).for_each(|id| *state(groups, id) = Root::default());
+        groups.update_all(&Vec::from_iter(groups.ids()), |_, group| *state(group) = Root::default());
         if let Accumulator::Extreme(heaps) = self {
             heaps.clear();
         }
@@ -100,19 +100,19 @@ impl Accumulator {
 
     /// Applies the insertion (1) or deletion (-1) of a member.
     #[inline]
-    pub fn add(&mut self, groups: &mut Table, id: RowId, value: i64, change: i64, symbols: &Symbols) {
-        if !groups.is_touched(id) {
-            groups.payload_mut(id).copy_within(NEW_VALUE..STATE, OLD_VALUE);
+    pub fn add(&mut self, group: &mut Record, value: i64, change: i64, symbols: &Symbols) {
+        if !group.is_touched() {
+            group.payload().copy_within(NEW_VALUE..STATE, OLD_VALUE);
         }
-        groups.add(id, change);
-        groups.touch(id);
-        self.add_value(groups, id, value, change, symbols);
+        group.add(change);
+        group.touch();
+        self.add_value(group, value, change, symbols);
     }
 
     /// The same for a member that its group has counted already.
     #[inline]
-    pub fn add_value(&mut self, groups: &mut Table, id: RowId, value: i64, change: i64, symbols: &Symbols) {
-        let state = state(groups, id);
+    pub fn add_value(&mut self, group: &mut Record, value: i64, change: i64, symbols: &Symbols) {
+        let state = state(group);
         match self {
             Accumulator::Count => {}
             Accumulator::Sum => {
@@ -123,31 +123,27 @@ impl Accumulator {
         }
     }
 
-    /// Works out the new value of each group that was touched, after all its members are counted.
-    pub fn finish(&mut self, groups: &mut Table, symbols: &Symbols) {
-        (0..groups.touched().len()).for_each(|at| self.update_value(groups, groups.touched()[at], symbols));
-    }
-
-    /// Works out the new value of one group.
-    #[inline]
-    pub fn update_value(&mut self, groups: &mut Table, id: RowId, symbols: &Symbols) {
-        let value = match self {
-            _ if groups.flags(id) & NEW == 0 => {
-                *state(groups, id) = Root::default();
-                None
-            }
-            Accumulator::Count => Some(groups.count(id)),
-            Accumulator::Sum => sum(state(groups, id)).try_into().ok(),
-            Accumulator::Extreme(heaps) => Some(heaps.best(state(groups, id), symbols)),
-        };
-        let [low, high] = split_words(value.unwrap_or(0));
-        groups.payload_mut(id)[NEW_VALUE..STATE].copy_from_slice(&[low, high, value.is_some().into()]);
+    /// Works out the new values of some groups, after all their members are counted.
+    pub fn finish(&mut self, groups: &mut Table, ids: &[RowId], symbols: &Symbols) {
+        groups.update_all(ids, |_, group| {
+            let value = match self {
+                _ if group.flags() & NEW == 0 => {
+                    *state(group) = Root::default();
+                    None
+                }
+                Accumulator::Count => Some(group.count()),
+                Accumulator::Sum => sum(state(group)).try_into().ok(),
+                Accumulator::Extreme(heaps) => Some(heaps.best(state(group), symbols)),
+            };
+            let [low, high] = split_words(value.unwrap_or(0));
+            group.payload()[NEW_VALUE..STATE].copy_from_slice(&[low, high, value.is_some().into()]);
+        });
     }
 }
 
 #[inline]
-fn state(groups: &mut Table, id: RowId) -> &mut Root {
-    groups.payload_mut(id).last_chunk_mut().expect("the payload of a group")
+fn state<'a>(group: &'a mut Record) -> &'a mut Root {
+    group.payload().last_chunk_mut().expect("the payload of a group")
 }
 
 fn sum(words: &[u32]) -> i128 {

@@ -10,13 +10,18 @@ use cutwater_datalog::{
     plan::{Functor, Length, Test},
 };
 use cutwater_rows::Type;
-pub use cutwater_store::symbols::temporaries::Register;
 use cutwater_store::table::IndexId;
 
 use crate::{
     eval::{aggregate::Reading, pruning::Pruning, store::TableId},
     views::PathId,
 };
+
+/// The place of a word among those that a join has at hand. A number takes two.
+pub type Register = u32;
+
+/// The registers of the highest rank among the rows that a binding has joined.
+pub const RANK: Register = 0;
 
 /// A part of one of the arrays of [`Code`].
 #[derive(Clone, Copy, Default)]
@@ -150,7 +155,10 @@ impl Op {
 
     /// Whether it may make a symbol or compile a pattern.
     pub fn changes_context(&self) -> bool {
-        matches!(self, Op::Apply { .. } | Op::Test { test: Test::Matches | Test::NotMatches, .. })
+        match self {
+            Op::Apply { functor, arguments: [Some(first), ..], .. } => functor.result(first.kind) == Type::Symbol,
+            _ => matches!(self, Op::Test { test: Test::Matches | Test::NotMatches, .. }),
+        }
     }
 }
 
@@ -161,8 +169,6 @@ pub enum Seed {
     Present,
     /// The reverse.
     Absent,
-    /// Each row that is present gains derivations, as in a run from scratch.
-    All,
     /// A group whose value changes loses the derivations with the old value, and gains those with the new.
     Fold { reading: Reading, result: Register },
 }
@@ -225,6 +231,8 @@ pub struct Code {
     pub symbols: Vec<u32>,
     /// The table of the plan's errors, if it has one.
     pub errors: Option<TableId>,
+    /// The most bindings of a batch. They are fewer if its joins have very many registers.
+    pub batch_rows: usize,
 }
 
 impl Code {
@@ -240,7 +248,8 @@ impl Code {
     }
 
     pub fn bytes(&self) -> usize {
-        let Code { strata, rules, triggers, ops, numbers, registers, symbols, origins: _, errors: _ } = self;
+        let Code { strata, rules, triggers, ops, numbers, registers, symbols, origins: _, errors: _, batch_rows: _ } =
+            self;
         let words = numbers.len() + registers.len() + symbols.len();
         size_of_val(&**strata) + size_of_val(&**rules) + size_of_val(&**triggers) + size_of_val(&**ops) + 4 * words
     }

@@ -10,7 +10,7 @@
 //!   join. Once overdeletion has ended, an overdeleted row whose count is positive is inserted again, with a new rank.
 
 use cutwater_store::{
-    parallel::Parallelism,
+    buffer::Buffer,
     table::{
         FRONTIER, NEW, Record, Table,
         hash::RowId,
@@ -24,9 +24,8 @@ pub(crate) const PAYLOAD_WORDS: u32 = 2;
 const WELL_FOUNDED_BITS: u32 = 16;
 const WELL_FOUNDED_MASK: i64 = (1 << WELL_FOUNDED_BITS) - 1;
 
-#[inline]
-pub(crate) fn rank(table: &Table, id: RowId) -> i64 {
-    join_words(table.payload(id)) >> WELL_FOUNDED_BITS
+pub(crate) fn ranks(table: &Table, ids: &[RowId]) -> Buffer<i64> {
+    table.payloads(ids).map(|payload| join_words(payload) >> WELL_FOUNDED_BITS).collect()
 }
 
 #[inline]
@@ -59,10 +58,11 @@ pub(crate) fn count_input(row: &mut Record, change: i64) -> bool {
     row.flags() & NEW != 0 && join_words(row.payload()) & WELL_FOUNDED_MASK == 0
 }
 
-/// Begins a round that inserts these rows, which are sorted.
-pub(crate) fn begin_insertion(table: &mut Table, rows: &[RowId], round: i64, parallelism: Parallelism) {
+/// Begins a round that inserts these rows.
+pub(crate) fn begin_insertion(table: &mut Table, rows: &[RowId], round: i64) {
     assert!(round < i64::MAX >> WELL_FOUNDED_BITS, "ranks are used up");
-    table.update_all(rows, parallelism, |row| {
+    table.index_new_rows();
+    table.update_all(rows, |_, row| {
         set_payload(row, round, row.count());
         row.set_present(true);
         row.toggle(FRONTIER);
@@ -70,16 +70,19 @@ pub(crate) fn begin_insertion(table: &mut Table, rows: &[RowId], round: i64, par
 }
 
 /// Begins a round that overdeletes these rows, which are sorted. Duplicates and absent rows are dropped from the list.
-pub(crate) fn begin_overdeletion(table: &mut Table, rows: &mut Vec<RowId>, parallelism: Parallelism) {
+pub(crate) fn begin_overdeletion(table: &mut Table, rows: &mut Vec<RowId>) {
+    let mut are_all_present = true;
     rows.dedup();
-    if !table.update_present(rows, parallelism, |row| row.toggle(FRONTIER)) {
+    table
+        .update_all(rows, |_, row| if row.flags() & NEW == 0 { are_all_present = false } else { row.toggle(FRONTIER) });
+    if !are_all_present {
         rows.retain(|&id| table.flags(id) & FRONTIER != 0);
     }
 }
 
 /// Ends a round that inserted or overdeleted these rows.
-pub(crate) fn end_round(table: &mut Table, rows: &[RowId], present: bool, parallelism: Parallelism) {
-    table.update_all(rows, parallelism, |row| {
+pub(crate) fn end_round(table: &mut Table, rows: &[RowId], present: bool) {
+    table.update_all(rows, |_, row| {
         row.toggle(FRONTIER);
         row.set_present(present);
     });

@@ -28,17 +28,13 @@ impl Derived {
 
     /// Lists the missing keys in the run's scratch. A lost derivation reads no new key, so only gained ones are sought.
     pub fn dry_run(&mut self, run: Run) -> Metered {
-        let reader = run.shared.and_then(|shared| shared.reader).expect("a query beside others");
+        let reader = run.shared.expect("a query beside others").reader;
         run.scratch.is_dry_run = true;
         self.with_join(run, |join, _| {
             join.pass = Pass::INSERT;
             for (number, trigger) in join.code.triggers.iter().enumerate() {
                 if public_reads(join.code, trigger, reader.reads) > 0 {
-                    let rows = reader.hits.of(number);
-                    let mut left = 0..rows.len();
-                    while !left.is_empty() {
-                        join.seed_morsel(trigger, &rows, &mut left)?;
-                    }
+                    join.seed(trigger, &reader.hits.of(number))?;
                 }
             }
             Ok(())

@@ -24,17 +24,13 @@ pub mod store;
 use cutwater_datalog::RuleError;
 use cutwater_rows::ChangesBuilder;
 use cutwater_store::{
-    parallel::Partitions,
     symbols::Symbols,
     table::{self, NEW, Table, codec, hash::RowId},
 };
 
 use self::{
-    code::{Code, Maintenance, Rule, Source, Span, Stratum, Trigger},
-    join::{
-        Context, DeferredJoin, Join, Pass, Scratch,
-        parallel::{Access, Shared},
-    },
+    code::{Code, Maintenance, Rule, Seed, Source, Span, Stratum, Trigger},
+    join::{Context, DeferredJoin, Join, Pass, Scratch, Shared},
     pruning::Pruner,
     stopwatch::Account,
     store::{Store, TableId, Uncounted, size_of_table},
@@ -79,7 +75,7 @@ impl Derived {
     }
 
     /// Derives what follows from the inputs: from all their rows, when nothing has been derived, or from their changes.
-    /// The changes of outputs that are not kept are left for [`Derived::resume`].
+    /// The changes of outputs that are not kept are left for `resume`.
     pub fn run(&mut self, uncounted: Uncounted, run: Run) -> Metered {
         self.evaluate(uncounted, false, run)
     }
@@ -97,8 +93,7 @@ impl Derived {
             join.code.strata.iter().try_for_each(|stratum| {
                 for summary in stratum.summaries.range() {
                     timed(join, Account::Table(join.store.summaries[summary].table), |join| {
-                        let context = (join.context.symbols_or(join.shared), join.context.parallelism);
-                        join.store.refresh(summary, uncounted, context, join.meter)
+                        join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
                     })?;
                 }
                 join.maintenance = stratum.maintenance;
@@ -112,9 +107,7 @@ impl Derived {
     /// The error with which its last run has ended.
     pub fn error(&self, symbols: &Symbols) -> Option<RuleError> {
         let (table, mut rows) = (self.errors()?, ChangesBuilder::default());
-        for row in table.ids().filter(|&row| table.flags(row) & NEW != 0) {
-            codec::encode(&mut rows, 1, table.kinds(), table.words(row), symbols);
-        }
+        table.present_ids().for_each(|row| codec::encode_row(&mut rows, 1, table, row, symbols));
         RuleError::first_of([&rows.finish()])
     }
 
@@ -122,19 +115,25 @@ impl Derived {
         self.code.errors.map(|errors| &self.store.tables[errors as usize])
     }
 
-    /// Runs the next morsel of a deferred join. Returns the output that it derives.
-    pub fn resume(&mut self, run: Run) -> Metered<TableId> {
+    /// Runs a deferred join until it has made a piece, or is done. Returns the output that it derives.
+    pub(crate) fn resume(&mut self, run: Run) -> Metered<TableId> {
         let mut deferred = run.scratch.deferred.pop().expect("a deferred join");
         self.with_join(run, |join, _| {
             (join.head, join.pass, join.maintenance) = (deferred.head, deferred.pass, Maintenance::Stateless);
             let trigger = &join.code.triggers[deferred.trigger];
             let rule = join.code.rules.partition_point(|rule| rule.triggers.range().end <= deferred.trigger);
             timed(join, Account::Rule(rule), |join| {
-                with_touched(join, trigger, |join, rows| join.seed_next(trigger, rows, &mut deferred.partitions))?;
-                if !deferred.partitions.is_empty() {
-                    join.scratch.deferred.push(deferred);
-                }
-                join.flush()
+                with_touched(join, trigger, |join, rows| {
+                    for batch in rows[deferred.done..].chunks(join.batch_rows()) {
+                        if !join.scratch.outputs[join.head as usize].pieces.is_empty() {
+                            join.scratch.deferred.push(deferred);
+                            return Ok(());
+                        }
+                        join.seed(trigger, batch)?;
+                        deferred.done += batch.len();
+                    }
+                    join.flush()
+                })
             })?;
             Ok(join.head)
         })
@@ -144,15 +143,12 @@ impl Derived {
         let Derived { code, store, rounds } = self;
         let Run { context, scratch, meter, reader, shared } = run;
         context.stopwatch.start();
-        // No step writes to a constant's register, so the registers are moved, and not copied.
-        scratch.registers = std::mem::take(&mut code.registers);
+        scratch.frame.begin(std::mem::take(&mut code.registers));
         let (pass, head, maintenance) = (Pass::FROM_SCRATCH, 0, Maintenance::Counting);
-        let (store, shared_views) = (Access::Write(store), shared.map_or(&[][..], Shared::views));
-        let mut join =
-            Join { code, store, context, scratch, meter, reader, shared_views, shared, pass, head, maintenance };
+        let mut join = Join { code, store, context, scratch, meter, reader, shared, pass, head, maintenance };
         let done = work(&mut join, rounds);
-        scratch.temporaries.free_all(&mut context.symbols);
-        code.registers = std::mem::take(&mut scratch.registers);
+        join.abandon();
+        code.registers = scratch.frame.end();
         done
     }
 }
@@ -185,7 +181,7 @@ impl<'a> Rules<'_, 'a, '_> {
             return Ok(());
         }
         self.derive()?;
-        if self.pruner.drop_displaced(&mut self.join.store, &mut self.join.scratch.pending) {
+        if self.pruner.drop_displaced(self.join.store, &mut self.join.scratch.pending) {
             self.recurse(Pass::PRUNE)?;
             self.rederive()?;
             self.recurse(Pass::DERIVE)?;
@@ -205,7 +201,7 @@ impl<'a> Rules<'_, 'a, '_> {
         }
         // A group may need a row that it has displaced, so none is collected while the groups fall back.
         self.collect_at = usize::MAX;
-        self.pruner.rederive(&self.join.store, self.join.meter)?;
+        self.pruner.rederive(self.join.store, self.join.meter)?;
         self.recurse(Pass::DERIVE)
     }
 
@@ -219,9 +215,9 @@ impl<'a> Rules<'_, 'a, '_> {
 
     /// Between two sweeps: deletes the displaced rows with what follows from them, and frees their records.
     fn collect(&mut self) -> Metered {
-        self.pruner.drop_displaced(&mut self.join.store, &mut self.join.scratch.pending);
+        self.pruner.drop_displaced(self.join.store, &mut self.join.scratch.pending);
         self.recurse(Pass::PRUNE)?;
-        self.pruner.forget_absent(&self.join.store);
+        self.pruner.forget_absent(self.join.store);
         let touched = self.touched_rows();
         for id in self.recursive_tables() {
             let table = &mut self.join.store.tables[id];
@@ -263,9 +259,11 @@ impl<'a> Rules<'_, 'a, '_> {
 
     /// Semi-naive rounds: inserts or overdeletes the pending rows, and joins from them, until none is pending.
     fn recurse(&mut self, pass: Pass) -> Metered {
-        let (tables, inserting, parallelism) =
-            (self.recursive_tables(), pass.change > 0, self.join.context.parallelism);
-        let mut frontier: Vec<Vec<RowId>> = Vec::new();
+        if self.stratum.maintenance != Maintenance::Dred {
+            return Ok(());
+        }
+        let (tables, inserting) = (self.recursive_tables(), pass.change > 0);
+        let mut frontier = std::mem::take(&mut self.join.scratch.frontier);
         while self.has_pending_rows(inserting)? {
             frontier.resize(self.join.scratch.pending.len(), Vec::new());
             *self.rounds += i64::from(inserting);
@@ -277,30 +275,35 @@ impl<'a> Rules<'_, 'a, '_> {
                 if !is_eager || self.join.context.eager.contains(&id) {
                     std::mem::swap(rows, &mut self.join.scratch.pending[id]);
                 }
+                self.join.meter.spend(ROUND_WORK + rows.len())?;
+                if rows.is_empty() {
+                    continue;
+                }
                 table::sort(rows, table.bound());
                 let before = size_of_table(table);
                 if inserting {
-                    dred::begin_insertion(table, rows, *self.rounds, parallelism)
+                    dred::begin_insertion(table, rows, *self.rounds)
                 } else {
-                    dred::begin_overdeletion(table, rows, parallelism)
+                    dred::begin_overdeletion(table, rows)
                 }
                 self.join.meter.grow(size_of_table(table) - before)?;
-                self.join.meter.spend(ROUND_WORK + rows.len())?;
                 self.join.context.stopwatch.lap(Account::Table(id as TableId), rows.len() as u64);
             }
             self.each_rule(self.stratum.rules, pass, |join, rule| from_frontier(join, rule, &frontier))?;
-            for id in tables.clone() {
+            for id in tables.clone().filter(|&id| !frontier[id].is_empty()) {
                 let table = &mut self.join.store.tables[id];
                 let before = size_of_table(table);
-                dred::end_round(table, &frontier[id], inserting, parallelism);
+                dred::end_round(table, &frontier[id], inserting);
                 self.join.meter.grow(size_of_table(table) - before)?;
             }
             if inserting {
-                self.pruner.after_insertion(&frontier, &self.join.store);
+                self.pruner.after_insertion(&frontier, self.join.store);
             } else {
-                self.pruner.after_overdeletion(&frontier, &mut self.join.store, &mut self.join.scratch.pending);
+                self.pruner.after_overdeletion(&frontier, self.join.store, &mut self.join.scratch.pending);
             }
         }
+        frontier.iter_mut().for_each(table::clear);
+        self.join.scratch.frontier = frontier;
         Ok(())
     }
 
@@ -310,7 +313,7 @@ impl<'a> Rules<'_, 'a, '_> {
         while self.recursive_tables().all(|table| self.join.scratch.pending[table].is_empty()) {
             let may_choose = inserting && !self.is_collection_due();
             let Join { store, scratch, meter, .. } = self.join;
-            if !may_choose || !self.pruner.choose(store, &mut scratch.pending, &mut scratch.derived, meter)? {
+            if !may_choose || !self.pruner.choose(store, &mut scratch.pending, meter)? {
                 return Ok(false);
             }
         }
@@ -320,7 +323,7 @@ impl<'a> Rules<'_, 'a, '_> {
     /// Once overdeletion has ended, brings back what still has a derivation, or is now the best of its group.
     fn rederive(&mut self) -> Metered {
         self.rederive_counted();
-        self.pruner.rederive(&self.join.store, self.join.meter)
+        self.pruner.rederive(self.join.store, self.join.meter)
     }
 
     /// Makes each absent row that has a derivation pending: those that were overdeleted, and new rows of an input.
@@ -344,25 +347,30 @@ fn timed(join: &mut Join, account: Account, task: impl FnOnce(&mut Join) -> Mete
 
 /// The changed rows of views that concern a query. A program has none.
 fn hits<'a, 'r: 'a>(join: &Join<'a, 'r>) -> Option<Hits<'a>> {
-    join.reader.as_ref().map(|reader| reader.hits).or_else(|| Some(join.shared?.reader?.hits))
+    join.reader.as_ref().map(|reader| reader.hits).or_else(|| Some(join.shared?.reader.hits))
 }
 
 /// Joins from the changes of views and lower strata.
 fn from_below(join: &mut Join, rule: &Rule) -> Metered {
     for number in rule.triggers.range() {
         let trigger = &join.code.triggers[number];
-        match (trigger.source, hits(join)) {
-            _ if trigger.recursive => {}
-            (Source::View(_), Some(hits)) => join.seed_all(trigger, &hits.of(number))?,
-            (Source::Own(table), _) if join.maintenance == Maintenance::Stateless => {
-                let partitions =
-                    Partitions::of_rows(join.store.tables[table as usize].touched().len(), join.context.parallelism);
-                let deferred = DeferredJoin { head: join.head, pass: join.pass, trigger: number, partitions };
-                if !deferred.partitions.is_empty() {
-                    join.scratch.deferred.push(deferred);
-                }
+        let change = match trigger.seed {
+            Seed::Present => Some(join.pass.change),
+            Seed::Absent => Some(-join.pass.change),
+            Seed::Fold { .. } => None,
+        };
+        let hits = hits(join).filter(|_| matches!(trigger.source, Source::View(_)));
+        if trigger.recursive || hits.is_some_and(|hits| !hits.has(number)) {
+            continue;
+        }
+        let (table, _) = join.table(trigger.source);
+        match hits {
+            _ if table.touched().is_empty() || change.is_some_and(|change| !table.may_have_change(change)) => {}
+            Some(hits) => join.seed(trigger, &hits.of(number))?,
+            None if join.maintenance == Maintenance::Stateless => {
+                join.scratch.deferred.push(DeferredJoin { head: join.head, pass: join.pass, trigger: number, done: 0 });
             }
-            _ => with_touched(join, trigger, |join, rows| join.seed_all(trigger, rows))?,
+            None => with_touched(join, trigger, |join, rows| join.seed(trigger, rows))?,
         }
     }
     Ok(())
@@ -380,8 +388,10 @@ fn with_touched(join: &mut Join, trigger: &Trigger, work: impl FnOnce(&mut Join,
 /// Joins from the rows that this round inserts or overdeletes.
 fn from_frontier(join: &mut Join, rule: &Rule, frontier: &[Vec<RowId>]) -> Metered {
     for trigger in &join.code.triggers[rule.triggers.range()] {
-        if let (Source::Own(table), true) = (trigger.source, trigger.recursive) {
-            join.seed_all(trigger, &frontier[table as usize])?;
+        if let (Source::Own(table), true) = (trigger.source, trigger.recursive)
+            && !frontier[table as usize].is_empty()
+        {
+            join.seed(trigger, &frontier[table as usize])?;
         }
     }
     Ok(())

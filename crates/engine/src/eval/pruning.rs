@@ -17,13 +17,16 @@
 //!
 //! Between steps, each group that has candidates has chosen the best, and seldom any other.
 
-use std::{collections::BTreeMap, iter::successors};
+use std::collections::BTreeMap;
 
 use cutwater_datalog::plan::{Extreme, Subsumption};
-use cutwater_store::table::{
-    IndexId, NEW, Table,
-    hash::RowId,
-    words::{BATCH_ROWS, Batch, join_words},
+use cutwater_store::{
+    buffer::Buffer,
+    table::{
+        Group, IndexId, NEW, NONE, Table,
+        hash::RowId,
+        words::{BATCH_ROWS, borrow, join_words},
+    },
 };
 
 use crate::{
@@ -42,11 +45,10 @@ pub struct Pruning {
     pub candidates: TableId,
     pub chosen: TableId,
     best: Extreme,
-    /// The offsets of the number, of the group's words, and of all words.
-    number: usize,
+    /// The offsets of the number, and of the group's words.
+    number: u32,
     group: Box<[u32]>,
-    whole: Box<[u32]>,
-    /// In each table, the index on the group. The row that a group chose last is moved to the front of its chain.
+    /// In each table, the index on the group. The row that a group chose last is moved to the front.
     candidates_by_group: IndexId,
     chosen_by_group: IndexId,
 }
@@ -55,24 +57,33 @@ impl Pruning {
     /// Adds the table of the chosen rows.
     pub fn new(candidates: TableId, Subsumption { column, best }: Subsumption, store: &mut Store) -> Pruning {
         let table = &store.tables[candidates as usize];
-        let (number, whole) = (table.offsets(column), Box::from_iter(0..table.width() as u32));
-        let group: Box<[u32]> = whole.iter().copied().filter(|offset| !number.contains(offset)).collect();
+        let number = table.offsets(column);
+        let group: Box<[u32]> = (0..table.width() as u32).filter(|offset| !number.contains(offset)).collect();
         let chosen = store.add_table(Table::new(table.kinds().into(), dred::PAYLOAD_WORDS));
         let [candidates_by_group, chosen_by_group] =
             [candidates, chosen].map(|table| store.tables[table as usize].index(&group, None));
-        let number = number.start as usize;
-        Pruning { candidates, chosen, best, number, group, whole, candidates_by_group, chosen_by_group }
+        Pruning { candidates, chosen, best, number: number.start, group, candidates_by_group, chosen_by_group }
     }
 
-    /// Lower is better.
+    /// That of a row of either table. Lower is better.
     #[inline]
-    fn priority(&self, words: &[u32]) -> i64 {
-        self.best.key(join_words(&words[self.number..]))
+    fn priority(&self, table: &Table, id: RowId) -> i64 {
+        self.best.key(join_words(&[table.word(id, self.number), table.word(id, self.number + 1)]))
     }
 
-    /// The head of a chosen row's chain, present or not.
-    fn first_of_group(&self, chosen: &Table, id: RowId) -> RowId {
-        chosen.first(self.chosen_by_group, chosen.words(id), &self.group).expect("a row is in a chain")
+    /// For each of some rows of either table, its group in an index of either.
+    fn groups(&self, (of, rows): (&Table, &[RowId]), (table, index): (&Table, IndexId)) -> Buffer<Group> {
+        of.flags_of(rows);
+        table.find_groups(index, &borrow(&of.columns(rows, self.group.iter().copied())))
+    }
+
+    /// The first row, present or not, of each of those groups that has any. They are sorted, and each is listed once.
+    fn heads(&self, (of, rows): (&Table, &[RowId]), (table, index): (&Table, IndexId)) -> Vec<RowId> {
+        let groups = rows.chunks(BATCH_ROWS).flat_map(|rows| self.groups((of, rows), (table, index)).to_vec());
+        let mut heads = Vec::from_iter(groups.filter_map(|group| table.groups(index).members(&group).first().copied()));
+        heads.sort_unstable();
+        heads.dedup();
+        heads
     }
 
     fn tables<'s>(&self, store: &'s mut Store) -> [&'s mut Table; 2] {
@@ -87,15 +98,16 @@ pub(crate) struct Pruner<'a> {
     queue: BTreeMap<(i64, usize), Vec<RowId>>,
     /// The priority that the sweep has reached.
     sweep: i64,
-    /// Chosen rows, each with the index of its relation: those that were overdeleted, and those that better ones
-    /// displaced.
-    overdeleted: Vec<(usize, RowId)>,
+    /// For each relation, the chosen rows that were overdeleted.
+    overdeleted: Vec<Vec<RowId>>,
+    /// The chosen rows that better ones have displaced, each with the place of its relation.
     displaced: Vec<(usize, RowId)>,
 }
 
 impl<'a> Pruner<'a> {
     pub fn new(prunings: &'a [Pruning]) -> Pruner<'a> {
-        Pruner { prunings, queue: BTreeMap::new(), sweep: i64::MIN, overdeleted: Vec::new(), displaced: Vec::new() }
+        let overdeleted = vec![Vec::new(); prunings.len()];
+        Pruner { prunings, queue: BTreeMap::new(), sweep: i64::MIN, overdeleted, displaced: Vec::new() }
     }
 
     /// Queues the candidates that a round has inserted. `frontier` has the round's rows by table.
@@ -103,7 +115,7 @@ impl<'a> Pruner<'a> {
         for (place, pruning) in self.prunings.iter().enumerate() {
             let candidates = &store.tables[pruning.candidates as usize];
             for &id in &frontier[pruning.candidates as usize] {
-                self.queue.entry((pruning.priority(candidates.words(id)), place)).or_default().push(id);
+                self.queue.entry((pruning.priority(candidates, id), place)).or_default().push(id);
             }
         }
     }
@@ -112,34 +124,32 @@ impl<'a> Pruner<'a> {
     pub fn after_overdeletion(&mut self, frontier: &[Vec<RowId>], store: &mut Store, pending: &mut [Vec<RowId>]) {
         for (place, pruning) in self.prunings.iter().enumerate() {
             let [candidates, chosen] = pruning.tables(store);
-            for &candidate in &frontier[pruning.candidates as usize] {
-                if let Some(id) = chosen.find(candidates.words(candidate), &pruning.whole) {
+            for rows in frontier[pruning.candidates as usize].chunks(BATCH_ROWS) {
+                let found = chosen.find_all(&borrow(&candidates.columns(rows, 0..candidates.width() as u32)));
+                for &id in found.iter().filter(|&&id| id != NONE) {
                     unchoose(chosen, id, &mut pending[pruning.chosen as usize]);
                 }
             }
-            self.overdeleted.extend(frontier[pruning.chosen as usize].iter().map(|&id| (place, id)));
+            self.overdeleted[place].extend(&frontier[pruning.chosen as usize]);
         }
     }
 
     /// Once overdeletion has ended, queues the best candidate of each group that has lost a chosen row.
     pub fn rederive(&mut self, store: &Store, meter: &mut Meter) -> Metered {
-        let tables = |pruning: &Pruning| [pruning.candidates, pruning.chosen].map(|it| &store.tables[it as usize]);
-        let first_candidate = |(place, id): (usize, RowId)| {
-            let pruning = &self.prunings[place];
-            let [candidates, chosen] = tables(pruning);
-            Some((place, candidates.first(pruning.candidates_by_group, chosen.words(id), &pruning.group)?))
-        };
-        let mut groups: Vec<_> = self.overdeleted.drain(..).filter_map(first_candidate).collect();
-        groups.sort_unstable();
-        groups.dedup();
-        for (place, first) in groups {
-            let (pruning, mut work) = (&self.prunings[place], COUNT_WORK);
-            let [candidates, _] = tables(pruning);
-            let present = present(candidates, pruning.candidates_by_group, Some(first), &mut work);
-            if let Some((priority, id)) = present.map(|id| (pruning.priority(candidates.words(id)), id)).min() {
-                self.queue.entry((priority, place)).or_default().push(id);
+        for (place, pruning) in self.prunings.iter().enumerate() {
+            let [candidates, chosen] = [pruning.candidates, pruning.chosen].map(|it| &store.tables[it as usize]);
+            let (index, overdeleted) = (pruning.candidates_by_group, std::mem::take(&mut self.overdeleted[place]));
+            for heads in pruning.heads((chosen, &overdeleted), (candidates, index)).chunks(BATCH_ROWS) {
+                for group in pruning.groups((candidates, heads), (candidates, index)).iter() {
+                    let members = candidates.groups(index).members(group);
+                    let flags = candidates.flags_of(members);
+                    let present = members.iter().zip(&*flags).filter(|&(_, flags)| flags & NEW != 0);
+                    if let Some((priority, id)) = present.map(|(&id, _)| (pruning.priority(candidates, id), id)).min() {
+                        self.queue.entry((priority, place)).or_default().push(id);
+                    }
+                    meter.spend(COUNT_WORK + members.len())?;
+                }
             }
-            meter.spend(work)?;
         }
         self.sweep = i64::MIN;
         Ok(())
@@ -147,13 +157,7 @@ impl<'a> Pruner<'a> {
 
     /// Takes the next candidates of equal priority, and makes those that improve on their groups pending as chosen
     /// rows. Returns whether there were any to take.
-    pub fn choose(
-        &mut self,
-        store: &mut Store,
-        pending: &mut [Vec<RowId>],
-        batch: &mut Batch,
-        meter: &mut Meter,
-    ) -> Metered<bool> {
+    pub fn choose(&mut self, store: &mut Store, pending: &mut [Vec<RowId>], meter: &mut Meter) -> Metered<bool> {
         let next = self.queue.range((self.sweep, 0)..).next().or(self.queue.first_key_value());
         let Some((&(priority, place), _)) = next else { return Ok(false) };
         let (pruning, tied) = (&self.prunings[place], self.queue.remove(&(priority, place)).unwrap_or_default());
@@ -162,19 +166,24 @@ impl<'a> Pruner<'a> {
         self.sweep = priority;
         let pending = &mut pending[pruning.chosen as usize];
         for tied in tied.chunks(BATCH_ROWS) {
-            let before = size_of_table(chosen);
-            candidates.prefetch(tied);
-            for words in tied.iter().map(|&id| candidates.words(id)) {
-                let leader = present(chosen, index, chosen.first(index, words, &pruning.group), &mut work).next();
-                if leader.is_none_or(|leader| priority < pruning.priority(chosen.words(leader))) {
+            let (before, mut better) = (size_of_table(chosen), Vec::new());
+            for (&id, group) in tied.iter().zip(&*pruning.groups((candidates, tied), (chosen, index))) {
+                let mut members = chosen.groups(index).members(group).iter().inspect(|_| work += 1);
+                let leader = members.find(|&&id| chosen.flags(id) & NEW != 0).copied();
+                if leader.is_none_or(|leader| priority < pruning.priority(chosen, leader)) {
                     self.displaced.extend(leader.map(|leader| (place, leader)));
-                    batch.push(words.iter().copied(), 1);
+                    better.push(id);
                 }
             }
-            chosen.drain(batch, |chosen, id, _| {
-                chosen.move_to_front(index, id);
-                if chosen.count(id) == 0 && chosen.update(id, |row| dred::count(row, 0, 1)) {
-                    pending.push(id);
+            if better.is_empty() {
+                continue;
+            }
+            let ids =
+                chosen.insert_all(&borrow(&candidates.columns(&better, 0..candidates.width() as u32)), better.len());
+            ids.iter().for_each(|&id| chosen.move_to_front(index, id));
+            chosen.update_all(&ids, |_, row| {
+                if row.count() == 0 && dred::count(row, 0, 1) {
+                    pending.push(row.id);
                 }
             });
             meter.grow(size_of_table(chosen) - before)?;
@@ -199,18 +208,16 @@ impl<'a> Pruner<'a> {
             tied.retain(|&id| candidates.flags(id) & NEW != 0);
             !tied.is_empty()
         });
-        for (place, id) in &mut self.overdeleted {
-            let pruning = &self.prunings[*place];
-            *id = pruning.first_of_group(&store.tables[pruning.chosen as usize], *id);
+        for (pruning, overdeleted) in self.prunings.iter().zip(&mut self.overdeleted) {
+            let chosen = &store.tables[pruning.chosen as usize];
+            *overdeleted = pruning.heads((chosen, overdeleted), (chosen, pruning.chosen_by_group));
         }
-        self.overdeleted.sort_unstable();
-        self.overdeleted.dedup();
         self.sweep = i64::MIN;
     }
 
     /// Whether a record must outlast a collection, as it may stand for its group among the overdeleted.
     pub fn needs(&self, id: TableId, table: &Table, row: RowId) -> bool {
-        self.prunings.iter().any(|pruning| pruning.chosen == id && pruning.first_of_group(table, row) == row)
+        self.prunings.iter().any(|pruning| pruning.chosen == id && table.groups(pruning.chosen_by_group).is_head(row))
     }
 
     /// Makes the displaced rows pending for overdeletion. Returns whether there are any.
@@ -225,12 +232,9 @@ impl<'a> Pruner<'a> {
 
 /// Takes away a row's derivation, if it has one.
 fn unchoose(chosen: &mut Table, id: RowId, pending: &mut Vec<RowId>) {
-    if chosen.count(id) > 0 && chosen.update(id, |row| dred::count(row, 0, -1)) {
-        pending.push(id);
-    }
-}
-
-/// The present rows of a chain. Each row that is read adds to `work`.
-fn present(table: &Table, index: IndexId, first: Option<RowId>, work: &mut usize) -> impl Iterator<Item = RowId> {
-    successors(first, move |&id| table.next(index, id)).inspect(|_| *work += 1).filter(|&id| table.flags(id) & NEW != 0)
+    chosen.update_all(&[id], |_, row| {
+        if row.count() > 0 && dred::count(row, 0, -1) {
+            pending.push(id);
+        }
+    });
 }

@@ -5,17 +5,17 @@
 //!
 //! A summary's source is never a summary, and equal summaries are stored once.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 
 use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 use cutwater_store::{
-    parallel::{Parallelism, Partitions, parallel_map},
+    parallel::{Parallelism, parallel_map},
     symbols::Symbols,
     table::{
-        NEW, Table,
+        NEW, OLD, Record, Table, change_of,
         hash::RowId,
-        words::{Batch, gather, join_words},
+        words::{BATCH_ROWS, borrow, filter, gather, join_words, word_at},
     },
 };
 
@@ -61,23 +61,18 @@ pub enum Uncounted {
     All,
     /// Those that have changed in this step.
     Changes,
+    /// Those that it had when this step began. Only for a summary that is new.
+    Old,
 }
 
 impl Uncounted {
-    /// How many rows of the source have to be read.
-    fn rows(self, source: &Table) -> usize {
-        match self {
-            Uncounted::All => source.bound() as usize,
-            Uncounted::Changes => source.touched().len(),
-        }
-    }
-
-    /// The row at a place among those, and what it adds to the summary.
+    /// What a row of the source with these flags adds to the summary.
     #[inline]
-    fn change(self, source: &Table, place: usize) -> (RowId, i64) {
+    fn change(self, flags: u32) -> i64 {
         match self {
-            Uncounted::All => (place as RowId, (source.flags(place as RowId) & NEW != 0).into()),
-            Uncounted::Changes => (source.touched()[place], source.change(source.touched()[place])),
+            Uncounted::All => (flags & NEW != 0).into(),
+            Uncounted::Old => (flags & OLD != 0).into(),
+            Uncounted::Changes => change_of(flags),
         }
     }
 }
@@ -129,17 +124,11 @@ impl Store {
     }
 
     /// Brings a summary up to date with its source.
-    pub fn refresh(
-        &mut self,
-        at: usize,
-        uncounted: Uncounted,
-        context: (&Symbols, Parallelism),
-        meter: &mut Meter,
-    ) -> Metered {
+    pub fn refresh(&mut self, at: usize, uncounted: Uncounted, symbols: &Symbols, meter: &mut Meter) -> Metered {
         let summary = &mut self.summaries[at];
         let ids = [summary.shape.source as usize, summary.table as usize];
         let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
-        summary.refresh(uncounted, source, table, context, meter)
+        summary.refresh(uncounted, source, table, symbols, meter)
     }
 
     /// How many rows of their sources the summaries have yet to count.
@@ -163,9 +152,7 @@ impl Store {
         let mut taken = Vec::from_iter(summaries.iter().map(take));
         let refresh = |(summary, table): (&mut Summary, &mut Table)| {
             let (source, before) = (&tables[summary.shape.source as usize], summary.size(table));
-            let is_large = parallelism.is_worth_dividing(source.touched().len(), all);
-            let context = (symbols, if is_large { parallelism } else { Parallelism::UNDIVIDED });
-            let counted = summary.refresh(Uncounted::Changes, source, table, context, &mut Meter::unlimited());
+            let counted = summary.refresh(Uncounted::Changes, source, table, symbols, &mut Meter::unlimited());
             assert!(counted.is_ok(), "an unlimited meter ran out");
             summary.size(table) - before
         };
@@ -182,14 +169,12 @@ impl Store {
             let ids = [of as usize, summary.table as usize];
             let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
             growth -= summary.size(table).bytes;
-            let gained = rows.iter().map(|&id| (id, 1));
-            let counted = summary.count(gained, source, table, symbols, &mut Meter::unlimited(), Accumulator::add);
+            let gained = (&*source, rows, Uncounted::All);
+            let counted = summary.count(gained, table, symbols, &mut Meter::unlimited(), Accumulator::add);
             assert!(counted.is_ok(), "an unlimited meter ran out");
-            if let Some(accumulator) = &mut summary.accumulator {
-                for &id in rows {
-                    let group = table.find(source.words(id), &summary.offsets).expect("a group for each row");
-                    accumulator.update_value(table, group, symbols);
-                }
+            if let Some(accumulator) = summary.accumulator.as_mut().filter(|_| !rows.is_empty()) {
+                let groups = table.find_all(&borrow(&source.columns(rows, summary.offsets.iter().copied())));
+                accumulator.finish(table, &groups, symbols);
             }
             growth += summary.size(table).bytes;
         }
@@ -220,30 +205,28 @@ impl Store {
     }
 
     /// Ends a step: the new version of each table becomes the old.
-    pub fn commit(&mut self, parallelism: Parallelism) {
-        self.tables.iter_mut().for_each(|table| table.commit(parallelism));
+    pub fn commit(&mut self) {
+        self.tables.iter_mut().for_each(Table::commit);
     }
 
     /// Between steps: frees all garbage of the tables and the heaps, so that their size follows from the present rows alone.
-    pub fn compact(&mut self, symbols: &Symbols, parallelism: Parallelism) {
+    pub fn compact(&mut self, symbols: &Symbols) {
         for summary in self.summaries.iter_mut().filter(|summary| summary.heaps().is_some()) {
             let ids = [summary.shape.source as usize, summary.table as usize];
             let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
             summary.rebuild_heaps(source, table, symbols);
-            table.commit(parallelism);
+            table.commit();
         }
-        self.tables.iter_mut().for_each(|table| table.shrink_to_fit(parallelism));
+        self.tables.iter_mut().for_each(Table::shrink_to_fit);
     }
 
     /// The same as `commit` with the tables side by side, if many rows have changed.
     pub fn commit_in_parallel(&mut self, parallelism: Parallelism) {
         let all = self.tables.iter().map(|table| table.touched().len()).sum();
         if all <= parallelism.rows() {
-            return self.commit(parallelism);
+            return self.commit();
         }
-        parallel_map(parallelism.for_rows(all), &mut self.tables, |table| {
-            table.commit(parallelism.for_share(table.touched().len(), all));
-        });
+        parallel_map(parallelism.for_rows(all), &mut self.tables, Table::commit);
     }
 
     /// The rows of the tables that are no summaries, and the memory of all.
@@ -294,26 +277,26 @@ impl Summary {
         uncounted: Uncounted,
         source: &Table,
         table: &mut Table,
-        (symbols, parallelism): (&Symbols, Parallelism),
+        symbols: &Symbols,
         meter: &mut Meter,
     ) -> Metered {
-        if self.accumulator.is_none() && uncounted.rows(source) > parallelism.rows() {
-            return self.project_in_parallel(uncounted, source, table, parallelism, meter);
-        }
-        let all = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
-        match uncounted {
+        let rows = match uncounted {
             Uncounted::Changes if source.touched().is_empty() => return Ok(()),
-            Uncounted::Changes => self.count(source.changes(), source, table, symbols, meter, Accumulator::add)?,
-            Uncounted::All => self.count(all, source, table, symbols, meter, Accumulator::add)?,
-        }
+            Uncounted::Changes => source.touched(),
+            Uncounted::All | Uncounted::Old => &Vec::from_iter(source.ids()),
+        };
+        self.count((source, rows, uncounted), table, symbols, meter, Accumulator::add)?;
         if self.heaps().is_some_and(Heaps::is_stale) {
             // This is amortized over the changes that made them stale, so it is not metered.
             let before = self.size(table);
             self.rebuild_heaps(source, table, symbols);
             meter.grow(self.size(table) - before)?;
         }
+        table.order_touched();
         if let Some(accumulator) = &mut self.accumulator {
-            accumulator.finish(table, symbols);
+            let touched = take(table.touched_mut());
+            accumulator.finish(table, &touched, symbols);
+            *table.touched_mut() = touched;
         }
         Ok(())
     }
@@ -321,36 +304,9 @@ impl Summary {
     /// Makes the heaps anew, of the present members alone.
     fn rebuild_heaps(&mut self, source: &Table, table: &mut Table, symbols: &Symbols) {
         self.accumulator.iter_mut().for_each(|accumulator| accumulator.clear(table));
-        let all = source.ids().filter(|&id| source.flags(id) & NEW != 0).map(|id| (id, 1));
-        let counted = self.count(all, source, table, symbols, &mut Meter::unlimited(), Accumulator::add_value);
+        let all = (source, &Vec::from_iter(source.ids())[..], Uncounted::All);
+        let counted = self.count(all, table, symbols, &mut Meter::unlimited(), Accumulator::add_value);
         assert!(counted.is_ok(), "an unlimited meter ran out");
-    }
-
-    /// Counts very many rows of a projection's source.
-    fn project_in_parallel(
-        &self,
-        uncounted: Uncounted,
-        source: &Table,
-        table: &mut Table,
-        parallelism: Parallelism,
-        meter: &mut Meter,
-    ) -> Metered {
-        let mut partitions = Partitions::large(uncounted.rows(source));
-        while !partitions.is_empty() {
-            let mut batches = partitions.run_morsels(parallelism, |partition| {
-                let changes = partition.take(parallelism.rows()).map(|place| uncounted.change(source, place));
-                let mut batch = Batch::default();
-                for (id, change) in changes.filter(|&(_, change)| change != 0) {
-                    batch.push(gather(source.words(id), &self.offsets), change);
-                }
-                batch
-            });
-            meter.spend(COUNT_WORK * batches.iter().map(|batch| batch.numbers.len()).sum::<usize>())?;
-            let before = self.size(table);
-            table.count_all(&mut batches, parallelism, &mut [], |row, change, _| row.add(change));
-            meter.grow(self.size(table) - before)?;
-        }
-        Ok(())
     }
 
     fn size(&self, table: &Table) -> Size {
@@ -361,38 +317,35 @@ impl Summary {
         self.accumulator.as_ref()?.heaps()
     }
 
-    /// Counts inserted and deleted rows of the source. If it is an aggregate, `add` does that for each.
+    /// Counts what some rows of the source add. If it is an aggregate, `add` does that for each.
     fn count(
         &mut self,
-        mut changes: impl Iterator<Item = (u32, i64)>,
-        source: &Table,
+        (source, rows, uncounted): (&Table, &[RowId], Uncounted),
         table: &mut Table,
         symbols: &Symbols,
         meter: &mut Meter,
-        add: impl Fn(&mut Accumulator, &mut Table, RowId, i64, i64, &Symbols),
+        add: impl Fn(&mut Accumulator, &mut Record, i64, i64, &Symbols),
     ) -> Metered {
-        let folded = self.shape.fold.and_then(aggregate::column).map(|column| source.offsets(column));
-        let (mut batch, mut values, mut full) = (Batch::default(), Vec::new(), true);
-        while full {
-            let (before, mut bytes) = (self.size(table), 0);
-            full = changes.any(|(id, change)| {
-                values.push(match folded.as_ref().map(|at| &source.words(id)[at.start as usize..at.end as usize]) {
-                    None => 0,
-                    Some(&[word]) => {
-                        bytes += symbols.text(word).len();
-                        word.into()
-                    }
-                    Some(words) => join_words(words),
-                });
-                batch.push(gather(source.words(id), &self.offsets), change)
-            });
-            meter.spend(COUNT_WORK * values.len() + bytes / BYTES_PER_WORK)?;
-            let mut values = values.drain(..);
+        let folded = self.shape.fold.and_then(aggregate::column).map_or(0..0, |column| source.offsets(column));
+        for rows in rows.chunks(BATCH_ROWS) {
+            let (before, flags) = (self.size(table), source.flags_of(rows));
+            let changed = filter(rows.len(), |at| uncounted.change(flags[at]) != 0);
+            if changed.is_empty() {
+                continue;
+            }
+            let (rows, change) =
+                (Vec::from_iter(gather(rows, &changed)), |at: usize| uncounted.change(flags[changed[at] as usize]));
+            let values = source.columns(&rows, folded.clone());
+            let texts =
+                if let [words] = &values[..] { words.iter().map(|&word| symbols.text(word).len()).sum() } else { 0 };
+            meter.spend(COUNT_WORK * rows.len() + texts / BYTES_PER_WORK)?;
+            let groups = table.insert_all(&borrow(&source.columns(&rows, self.offsets.iter().copied())), rows.len());
+            let value = |at| join_words(&[0, 1].map(|word| values.get(word).map_or(0, |column| word_at(column, at))));
             match &mut self.accumulator {
-                None => table.add_all(&mut batch),
-                Some(accumulator) => table.drain(&mut batch, |table, id, change| {
-                    add(accumulator, table, id, values.next().expect("a value for each row"), change, symbols);
-                }),
+                None => table.update_all(&groups, |at, row| row.add(change(at))),
+                Some(accumulator) => {
+                    table.update_all(&groups, |at, row| add(accumulator, row, value(at), change(at), symbols))
+                }
             }
             meter.grow(self.size(table) - before)?;
         }

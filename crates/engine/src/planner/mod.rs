@@ -18,7 +18,11 @@ use cutwater_datalog::{
     Plan,
     plan::{self, Atom, Constant, Fold, Literal, RelationId, Term},
 };
-use cutwater_store::{symbols::Symbols, table::Table};
+use cutwater_rows::Type;
+use cutwater_store::{
+    symbols::Symbols,
+    table::{Table, words::width},
+};
 
 use self::{
     explain::Explanation,
@@ -41,6 +45,9 @@ use crate::{
 
 pub use self::explain::explain;
 
+/// How many values the registers of a join may hold for a batch. That memory is charged to nobody.
+const FRAME_VALUES: usize = 1 << 16;
+
 /// Where a plan's inputs come from.
 pub enum Inputs<'a> {
     /// From outside, into these tables, which the planner adds. No input is held with more columns than are read.
@@ -61,6 +68,7 @@ pub fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut M
         planner.stratum(stratum)?;
     }
     planner.code.errors = plan.errors.map(|errors| errors.0 as TableId);
+    planner.code.batch_rows = (FRAME_VALUES / (1 + planner.temporaries.len())).max(1);
     planner.code.shrink_to_fit();
     planner.store.tables.shrink_to_fit();
     Ok(Derived::new(planner.code, planner.store))
@@ -149,7 +157,7 @@ impl<'a, 'i> Planner<'a, 'i> {
             inputs,
             symbols,
             meter,
-            code: Code::default(),
+            code: Code { registers: vec![0; width(Type::Number)], ..Code::default() },
             store: Store::default(),
             chosen: BTreeMap::new(),
             constants: BTreeMap::new(),

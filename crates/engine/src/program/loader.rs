@@ -1,11 +1,11 @@
 //! Loads a program's input into its tables.
 //!
 //! A large transaction is counted while it is still arriving, and its sender may fail before the end. So a loader keeps
-//! an undo log: the row id of each change, which takes a tenth of the change's size.
+//! an undo log: the row id of each change.
 
-use cutwater_datalog::plan::RelationId;
-use cutwater_rows::Changes;
-use cutwater_store::table::{Record, codec, hash::RowId, words::BATCH_ROWS};
+use cutwater_datalog::{Plan, plan::RelationId};
+use cutwater_rows::Chunk;
+use cutwater_store::table::{Record, codec::Decoded, hash::RowId, words::width};
 
 use crate::eval::{
     dred,
@@ -21,51 +21,99 @@ pub struct InputLoader {
     pub table: TableId,
     /// Whether the table is recursive.
     ranked: bool,
+    /// Whether it has all columns, and so a row for each of the input's.
+    is_whole: bool,
+    /// Where each of its words is among those that are decoded.
+    offsets: Vec<usize>,
     /// The rows that the unfinished transaction has deleted, and those that it has inserted.
     counted: [Vec<RowId>; 2],
 }
 
 impl InputLoader {
     pub fn new(input: RelationId, columns: Box<[usize]>, table: TableId, ranked: bool) -> InputLoader {
-        InputLoader { input, columns, table, ranked, counted: Default::default() }
+        InputLoader { input, columns, table, ranked, is_whole: false, offsets: Vec::new(), counted: Default::default() }
+    }
+}
+
+/// All the loaders of a program.
+pub(crate) struct Loaders {
+    pub all: Vec<InputLoader>,
+    /// By relation, the columns that any loader has. They are decoded once for all.
+    decoded: Vec<Vec<usize>>,
+}
+
+impl Loaders {
+    pub fn new(mut all: Vec<InputLoader>, plan: &Plan) -> Loaders {
+        let mut decoded = vec![Vec::new(); plan.relations.len()];
+        for loader in &mut all {
+            let (wanted, declared) = (&mut decoded[loader.input.0], &plan.relations[loader.input.0].columns);
+            loader.is_whole = loader.columns.len() == declared.len();
+            for &column in &loader.columns {
+                let before = wanted.iter().take_while(|&&other| other != column);
+                let first: usize = before.map(|&other: &usize| width(declared[other].kind)).sum();
+                loader.offsets.extend(first..first + width(declared[column].kind));
+                wanted.extend((!wanted.contains(&column)).then_some(column));
+            }
+        }
+        Loaders { all, decoded }
     }
 
-    /// Counts some changes of the input. `pending` has, by table, the recursive rows to overdelete.
-    pub fn count(&mut self, lists: &[Changes], store: &mut Store, pending: &mut [Vec<RowId>], context: &mut Context) {
-        let (table, pending) = (&mut store.tables[self.table as usize], &mut pending[self.table as usize]);
-        let (ranked, [deleted, inserted]) = (self.ranked, &mut self.counted);
-        let mut noted = [&mut *deleted, &mut *inserted, &mut *pending].map(std::mem::take);
-        let before = noted[0].len() + noted[1].len();
+    /// Makes room for so many more rows of an input. Returns by how many bytes the tables have grown.
+    pub fn reserve(&self, input: RelationId, rows: usize, store: &mut Store) -> i64 {
+        let reserve = |loader: &InputLoader| {
+            let table = &mut store.tables[loader.table as usize];
+            let before = table.bytes();
+            table.reserve(rows);
+            (table.bytes() - before) as i64
+        };
+        self.all.iter().filter(|loader| loader.input == input && loader.is_whole).map(reserve).sum()
+    }
+
+    /// Counts a chunk of an input, and logs it unless it `is_final`. `pending` has, by table, the recursive rows to overdelete.
+    /// Returns by how many bytes the tables and the symbols have grown.
+    pub fn count(
+        &mut self,
+        (input, chunk, is_final): (RelationId, &Chunk, bool),
+        store: &mut Store,
+        pending: &mut [Vec<RowId>],
+        context: &mut Context,
+    ) -> i64 {
         context.stopwatch.start();
-        codec::decode(
-            (lists, &self.columns),
-            table,
-            (&mut context.symbols, context.parallelism),
-            &mut noted,
-            |row, change, [deleted, inserted, pending]| {
-                if change > 0 { inserted } else { deleted }.push(row.id);
-                count(row, change, ranked, pending);
-            },
-        );
-        context.stopwatch.lap(Account::Table(self.table), (noted[0].len() + noted[1].len() - before) as u64);
-        [*deleted, *inserted, *pending] = noted;
+        let (before, change) = (context.symbols.bytes(), chunk.sign().count());
+        let decoded = Decoded::new(chunk, &self.decoded[input.0], &mut context.symbols);
+        let mut growth = (context.symbols.bytes() - before) as i64;
+        for loader in self.all.iter_mut().filter(|loader| loader.input == input) {
+            let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
+            growth -= table.bytes() as i64;
+            for (columns, rows) in decoded.batches(loader.offsets.iter().copied()) {
+                let ids = table.insert_all(&columns, rows);
+                table.update_all(&ids, |_, row| count(row, change, loader.ranked, pending));
+                if !is_final {
+                    loader.counted[usize::from(change > 0)].extend_from_slice(&ids);
+                }
+            }
+            growth += table.bytes() as i64;
+            context.stopwatch.lap(Account::Table(loader.table), chunk.len() as u64);
+        }
+        growth
     }
 
     /// Takes back all that was counted of the unfinished transaction.
     pub fn withdraw(&mut self, store: &mut Store, pending: &mut [Vec<RowId>]) {
-        let (table, pending) = (&mut store.tables[self.table as usize], &mut pending[self.table as usize]);
-        for (rows, opposite) in std::mem::take(&mut self.counted).into_iter().zip([1, -1]) {
-            rows.into_iter().for_each(|id| table.update(id, |row| count(row, opposite, self.ranked, pending)));
+        for loader in &mut self.all {
+            let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
+            for (rows, opposite) in std::mem::take(&mut loader.counted).into_iter().zip([1, -1]) {
+                table.update_all(&rows, |_, row| count(row, opposite, loader.ranked, pending));
+            }
         }
     }
 
     /// The transaction is whole.
     pub fn finish(&mut self, store: &mut Store) {
-        for rows in &mut self.counted {
-            rows.clear();
-            rows.shrink_to(BATCH_ROWS);
+        for loader in &mut self.all {
+            loader.counted = Default::default();
+            store.tables[loader.table as usize].order_touched();
         }
-        store.tables[self.table as usize].order_touched();
     }
 }
 

@@ -17,15 +17,18 @@ pub(crate) mod ranked;
 use std::collections::VecDeque;
 
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
-use cutwater_rows::Changes;
+use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
 use cutwater_store::{
-    parallel::{Parallelism, Partitions},
+    parallel::Parallelism,
     symbols::collector::SymbolCollector,
-    table::{Table, codec::Pieces, words::gather},
+    table::{
+        self, Table,
+        codec::{self, PIECE_BYTES},
+        hash::RowId,
+    },
 };
-use smallvec::{SmallVec, smallvec};
 
-use self::loader::InputLoader;
+use self::loader::{InputLoader, Loaders};
 use crate::{
     Evaluator, Exhausted, Part, Patience, WorkLimit,
     budget::{Limit, Meter, Metered, Size, Watchdog},
@@ -33,20 +36,20 @@ use crate::{
         Derived, Run,
         join::{Context, Scratch},
         stopwatch::{Account, Stopwatch},
-        store::{TableId, Uncounted, size_of_table},
+        store::{TableId, Uncounted},
     },
     planner::{self, Inputs, rewrite::rewrite},
 };
 
-/// Input is counted up to the memory that is left divided by this.
-const HEADROOM_SHARE: i64 = 4;
+/// Room is made ahead for no more than one row for each so many bytes that are left.
+const RESERVED_SHARE: i64 = 64;
 /// A load lists every row as touched, for which it may exceed the memory by what its symbols leave of that, divided by this.
 const LOAD_SHARE: i64 = 4;
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {
     derived: Derived,
-    loaders: Vec<InputLoader>,
+    loaders: Loaders,
     outputs: Vec<RelationId>,
     uncounted: Uncounted,
     context: Context,
@@ -55,6 +58,10 @@ pub struct DeltaRules {
     /// What has been pushed and not yet counted, and what has been made and not yet pulled.
     input: VecDeque<Part>,
     result: VecDeque<Part>,
+    /// How many ends are among the input.
+    ends: usize,
+    /// The input for whose queued rows room has been made.
+    reserved: Option<RelationId>,
     phase: Phase,
     /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
     is_up_to_date: bool,
@@ -77,10 +84,18 @@ pub struct DeltaRules {
 enum Phase {
     Counting,
     Deriving,
-    /// Encoding continues at this index among the outputs, with these ranges of its touched rows.
-    Encoding(usize, Partitions),
+    Encoding(Encoding),
     Committing,
     Exhausted(Limit),
+}
+
+/// The rows that an output has gained (1) or lost (-1), of which so many are encoded.
+struct Encoding {
+    /// The output's index among all.
+    place: usize,
+    change: i64,
+    rows: Vec<RowId>,
+    done: usize,
 }
 
 impl DeltaRules {
@@ -100,11 +115,10 @@ impl DeltaRules {
         context.stopwatch = Stopwatch::new(derived.code.rules.len(), derived.store.tables.len());
         let mut scratch = Scratch::default();
         scratch.outputs.resize_with(plan.relations.len(), Default::default);
-        scratch.unstored.resize(plan.relations.len(), 0);
         scratch.pending.resize(derived.store.tables.len(), Vec::new());
         DeltaRules {
             derived,
-            loaders,
+            loaders: Loaders::new(loaders, plan),
             outputs: plan.outputs().map(|(relation, _)| relation).collect(),
             uncounted: Uncounted::All,
             context,
@@ -112,6 +126,8 @@ impl DeltaRules {
             collector: SymbolCollector::default(),
             input: VecDeque::new(),
             result: VecDeque::new(),
+            ends: 0,
+            reserved: None,
             phase: Phase::Counting,
             is_up_to_date: false,
             work: 0,
@@ -149,28 +165,31 @@ impl DeltaRules {
         self.work
     }
 
-    /// Counts the next rows of the input, as far as they are of one relation and there is ample room for them.
-    fn count(&mut self, input: RelationId, first: Changes) {
+    /// Counts some rows of the input, as far as there is room for them.
+    fn count(&mut self, input: RelationId, changes: &Changes) {
         self.is_up_to_date = false;
-        // Nothing is freed before the step's end, so the step has failed.
-        self.is_full |= self.headroom() < 0;
-        if self.is_full {
-            return;
+        if changes.size() >= PIECE_BYTES && self.reserved.replace(input) != Some(input) {
+            self.reserve(input, changes);
         }
-        let (mut bytes, mut lists): (_, SmallVec<[_; 4]>) = (first.size() as i64, smallvec![first]);
-        let is_same = |part: &mut Part| matches!(part, Part::Rows(other, _) if *other == input);
-        while bytes < self.headroom() / HEADROOM_SHARE
-            && let Some(Part::Rows(_, changes)) = self.input.pop_front_if(is_same)
-        {
-            bytes += changes.size() as i64;
-            lists.push(changes);
+        for chunk in changes.chunks() {
+            // Nothing is freed before the step's end, so the step has failed.
+            self.is_full |= self.headroom() < 0;
+            if self.is_full {
+                return;
+            }
+            let (store, pending) = (&mut self.derived.store, &mut self.scratch.pending);
+            self.growth += self.loaders.count((input, &chunk, self.ends > 0), store, pending, &mut self.context);
         }
-        for loader in self.loaders.iter_mut().filter(|loader| loader.input == input) {
-            let (store, context) = (&mut self.derived.store, &mut self.context);
-            self.growth -= size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
-            loader.count(&lists, store, &mut self.scratch.pending, context);
-            self.growth += size_of_table(&store.tables[loader.table as usize]).bytes + context.symbols.bytes() as i64;
-        }
+    }
+
+    /// Makes room for the rows of an input that are queued, as far as they could fit. That saves hashing them again and again.
+    fn reserve(&mut self, input: RelationId, first: &Changes) {
+        let queued = self.input.iter().map_while(|part| match part {
+            Part::Rows(same, changes) if *same == input => Some(changes),
+            _ => None,
+        });
+        let rows = queued.chain([first]).map(Changes::growth).sum::<i64>().min(self.headroom() / RESERVED_SHARE);
+        self.growth += self.loaders.reserve(input, rows.max(0) as usize, &mut self.derived.store);
     }
 
     /// How much more this step may take.
@@ -200,53 +219,56 @@ impl DeltaRules {
     }
 
     fn run(&mut self) -> Metered<Phase> {
-        for loader in self.loaders.iter_mut() {
-            loader.finish(&mut self.derived.store);
-        }
+        self.loaders.finish(&mut self.derived.store);
         let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
         self.metered(|derived, run| derived.run(uncounted, run))?;
         self.is_up_to_date = true;
         Ok(Phase::Deriving)
     }
 
-    /// Runs the next morsel of the deferred joins.
+    /// Runs the deferred joins for the next piece.
     fn derive(&mut self) -> Metered<Phase> {
         if self.scratch.deferred.is_empty() {
-            return Ok(self.encode_from(0));
+            return Ok(self.encode_from(0, -1));
         }
         let output = RelationId(self.metered(Derived::resume)? as usize);
-        for piece in self.scratch.outputs[output.0].full.drain(..) {
-            self.result.push_back(Part::Rows(output, piece));
-        }
+        self.pass_on(output);
         Ok(Phase::Deriving)
     }
 
-    fn encode_from(&mut self, place: usize) -> Phase {
-        let Some(output) = self.outputs.get(place) else { return self.end_step() };
-        Phase::Encoding(
-            place,
-            Partitions::of_rows(self.derived.store.tables[output.0].touched().len(), self.context.parallelism),
-        )
+    /// Begins to encode the rows with one change, of the next output from this place on that has any changes.
+    fn encode_from(&mut self, place: usize, change: i64) -> Phase {
+        let has_changes = |(_, id): &(_, &RelationId)| {
+            !self.derived.store.tables[id.0].touched().is_empty() || !self.scratch.outputs[id.0].is_empty()
+        };
+        let Some((place, output)) = self.outputs.iter().enumerate().skip(place).find(has_changes) else {
+            return self.end_step();
+        };
+        Phase::Encoding(Encoding { place, change, rows: self.derived.store.tables[output.0].changed(change), done: 0 })
     }
 
-    /// Encodes the next morsel of an output.
-    fn encode(&mut self, place: usize, mut partitions: Partitions) -> Phase {
-        let output = self.outputs[place];
-        if partitions.is_empty() {
-            self.result.extend(self.scratch.outputs[output.0].finish().into_iter().map(|it| Part::Rows(output, it)));
-            return self.encode_from(place + 1);
+    /// Encodes the next piece of an output.
+    fn encode(&mut self, mut encoding: Encoding) -> Phase {
+        let Encoding { place, change, ref rows, ref mut done } = encoding;
+        let (id, symbols) = (self.outputs[place], &self.context.symbols);
+        let (output, table) = (&mut self.scratch.outputs[id.0], &self.derived.store.tables[id.0]);
+        if *done < rows.len() {
+            self.context.stopwatch.start();
+            *done += codec::encode_rows(&mut output.last, (change, STREAM_CHUNK_BYTES), table, &rows[*done..], symbols);
+            self.context.stopwatch.add_time(Account::Table(id.0 as TableId));
         }
-        let table = &self.derived.store.tables[output.0];
-        self.context.stopwatch.start();
-        let Context { symbols, parallelism, .. } = &self.context;
-        let encoded = partitions.run_morsels(*parallelism, |partition| {
-            let mut pieces = Pieces::default();
-            pieces.add_touched(table, partition, |change| change != 0, (symbols, *parallelism));
-            pieces.finish()
-        });
-        self.result.extend(encoded.into_iter().flatten().map(|piece| Part::Rows(output, piece)));
-        self.context.stopwatch.add_time(Account::Table(output.0 as TableId));
-        Phase::Encoding(place, partitions)
+        let is_done = *done == rows.len();
+        output.cut(if is_done && change > 0 { 1 } else { PIECE_BYTES });
+        self.pass_on(id);
+        match (is_done, change) {
+            (false, _) => Phase::Encoding(encoding),
+            (true, -1) => self.encode_from(place, 1),
+            (true, _) => self.encode_from(place + 1, -1),
+        }
+    }
+
+    fn pass_on(&mut self, output: RelationId) {
+        self.result.extend(self.scratch.outputs[output.0].pieces.drain(..).map(|piece| Part::Rows(output, piece)));
     }
 
     /// Ends the result, unless the step leaves too much. Usually its commit can wait until the result has been pulled.
@@ -254,7 +276,7 @@ impl DeltaRules {
         let mut next = Phase::Committing;
         if !self.fits() {
             self.commit();
-            self.derived.store.compact(&self.context.symbols, self.context.parallelism);
+            self.derived.store.compact(&self.context.symbols);
             self.collector.hasten();
             self.sweep();
             if !self.fits() {
@@ -267,29 +289,32 @@ impl DeltaRules {
     }
 
     fn commit(&mut self) {
-        self.scratch.pending.fill(Vec::new());
-        self.derived.store.commit(self.context.parallelism);
+        self.scratch.pending.iter_mut().for_each(table::clear);
+        self.collector.before_commit(&self.derived.store.tables);
+        self.derived.store.commit();
         self.sweep();
         self.earlier_work = Some(self.work);
     }
 
-    /// Between steps: frees unused symbols if that is due.
+    /// Between steps: frees some unused symbols if that is due.
     fn sweep(&mut self) {
         let DeltaRules { derived: Derived { code, store, .. }, context, collector, .. } = self;
         let held = code.symbols.iter().chain(store.summary_symbols());
         let stored = store.size().bytes;
-        collector.sweep(&mut context.symbols, stored as usize, store.tables.iter(), held);
+        collector.sweep_slice(&mut context.symbols, stored as usize, store.tables.iter(), held);
         (self.held, self.growth) = (stored + context.symbols.bytes() as i64, 0);
     }
 
     fn fits(&self) -> bool {
-        let unstored = self.scratch.unstored.iter().sum::<i64>();
+        let unstored = self.scratch.outputs.iter().map(|output| output.unstored_bytes).sum::<i64>();
         self.derived.store.size().bytes + self.context.symbols.bytes() as i64 + unstored <= self.memory
     }
 }
 
 impl Evaluator for DeltaRules {
     fn push(&mut self, part: Part) {
+        self.ends += usize::from(matches!(part, Part::End));
+        self.reserved = None;
         self.input.push_back(part);
     }
 
@@ -297,9 +322,7 @@ impl Evaluator for DeltaRules {
         while self.input.pop_back_if(|part| *part != Part::End).is_some() {}
         // Behind an end that is still queued, nothing has been counted.
         if self.input.is_empty() {
-            for loader in self.loaders.iter_mut() {
-                loader.withdraw(&mut self.derived.store, &mut self.scratch.pending);
-            }
+            self.loaders.withdraw(&mut self.derived.store, &mut self.scratch.pending);
         }
     }
 
@@ -307,12 +330,17 @@ impl Evaluator for DeltaRules {
         while self.result.is_empty() {
             match std::mem::replace(&mut self.phase, Phase::Counting) {
                 Phase::Counting => match self.input.pop_front()? {
-                    Part::Rows(input, changes) => self.count(input, changes),
-                    Part::End if self.is_up_to_date => return Some(Part::End),
-                    Part::End => self.phase = self.run().unwrap_or_else(Phase::Exhausted),
+                    Part::Rows(input, changes) => self.count(input, &changes),
+                    Part::End => {
+                        self.ends -= 1;
+                        if self.is_up_to_date {
+                            return Some(Part::End);
+                        }
+                        self.phase = self.run().unwrap_or_else(Phase::Exhausted);
+                    }
                 },
                 Phase::Deriving => self.phase = self.derive().unwrap_or_else(Phase::Exhausted),
-                Phase::Encoding(place, partitions) => self.phase = self.encode(place, partitions),
+                Phase::Encoding(encoding) => self.phase = self.encode(encoding),
                 Phase::Committing => self.commit(),
                 exhausted @ Phase::Exhausted(_) => {
                     self.phase = exhausted;
@@ -337,14 +365,14 @@ impl Evaluator for DeltaRules {
         let has_large_symbols = symbols.bytes() as i64 > self.derived.store.size().bytes;
         let size = |table: &Table| {
             let (offsets, rows) = (table.symbol_offsets(), table.ids().take_while(|_| has_large_symbols));
-            let texts =
-                rows.map(|id| gather(table.words(id), &offsets).map(|it| symbols.text(it).len()).sum::<usize>());
+            let texts = rows.map(|id| table.key(id, &offsets).map(|it| symbols.text(it).len()).sum::<usize>());
             table.bytes() + texts.sum::<usize>().min(symbols.bytes())
         };
-        let relations = self.relations.iter().zip(tables).zip(&self.scratch.unstored);
-        let derived = relations.map(|((name, table), &unstored)| (&**name, size(table) + unstored.max(0) as usize));
+        let relations = self.relations.iter().zip(tables).zip(&self.scratch.outputs);
+        let derived =
+            relations.map(|((name, table), output)| (&**name, size(table) + output.unstored_bytes.max(0) as usize));
         let input = |loader: &InputLoader| (&*self.relations[loader.input.0], size(&tables[loader.table as usize]));
-        Some(Exhausted::largest_of(self.loaders.iter().map(input).chain(derived)))
+        Some(Exhausted::largest_of(self.loaders.all.iter().map(input).chain(derived)))
     }
 
     fn profile(&self) -> Profile {

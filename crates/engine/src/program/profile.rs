@@ -18,7 +18,8 @@ impl DeltaRules {
             // Any other table has some of the same rows again, or is the middle of a join.
             let is_own = declared_name(name) == *name;
             sum.rows = sum.rows.max(if is_own { size.rows as u64 } else { 0 });
-            sum.bytes += (size.bytes + self.scratch.unstored.get(table as usize).unwrap_or(&0)).max(0) as u64;
+            sum.bytes +=
+                (size.bytes + self.scratch.outputs.get(table as usize).map_or(0, |it| it.unstored_bytes)).max(0) as u64;
             sum.cost += stopwatch.total(Account::Table(table));
         }
         for (index, (rule, origin)) in code.rules.iter().zip(&code.origins).enumerate() {
@@ -43,7 +44,7 @@ impl DeltaRules {
     fn table_relations(&self) -> Vec<usize> {
         let (code, store) = (&self.derived.code, &self.derived.store);
         let mut relations = Vec::from_iter(0..store.tables.len());
-        let added = self.loaders.iter().filter(|loader| loader.table as usize >= self.relations.len());
+        let added = self.loaders.all.iter().filter(|loader| loader.table as usize >= self.relations.len());
         added.for_each(|loader| relations[loader.table as usize] = loader.input.0);
         let chosen = code.strata.iter().flat_map(|stratum| &stratum.prunings).map(|it| (it.chosen, it.candidates));
         let summaries = store.summaries.iter().map(|summary| (summary.table, summary.shape.source));

@@ -14,11 +14,9 @@ use cutwater_datalog::{
     provenance::{RankedRows, Tables},
 };
 use cutwater_rows::{Changes, ChangesBuilder};
-use cutwater_store::{
-    parallel::Parallelism,
-    table::{NEW, codec},
-};
+use cutwater_store::{parallel::Parallelism, table::codec};
 
+use super::loader::Loaders;
 use crate::{
     Budget, OverBudget, Patience, WorkLimit,
     budget::{BYTES_PER_WORK, Limit, Meter, Metered, Size, Watchdog},
@@ -32,8 +30,6 @@ use crate::{
     planner::{self, Inputs, rewrite::rewrite_within},
 };
 
-/// How much of an input goes into a table before its growth is charged.
-const LOADED_BYTES: usize = 64 << 10;
 /// About what a value takes in an encoded row, beyond its text.
 const VALUE_BYTES: usize = 9;
 
@@ -92,6 +88,7 @@ fn evaluate(
     let mut context = Context { parallelism: Parallelism::default().with_at_most(1), eager, ..Context::default() };
     let mut loaders = Vec::new();
     let mut derived = planner::compile(&rewritten, Inputs::Program(&mut loaders), &mut context.symbols, meter)?;
+    let mut loaders = Loaders::new(loaders, &rewritten);
     drop(rewritten);
     // Every row is to be kept in its table.
     for stratum in derived.code.strata.iter_mut().filter(|stratum| stratum.maintenance == Maintenance::Stateless) {
@@ -100,21 +97,14 @@ fn evaluate(
     let mut scratch = Scratch::default();
     scratch.pending.resize(derived.store.tables.len(), Vec::new());
     for (input, rows) in inputs {
-        for (copy, loader) in loaders.iter_mut().filter(|loader| loader.input == *input).enumerate() {
-            let (mut rest, table) = (rows.clone(), loader.table as usize);
-            while !rest.is_empty() {
-                let piece = rest.split_front(LOADED_BYTES);
-                meter.spend(if copy == 0 { 0 } else { piece.size() / BYTES_PER_WORK })?;
-                let before = derived.store.tables[table].bytes() + context.symbols.bytes();
-                loader.count(&[piece], &mut derived.store, &mut scratch.pending, &mut context);
-                let after = derived.store.tables[table].bytes() + context.symbols.bytes();
-                meter.grow(Size::of_bytes(after.saturating_sub(before)))?;
-            }
-            let before = derived.store.tables[table].bytes();
-            loader.finish(&mut derived.store);
-            meter.grow(Size::of_bytes(derived.store.tables[table].bytes().saturating_sub(before)))?;
+        let copies = loaders.all.iter().filter(|loader| loader.input == *input).skip(1).count();
+        for chunk in rows.chunks() {
+            meter.spend(copies * (chunk.size() / BYTES_PER_WORK))?;
+            let bytes = loaders.count((*input, &chunk, true), &mut derived.store, &mut scratch.pending, &mut context);
+            meter.grow(Size { rows: 0, bytes })?;
         }
     }
+    loaders.finish(&mut derived.store);
     let run = Run { context: &mut context, scratch: &mut scratch, meter, reader: None, shared: None };
     match derived.run(Uncounted::All, run) {
         Err(Limit::Error) => return Ok(Err(derived.error(&context.symbols).expect("the run has met one"))),
@@ -128,15 +118,15 @@ fn evaluate(
             let mut prunings = derived.code.strata.iter().flat_map(|stratum| &stratum.prunings);
             let pruning = prunings.find(|pruning| pruning.candidates as usize == relation.0);
             let table = &derived.store.tables[pruning.map_or(relation.0, |pruning| pruning.chosen as usize)];
-            let (mut rows, mut ranks) = (ChangesBuilder::default(), Vec::new());
+            let (mut rows, ids) = (ChangesBuilder::default(), Vec::from_iter(table.present_ids()));
             let symbol_offsets = table.symbol_offsets();
-            for id in table.ids().filter(|&id| table.flags(id) & NEW != 0) {
-                let words = table.words(id);
-                let texts = symbol_offsets.iter().map(|&at| context.symbols.text(words[at as usize]).len());
+            for &id in &ids {
+                let texts = table.key(id, &symbol_offsets).map(|word| context.symbols.text(word).len());
                 meter.grow(Size::of_bytes(texts.sum::<usize>() + VALUE_BYTES * (1 + table.kinds().len())))?;
-                codec::encode(&mut rows, 1, table.kinds(), words, &context.symbols);
-                ranks.extend(stratum.recursive.then(|| dred::rank(table, id) as u64));
+                codec::encode_row(&mut rows, 1, table, id, &context.symbols);
             }
+            let ranks =
+                dred::ranks(table, if stratum.recursive { &ids } else { &[] }).iter().map(|&it| it as u64).collect();
             tables.insert(relation, RankedRows { rows: rows.finish(), ranks });
         }
     }

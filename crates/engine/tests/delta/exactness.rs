@@ -13,7 +13,7 @@ use super::*;
 
 pub(super) const STEPS: usize = 120;
 const NODES: usize = 150;
-/// With this, the larger steps take several morsels, on threads.
+/// With this, the larger steps take several batches.
 const FINE: Parallelism = Parallelism { work: 400, threads: 3 };
 
 pub(super) const QUERIES: [(&str, &str); 13] = [

@@ -105,8 +105,8 @@ fn what_a_cache_gains_is_the_growth_of_all_its_readers() {
 
 #[test]
 fn rows_of_a_cache_that_replace_others_are_no_growth() {
-    let before = [((STEP, 5), 1..2), ((SCORE, 1), 1000..3000)];
-    assert_eq!(ends(&[0, 5], before, [((SCORE, 1), 3000..5001), ((STEP, 0), 0..3000)]), [0]);
+    let before = [((STEP, 5), 1..2), ((SCORE, 1), 1000..3545)];
+    assert_eq!(ends(&[0, 5], before, [((SCORE, 1), 3545..6091), ((STEP, 0), 0..3000)]), [0]);
 }
 
 #[test]

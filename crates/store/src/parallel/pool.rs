@@ -18,7 +18,7 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use crate::{parallel::PARTITIONS, ulimit::ulimit};
+use crate::{parallel::MAX_THREADS, ulimit::ulimit};
 
 /// The pool ends when it has had no work for between once and twice this long.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -36,7 +36,7 @@ static POOLS: Mutex<BTreeMap<i32, (Arc<ThreadPool>, Instant)>> = Mutex::new(BTre
 /// How many threads the pool has while it runs.
 pub(crate) fn threads() -> usize {
     let affordable = ulimit().map_or(usize::MAX, |bytes| (bytes / ULIMIT_PER_THREAD).max(1) as usize);
-    CORES.0.min(PARTITIONS).min(affordable)
+    CORES.0.min(MAX_THREADS).min(affordable)
 }
 
 /// The caller's pool, which is started if need be. `None` if the host refuses the threads.

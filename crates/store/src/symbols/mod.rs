@@ -4,118 +4,144 @@
 //! from time to time which words are still in use, and the others are then given to new symbols.
 //!
 //! Words are dense, and depend on the order of the calls alone. They say nothing about the order of their texts.
+//!
+//! A join may test millions of texts that it never stores. Those are *temporary*, and it frees them itself, so they count against
+//! no limit.
 
 pub mod collector;
-pub mod temporaries;
+mod texts;
 
-use std::hash::{BuildHasher, Hasher};
+use std::{
+    hash::{BuildHasher, Hasher},
+    ops::Range,
+};
 
-use foldhash::quality::RandomState;
-use smallvec::SmallVec;
+use foldhash::{HashSet, quality::RandomState};
+use prefetch_index::prefetch_index;
 
-use crate::table::{hash::IdTable, words::grown};
+use self::texts::Texts;
+use crate::{
+    buffer::Buffer,
+    id_table::{AHEAD, IdTable},
+    ids::Ids,
+};
 
-/// The longest text that is held in place. With its length and tag it takes the room that a box and tag would.
-const SHORT_BYTES: usize = 22;
+/// What a symbol costs beyond its text: its entry, and its share of the hash table.
+const ENTRY_BYTES: usize = 16;
 
-/// What a symbol costs beyond a long text: its entry, and its share of the hash table.
-const ENTRY_BYTES: usize = size_of::<Text>() + 16;
-
-/// An array of this many texts has pages to itself, so it may double: its unused part costs nothing.
-const LARGE_TEXTS: usize = 1 << 17;
-
-/// How many texts [`Symbols::intern_all`] takes without allocating.
-pub const BATCH_TEXTS: usize = 256;
+/// How many texts have their cache misses together.
+const BATCH_TEXTS: usize = 512;
+/// Texts often come in the order of their words. That is tried first, as long as it holds for all but one in so many.
+const TEXTS_PER_MISS: usize = 16;
+/// Fewer texts are not worth that, as the first two would each wait for the memory.
+const FINGER_TEXTS: usize = 64;
 
 /// Texts, and the words that stand for them.
 #[derive(Debug, Default)]
 pub struct Symbols {
-    texts: Vec<Text>,
-    /// The words below `texts.len()` that stand for nothing. A sweep puts the lowest last.
-    free: Vec<u32>,
+    texts: Texts,
+    ids: Ids,
     words: IdTable,
+    temporary: HashSet<u32>,
     hasher: RandomState,
-    long_bytes: usize,
+    text_bytes: usize,
     longest: usize,
-}
-
-#[derive(Debug)]
-enum Text {
-    Free,
-    Short(u8, [u8; SHORT_BYTES]),
-    Long(Box<[u8]>),
-}
-
-impl Text {
-    fn new(text: &[u8]) -> Text {
-        let mut short = [0; SHORT_BYTES];
-        let Some(front) = short.get_mut(..text.len()) else { return Text::Long(text.into()) };
-        front.copy_from_slice(text);
-        Text::Short(text.len() as u8, short)
-    }
-
-    #[inline]
-    fn bytes(&self) -> &[u8] {
-        match self {
-            Text::Short(length, bytes) => &bytes[..usize::from(*length)],
-            Text::Long(bytes) => bytes,
-            Text::Free => panic!("a symbol was freed while in use"),
-        }
-    }
-
-    fn long_bytes(&self) -> usize {
-        if let Text::Long(bytes) = self { bytes.len() } else { 0 }
-    }
 }
 
 impl Symbols {
     /// The word for a text, which is new if the text is.
     #[inline]
     pub fn intern(&mut self, text: &[u8]) -> u32 {
-        self.intern_hashed(text, hash(&self.hasher, text))
+        let word = self.intern_hashed(text, hash(&self.hasher, text));
+        self.keep(&[word]);
+        word
     }
 
     /// Interns several texts, faster than one by one.
-    pub fn intern_all(&mut self, texts: &[&[u8]]) -> SmallVec<[u32; BATCH_TEXTS]> {
-        let mut words = self.prefetch(texts);
-        for (text, hash_then_word) in texts.iter().zip(&mut words) {
-            *hash_then_word = self.intern_hashed(text, *hash_then_word);
+    pub fn intern_all(&mut self, texts: &[&[u8]]) -> Buffer {
+        let (mut words, count) = (Buffer::<u32>::new(), texts.len());
+        while words.len() < count {
+            let (first, mut misses) = (words.len(), 0);
+            while count >= FINGER_TEXTS && words.len() < count && misses <= (words.len() - first) / TEXTS_PER_MISS {
+                let (text, last) = (texts[words.len()], words.last().copied());
+                let near = last.and_then(|last| [last + 1, last].into_iter().find(|&word| self.has_text(word, text)));
+                misses += usize::from(near.is_none() && words.len() > first);
+                words.push(near.unwrap_or_else(|| self.intern_hashed(text, hash(&self.hasher, text))));
+            }
+            let first = words.len();
+            let hashes =
+                Buffer::from_iter((first..count.min(first + BATCH_TEXTS)).map(|at| hash(&self.hasher, texts[at])));
+            words.resize(first + hashes.len(), 0);
+            self.words.buckets().likely(&hashes, &mut words[first..]);
+            self.prefetch(&words[first..]);
+            for (at, &hash) in (first..).zip(&*hashes) {
+                if !self.has_text(words[at], texts[at]) {
+                    words[at] = self.intern_hashed(texts[at], hash);
+                }
+            }
         }
+        self.keep(&words);
         words
     }
 
-    /// The words of several texts. Those that have none get what `unknown` says.
-    pub fn find_all<'a>(
-        &self,
-        texts: &[&'a [u8]],
-        mut unknown: impl FnMut(&'a [u8]) -> u32,
-    ) -> SmallVec<[u32; BATCH_TEXTS]> {
-        let mut words = self.prefetch(texts);
-        for (text, hash_then_word) in texts.iter().zip(&mut words) {
-            *hash_then_word = self.find(text, *hash_then_word).unwrap_or_else(|| unknown(text));
+    /// The word for a text that a join has made. If that is new, it is temporary, and `made` gains it.
+    pub fn intern_temporary(&mut self, text: &[u8], made: &mut Vec<u32>) -> u32 {
+        let (before, word) = (self.words.len(), self.intern_hashed(text, hash(&self.hasher, text)));
+        if self.words.len() > before {
+            self.temporary.insert(*made.push_mut(word));
         }
-        words
+        word
+    }
+
+    /// These words go into rows, and are left to the collector from now on.
+    #[inline]
+    pub fn keep(&mut self, words: &[u32]) {
+        if self.has_temporaries() {
+            words.iter().for_each(|word| _ = self.temporary.remove(word));
+        }
+    }
+
+    /// Whether any symbol is temporary.
+    #[inline]
+    pub fn has_temporaries(&self) -> bool {
+        !self.temporary.is_empty()
+    }
+
+    /// Frees those of some words that are still temporary.
+    pub fn free_temporaries(&mut self, made: &[u32]) {
+        for word in made.iter().rev() {
+            if self.temporary.remove(word) {
+                self.free(*word, hash(&self.hasher, self.text(*word)));
+            }
+        }
+        self.shrink(made);
     }
 
     /// The text of a word in use.
-    #[inline]
+    #[inline(always)]
     pub fn text(&self, word: u32) -> &[u8] {
-        self.texts[word as usize].bytes()
+        text(&self.texts, word)
+    }
+
+    /// Asks for the memory of the texts of some words. Any will do.
+    pub fn prefetch(&self, words: &[u32]) {
+        prefetch(&self.texts, words);
     }
 
     /// A number above every word in use.
     pub fn bound(&self) -> usize {
-        self.texts.len()
+        self.ids.bound() as usize
     }
 
     /// About how much memory the symbols take.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.words.len() * ENTRY_BYTES + self.long_bytes
+        self.words.len() * ENTRY_BYTES + self.text_bytes
     }
 
     /// What a text of this length adds to that.
     pub fn bytes_of(length: usize) -> usize {
-        ENTRY_BYTES + if length > SHORT_BYTES { length } else { 0 }
+        ENTRY_BYTES + length
     }
 
     /// Whether a text has a word.
@@ -128,74 +154,91 @@ impl Symbols {
         self.longest
     }
 
-    /// Frees one symbol.
-    pub fn free(&mut self, word: u32) {
-        self.words.remove(hash(&self.hasher, self.text(word)), word);
-        self.long_bytes -= std::mem::replace(&mut self.texts[word as usize], Text::Free).long_bytes();
-        self.free.push(word);
-    }
-
     /// Frees every symbol that is not `in_use`. Takes time in proportion to [`Symbols::bound`].
-    pub fn retain(&mut self, mut in_use: impl FnMut(u32) -> bool) {
-        let Symbols { texts, free, words, long_bytes, .. } = self;
-        for (word, text) in (0..).zip(texts.iter_mut()) {
-            if !matches!(text, Text::Free) && !in_use(word) {
-                *long_bytes -= std::mem::replace(text, Text::Free).long_bytes();
+    pub fn retain(&mut self, in_use: impl FnMut(u32) -> bool) {
+        self.retain_among(0..self.ids.bound(), in_use);
+    }
+
+    fn retain_among(&mut self, words: Range<u32>, mut in_use: impl FnMut(u32) -> bool) {
+        for first in words.clone().step_by(BATCH_TEXTS) {
+            let batch = first..words.end.min(first + BATCH_TEXTS as u32);
+            let unused = Buffer::from_iter(batch.filter(|&word| self.texts.get(word).is_some() && !in_use(word)));
+            let hashes = hashes(&self.texts, &self.hasher, &unused);
+            for (at, (&word, &hash)) in unused.iter().zip(&*hashes).enumerate() {
+                self.words.buckets().prefetch(hashes.get(at + AHEAD).copied().unwrap_or(hash));
+                self.free(word, hash);
             }
+            self.shrink(&unused);
         }
-        let is_free = |text: &Text| matches!(text, Text::Free);
-        words.retain(|word| !is_free(&texts[word as usize]));
+    }
 
-        texts.truncate(texts.iter().rposition(|text| !is_free(text)).map_or(0, |last| last + 1));
-        texts.shrink_to(2 * texts.len());
-        *free = (0..texts.len() as u32).rev().filter(|&word| is_free(&texts[word as usize])).collect();
+    #[inline(always)]
+    fn has_text(&self, word: u32, text: &[u8]) -> bool {
+        self.texts.get(word).is_some_and(|own| same_text(own, text))
+    }
+
+    fn intern_hashed(&mut self, text: &[u8], hash: u64) -> u32 {
+        self.find(text, hash).unwrap_or_else(|| {
+            self.words.make_room(1, |words: &[u32]| hashes(&self.texts, &self.hasher, words));
+            let word = self.ids.take();
+            self.texts.set(word, text);
+            self.words.writer().insert(hash, word);
+            (self.text_bytes, self.longest) = (self.text_bytes + text.len(), self.longest.max(text.len()));
+            word
+        })
     }
 
     #[inline]
-    fn intern_hashed(&mut self, text: &[u8], hash: u32) -> u32 {
-        self.find(text, hash).unwrap_or_else(|| self.add(text, hash))
+    fn find(&self, text: &[u8], hash: u64) -> Option<u32> {
+        self.words.buckets().find(hash, |word| self.has_text(word, text))
     }
 
-    #[inline]
-    fn find(&self, text: &[u8], hash: u32) -> Option<u32> {
-        self.words.find(hash, |word| same_text(self.text(word), text))
+    fn free(&mut self, word: u32, hash: u64) {
+        self.text_bytes -= self.text(word).len();
+        self.words.writer().remove(hash, word);
+        self.texts.free(word);
+        self.ids.free(word);
     }
 
-    /// Hashes texts, and brings what a search for them will read into the cache.
-    #[inline]
-    fn prefetch(&self, texts: &[&[u8]]) -> SmallVec<[u32; BATCH_TEXTS]> {
-        let hashes: SmallVec<_> = texts.iter().map(|text| hash(&self.hasher, text)).collect();
-        self.words.prefetch(&hashes, |word| self.text(word).len() as u32);
-        hashes
+    /// Gives memory back, after these words have been freed.
+    fn shrink(&mut self, freed: &[u32]) {
+        self.texts.truncate(self.ids.bound());
+        freed.iter().for_each(|&word| self.texts.compact(word));
+        self.words.shrink(freed.len(), |words: &[u32]| hashes(&self.texts, &self.hasher, words));
     }
+}
 
-    fn add(&mut self, text: &[u8], hash: u32) -> u32 {
-        let word = self.free.pop().unwrap_or_else(|| self.add_word());
-        self.texts[word as usize] = Text::new(text);
-        self.long_bytes += self.texts[word as usize].long_bytes();
-        self.longest = self.longest.max(text.len());
-        self.words.insert(hash, word);
-        word
+#[inline(always)]
+fn text(texts: &Texts, word: u32) -> &[u8] {
+    texts.get(word).expect("no symbol is freed while in use")
+}
+
+fn prefetch(texts: &Texts, words: &[u32]) {
+    words.iter().take(AHEAD).for_each(|&word| texts.prefetch(word));
+    for (at, &word) in words.iter().enumerate() {
+        texts.prefetch(words.get(at + AHEAD).copied().unwrap_or(word));
+        texts.get(word).into_iter().for_each(prefetch_text);
     }
+}
 
-    /// Raises the bound by one. Returns the new word, which is free.
-    fn add_word(&mut self) -> u32 {
-        let Symbols { texts, words, hasher, .. } = self;
-        if texts.len() == texts.capacity() && texts.len() < LARGE_TEXTS {
-            texts.reserve_exact(grown(texts.len()) - texts.len());
-        }
-        texts.push(Text::Free);
-        let bound = u32::try_from(texts.len()).expect("fewer than 2^32 symbols");
-        words.allow_ids(bound, |word| hash(hasher, texts[word as usize].bytes()));
-        bound - 1
+/// Asks for the start, the middle and the end of a text.
+#[inline(always)]
+pub(crate) fn prefetch_text(text: &[u8]) {
+    if let Some(last) = text.len().checked_sub(1) {
+        [0, last / 2, last].into_iter().for_each(|at| prefetch_index(text, at));
     }
 }
 
 #[inline]
-fn hash(state: &RandomState, text: &[u8]) -> u32 {
+fn hash(state: &RandomState, text: &[u8]) -> u64 {
     let mut hasher = state.build_hasher();
     hasher.write(text);
-    (hasher.finish() >> 32) as u32
+    hasher.finish()
+}
+
+fn hashes(texts: &Texts, state: &RandomState, words: &[u32]) -> Buffer<u64> {
+    prefetch(texts, words);
+    words.iter().map(|&word| hash(state, text(texts, word))).collect()
 }
 
 /// `a == b`, without a call of `memcmp` for the lengths that names tend to have.
@@ -220,7 +263,7 @@ mod tests {
     #[test]
     fn equal_texts_have_one_word() {
         let mut symbols = Symbols::default();
-        let texts = [0, 1, SHORT_BYTES, SHORT_BYTES + 1, 1000].map(|length| vec![b'a'; length]);
+        let texts = [0, 1, 253, 254, 255, 1000].map(|length| vec![b'a'; length]);
         for _ in 0..2 {
             for (word, text) in (0..).zip(&texts) {
                 assert_eq!(symbols.intern(text), word);

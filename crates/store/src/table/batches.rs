@@ -1,57 +1,166 @@
-//! Inserts rows in batches, so that the cache misses of their lookups overlap: group prefetching (Chen et al., 2004).
+//! Finds, inserts, reads and changes the rows of a table, a batch at a time.
+//!
+//! A list of ids is a [`Column`] too: if all rows of a batch are the same, it has only one.
 
-use std::ops::Range;
-
-use super::Table;
-use crate::table::{
-    hash::{RowId, hash},
-    words::{BATCH_ROWS, Batch, same, unrolled},
+use super::{
+    NEW, Record, TOUCHED, Table, VACANT,
+    hash::{Hasher, RowId},
+    record::{OMITTED, Records, Rows},
+    search::{Key, Keys, find_all, is_zero, with_key},
+    words::{BATCH_ROWS, Column, OwnedColumns, few, filter},
 };
+use crate::{buffer::Buffer, id_table::NONE};
 
 impl Table {
-    /// Empties a batch into the table: finds each row, or makes it with a count of 0, and hands it to `apply`.
+    /// The id of each row, present or not, or else [`NONE`].
+    pub fn find_all(&self, columns: &[Column]) -> Buffer {
+        let keys = Keys::new(&self.records, (0..).zip(columns.iter().copied()));
+        let mut ids = self.find_keys(&keys);
+        keys.reject_too_wide(&mut ids);
+        ids
+    }
+
+    /// The id of each of so many rows. A new one is touched and has a count of 0.
+    pub fn insert_all(&mut self, columns: &[Column], rows: usize) -> Buffer {
+        let (before, ids) = (self.touched.len(), self.insert(columns, rows));
+        if let new @ [_, ..] = &self.touched[before..] {
+            self.indexes.iter_mut().for_each(|index| index.add(&self.records, new, self.ids.bound()));
+            self.measure();
+        }
+        ids
+    }
+
+    /// The same, but no index has a new row before [`Table::index_new_rows`].
+    pub fn insert_unindexed(&mut self, columns: &[Column], rows: usize) -> Buffer {
+        let (before, ids) = (self.touched.len(), self.insert(columns, rows));
+        if !self.indexes.is_empty() {
+            self.unindexed.extend_from_slice(&self.touched[before..]);
+        }
+        self.measure();
+        ids
+    }
+
+    /// Makes room at once for so many more rows, if they would double it.
+    pub fn reserve(&mut self, rows: usize) {
+        if rows > self.held().max(BATCH_ROWS) {
+            let (places, records) = (self.records.key_places(), self.records.rows());
+            self.rows.reserve(rows, |ids: &[RowId]| with_key!(places, key => key.hashes(records, ids)));
+            self.measure();
+        }
+    }
+
+    fn insert(&mut self, columns: &[Column], rows: usize) -> Buffer {
+        for (offset, column) in columns.iter().enumerate() {
+            if self.records.places[offset] == OMITTED && !is_zero(column) {
+                self.records.widen(offset, self.ids.bound() as usize);
+            }
+        }
+        let keys = Keys::new(&self.records, (0..).zip(columns.iter().copied()));
+        let mut ids = self.find_keys(&keys);
+        if ids.contains(&NONE) {
+            with_key!(keys.places, key => self.insert_missing(key, &keys.words, &mut ids));
+        }
+        if let ([only], 2..) = (&ids[..], rows) {
+            return Buffer::filled(*only, rows);
+        }
+        ids
+    }
+
+    /// Adds to the count of each of so many rows. Returns their ids.
+    pub fn add_all(&mut self, columns: &[Column], rows: usize, change: i64) -> Buffer {
+        let ids = self.insert_all(columns, rows);
+        self.update_all(&ids, |_, row| row.add(change));
+        ids
+    }
+
+    /// Changes the count, flags or payload of each of some rows, which it is given with its place among them.
+    #[inline(always)]
+    pub fn update_all(&mut self, ids: &[RowId], mut change: impl FnMut(usize, &mut Record)) {
+        let Records { words, large_counts, payload, stride, .. } = &mut self.records;
+        let (words, payload, stride, mut present) = (&mut **words, *payload as usize, *stride as usize, self.present);
+        for (at, &id) in ids.iter().enumerate() {
+            let (state, payload) = words[id as usize * stride..][..=payload].split_first_mut().expect("a state");
+            let mut row = Record { id, state: *state, payload, large_counts };
+            change(at, &mut row);
+            if row.state & !*state & TOUCHED != 0 {
+                self.touched.push(id);
+            }
+            present = present + u32::from(row.state & NEW != 0) - u32::from(*state & NEW != 0);
+            *state = row.state;
+        }
+        self.present = present;
+    }
+
+    /// The [`Table::flags`] of each of some rows, and none for [`NONE`]. It brings their records into the cache.
+    pub fn flags_of(&self, ids: &[RowId]) -> Buffer {
+        let rows = self.records.rows();
+        let flags = |id: RowId| *rows.words.get(id as usize * rows.stride).unwrap_or(&0);
+        match ids {
+            [id] => Buffer::of(flags(*id)),
+            _ if rows.are_near(ids) => ids.iter().copied().map(flags).collect(),
+            _ => rows.prefetched(ids).map(flags).collect(),
+        }
+    }
+
+    /// The word at an offset of each of some rows.
     #[inline]
-    pub fn drain(&mut self, batch: &mut Batch, mut apply: impl FnMut(&mut Table, RowId, i64)) {
-        for group in batch.groups() {
-            let ids = self.find_or_insert(batch, group.clone());
-            ids.iter().zip(&batch.numbers[group]).for_each(|(&id, &number)| apply(self, id, number));
+    pub fn column(&self, ids: &[RowId], offset: u32) -> Buffer {
+        match self.records.places[offset as usize] {
+            OMITTED => Buffer::of(0),
+            place => self.records.rows().column(ids, place as usize),
         }
-        batch.clear();
     }
 
-    /// Adds each number of a batch to its row's count.
-    pub fn add_all(&mut self, batch: &mut Batch) {
-        self.drain(batch, Table::add);
+    /// The same for several offsets.
+    pub fn columns(&self, ids: &[RowId], offsets: impl IntoIterator<Item = u32>) -> OwnedColumns {
+        few(offsets.into_iter().map(|offset| self.column(ids, offset)))
     }
 
-    fn find_or_insert(&mut self, batch: &Batch, group: Range<usize>) -> [RowId; BATCH_ROWS] {
-        unrolled(
-            self.width(),
-            #[inline(always)]
-            |width| {
-                let mut hashes_then_ids = self.prepare(batch, group.clone(), width);
-                for (hash_then_id, at) in hashes_then_ids.iter_mut().zip(group) {
-                    let (hash, words) = (*hash_then_id, batch.row(at, width));
-                    *hash_then_id = self.find_row(hash, words).unwrap_or_else(|| self.insert(hash, words));
-                }
-                hashes_then_ids
-            },
-        )
+    /// The [`Table::payload`] of each of some rows.
+    #[inline]
+    pub fn payloads(&self, ids: &[RowId]) -> impl ExactSizeIterator<Item = &[u32]> {
+        let (rows, payload) = (self.records.rows(), self.records.payload as usize);
+        ids.iter().map(move |&id| &rows.record(id)[1..=payload])
     }
 
-    /// Hashes some rows, and brings what their searches will read into the cache. Places to spare are 0.
-    #[inline(always)]
-    fn prepare(&self, batch: &Batch, group: Range<usize>, width: usize) -> [u32; BATCH_ROWS] {
-        let mut hashes = [0; BATCH_ROWS];
-        for (hashed, at) in hashes.iter_mut().zip(group.clone()) {
-            *hashed = hash(batch.row(at, width).iter().copied());
+    fn find_keys(&self, keys: &Keys) -> Buffer {
+        let (rows, bound) = (self.records.rows(), self.bound());
+        let is_listed = |id: RowId| id < bound && rows.get(id, 0) & VACANT == 0;
+        with_key!(keys.places, key => find_all(key, (self.rows.buckets(), rows), (&keys.words, keys.count), is_listed))
+    }
+
+    /// Gives an id to each key that has none. Some of those may be the same.
+    #[inline(never)]
+    fn insert_missing(&mut self, key: impl Key, keys: &[u32], ids: &mut [RowId]) {
+        let (missing, hasher) = (filter(ids.len(), |at| ids[at] == NONE), Hasher::get());
+        let (mut left, stride) = (&missing[..], self.records.stride as usize);
+        while !left.is_empty() {
+            let room = self.rows.make_room(left.len(), |ids: &[RowId]| key.hashes(self.records.rows(), ids));
+            self.records.words.grow(self.ids.bound_after(room) * stride);
+            self.touched.reserve(room);
+            let (mut table, records) = (self.rows.writer(), &mut *self.records.words);
+            for &at in left.split_off(..room).expect("no more room than was wanted") {
+                let (words, rows) = (key.nth(keys, at as usize), Rows { words: records, stride });
+                let hash = key.hash(hasher, words);
+                ids[at as usize] = match table.buckets().find(hash, |id| key.is_in(rows.record(id), words)) {
+                    Some(id) => id,
+                    None => {
+                        let id = self.ids.take();
+                        let record = &mut records[id as usize * stride..][..stride];
+                        let (front, back) = record.split_at_mut(stride - key.width());
+                        back[..key.width()].copy_from_slice(words);
+                        // The usual payloads are cleared without a call.
+                        match front {
+                            [_] => {}
+                            [_, a, b] => (*a, *b) = (0, 0),
+                            _ => front.fill(0),
+                        }
+                        front[0] = TOUCHED;
+                        table.insert(hash, id);
+                        *self.touched.push_mut(id)
+                    }
+                };
+            }
         }
-        self.rows.prefetch(&hashes[..group.len()], |id| self.peek(id));
-        hashes
-    }
-
-    #[inline(always)]
-    fn find_row(&self, hash: u32, words: &[u32]) -> Option<RowId> {
-        self.rows.find(hash, |id| same(words.len(), |at| self.word(id, at), |at| words[at]))
     }
 }

@@ -1,258 +1,193 @@
-//! Between encoded rows and the words of tables.
+//! Between encoded rows and the words of tables. Both are columnar, so a text is interned or copied once for each chunk.
 
-use std::ops::Range;
+use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES, Sign, Type, Value};
+use smallvec::SmallVec;
 
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Type, Value};
-use smallvec::{SmallVec, smallvec};
-
+use super::{
+    Table,
+    hash::RowId,
+    record::OMITTED,
+    words::{BATCH_ROWS, Column, Columns, OwnedColumns, few, join_words, split_numbers, width, word_at},
+};
 use crate::{
-    parallel::{PARTITIONS, Parallelism, parallel_map},
-    symbols::{BATCH_TEXTS, Symbols, same_text},
-    table::{
-        Lists, Record, Table,
-        words::{BATCH_ROWS, Batch, join_words, split_words, width},
-    },
+    buffer::Buffer,
+    symbols::{Symbols, prefetch_text},
 };
 
-/// A piece of a result ends with the row that takes it to this size.
+/// A piece of a result ends with the row or the chunk that takes it to this size, as plain rows.
 pub const PIECE_BYTES: usize = 24 << 10;
 
-/// Reads some columns of changes as the rows of a table.
-struct Parser<'a> {
-    wanted: SmallVec<[Option<Wanted>; 8]>,
-    symbol_offsets: SmallVec<[u32; 8]>,
-    width: usize,
-    texts: Vec<&'a [u8]>,
+/// Fewer rows are encoded one by one, and would wait for each text in turn.
+const FEW_ROWS: usize = 32;
+
+/// Some columns of a chunk, as words.
+pub struct Decoded {
+    columns: OwnedColumns,
+    rows: usize,
 }
 
-/// A column of the changes that the table has.
-#[derive(Clone, Copy)]
-struct Wanted {
-    /// Where its words go in a row.
-    offset: usize,
-    /// The place of its latest text among those of the batch.
-    latest: Option<u32>,
-}
-
-/// Turns each change into a row of a table, which has these of its columns, and hands that to `count` with its sign.
-pub fn decode<const N: usize>(
-    (changes, columns): (&[Changes], &[usize]),
-    table: &mut Table,
-    (symbols, parallelism): (&mut Symbols, Parallelism),
-    lists: &mut Lists<N>,
-    count: impl Fn(&mut Record, i64, &mut Lists<N>) + Sync,
-) {
-    let bytes = changes.iter().map(Changes::size).sum::<usize>();
-    if bytes > parallelism.bytes() {
-        let rounds = bytes.div_ceil(PARTITIONS * parallelism.bytes());
-        for shares in divide(changes, bytes.div_ceil(rounds * PARTITIONS)).chunks(PARTITIONS) {
-            table.count_all(
-                &mut parse_in_parallel(shares, columns, table, (symbols, parallelism)),
-                parallelism,
-                lists,
-                &count,
+impl Decoded {
+    /// Interns the texts of the `wanted` columns, and skips the others.
+    pub fn new(chunk: &Chunk, wanted: &[usize], symbols: &mut Symbols) -> Decoded {
+        let (coded, mut columns) = (chunk.decode(wanted), OwnedColumns::new());
+        // The texts of all columns go together, so that the cache misses overlap in a chunk of one row too.
+        let mut texts = SmallVec::<[&[u8]; 16]>::new();
+        for values in (0..wanted.len()).map(|at| coded.get(at).values).filter(|it| matches!(it[0], Value::Symbol(_))) {
+            texts.extend(
+                values
+                    .iter()
+                    .map(|value| if let Value::Symbol(text) = *value { text } else { unreachable!("a symbol") }),
             );
         }
-        return;
+        let words = if texts.is_empty() { Buffer::default() } else { symbols.intern_all(&texts) };
+        let mut words = &words[..];
+        for cutwater_rows::Column { values, codes } in (0..wanted.len()).map(|at| coded.get(at)) {
+            let mut push = |dictionary: Buffer| match dictionary.len() {
+                1 => columns.push(dictionary),
+                _ => {
+                    let mut column = Buffer::new();
+                    codes.expand(&dictionary, &mut column);
+                    columns.push(column);
+                }
+            };
+            let number =
+                |value: &Value| if let Value::Number(number) = *value { number } else { unreachable!("a number") };
+            match values[0] {
+                Value::Symbol(_) => {
+                    push(words.split_off(..values.len()).expect("a word for each text").iter().copied().collect())
+                }
+                Value::Number(_) => {
+                    split_numbers(&Buffer::from_iter(values.iter().map(number))).into_iter().for_each(push)
+                }
+            }
+        }
+        Decoded { columns, rows: chunk.len() }
     }
-    let (mut parser, mut batch) = (Parser::new(columns, table), Batch::default());
-    for changes in changes {
-        let mut changes = changes.iter();
-        while parser.parse(&mut changes, &mut batch, |texts| symbols.intern_all(texts)) {
-            table.drain(&mut batch, |table, id, change| table.update(id, |row| count(row, change, lists)));
+
+    /// Its rows a batch at a time: the words at some offsets, and how many rows those are.
+    pub fn batches(&self, offsets: impl Iterator<Item = usize> + Clone) -> impl Iterator<Item = (Columns<'_>, usize)> {
+        (0..self.rows).step_by(BATCH_ROWS).map(move |first| {
+            let rows = first..self.rows.min(first + BATCH_ROWS);
+            let columns = offsets.clone().map(|offset| &self.columns[offset][..]);
+            (few(columns.map(|column| column.get(rows.clone()).unwrap_or(column))), rows.len())
+        })
+    }
+}
+
+/// Counts changes in a table that has all their columns. `counted` is shown their ids, a batch at a time.
+pub fn load(table: &mut Table, lists: &[Changes], symbols: &mut Symbols, mut counted: impl FnMut(&[RowId])) {
+    let all = few(0..table.kinds().len());
+    for chunk in lists.iter().flat_map(Changes::chunks) {
+        for (columns, rows) in Decoded::new(&chunk, &all, symbols).batches(0..table.width()) {
+            counted(&table.add_all(&columns, rows, chunk.sign().count()));
         }
     }
 }
 
-/// Divides changes into shares of about this size. To split a list is to read it, so only a long one is split.
-fn divide(changes: &[Changes], size: usize) -> Vec<Vec<Changes>> {
-    let (mut shares, mut before) = (Vec::new(), 0);
-    for mut list in changes.iter().cloned() {
-        while !list.is_empty() {
-            let front = list.split_front(if list.size() > 2 * size { size } else { list.size() });
-            shares.resize(before / size + 1, Vec::new());
-            before += front.size();
-            shares.last_mut().expect("a share").push(front);
-        }
-    }
-    shares
+/// Appends one row of a table, as an insertion (1) or a deletion (-1).
+pub fn encode_row(out: &mut ChangesBuilder, change: i64, table: &Table, id: RowId, symbols: &Symbols) {
+    encode_rows(out, (change, STREAM_CHUNK_BYTES), table, &[id], symbols);
 }
 
-/// Workers cannot intern. They number the unknown texts from the symbols' bound on, and replace those numbers
-/// afterwards.
-fn parse_in_parallel(
-    shares: &[Vec<Changes>],
-    columns: &[usize],
+/// The same with the first of several, in chunks of at most so many bytes, until `out` is a piece. Returns how many it has taken.
+pub fn encode_rows(
+    out: &mut ChangesBuilder,
+    form: (i64, usize),
     table: &Table,
-    (symbols, parallelism): (&mut Symbols, Parallelism),
-) -> Vec<Batch> {
-    let bound = symbols.bound() as u32;
-    let parsed = parallel_map(parallelism, shares, |share| {
-        let (mut parser, mut batch, mut unknown) = (Parser::new(columns, table), Batch::default(), Vec::new());
-        let mut number = |text| {
-            unknown.push(text);
-            bound + unknown.len() as u32 - 1
-        };
-        for changes in share {
-            let mut changes = changes.iter();
-            while parser.parse(&mut changes, &mut batch, |texts| symbols.find_all(texts, &mut number)) {}
-        }
-        (batch, unknown)
-    });
-    let (mut batches, unknown): (Vec<_>, Vec<_>) = parsed.into_iter().unzip();
-    let intern = |texts: &Vec<_>| Vec::from_iter(texts.chunks(BATCH_TEXTS).flat_map(|texts| symbols.intern_all(texts)));
-    let words = Vec::from_iter(unknown.iter().map(intern));
-    parallel_map(
-        parallelism,
-        batches.iter_mut().zip(words).filter(|(_, words)| !words.is_empty()),
-        |(batch, words)| {
-            let replace = |word: u32| word.checked_sub(bound).map_or(word, |number| words[number as usize]);
-            replace_symbols(&mut batch.words, &table.symbol_offsets(), table.width(), replace);
-        },
-    );
-    batches
+    ids: &[RowId],
+    symbols: &Symbols,
+) -> usize {
+    let (rows, mut places) = (table.records.rows(), table.records.places.iter().map(|&place| place as usize));
+    let places = few(table.kinds().iter().map(|&kind| pair(kind, &mut places, OMITTED as usize)));
+    let places = &places[..];
+    encode(out, form, (table.kinds(), ids.len()), symbols, |row, column| {
+        let ([low, high], id) = (places[column], ids[row]);
+        [rows.get(id, low), if high == OMITTED as usize { 0 } else { rows.get(id, high) }]
+    })
 }
 
-impl<'a> Parser<'a> {
-    fn new(columns: &[usize], table: &Table) -> Self {
-        let mut wanted = smallvec![None; columns.iter().max().map_or(0, |last| last + 1)];
-        for (at, &column) in columns.iter().enumerate() {
-            wanted[column] = Some(Wanted { offset: table.offsets(at).start as usize, latest: None });
-        }
-        let texts = Vec::with_capacity(BATCH_TEXTS);
-        Parser { wanted, symbol_offsets: table.symbol_offsets(), width: table.width(), texts }
-    }
-
-    /// Adds the next [`BATCH_ROWS`] changes to a batch. Returns whether there was any.
-    #[inline]
-    fn parse(
-        &mut self,
-        changes: &mut impl Iterator<Item = (Sign, Row<'a>)>,
-        batch: &mut Batch,
-        words_of: impl FnOnce(&[&'a [u8]]) -> SmallVec<[u32; BATCH_TEXTS]>,
-    ) -> bool {
-        let Parser { wanted, symbol_offsets, width, texts } = self;
-        let (rows, first) = (batch.numbers.len(), batch.words.len());
-        batch.words.resize(first + BATCH_ROWS * *width, 0);
-        for (sign, row) in changes.take(BATCH_ROWS) {
-            read(row, wanted, &mut batch.words[batch.numbers.len() * *width..], texts);
-            batch.numbers.push(sign.count());
-        }
-        batch.words.truncate(batch.numbers.len() * *width);
-        if !texts.is_empty() {
-            let words = words_of(texts);
-            replace_symbols(&mut batch.words[first..], symbol_offsets, *width, |place| words[place as usize]);
-            wanted.iter_mut().flatten().for_each(|wanted| wanted.latest = None);
-            texts.clear();
-        }
-        batch.numbers.len() > rows
-    }
+/// The two items of a number, or that of a symbol and another.
+fn pair<T: Copy>(kind: Type, items: &mut impl Iterator<Item = T>, other: T) -> [T; 2] {
+    std::array::from_fn(|word| if word < width(kind) { items.next().expect("one for each word") } else { other })
 }
 
 #[inline]
-fn replace_symbols(rows: &mut [u32], offsets: &[u32], width: usize, replace: impl Fn(u32) -> u32) {
-    for &offset in offsets {
-        let mut at = offset as usize;
-        while let Some(word) = rows.get_mut(at) {
-            *word = replace(*word);
-            at += width;
+fn encode(
+    out: &mut ChangesBuilder,
+    (change, chunk_bytes): (i64, usize),
+    (kinds, rows): (&[Type], usize),
+    symbols: &Symbols,
+    words: impl Fn(usize, usize) -> [u32; 2],
+) -> usize {
+    let value = |column: usize, key: i64| match kinds[column] {
+        Type::Symbol => {
+            // A chunk copies its texts only once it has them all.
+            let text = symbols.text(key as u32);
+            prefetch_text(text);
+            Value::Symbol(text)
         }
+        Type::Number => Value::Number(key),
+    };
+    let (sign, key) =
+        (if change > 0 { Sign::Insert } else { Sign::Delete }, |row, column| join_words(&words(row, column)));
+    if rows < FEW_ROWS {
+        let columns = (0..kinds.len()).filter(|&column| kinds[column] == Type::Symbol);
+        let mut words = Buffer::new();
+        columns.for_each(|column| words.extend((0..rows).map(|row| key(row, column) as u32)));
+        symbols.prefetch(&words);
     }
-}
-
-/// Writes the words of a row. For a symbol that is, yet, its place among `texts`.
-#[inline(always)]
-fn read<'a>(row: Row<'a>, wanted: &mut [Option<Wanted>], words: &mut [u32], texts: &mut Vec<&'a [u8]>) {
-    for (wanted, value) in wanted.iter_mut().zip(row.values()) {
-        let Some(Wanted { offset, latest }) = wanted else { continue };
-        match value {
-            Value::Number(number) => words[*offset..][..2].copy_from_slice(&split_words(number)),
-            Value::Symbol(text) => {
-                // Neighbouring rows tend to share values, and comparing a text is cheaper than interning it.
-                let place = latest.filter(|&place| same_text(texts[place as usize], text)).unwrap_or_else(|| {
-                    texts.push(text);
-                    texts.len() as u32 - 1
-                });
-                words[*offset] = *latest.insert(place);
-            }
-        }
+    let mut done = 0;
+    while done < rows && (done == 0 || out.size() < PIECE_BYTES) {
+        done += out.push_chunk(sign, done..rows, kinds.len(), chunk_bytes, key, value);
     }
+    done
 }
 
-/// The value whose words come first.
-#[inline]
-pub fn value<'a>(kind: Type, words: &[u32], symbols: &'a Symbols) -> Value<'a> {
-    match kind {
-        Type::Symbol => Value::Symbol(symbols.text(words[0])),
-        Type::Number => Value::Number(join_words(words)),
-    }
-}
-
-/// Appends an insertion (1) or a deletion (-1).
-#[inline]
-pub fn encode(out: &mut ChangesBuilder, change: i64, kinds: &[Type], mut words: &[u32], symbols: &Symbols) {
-    let values = kinds.iter().map(|&kind| {
-        let value = value(kind, words, symbols);
-        words = &words[width(kind)..];
-        value
-    });
-    out.push_values(if change > 0 { Sign::Insert } else { Sign::Delete }, values);
-}
-
-/// Encoded changes, in lists of about [`PIECE_BYTES`]. So a large result is never copied to make room for more.
+/// Rows that no table holds, which wait until they are enough to fill a chunk.
 #[derive(Default)]
-pub struct Pieces {
-    /// The lists that are complete.
-    pub full: Vec<Changes>,
-    /// How many rows, and bytes, have ever been added.
-    pub rows: usize,
-    /// The size of all that has been added.
-    pub bytes: usize,
-    last: ChangesBuilder,
+pub struct Unencoded {
+    columns: OwnedColumns,
+    rows: usize,
+    encoded: usize,
 }
 
-impl Pieces {
-    /// Adds every row of a batch for a table, as an insertion (1) or a deletion (-1).
-    pub fn add_batch(&mut self, batch: &mut Batch, change: i64, table: &Table, symbols: &Symbols) {
-        (0..batch.numbers.len()).for_each(|at| self.add(change, table, batch.row(at, table.width()), symbols));
-        batch.clear();
-    }
+impl Unencoded {
+    /// The most words that are worth gathering.
+    const WORDS: usize = 1 << 18;
 
-    /// Runs a morsel over a partition of a table's touched rows, and adds those whose change is `wanted`.
-    pub fn add_touched(
-        &mut self,
-        table: &Table,
-        partition: &mut Range<usize>,
-        wanted: impl Fn(i64) -> bool,
-        (symbols, parallelism): (&Symbols, Parallelism),
-    ) {
-        let enough = self.bytes + parallelism.bytes();
-        for id in partition.take(parallelism.work).map(|place| table.touched()[place]) {
-            if wanted(table.change(id)) {
-                self.add(table.change(id), table, table.words(id), symbols);
-            }
-            if self.bytes >= enough {
-                return;
+    /// Adds a batch of rows. Returns whether it is time to encode them.
+    pub fn add(&mut self, columns: &[Column], rows: usize) -> bool {
+        self.columns.resize_with(columns.len(), Buffer::new);
+        for (own, &column) in
+            self.columns.iter_mut().zip(columns).filter(|(own, new)| own.len() != 1 || own[..] != ***new)
+        {
+            let only = own.first().copied().unwrap_or(0);
+            own.resize(self.rows, only);
+            own.extend_from_slice(column);
+            if self.rows > 0 {
+                own.resize(self.rows + rows, column[0]);
             }
         }
+        self.rows += rows;
+        self.rows * columns.len().max(4) >= Unencoded::WORDS
     }
 
-    /// All that it holds. No list is empty.
-    pub fn finish(&mut self) -> Vec<Changes> {
-        if !self.last.is_empty() {
-            self.full.push(self.last.finish());
-        }
-        std::mem::take(&mut self.full)
+    /// Whether all have been encoded.
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
     }
 
-    #[inline(always)]
-    fn add(&mut self, change: i64, table: &Table, words: &[u32], symbols: &Symbols) {
-        let before = self.last.size();
-        encode(&mut self.last, change, table.kinds(), words, symbols);
-        self.rows += 1;
-        self.bytes += self.last.size() - before;
-        if self.last.size() >= PIECE_BYTES {
-            self.full.push(self.last.finish());
+    /// Appends the next of them, as insertions (1) or deletions (-1), until `out` is a piece.
+    pub fn encode(&mut self, out: &mut ChangesBuilder, change: i64, kinds: &[Type], symbols: &Symbols) {
+        let (mut columns, first) = (self.columns.iter().map(|column| &column[..]), self.encoded);
+        let pairs = few(kinds.iter().map(|&kind| pair(kind, &mut columns, &[0])));
+        let columns = &pairs[..];
+        let words = |row: usize, column: usize| columns[column].map(|words| word_at(words, first + row));
+        self.encoded += encode(out, (change, STREAM_CHUNK_BYTES), (kinds, self.rows - first), symbols, words);
+        drop(pairs);
+        if self.encoded == self.rows {
+            self.columns.clear();
+            (self.rows, self.encoded) = (0, 0);
         }
     }
 }

@@ -1,60 +1,95 @@
-//! A hash index: the rows that share a key form a *chain*, an intrusive doubly linked list whose links are in their
-//! records.
-//!
-//! So a key costs no allocation, and a row is linked or unlinked in constant time. A row is linked behind the first,
-//! and none is unlinked during a join, so a search can walk a chain while rows are added.
-//!
-//! An `interval` index has no chains.
+//! The indexes of a table: each has the `groups` of a key, or is an `interval` index.
 
 use super::{
-    NO_ROW, STATE_WORDS, Table,
+    NONE, Table, clear,
+    groups::{Group, Groups},
+    hash::RowId,
     interval::{IntervalColumns, IntervalIndex},
+    record::{OMITTED, Records},
+    search::{Keys, Places, with_key},
+    typical_slot_bytes, word_of,
+    words::{BATCH_ROWS, Column, few},
 };
-use crate::{
-    parallel::Parallelism,
-    table::{
-        hash::{IdTable, RowId, hash},
-        words::gather,
-    },
-};
+use crate::buffer::Buffer;
 
 /// An index's place in its table.
 pub type IndexId = u32;
 
-#[derive(Default)]
-pub(super) struct Index {
-    /// The offsets of the key's words in a row. Empty for an interval index, or one that was dropped.
-    pub key: Box<[u32]>,
-    /// The first row of each chain.
-    pub heads: IdTable,
-    /// Which pair of links in a record is its own.
-    pub pair: u32,
-    interval: Option<Box<IntervalIndex>>,
+/// What a row is charged for being in an index, beside its key's share of the hash table.
+pub(super) const MEMBER_BYTES: usize = 8;
+
+pub(super) enum Index {
+    /// With the offsets of the key's words in a row.
+    Hash(Box<[u32]>, Groups),
+    Interval(Box<IntervalIndex>),
+    Dropped,
 }
 
 impl Index {
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.heads.bytes() + self.interval.as_ref().map_or(0, |interval| interval.bytes())
+        match self {
+            Index::Hash(_, groups) => groups.bytes(),
+            Index::Interval(interval) => interval.bytes(),
+            Index::Dropped => 0,
+        }
     }
 
     /// What it needs for a table of so many rows.
     pub fn needed_bytes(&self, rows: usize) -> usize {
-        IdTable::typical_bytes(self.heads.len().min(rows))
-            + self.interval.as_ref().map_or(0, |it| it.needed_bytes(rows))
+        match self {
+            Index::Hash(_, groups) => MEMBER_BYTES * rows + typical_slot_bytes(groups.count().min(rows)),
+            Index::Interval(interval) => MEMBER_BYTES * rows + interval.needed_bytes(rows),
+            Index::Dropped => 0,
+        }
     }
 
     pub fn clear(&mut self) {
-        self.heads = IdTable::default();
-        self.interval.iter_mut().for_each(|interval| interval.clear());
+        match self {
+            Index::Hash(_, groups) => *groups = Groups::default(),
+            Index::Interval(interval) => interval.clear(),
+            Index::Dropped => {}
+        }
+    }
+
+    /// Adds rows, whose ids are below the `bound`.
+    pub fn add(&mut self, records: &Records, ids: &[RowId], bound: RowId) {
+        match self {
+            Index::Hash(offsets, groups) => with_key!(places(records, offsets), key => {
+                ids.chunks(BATCH_ROWS).for_each(|ids| groups.add(key, records.rows(), ids, bound));
+            }),
+            Index::Interval(interval) => ids.iter().for_each(|&id| interval.insert(id, |at| word_of(records, id, at))),
+            Index::Dropped => {}
+        }
+    }
+
+    /// Removes a batch of rows, whose records still have their words.
+    pub fn remove(&mut self, records: &Records, ids: &[RowId]) {
+        match self {
+            Index::Hash(offsets, groups) => {
+                with_key!(places(records, offsets), key => groups.remove(key, records.rows(), ids))
+            }
+            Index::Interval(interval) => ids.iter().for_each(|&id| interval.remove(id, |at| word_of(records, id, at))),
+            Index::Dropped => {}
+        }
     }
 
     fn is(&self, key: &[u32], ends: Option<IntervalColumns>) -> bool {
-        match &self.interval {
-            Some(interval) => *interval.key == *key && Some(interval.ends) == ends,
-            None => *self.key == *key && ends.is_none(),
+        match self {
+            Index::Hash(offsets, _) => **offsets == *key && ends.is_none(),
+            Index::Interval(interval) => *interval.key == *key && Some(interval.ends) == ends,
+            Index::Dropped => false,
         }
     }
+}
+
+fn places(records: &Records, offsets: &[u32]) -> Places {
+    let stored = offsets.iter().map(|&offset| records.places[offset as usize]).filter(|&place| place != OMITTED);
+    let mut places = few(stored.map(|place| place as usize));
+    if !places.is_sorted() {
+        places.sort_unstable();
+    }
+    places
 }
 
 impl Table {
@@ -63,25 +98,25 @@ impl Table {
         !key.is_empty() && key.len() < self.width()
     }
 
-    /// The index on these offsets, which is built if it is new. With `ends`, it is an interval index. Only between
-    /// steps.
+    /// The index on these offsets, which is built if it is new. With `ends`, it is an interval index.
     pub fn index(&mut self, key: &[u32], ends: Option<IntervalColumns>) -> IndexId {
         if let Some(known) = self.indexes.iter().position(|index| index.is(key, ends)) {
             return known as IndexId;
         }
-        let index = match ends {
-            Some(ends) => Index { interval: Some(Box::new(IntervalIndex::new(key, ends))), ..Index::default() },
-            None => Index { key: key.into(), ..Index::default() },
+        let mut index = match ends {
+            Some(ends) => Index::Interval(Box::new(IntervalIndex::new(key, ends))),
+            None => Index::Hash(key.into(), Groups::default()),
         };
-        if let Some(dropped) = self.indexes.iter().position(|index| index.is(&[], None)) {
-            self.indexes[dropped] = index;
-            self.reassign_links();
-            return dropped as IndexId;
-        }
-        self.indexes.reserve_exact(1);
-        self.indexes.push(index);
-        self.reassign_links();
-        self.indexes.len() as IndexId - 1
+        self.index_new_rows();
+        index.add(&self.records, &Vec::from_iter(self.ids()), self.bound());
+        let place = self.indexes.iter().position(|index| matches!(index, Index::Dropped)).unwrap_or_else(|| {
+            self.indexes.reserve_exact(1);
+            self.indexes.push(Index::Dropped);
+            self.indexes.len() - 1
+        });
+        self.indexes[place] = index;
+        self.measure();
+        place as IndexId
     }
 
     /// How many indexes a row has to enter.
@@ -89,158 +124,64 @@ impl Table {
         self.indexes.len()
     }
 
-    /// Its links are then free for another.
+    /// Frees an index. Its id may then be given to another.
     pub fn drop_index(&mut self, index: IndexId) {
-        self.indexes[index as usize] = Index::default();
+        self.indexes[index as usize] = Index::Dropped;
+        while self.indexes.pop_if(|index| matches!(index, Index::Dropped)).is_some() {}
+        self.measure();
     }
 
-    /// How many dropped indexes still have links in the records.
-    pub fn dropped_indexes(&self) -> usize {
-        let live = self.indexes.iter().filter(|index| !index.is(&[], None)).count();
-        (self.stride as usize - self.layout().links(live as u32)) / 2
-    }
-
-    /// Takes those links out, unless a step is under way.
-    pub fn shed_dropped_indexes(&mut self) {
-        if self.dropped_indexes() > 0 && self.touched.is_empty() {
-            while self.indexes.pop_if(|index| index.is(&[], None)).is_some() {}
-            self.reassign_links();
+    /// Enters the rows that [`Table::insert_unindexed`] has made in the indexes.
+    #[inline]
+    pub fn index_new_rows(&mut self) {
+        if !self.unindexed.is_empty() {
+            self.indexes.iter_mut().for_each(|index| index.add(&self.records, &self.unindexed, self.ids.bound()));
+            clear(&mut self.unindexed);
+            self.measure();
         }
-    }
-
-    /// Rebuilds the table with a pair of links for each index that has not been dropped.
-    fn reassign_links(&mut self) {
-        let mut pairs = 0;
-        for index in self.indexes.iter_mut().filter(|index| !index.is(&[], None)) {
-            (index.pair, pairs) = (pairs, pairs + 1);
-        }
-        self.rebuild(self.layout().links(pairs) as u32, Parallelism::default());
     }
 
     /// An index that was made with interval columns.
     pub fn interval(&self, index: IndexId) -> &IntervalIndex {
-        self.indexes[index as usize].interval.as_ref().expect("an interval index")
+        let Index::Interval(interval) = &self.indexes[index as usize] else { unreachable!("an interval index") };
+        interval
     }
 
-    /// The first of the rows, present or not, whose key is at these places among the values.
-    #[inline(always)]
-    pub fn first(&self, index: IndexId, values: &[u32], places: &[u32]) -> Option<RowId> {
-        let Index { key, heads, .. } = &self.indexes[index as usize];
-        self.search(heads, |at| key[at] as usize, values, places)
-    }
-
-    /// The next of the rows that have this row's key.
+    /// Any other index.
     #[inline]
-    pub fn next(&self, index: IndexId, id: RowId) -> Option<RowId> {
-        Some(self.records[self.links(index, id) + 1]).filter(|&next| next != NO_ROW)
+    pub fn groups(&self, index: IndexId) -> &Groups {
+        self.hash_index(index).1
     }
 
-    /// The same two with an index, and without one, the first and the next of all records.
-    #[inline(always)]
-    pub fn first_in(&self, index: Option<IndexId>, values: &[u32], places: &[u32]) -> Option<RowId> {
-        match index {
-            Some(index) => self.first(index, values, places),
-            None => (self.bound > 0).then_some(0),
-        }
+    /// The group of each of a batch of keys. If all are the same, there is only one.
+    pub fn find_groups(&self, index: IndexId, columns: &[Column]) -> Buffer<Group> {
+        let (offsets, groups) = self.hash_index(index);
+        let (keys, rows) =
+            (Keys::new(&self.records, offsets.iter().copied().zip(columns.iter().copied())), self.records.rows());
+        let mut heads = with_key!(keys.places, key => groups.find_heads(key, rows, (&keys.words, keys.count)));
+        keys.reject_too_wide(&mut heads);
+        groups.of_heads(&heads)
     }
 
-    /// The row after this one with the same key, or without an index, in the table.
-    #[inline(always)]
-    pub fn next_in(&self, index: Option<IndexId>, id: RowId) -> Option<RowId> {
-        index.map_or((id + 1 < self.bound).then_some(id + 1), |index| self.next(index, id))
+    /// The rows, present or not, that have a key. Without an index, it is a whole row.
+    pub fn rows_with(&self, index: Option<IndexId>, key: &[u32]) -> impl Iterator<Item = RowId> + use<> {
+        let columns = Vec::from_iter(key.chunks(1));
+        let members = |index| self.groups(index).members(&self.find_groups(index, &columns)[0]).to_vec();
+        index.map_or_else(|| self.find_all(&columns).to_vec(), members).into_iter().filter(|&id| id != NONE)
     }
 
-    /// A row joins its chain in second place, so the hash table changes only for a new key.
-    #[inline]
-    pub(super) fn link(&mut self, index: IndexId, id: RowId, words: &[u32]) {
-        let offsets = &self.indexes[index as usize].key;
-        if offsets.is_empty() {
-            return self.enter(index, id);
-        }
-        match self.first(index, words, offsets) {
-            Some(head) => {
-                self.connect(index, id, self.next(index, head).unwrap_or(NO_ROW));
-                self.connect(index, head, id);
-            }
-            None => {
-                let hash = hash(gather(words, offsets));
-                self.indexes[index as usize].heads.insert(hash, id);
-                self.connect(index, NO_ROW, id);
-                self.connect(index, id, NO_ROW);
-            }
-        }
-    }
-
-    /// Adds a row to an index that has no chains.
-    #[cold]
-    #[inline(never)]
-    pub(super) fn enter(&mut self, index: IndexId, id: RowId) {
-        let words = &self.records[self.start(id) + STATE_WORDS..];
-        self.indexes[index as usize].interval.iter_mut().for_each(|interval| interval.insert(id, words));
-    }
-
-    pub(super) fn unlink(&mut self, index: IndexId, id: RowId) {
-        let offsets = &self.indexes[index as usize].key;
-        if offsets.is_empty() {
-            let words = &self.records[self.start(id) + STATE_WORDS..];
-            return self.indexes[index as usize].interval.iter_mut().for_each(|interval| interval.remove(id, words));
-        }
-        let links = self.links(index, id);
-        let (previous, next) = (self.records[links], self.records[links + 1]);
-        if previous == NO_ROW {
-            let hash = hash(gather(self.words(id), offsets));
-            let heads = &mut self.indexes[index as usize].heads;
-            if next == NO_ROW { heads.remove(hash, id) } else { heads.replace(hash, id, next) }
-        }
-        self.connect(index, previous, next);
-    }
-
-    /// Makes a row the first of its chain. No search may be under way.
+    /// Makes a row the first of its group. No search may be under way.
     pub fn move_to_front(&mut self, index: IndexId, id: RowId) {
-        let offsets = &self.indexes[index as usize].key;
-        let head = self.first(index, self.words(id), offsets).expect("a row is in a chain");
-        if head != id {
-            let hash = hash(gather(self.words(id), offsets));
-            self.unlink(index, id);
-            self.indexes[index as usize].heads.replace(hash, head, id);
-            self.connect(index, NO_ROW, id);
-            self.connect(index, id, head);
+        if let Index::Hash(offsets, groups) = &mut self.indexes[index as usize]
+            && !groups.is_head(id)
+        {
+            groups.move_to_front(&places(&self.records, offsets)[..], self.records.rows(), id);
         }
     }
 
-    /// Makes two rows neighbours in a chain. Either may be its end.
     #[inline]
-    pub(super) fn connect(&mut self, index: IndexId, previous: RowId, next: RowId) {
-        if previous != NO_ROW {
-            let links = self.links(index, previous);
-            self.records[links + 1] = next;
-        }
-        if next != NO_ROW {
-            let links = self.links(index, next);
-            self.records[links] = previous;
-        }
-    }
-
-    /// Where a row's previous and next rows in a chain are recorded.
-    #[inline]
-    fn links(&self, index: IndexId, id: RowId) -> usize {
-        self.start(id) + self.layout().links(self.indexes[index as usize].pair)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cutwater_rows::Type;
-
-    use super::*;
-
-    #[test]
-    fn a_dropped_index_leaves_nothing_in_the_records_though_a_later_one_stays() {
-        let [mut plain, mut holed] = [(); 2].map(|()| Table::new([Type::Symbol; 3].into(), 0));
-        plain.index(&[2], None);
-        let [first, second, _] = [0, 1, 2].map(|offset| holed.index(&[offset], None));
-        [first, second].into_iter().for_each(|index| holed.drop_index(index));
-        holed.shed_dropped_indexes();
-        assert_eq!(holed.stride, plain.stride);
+    fn hash_index(&self, index: IndexId) -> (&[u32], &Groups) {
+        let Index::Hash(offsets, groups) = &self.indexes[index as usize] else { unreachable!("a hash index") };
+        (offsets, groups)
     }
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::table::{
     hash::{RowId, hash_from},
-    words::{gather, join_words},
+    words::join_words,
 };
 
 /// Each scale is for rows that are up to 2^this times as long as those of the one before.
@@ -49,13 +49,13 @@ impl IntervalIndex {
         *self = IntervalIndex::new(&self.key, self.ends);
     }
 
-    pub fn insert(&mut self, id: RowId, words: &[u32]) {
+    pub fn insert(&mut self, id: RowId, words: impl Fn(u32) -> u32) {
         let entry = self.entry(id, words);
         *self.scales.entry(entry.1).or_default() += 1;
         self.entries.insert(entry);
     }
 
-    pub fn remove(&mut self, id: RowId, words: &[u32]) {
+    pub fn remove(&mut self, id: RowId, words: impl Fn(u32) -> u32) {
         let entry = self.entry(id, words);
         self.entries.remove(&entry);
         self.scales.entry(entry.1).and_modify(|rows| *rows -= 1);
@@ -73,11 +73,11 @@ impl IntervalIndex {
         self.scales.len()
     }
 
-    fn entry(&self, id: RowId, words: &[u32]) -> (u32, u32, i64, RowId) {
-        let [first, last] = self.ends.map(|offset| join_words(&words[offset as usize..]));
+    fn entry(&self, id: RowId, words: impl Fn(u32) -> u32) -> (u32, u32, i64, RowId) {
+        let [first, last] = self.ends.map(|offset| join_words(&[words(offset), words(offset + 1)]));
         let length = last.max(first).abs_diff(first);
         let scale = (u64::BITS - length.leading_zeros()).div_ceil(SCALE_BITS);
-        (hash(gather(words, &self.key)), scale, first, id)
+        (hash(self.key.iter().copied().map(words)), scale, first, id)
     }
 }
 

@@ -1,11 +1,89 @@
-//! Rows as 32-bit words: one for a symbol, and two for a number.
-
-use std::ops::Range;
+//! Rows as 32-bit words: one for a symbol, and two for a number. A batch of rows has a [`Column`] for each word.
 
 use cutwater_rows::Type;
+use smallvec::SmallVec;
 
-/// How many rows are looked up together, so that their cache misses overlap.
-pub const BATCH_ROWS: usize = 64;
+use crate::buffer::Buffer;
+
+/// The most rows of a batch: enough to spread the cost of each step thin, and few enough to stay in the cache.
+pub const BATCH_ROWS: usize = 1024;
+
+/// One word of each row of a batch. If it has only one word, all rows have that.
+pub type Column<'a> = &'a [u32];
+
+/// The columns of a batch.
+pub type Columns<'a> = SmallVec<[Column<'a>; 8]>;
+
+/// The same, with their words.
+pub type OwnedColumns = SmallVec<[Buffer; 8]>;
+
+/// Collects a few items, in a third of the time that `collect` takes.
+#[inline(always)]
+pub fn few<T>(items: impl Iterator<Item = T>) -> SmallVec<[T; 8]> {
+    let mut few = SmallVec::new();
+    for item in items {
+        few.push(item);
+    }
+    few
+}
+
+/// Borrows each column.
+#[inline]
+pub fn borrow(columns: &[Buffer]) -> Columns<'_> {
+    few(columns.iter().map(|column| &column[..]))
+}
+
+/// The word of a row in a column.
+#[inline(always)]
+pub fn word_at(column: Column, row: usize) -> u32 {
+    column[row.min(column.len() - 1)]
+}
+
+/// The words of some rows of a column.
+#[inline]
+pub fn select(column: Column, rows: &[u32]) -> Buffer {
+    if let [word] = column { Buffer::of(*word) } else { gather(column, rows).collect() }
+}
+
+/// The words of so many rows, one row after another.
+#[inline]
+pub fn transpose(columns: &[Column], rows: usize) -> Buffer {
+    if rows == 1 { columns.iter().map(|column| column[0]).collect() } else { transpose_many(columns, rows) }
+}
+
+fn transpose_many(columns: &[Column], rows: usize) -> Buffer {
+    match columns {
+        [only] if only.len() == rows => only.iter().copied().collect(),
+        [a, b] if a.len() == rows && b.len() == rows => {
+            let mut words = Buffer::filled(0, 2 * rows);
+            words.as_chunks_mut().0.iter_mut().zip(a.iter().zip(*b)).for_each(|(row, (&a, &b))| *row = [a, b]);
+            words
+        }
+        _ => {
+            let (mut words, length) = (Buffer::from_iter(columns.iter().map(|column| column[0])), rows * columns.len());
+            while let copied @ 1.. = words.len().min(length - words.len()) {
+                words.extend_from_within(..copied);
+            }
+            for (at, column) in columns.iter().enumerate().filter(|(_, column)| column.len() > 1) {
+                words.chunks_exact_mut(columns.len()).zip(*column).for_each(|(row, &word)| row[at] = word);
+            }
+            words
+        }
+    }
+}
+
+/// The places below `length` that are kept. It has no branch to mispredict.
+#[inline(always)]
+pub fn filter(length: usize, mut is_kept: impl FnMut(usize) -> bool) -> Buffer {
+    let (mut kept, mut count) = (Buffer::filled(0, length), 0);
+    let places = &mut kept[..];
+    for at in 0..length {
+        places[count] = at as u32;
+        count += usize::from(is_kept(at));
+    }
+    kept.truncate(count);
+    kept
+}
 
 /// How many words a value takes.
 pub fn width(kind: Type) -> usize {
@@ -27,84 +105,19 @@ pub fn split_words(number: i64) -> [u32; 2] {
     [number as u32, (number >> 32) as u32]
 }
 
+/// The two columns of some numbers.
+#[inline]
+pub fn split_numbers(numbers: &[i64]) -> [Buffer; 2] {
+    if let [number] = numbers {
+        return split_words(*number).map(Buffer::of);
+    }
+    let are_small = numbers.iter().fold(0, |all, number| all | number) >> 32 == 0;
+    let high = if are_small { Buffer::of(0) } else { numbers.iter().map(|&number| split_words(number)[1]).collect() };
+    [numbers.iter().map(|&number| number as u32).collect(), high]
+}
+
 /// The words at these offsets.
 #[inline]
 pub fn gather<'a>(words: &'a [u32], offsets: &'a [u32]) -> impl Iterator<Item = u32> + Clone + 'a {
     offsets.iter().map(|&offset| words[offset as usize])
-}
-
-/// Rows on their way into a table, each with a number that tells what to do with it.
-pub struct Batch {
-    /// Those of all its rows, end to end.
-    pub words: Vec<u32>,
-    /// One for each row, such as its change or its rank.
-    pub numbers: Vec<i64>,
-}
-
-impl Default for Batch {
-    fn default() -> Batch {
-        Batch { words: Vec::with_capacity(4 * BATCH_ROWS), numbers: Vec::with_capacity(BATCH_ROWS) }
-    }
-}
-
-impl Batch {
-    /// Adds a row. Returns whether that has filled a group, so that it is time to drain the batch.
-    #[inline(always)]
-    pub fn push(&mut self, words: impl Iterator<Item = u32>, number: i64) -> bool {
-        self.words.extend(words);
-        self.numbers.push(number);
-        self.numbers.len().is_multiple_of(BATCH_ROWS)
-    }
-
-    /// Whether it has no row.
-    pub fn is_empty(&self) -> bool {
-        self.numbers.is_empty()
-    }
-
-    /// The places of the rows, [`BATCH_ROWS`] at a time.
-    #[inline(always)]
-    pub fn groups(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let length = self.numbers.len();
-        (0..length).step_by(BATCH_ROWS).map(move |start| start..length.min(start + BATCH_ROWS))
-    }
-
-    /// The words of a row, given their width.
-    #[inline(always)]
-    pub fn row(&self, at: usize, width: usize) -> &[u32] {
-        &self.words[at * width..][..width]
-    }
-
-    /// Drops its rows, and keeps its buffers.
-    pub fn clear(&mut self) {
-        self.words.clear();
-        self.numbers.clear();
-    }
-}
-
-/// Whether two keys of this many words are equal. They are short, and so a loop beats a call of `memcmp`.
-#[inline(always)]
-pub(crate) fn same(width: usize, a: impl Fn(usize) -> u32, b: impl Fn(usize) -> u32) -> bool {
-    let mut differences = 0;
-    for at in 0..width {
-        differences |= a(at) ^ b(at);
-    }
-    differences == 0
-}
-
-/// `run(words)`, compiled apart for the commonest numbers of words, so that its loops over them are unrolled.
-#[inline(always)]
-pub(crate) fn unrolled<T>(words: usize, run: impl FnOnce(usize) -> T) -> T {
-    match words {
-        1 => run(1),
-        2 => run(2),
-        3 => run(3),
-        4 => run(4),
-        _ => run(words),
-    }
-}
-
-/// The next capacity of a small array that is full. Its unused part shares pages with other blocks and so takes real
-/// memory, which is why it grows by a quarter and does not double.
-pub(crate) fn grown(length: usize) -> usize {
-    length + length / 4 + 4
 }

@@ -200,7 +200,7 @@ fn is_unused(columns: &Columns) -> bool {
     Arc::strong_count(columns) == 1
 }
 
-/// What [`AccessPath::hash`](crate::views::AccessPath::hash) gives for these columns of a row.
+/// What [`AccessPath::hashes`](crate::views::AccessPath::hashes) gives for these columns of a row.
 pub(crate) fn hash_key(row: &[u8], columns: &[usize]) -> u32 {
     let values: SmallVec<[Value; 8]> = Row::from_bytes(row).values().collect();
     let parts = columns.iter().flat_map(|&column| match values[column] {

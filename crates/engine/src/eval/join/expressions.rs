@@ -1,5 +1,4 @@
-//! The steps of a join that compute values: tests, functors, aggregates' values, and the bounds of ranges and
-//! intervals.
+//! The steps of a join that compute values: tests, functors, ranges, and the bounds of intervals.
 //!
 //! An expression without a value ends that rule instance. It is counted as undefined when a derivation would be gained,
 //! and not again when it would be lost.
@@ -9,106 +8,196 @@ use cutwater_datalog::{
     value::Steps,
 };
 use cutwater_rows::{Type, Value};
-use cutwater_store::table::{
-    NEW, OLD, codec,
-    words::{join_words, split_words, width},
-};
+use cutwater_store::{buffer::Buffer, symbols::Symbols, table::words::word_at};
 
-use super::{Context, Join, Scratch, pass::BOTH};
+use super::{ChoicePoint, Context, Join, Remaining, Scratch, frame::Frame};
 use crate::{
     budget::{Limit, Metered, Size},
     cost,
-    eval::{
-        aggregate::{self, Reading},
-        code::{Bounds, Operand, Register, Search, Span},
-    },
+    eval::code::{Bounds, Op, Operand, Register, Span},
 };
 
 /// The work of making a symbol.
 const INTERN_WORK: usize = 4;
-/// How many temporary symbols are looked through for a unit of work.
-const TEMPORARIES_PER_WORK: usize = 16;
+/// A batch ends early once its temporary symbols take so many bytes for each row that it could have.
+const TEMPORARY_BYTES: usize = 8;
 
 impl Join<'_, '_> {
-    #[inline(never)]
-    pub(super) fn endpoint(&self, added: Span, subtracted: Span) -> i64 {
-        let sum = |terms| self.code.numbers(terms).iter().map(|&term| i128::from(self.number(term))).sum::<i128>();
-        (sum(added) - sum(subtracted)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
-    }
-
-    #[inline(never)]
-    pub(super) fn fold(&mut self, search: Search, reading: Reading, result: Register) -> bool {
-        let (groups, key) = self.key(search);
-        let group = groups.find(&self.scratch.registers, key);
-        let value = |time| aggregate::value(groups, group, time, reading);
-        match self.pass.visibility(search) {
-            BOTH if value(OLD) != value(NEW) => false,
-            time => {
-                let value = value(if time == OLD { OLD } else { NEW });
-                (reading == Reading::Total || value.is_some()) && self.assign(result, value)
+    pub(super) fn endpoint(&mut self, added: Span, subtracted: Span, result: Register) -> bool {
+        let frame = &mut self.scratch.frame;
+        let mut sums = vec![0; frame.bindings()];
+        for (terms, sign) in [(added, 1), (subtracted, -1)] {
+            for &term in self.code.numbers(terms) {
+                let [numbers] = frame.read_numbers([term]);
+                (0..).zip(&mut sums).for_each(|(at, sum)| *sum += sign * i128::from(numbers.get(at)));
             }
         }
+        frame.bind_numbers(
+            result,
+            &Buffer::from_iter(sums.iter().map(|&sum| sum.clamp(i64::MIN.into(), i64::MAX.into()) as i64)),
+        );
+        true
     }
 
-    #[inline(never)]
+    pub(super) fn compare(&mut self, a: Operand, b: Register, equal: bool) -> bool {
+        if a.kind == Type::Number {
+            return self.test_numbers([a.register, b], |a, b| (a == b) == equal);
+        }
+        let [a, b] = self.scratch.frame.read(&[a.register, b])[..] else { unreachable!("two columns") };
+        let holds = Buffer::from_iter((0..a.len().max(b.len())).map(|at| (word_at(a, at) == word_at(b, at)) == equal));
+        self.retain(&holds)
+    }
+
     pub(super) fn test(&mut self, test: Test, a: Operand, b: Register) -> Metered<bool> {
-        let Context { symbols, patterns, undefined, .. } = self.context;
-        let symbols = self.shared.map_or(&*symbols, |shared| shared.symbols);
-        let [a, b] = [a.register, b].map(|at| codec::value(a.kind, &self.scratch.registers[at as usize..], symbols));
-        self.meter.spend(cost::of_test(test, a, b, patterns))?;
-        let holds = test.holds(a, b, patterns);
-        *undefined += u64::from(holds.is_none() && self.pass.change > 0);
-        Ok(holds == Some(true))
-    }
-
-    #[inline(never)]
-    pub(super) fn apply(
-        &mut self,
-        functor: Functor,
-        arguments: [Option<Operand>; 3],
-        result: Register,
-    ) -> Metered<bool> {
-        let (Scratch { registers, text, temporaries, .. }, symbols) = (&mut *self.scratch, &mut self.context.symbols);
-        let value = |operand: Operand| codec::value(operand.kind, &registers[operand.register as usize..], symbols);
-        let values = arguments.map(|operand| operand.map_or(Value::Number(0), value));
-        self.meter.spend(INTERN_WORK + cost::of_texts(&values) + temporaries.len() / TEMPORARIES_PER_WORK)?;
-        let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
-            None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
-            None => None,
-            Some(Value::Number(number)) => Some(number),
-            Some(Value::Symbol(made)) => {
-                // The text may be a part of a symbol, which interning could move.
-                let (made, before) = (made.to_vec(), symbols.bytes());
-                let word = temporaries.intern(&made, result, symbols);
-                self.meter.grow(Size::of_bytes(symbols.bytes()) - Size::of_bytes(before))?;
-                Some(word.into())
-            }
-        };
-        Ok(self.assign(result, value))
-    }
-
-    /// Stores a number or a symbol's word, or counts an instance that has no value.
-    #[inline]
-    pub(super) fn assign(&mut self, result: Register, value: Option<i64>) -> bool {
-        match value {
-            Some(value) => store(&mut self.scratch.registers, result, value),
-            None => self.context.undefined += u64::from(self.pass.change > 0),
+        match (a.kind, test) {
+            (Type::Number, Test::Less) => return Ok(self.test_numbers([a.register, b], |a, b| a < b)),
+            (Type::Number, Test::LessOrEqual) => return Ok(self.test_numbers([a.register, b], |a, b| a <= b)),
+            _ => {}
         }
-        value.is_some()
+        let (Context { symbols, patterns, .. }, frame) = (&mut *self.context, &mut self.scratch.frame);
+        let (symbols, operands) = (self.shared.map_or(&*symbols, |it| it.symbols), [a, Operand { register: b, ..a }]);
+        operands.iter().for_each(|&operand| load(frame, operand, symbols));
+        let (mut holds, mut undefined) = (Buffer::new(), 0);
+        for at in 0..frame.bindings() {
+            let [a, b] = operands.map(|operand| value(frame, operand, at, symbols));
+            self.meter.spend(cost::of_test(test, a, b, patterns))?;
+            let result = test.holds(a, b, patterns);
+            undefined += usize::from(result.is_none());
+            holds.push(result == Some(true));
+        }
+        self.note_undefined(undefined, holds.len());
+        Ok(self.retain(&holds))
     }
 
-    pub(super) fn steps(&self, bounds: Bounds) -> Steps {
-        Steps::new(self.number(bounds.from), self.number(bounds.to), bounds.step.map(|step| self.number(step)))
-            .of_length(bounds.length)
+    #[inline(always)]
+    fn test_numbers(&mut self, operands: [Register; 2], holds: impl Fn(i64, i64) -> bool) -> bool {
+        let [a, b] = self.scratch.frame.read_numbers(operands);
+        let holds = Buffer::from_iter((0..a.len().max(b.len())).map(|at| holds(a.get(at), b.get(at))));
+        self.retain(&holds)
     }
 
+    pub(super) fn arithmetic(&mut self, functor: Functor, operands: [Register; 2], result: Register) -> bool {
+        let [a, b] = self.scratch.frame.read_numbers(operands);
+        let length = a.len().max(b.len());
+        let (mut numbers, mut defined) = (Buffer::filled(0, length), Buffer::filled(true, length));
+        for (at, (number, defined)) in numbers.iter_mut().zip(&mut *defined).enumerate() {
+            match functor.apply_to_numbers(a.get(at), b.get(at)) {
+                Some(value) => *number = value,
+                None => *defined = false,
+            }
+        }
+        self.assign(result, &numbers, &defined)
+    }
+
+    /// Applies the functor of the step at this place, for the bindings from `first` on. If it makes long symbols it stops early, as
+    /// those are freed only once the rest of the join has run.
+    pub(super) fn apply(&mut self, at: usize, first: usize) -> Metered<bool> {
+        let Op::Apply { functor, arguments, result } = self.code.ops[at] else { unreachable!("a functor") };
+        let enough = self.context.symbols.bytes() + TEMPORARY_BYTES * self.batch_rows();
+        let (Scratch { frame, text, made, choice_points, .. }, own) = (&mut *self.scratch, &mut self.context.symbols);
+        let shared = self.shared.map(|shared| shared.symbols);
+        // What was loaded for the first bindings has stayed.
+        arguments.iter().flatten().filter(|_| first == 0).for_each(|&it| load(frame, it, shared.unwrap_or(own)));
+        let (mut results, mut defined, mut next, made_before) = (Buffer::new(), Buffer::new(), first, made.len());
+        while next < frame.bindings() && own.bytes() < enough {
+            let values =
+                arguments.map(|it| it.map_or(Value::Number(0), |it| value(frame, it, next, shared.unwrap_or(own))));
+            self.meter.spend(INTERN_WORK + cost::of_texts(&values))?;
+            let value = match functor.apply(&values[..arguments.iter().flatten().count()], text) {
+                None if functor == Functor::Cat && self.reader.is_some() => return Err(Limit::Symbol),
+                None => None,
+                Some(Value::Number(number)) => Some(number),
+                Some(Value::Symbol(text)) => {
+                    // The text may be a part of a symbol, which interning could move.
+                    let (text, before) = (text.to_vec(), own.bytes());
+                    let word = own.intern_temporary(&text, made);
+                    self.meter.grow(Size::of_bytes(own.bytes() - before))?;
+                    Some(word.into())
+                }
+            };
+            results.push(value.unwrap_or(0));
+            defined.push(value.is_some());
+            next += 1;
+        }
+        if next < frame.bindings() {
+            let rest = Remaining::Symbols(next);
+            choice_points.push(ChoicePoint { at, mark: frame.mark(), made: made_before, rest });
+        }
+        if results.len() < self.scratch.frame.bindings() {
+            self.scratch.frame.descend((first as u32..next as u32).collect(), results.len());
+        }
+        Ok(self.assign(result, &results, &defined))
+    }
+
+    /// The numbers of each binding's range.
+    pub(super) fn steps(&mut self, Bounds { from, to, step, length }: Bounds) -> Vec<Steps> {
+        let bindings = self.scratch.frame.bindings();
+        let [from, to, steps] = self.scratch.frame.read_numbers([from, to, step.unwrap_or(to)]);
+        (0..bindings)
+            .map(|at| Steps::new(from.get(at), to.get(at), step.map(|_| steps.get(at))).of_length(length))
+            .collect()
+    }
+
+    /// Goes on with the next batch of those, which begins among the numbers of the binding `next`.
+    pub(super) fn enumerate(&mut self, at: usize, mut steps: Vec<Steps>, mut next: usize) -> bool {
+        let Op::Enumerate { result, .. } = self.code.ops[at] else { unreachable!("a range") };
+        let (most, mut numbers, mut parents) = (self.batch_rows(), Buffer::new(), Buffer::new());
+        while next < steps.len() && numbers.len() < most {
+            let room = most - numbers.len();
+            numbers.extend(steps[next].by_ref().take(room));
+            parents.resize(numbers.len(), next as u32);
+            next += usize::from(steps[next].remaining() == 0);
+        }
+        if next < steps.len() {
+            self.leave(at, Remaining::Numbers { steps, next });
+        }
+        if !numbers.is_empty() {
+            self.scratch.frame.descend(parents, numbers.len());
+            self.scratch.frame.bind_numbers(result, &numbers);
+        }
+        !numbers.is_empty()
+    }
+
+    pub(super) fn is_in_range(&mut self, bounds: Bounds, number: Register) -> bool {
+        let steps = self.steps(bounds);
+        let [numbers] = self.scratch.frame.read_numbers([number]);
+        let holds = Buffer::from_iter((0..).zip(steps).map(|(at, steps)| steps.contains(numbers.get(at))));
+        self.retain(&holds)
+    }
+
+    /// Stores a number or a symbol's word for each binding, or one for all. Drops and counts the bindings that have no value.
+    fn assign(&mut self, result: Register, values: &[i64], defined: &[bool]) -> bool {
+        self.note_undefined(defined.iter().filter(|&&defined| !defined).count(), defined.len());
+        self.scratch.frame.bind_numbers(result, values);
+        self.retain(defined)
+    }
+
+    /// So many of some values were missing: of one for each binding, or of one for all.
     #[inline]
-    pub(super) fn number(&self, register: Register) -> i64 {
-        join_words(&self.scratch.registers[register as usize..])
+    pub(super) fn note_undefined(&mut self, missing: usize, values: usize) {
+        if missing > 0 && self.pass.change > 0 {
+            self.context.undefined += (missing * self.scratch.frame.bindings() / values) as u64;
+        }
+    }
+
+    fn retain(&mut self, holds: &[bool]) -> bool {
+        holds.iter().fold(true, |all, holds| all & holds) || self.scratch.frame.retain(holds.len(), |at| holds[at])
     }
 }
 
+/// Loads an operand, and asks for the memory of its texts.
+fn load(frame: &mut Frame, Operand { register, kind }: Operand, symbols: &Symbols) {
+    if kind == Type::Number {
+        return frame.load_number(register);
+    }
+    frame.load(register);
+    symbols.prefetch(frame.column(register));
+}
+
 #[inline]
-pub(super) fn store(registers: &mut [u32], register: Register, value: i64) {
-    registers[register as usize..][..width(Type::Number)].copy_from_slice(&split_words(value));
+fn value<'s>(frame: &Frame, Operand { register, kind }: Operand, binding: usize, symbols: &'s Symbols) -> Value<'s> {
+    match kind {
+        Type::Symbol => Value::Symbol(symbols.text(word_at(frame.column(register), binding))),
+        Type::Number => Value::Number(frame.numbers(register).get(binding)),
+    }
 }

@@ -1,50 +1,44 @@
-//! Runs one join: an index nested-loop join, interpreted from bytecode, which counts each derivation in the rule's
-//! head.
+//! Runs one join: an index nested-loop join, interpreted from bytecode, which counts each derivation in the rule's head.
 //!
-//! The search is depth first and materializes no intermediate result. It backtracks through its own stack of choice
-//! points, as Prolog does, so a long rule needs no deep call stack. The stack holds row ids and no references, so
-//! derivations can be counted during the search, a batch at a time. A row that this adds to a table under search is not
-//! yet present, so the search skips it.
+//! It is vectorized (Boncz, Zukowski and Nes, 2005): each step takes a whole batch of bindings, in the `frame`. So the interpreter
+//! costs next to nothing, and the cache misses of a batch overlap. Work is charged for each binding, and so does not depend on the batches.
+//!
+//! The search is depth first, and holds one batch for each step, however large the join. A step with more results than that leaves a
+//! choice point, as in Prolog, so a long rule needs no deep call stack. Those hold row ids and no references, so derivations can be
+//! counted during the search. A row that this adds to a table under search is not yet present, so the search skips it.
 
 mod choose_plan;
 mod counting;
 mod expressions;
-pub mod parallel;
+mod frame;
 mod pass;
+mod searches;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::collections::BTreeSet;
 
 use cutwater_datalog::value::{Patterns, Steps};
 use cutwater_store::{
-    parallel::{Parallelism, Partitions},
-    symbols::{Symbols, temporaries::Temporaries},
-    table::{
-        IndexId, NEW, OLD, Table,
-        codec::Pieces,
-        hash::RowId,
-        words::{BATCH_ROWS, Batch, gather, width},
-    },
+    buffer::Buffer,
+    parallel::Parallelism,
+    symbols::Symbols,
+    table::{Table, codec::Unencoded, hash::RowId},
 };
 
 use self::{
-    choose_plan::Branch,
-    expressions::store,
-    parallel::{Access, Shared},
-    pass::is_visible,
+    frame::{Frame, Mark},
+    searches::Scan,
 };
 use crate::{
-    budget::{COUNT_WORK, Meter, Metered, SEEK_WORK},
+    budget::{Meter, Metered, Size},
     eval::{
-        aggregate::{self, Reading},
-        code::{AtomRole, Code, Maintenance, Op, Pattern, Register, Search, Seed, Source, Span, Trigger},
-        dred,
+        code::{Code, Maintenance, Op, Source, Span},
         stopwatch::Stopwatch,
         store::{Store, TableId},
     },
-    views::{KeySearch, PathId, ReadChange, Reader},
+    views::{ReadChange, Reader, SharedReader},
 };
 
-pub(crate) use self::pass::Pass;
+pub(crate) use self::{counting::Output, pass::Pass};
 
 /// What all the rules of a program, or of a tenant, share.
 #[derive(Default)]
@@ -55,8 +49,6 @@ pub struct Context {
     pub patterns: Patterns,
     /// How many rule instances have derived nothing because an expression had no value.
     pub undefined: u64,
-    /// How many rows, and numbers of ranges, the joins have gone on with.
-    pub tried: u64,
     /// How large tasks are divided.
     pub parallelism: Parallelism,
     /// Where a program's time goes.
@@ -73,379 +65,196 @@ impl Context {
     }
 }
 
-/// Buffers that last from one join to the next, so that they are allocated once.
+/// What a query that runs beside others borrows from its tenant.
+pub struct Shared<'a> {
+    /// In place of the context's.
+    pub symbols: &'a Symbols,
+    /// The views.
+    pub reader: SharedReader<'a>,
+}
+
+/// What lasts from one join to the next.
 #[derive(Default)]
 pub struct Scratch {
-    pub(crate) registers: Vec<u32>,
     /// By table, the recursive rows to insert or overdelete in the next round.
     pub pending: Vec<Vec<RowId>>,
-    /// By table, the changes of the outputs that are not kept.
-    pub outputs: Vec<Pieces>,
-    /// In a program, by table: the size of all the rows that such an output has.
-    pub unstored: Vec<i64>,
-    /// The joins for those outputs that have yet to run.
-    pub deferred: Vec<DeferredJoin>,
-    /// The derivations that have yet to be counted.
-    pub derived: Batch,
-    /// Of a rule that derives very many, earlier batches that wait to be counted in bulk.
-    pub waiting: Vec<Batch>,
-    /// How many derivations the running rule has found on the calling thread.
-    pub found: usize,
+    /// The same for the present round.
+    pub(crate) frontier: Vec<Vec<RowId>>,
+    /// In a program, by table, the encoded changes of the outputs.
+    pub(crate) outputs: Vec<Output>,
+    /// The joins that have yet to run, for the outputs that are not stored.
+    pub(crate) deferred: Vec<DeferredJoin>,
     /// In a join that may only read the tenant, the reads that its caller is to record.
     pub reads: Vec<ReadChange>,
     /// Whether derivations and reads are dropped.
     pub is_dry_run: bool,
     /// The reads that need a fetch.
     pub unfetched: Vec<ReadChange>,
-    pub(crate) temporaries: Temporaries,
+    pub(crate) frame: Frame,
     choice_points: Vec<ChoicePoint>,
-    /// The rows that searches of interval indexes have found, and that have yet to be tried.
-    listed: Vec<RowId>,
+    /// The temporary symbols, in the order in which they were made.
+    made: Vec<u32>,
+    /// What the running rule has derived for an output that is not stored.
+    unencoded: Unencoded,
     text: Vec<u8>,
 }
 
 /// A join from the touched rows of a table, whose derivations no rule reads.
-pub struct DeferredJoin {
-    pub(crate) head: TableId,
-    pub(crate) pass: Pass,
-    pub(crate) trigger: usize,
-    pub(crate) partitions: Partitions,
+pub(crate) struct DeferredJoin {
+    pub head: TableId,
+    pub pass: Pass,
+    pub trigger: usize,
+    /// How many of those rows it has done.
+    pub done: usize,
 }
 
 /// A step that has results left to try.
 struct ChoicePoint {
-    /// The step after it.
-    next: usize,
-    /// The highest rank among the rows before it.
-    rank: i64,
+    /// Its place in the code.
+    at: usize,
+    /// The bindings before it, and how many symbols had been made for those.
+    mark: Mark,
+    made: usize,
     rest: Remaining,
 }
 
 enum Remaining {
-    Rows {
-        search: Search,
-        index: Option<IndexId>,
-        pattern: Pattern,
-        row: Option<RowId>,
-    },
-    /// Those of [`Scratch::listed`] from this place on.
+    Rows(Scan),
+    /// The rows that an interval index has listed for one binding, and then those of the bindings from `next` on.
     Listed {
-        search: Search,
-        pattern: Pattern,
-        first: usize,
+        rows: Vec<RowId>,
+        next: usize,
     },
+    /// The numbers of each binding, from `next` on.
     Numbers {
-        steps: Steps,
-        result: Register,
+        steps: Vec<Steps>,
+        next: usize,
     },
+    /// The bindings from this one on have yet to get their symbol.
+    Symbols(usize),
+    /// These bindings go on at the step itself.
+    Branch(Buffer),
 }
 
 /// Everything that the joins of one rule work on.
 pub(crate) struct Join<'a, 'r> {
     pub code: &'a Code,
-    pub store: Access<'a>,
+    pub store: &'a mut Store,
     pub context: &'a mut Context,
     pub scratch: &'a mut Scratch,
     pub meter: &'a mut Meter,
     /// A query's views, and the record of its reads.
     pub reader: Option<&'a mut Reader<'r>>,
-    /// In a parallel worker or a query beside others, which have no reader, the tables of the views.
-    pub shared_views: &'a [Table],
-    /// In those two, what they borrow from their caller.
+    /// In place of that, if the query runs beside others.
     pub shared: Option<&'a Shared<'a>>,
     pub pass: Pass,
     pub head: TableId,
     pub maintenance: Maintenance,
 }
 
-#[inline]
-fn table<'a>(source: Source, store: &'a Store, reader: &'a Option<&mut Reader>, shared: &'a [Table]) -> &'a Table {
-    match (source, reader) {
-        (Source::View(table), Some(reader)) => &reader.store.tables[table as usize],
-        (Source::View(table), None) => &shared[table as usize],
-        (Source::Own(table), _) => &store.tables[table as usize],
-    }
-}
-
-#[inline(always)]
-fn unify(pattern: Pattern, words: &[u32], code: &Code, registers: &mut [u32]) -> bool {
-    for &[offset, register] in code.numbers(pattern.binds).as_chunks().0 {
-        registers[register as usize] = words[offset as usize];
-    }
-    let mut checks = code.numbers(pattern.checks).as_chunks().0.iter();
-    checks.all(|&[offset, register]| registers[register as usize] == words[offset as usize])
-}
-
 impl Join<'_, '_> {
-    /// Runs one morsel of a partition: finds the derivations that its next rows gain or lose through one atom.
-    pub fn seed_morsel(&mut self, trigger: &Trigger, rows: &[RowId], partition: &mut Range<usize>) -> Metered {
-        let (first, enough) = (partition.start, self.meter.work - self.context.parallelism.work as i64);
-        for rows in rows[first..partition.end].chunks(BATCH_ROWS) {
-            table(trigger.source, &self.store, &self.reader, self.shared_views).prefetch(rows);
-            for &id in rows {
-                partition.start += 1;
-                if let Some(rank) = self.seed(trigger, id)? {
-                    self.search(trigger.ops.range().start, rank)?;
-                }
-                if self.meter.work <= enough {
-                    return Ok(());
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Runs a join from no row. If it begins by reading all of a large table, it starts from each row of that instead.
+    /// Runs the steps of a join for the bindings in the frame, which is empty afterwards.
     pub fn run(&mut self, ops: Span) -> Metered {
-        let Range { start, end } = ops.range();
-        let reads = self.code.ops[start..].iter().take_while(|op| matches!(op, Op::Read { .. })).count();
-        // The other branches are taken only if they have far fewer rows, and may jump back into the preferred one's
-        // steps.
-        let (first, work) = match &self.code.ops[start + reads] {
-            Op::ChoosePlan(choose_plan) => match self.choose(choose_plan) {
-                (Branch { at, .. }, work) if at == choose_plan.preferred => (at as usize, work),
-                _ => return self.search(start, 0),
-            },
-            _ => (start + reads, 0),
-        };
-        let Op::Scan { search, index: None, pattern } = self.code.ops[first] else {
-            return self.search(start, 0);
-        };
-        if self.key(search).0.held() <= self.context.parallelism.rows() {
-            return self.search(start, 0);
-        }
-        for at in start..start + reads {
-            self.meter.spend(1)?;
-            self.execute(&self.code.ops[at], at + 1, &mut 0)?;
-        }
-        self.meter.spend(1 + work)?;
-        let (Search { source, role, .. }, ops) = (search, Span::new(first + 1..end));
-        let rows = Vec::from_iter(self.key(search).0.ids());
-        self.seed_all(&Trigger { source, recursive: role.recursive, seed: Seed::All, pattern, ops }, &rows)
-    }
-
-    /// Binds a row's variables and returns its rank, if it has the kind of change that this pass handles, and matches.
-    #[inline(always)]
-    fn seed(&mut self, trigger: &Trigger, id: RowId) -> Metered<Option<i64>> {
-        self.meter.spend(1)?;
-        self.context.tried += 1;
-        let table = table(trigger.source, &self.store, &self.reader, self.shared_views);
-        let changed = match trigger.seed {
-            Seed::Present => trigger.recursive || table.change(id) == self.pass.change,
-            Seed::All => table.flags(id) & self.pass.time(trigger.source) != 0,
-            Seed::Absent => table.change(id) == -self.pass.change,
-            Seed::Fold { reading, result } => {
-                let [old, new] = [OLD, NEW].map(|time| aggregate::value(table, Some(id), time, reading));
-                let value = if self.pass.change > 0 { new } else { old };
-                self.context.undefined += u64::from(reading == Reading::Total && self.pass.change > 0 && new.is_none());
-                value.map(|value| store(&mut self.scratch.registers, result, value)).is_some() && old != new
-            }
-        };
-        if !changed || !unify(trigger.pattern, table.words(id), self.code, &mut self.scratch.registers) {
-            return Ok(None);
-        }
-        Ok(Some(if trigger.recursive { dred::rank(table, id) } else { 0 }))
-    }
-
-    #[inline(always)]
-    fn search(&mut self, mut at: usize, mut rank: i64) -> Metered {
+        let mut next = Some(ops.range().start);
         loop {
-            at += 1;
-            match self.code.ops[at - 1] {
-                Op::ScanIfFewer { bounds, scan } => {
-                    at = if self.has_fewer_rows(scan, self.steps(bounds).remaining() / 2) { scan as usize } else { at };
-                    continue;
-                }
-                Op::Jump(to) => {
-                    at = to as usize;
-                    continue;
-                }
-                _ => self.meter.spend(1)?,
+            while let Some(at) = next {
+                next = self.execute(at)?;
             }
-            if !self.execute(&self.code.ops[at - 1], at, &mut rank)? {
-                let Some(resumed) = self.backtrack() else { return Ok(()) };
-                (at, rank) = resumed;
-                self.context.tried += 1;
-            }
+            let Some(ChoicePoint { at, mark, made, rest }) = self.scratch.choice_points.pop() else {
+                self.undo(Mark::default(), 0);
+                return Ok(());
+            };
+            self.undo(mark, made);
+            next = self.resume(at, rest)?;
         }
     }
 
-    /// Executes a step, and returns whether it holds. One with several results pushes a choice point, and returns
-    /// false.
-    #[inline(always)]
-    fn execute(&mut self, op: &Op, next: usize, highest_rank: &mut i64) -> Metered<bool> {
-        let rank = *highest_rank;
-        Ok(match *op {
-            Op::Scan { search, index, pattern } => {
-                let (table, key) = self.key(search);
-                let row = table.first_in(index, &self.scratch.registers, key);
-                if row.is_some() {
-                    self.scratch.choice_points.push(ChoicePoint {
-                        next,
-                        rank,
-                        rest: Remaining::Rows { search, index, pattern, row },
-                    });
-                }
-                false
+    /// Drops what is left of a join that was stopped.
+    pub fn abandon(&mut self) {
+        self.scratch.choice_points.clear();
+        self.undo(Mark::default(), 0);
+    }
+
+    /// The most bindings of a batch.
+    #[inline]
+    pub fn batch_rows(&self) -> usize {
+        self.context.parallelism.batch_rows().min(self.code.batch_rows)
+    }
+
+    /// Executes a step. Returns the next, if any binding is left.
+    fn execute(&mut self, at: usize) -> Metered<Option<usize>> {
+        let op = &self.code.ops[at];
+        if !matches!(op, Op::ScanIfFewer { .. } | Op::Jump(_)) {
+            self.meter.spend(self.scratch.frame.bindings())?;
+        }
+        let holds = match *op {
+            Op::Scan { .. } => {
+                let scan = self.open(at).all(self.scratch.frame.bindings());
+                self.scan(at, scan)?
             }
-            Op::IntervalScan { search, index, pattern } => {
-                let rest = Remaining::Listed { search, pattern, first: self.list(search, index)? };
-                self.scratch.choice_points.push(ChoicePoint { next, rank, rest });
-                false
-            }
-            Op::Endpoint { added, subtracted, result } => self.assign(result, Some(self.endpoint(added, subtracted))),
-            Op::ChoosePlan(ref choose_plan) => {
-                self.choose_plan(choose_plan, rank);
-                false
-            }
-            Op::Present(search) => {
-                let (table, key) = self.key(search);
-                let found = table
-                    .find(&self.scratch.registers, key)
-                    .filter(|&id| is_visible(self.pass.visibility(search), table.flags(id)));
-                if let (Some(id), true) = (found, search.role.recursive) {
-                    *highest_rank = rank.max(dred::rank(table, id));
-                }
-                found.is_some()
-            }
-            Op::Absent(search) => {
-                let (table, key) = self.key(search);
-                table
-                    .find(&self.scratch.registers, key)
-                    .is_none_or(|id| table.flags(id) & self.pass.visibility(search) == 0)
-            }
+            Op::IntervalScan { .. } => self.scan_intervals(at, Vec::new(), 0)?,
+            Op::Endpoint { added, subtracted, result } => self.endpoint(added, subtracted, result),
+            Op::ChoosePlan(choose_plan) => return self.choose_plan(choose_plan),
+            Op::Present(search) => self.present(search),
+            Op::Absent(search) => self.absent(search),
             Op::Fold { search, reading, result } => self.fold(search, reading, result),
             Op::Read { path, key, trigger } => self.read(path, key, trigger)?,
-            Op::Compare { a, b, equal } => {
-                let word = |register: Register, word: usize| self.scratch.registers[register as usize + word];
-                (0..width(a.kind)).all(|at| word(a.register, at) == word(b, at)) == equal
-            }
+            Op::Compare { a, b, equal } => self.compare(a, b, equal),
             Op::Test { test, a, b } => self.test(test, a, b)?,
-            Op::Arithmetic { functor, a, b, result } => {
-                self.assign(result, functor.apply_to_numbers(self.number(a), self.number(b)))
+            Op::Arithmetic { functor, a, b, result } => self.arithmetic(functor, [a, b], result),
+            Op::Apply { .. } => self.apply(at, 0)?,
+            Op::Enumerate { bounds, .. } => {
+                let steps = self.steps(bounds);
+                self.enumerate(at, steps, 0)
             }
-            Op::Apply { functor, arguments, result } => self.apply(functor, arguments, result)?,
-            Op::Enumerate { bounds, result } => {
-                self.scratch.choice_points.push(ChoicePoint {
-                    next,
-                    rank,
-                    rest: Remaining::Numbers { steps: self.steps(bounds), result },
-                });
-                false
-            }
-            Op::ScanIfFewer { .. } | Op::Jump(_) => unreachable!("a search follows jumps itself"),
-            Op::InRange { bounds, number } => self.steps(bounds).contains(self.number(number)),
-            Op::Derive(head) => {
-                self.meter.spend(COUNT_WORK)?;
-                if !self.scratch.temporaries.is_empty() {
-                    self.scratch.temporaries.keep(self.code.numbers(head), &self.scratch.registers);
-                }
-                if self.scratch.derived.push(gather(&self.scratch.registers, self.code.numbers(head)), rank) {
-                    self.count_batch()?;
-                }
-                false
-            }
-        })
-    }
-
-    /// Records a read, or leaves that to the caller. Returns false if the key needs a fetch that this join cannot make.
-    #[inline(always)]
-    fn read(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
-        let Some(Reader { store, recorder, .. }) = &mut self.reader else {
-            return self.read_shared(path, key, trigger);
+            Op::ScanIfFewer { bounds, scan } => return Ok(self.scan_if_fewer(bounds, scan as usize).then_some(at + 1)),
+            Op::Jump(to) => return Ok(Some(to as usize)),
+            Op::InRange { bounds, number } => self.is_in_range(bounds, number),
+            Op::Derive(head) => self.derive(head).map(|()| false)?,
         };
-        let Scratch { registers, temporaries, .. } = self.scratch;
-        let search =
-            &KeySearch { path, key: self.code.numbers(key), registers, trigger, change: self.pass.change as i32 };
-        recorder.record(search, (store, &mut self.context.symbols, temporaries), self.meter).map(|()| true)
+        Ok(holds.then_some(at + 1))
     }
 
-    #[inline(never)]
-    fn read_shared(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
-        let Scratch { registers, reads, is_dry_run, unfetched, .. } = self.scratch;
-        let search =
-            &KeySearch { path, key: self.code.numbers(key), registers, trigger, change: self.pass.change as i32 };
-        let Some(Shared { symbols, reader: Some(reader) }) = self.shared else { unreachable!("a query reads views") };
-        if *is_dry_run && !reader.reads.is_public(path) {
-            return Ok(true);
-        }
-        let (read, needs_fetch) = reader.reads.prepare(search, symbols, self.meter)?;
-        let is_held = !needs_fetch;
-        if !(is_held && *is_dry_run) {
-            self.meter.grow(read.size())?;
-            if is_held { reads } else { unfetched }.push(read);
-        }
-        Ok(is_held)
-    }
-
-    /// Takes the next result of the latest choice point. Returns the step at which to continue, and the rank so far.
-    #[inline(always)]
-    fn backtrack(&mut self) -> Option<(usize, i64)> {
-        let Scratch { choice_points, listed, registers, .. } = self.scratch;
-        loop {
-            let ChoicePoint { next, rank, rest } = choice_points.last_mut()?;
-            match rest {
-                Remaining::Numbers { steps, result } => {
-                    if let Some(number) = steps.next() {
-                        store(registers, *result, number);
-                        return Some((*next, *rank));
-                    }
-                }
-                Remaining::Rows { search, index, pattern, row } => {
-                    let table = table(search.source, &self.store, &self.reader, self.shared_views);
-                    let visibility = self.pass.visibility(*search);
-                    while let Some(id) = *row {
-                        // How many records are vacant depends on the table's past, and the work must not.
-                        self.meter.work -= i64::from(!table.is_vacant(id));
-                        *row = table.next_in(*index, id);
-                        if is_visible(visibility, table.flags(id))
-                            && unify(*pattern, table.words(id), self.code, registers)
-                        {
-                            let resumed = (*next, rank_with(*rank, search.role, table, id));
-                            if row.is_none() {
-                                choice_points.pop();
-                            }
-                            return Some(resumed);
-                        }
-                    }
-                }
-                Remaining::Listed { search, pattern, first } => {
-                    let table = table(search.source, &self.store, &self.reader, self.shared_views);
-                    let visibility = self.pass.visibility(*search);
-                    while listed.len() > *first {
-                        let id = listed.pop()?;
-                        if is_visible(visibility, table.flags(id))
-                            && unify(*pattern, table.words(id), self.code, registers)
-                        {
-                            return Some((*next, rank_with(*rank, search.role, table, id)));
-                        }
-                    }
-                }
+    /// Takes the next batch of the results of a step. Returns as [`Join::execute`] does.
+    fn resume(&mut self, at: usize, rest: Remaining) -> Metered<Option<usize>> {
+        let holds = match rest {
+            Remaining::Rows(scan) => self.scan(at, scan)?,
+            Remaining::Listed { rows, next } => self.scan_intervals(at, rows, next)?,
+            Remaining::Numbers { steps, next } => self.enumerate(at, steps, next),
+            Remaining::Symbols(next) => self.apply(at, next)?,
+            Remaining::Branch(bindings) => {
+                let count = bindings.len();
+                self.scratch.frame.descend(bindings, count);
+                return Ok(Some(at));
             }
-            choice_points.pop();
-        }
+        };
+        Ok(holds.then_some(at + 1))
     }
 
-    /// Lists the rows that an interval index has for an interval. Returns where they begin in [`Scratch::listed`].
-    #[inline(never)]
-    fn list(&mut self, search: Search, index: IndexId) -> Metered<usize> {
-        let (key, endpoints) = self.code.numbers(search.key).split_last_chunk().expect("an interval after the key");
-        let interval = endpoints.map(|endpoint| self.number(endpoint));
-        let Scratch { listed, registers, .. } = self.scratch;
-        let (table, first) = (table(search.source, &self.store, &self.reader, self.shared_views), listed.len());
-        let runs = table.interval(index).search(gather(registers, key), interval, listed);
-        self.meter.spend(SEEK_WORK * runs + listed.len() - first)?;
-        Ok(first)
+    /// Leaves results of a step for later, when the frame will be as it is now.
+    fn leave(&mut self, at: usize, rest: Remaining) {
+        let Scratch { choice_points, frame, made, .. } = self.scratch;
+        choice_points.push(ChoicePoint { at, mark: frame.mark(), made: made.len(), rest });
     }
 
     #[inline]
-    fn key(&self, search: Search) -> (&Table, &[Register]) {
-        (table(search.source, &self.store, &self.reader, self.shared_views), self.code.numbers(search.key))
+    fn undo(&mut self, mark: Mark, made: usize) {
+        self.scratch.frame.undo(mark);
+        if made < self.scratch.made.len() {
+            let (before, symbols) = (self.context.symbols.bytes(), &mut self.context.symbols);
+            symbols.free_temporaries(self.scratch.made.drain(made..).as_slice());
+            self.meter.headroom = self.meter.headroom + Size::of_bytes(before - symbols.bytes());
+        }
     }
-}
 
-/// The highest rank of a derivation, once this row has joined it.
-#[inline(always)]
-fn rank_with(rank: i64, role: AtomRole, table: &Table, id: RowId) -> i64 {
-    if role.recursive { rank.max(dred::rank(table, id)) } else { rank }
+    /// A table, and the frame beside it.
+    #[inline]
+    pub fn table(&mut self, source: Source) -> (&Table, &mut Frame) {
+        let table = match (source, &self.reader, self.shared) {
+            (Source::View(table), Some(reader), _) => &reader.store.tables[table as usize],
+            (Source::View(table), _, Some(shared)) => &shared.reader.tables[table as usize],
+            (Source::Own(table) | Source::View(table), ..) => &self.store.tables[table as usize],
+        };
+        (table, &mut self.scratch.frame)
+    }
 }

@@ -53,7 +53,7 @@ impl Pass {
 
     /// The flag of the rows that a table has for a join from scratch.
     #[inline]
-    pub(super) fn time(&self, source: Source) -> u32 {
+    fn time(&self, source: Source) -> u32 {
         if self.is_rewound && matches!(source, Source::View(_)) { OLD } else { NEW }
     }
 }

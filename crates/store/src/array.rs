@@ -1,0 +1,167 @@
+//! An array that grows and shrinks without being copied, once it is large.
+//!
+//! Copying a table of ten million rows would stop its evaluator for a tenth of a second, and take twice the memory meanwhile.
+//! So a large array is a mapping of its own, which the kernel resizes. It asks for huge pages, which save most page faults
+//! and misses of the TLB.
+
+use std::ops::{Deref, DerefMut};
+
+use bytemuck::{Pod, cast_slice, cast_slice_mut};
+use memmap2::{Advice, MmapMut, RemapOptions};
+
+/// An array is mapped from this size on, in multiples of a huge page.
+const MAPPED_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// It has huge pages from this size on. Below it, the unused part of the last would be too large a share.
+const HUGE_BYTES: usize = 8 << 20;
+
+#[derive(Debug)]
+pub(crate) enum Array<T> {
+    Small(Vec<T>),
+    /// With the number of its items.
+    Large(Box<MmapMut>, usize),
+}
+
+impl<T> Default for Array<T> {
+    fn default() -> Self {
+        Array::Small(Vec::new())
+    }
+}
+
+impl<T: Pod> Array<T> {
+    /// One of so many zeros.
+    pub fn zeroed(length: usize) -> Self {
+        let mut array = Array::default();
+        array.grow(length);
+        array
+    }
+
+    /// Makes it at least this long. New items are zero, unless it has been longer before.
+    #[inline]
+    pub fn grow(&mut self, length: usize) {
+        if length > self.len() {
+            self.lengthen(length);
+        }
+    }
+
+    fn lengthen(&mut self, length: usize) {
+        let capacity = length.max(grown(self.len()));
+        match self {
+            Array::Small(items) if length <= items.capacity() => items.resize(length, T::zeroed()),
+            Array::Small(items) if capacity * size_of::<T>() < MAPPED_BYTES => {
+                items.reserve_exact(capacity - items.len());
+                items.resize(length, T::zeroed());
+            }
+            Array::Small(items) => {
+                let mut mapping = MmapMut::map_anon(mapped_bytes::<T>(capacity)).expect("memory for a table");
+                advise(&mapping);
+                mapping[..size_of_val(&**items)].copy_from_slice(cast_slice(items));
+                *self = Array::Large(Box::new(mapping), length);
+            }
+            Array::Large(mapping, items) => {
+                if length * size_of::<T>() > mapping.len() {
+                    resize(mapping, mapped_bytes::<T>(capacity));
+                }
+                *items = length;
+            }
+        }
+    }
+
+    /// Makes it at most this long, and gives back the memory that it has far too much.
+    pub fn truncate(&mut self, length: usize) {
+        match self {
+            Array::Small(items) => {
+                items.truncate(length);
+                shrink(items);
+            }
+            Array::Large(_, items) if length >= *items => {}
+            Array::Large(..) if 2 * length * size_of::<T>() < MAPPED_BYTES => {
+                *self = Array::Small(self[..length].to_vec())
+            }
+            Array::Large(mapping, items) => {
+                if mapped_bytes::<T>(grown(grown(length))) < mapping.len() {
+                    resize(mapping, mapped_bytes::<T>(length));
+                }
+                *items = length;
+            }
+        }
+    }
+}
+
+impl<T: Pod> Deref for Array<T> {
+    type Target = [T];
+
+    #[inline(always)]
+    fn deref(&self) -> &[T] {
+        match self {
+            Array::Small(items) => items,
+            Array::Large(mapping, items) => cast_slice(&mapping[..items * size_of::<T>()]),
+        }
+    }
+}
+
+impl<T: Pod> DerefMut for Array<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        match self {
+            Array::Small(items) => items,
+            Array::Large(mapping, items) => cast_slice_mut(&mut mapping[..*items * size_of::<T>()]),
+        }
+    }
+}
+
+fn mapped_bytes<T>(items: usize) -> usize {
+    (items * size_of::<T>()).next_multiple_of(HUGE_PAGE_BYTES)
+}
+
+#[allow(unsafe_code)]
+fn resize(mapping: &mut MmapMut, bytes: usize) {
+    // SAFETY: `remap` is unsafe because a mapping could come to reach beyond the end of its file. This one has no file.
+    unsafe { mapping.remap(bytes, RemapOptions::new().may_move(true)) }.expect("memory for a table");
+    advise(mapping);
+}
+
+fn advise(mapping: &MmapMut) {
+    if mapping.len() >= HUGE_BYTES {
+        // A kernel without huge pages refuses, which costs only time.
+        _ = mapping.advise(Advice::HugePage);
+    }
+}
+
+/// The next capacity of an array that is full. A small one's unused part shares pages with other blocks and so takes real
+/// memory, which is why it grows by a quarter and does not double.
+fn grown(length: usize) -> usize {
+    length + length / 4
+}
+
+/// Makes room for so many more items in a list that is to last.
+#[inline]
+pub(crate) fn reserve<T>(items: &mut Vec<T>, more: usize) {
+    if items.len() + more > items.capacity() {
+        items.reserve_exact(more.max(grown(items.len()) - items.len()));
+    }
+}
+
+/// Gives back the memory of a list that is half empty, unless that is little.
+pub(crate) fn shrink<T>(items: &mut Vec<T>) {
+    if items.capacity() > 2 * items.len() + 64 / size_of::<T>() {
+        items.shrink_to(grown(items.len()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_outlast_growing_and_shrinking_across_the_size_of_a_mapping() {
+        let mut array = Array::<u32>::default();
+        for length in [3, 1000, MAPPED_BYTES / 4 + 1, MAPPED_BYTES * 2, MAPPED_BYTES / 2, MAPPED_BYTES, 7] {
+            let kept = array.len().min(length);
+            array.grow(length);
+            array.truncate(length);
+            (kept..length).for_each(|at| array[at] = at as u32);
+            assert!(array.iter().copied().eq(0..length as u32));
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! A hash table of ids, for keys that are stored elsewhere.
+//!
+//! As in Folly's F14, a *bucket* is one cache line: twelve ids, and a byte of each one's hash. One comparison of those
+//! bytes finds the likely id, with no branch. A full bucket counts the ids that have had to pass it, so a deletion leaves no
+//! tombstone. The size depends on the number of keys alone, never on their hashes.
+//!
+//! A large table is resized in slices. Its *successor* is filled a few buckets for each change, and takes over once it has all.
+//! Until then searches use the old table alone.
+
+use bytemuck::{Pod, Zeroable};
+use prefetch_index::prefetch_index;
+use wide::u8x16;
+
+use crate::{array::Array, buffer::Buffer};
+
+/// Stands for a key that is not there.
+pub const NONE: u32 = u32::MAX;
+/// Stands for a key that may be beyond its bucket.
+pub(crate) const UNSURE: u32 = u32::MAX - 1;
+/// How many items ahead a loop asks for the memory that it will read.
+pub(crate) const AHEAD: usize = 24;
+
+const SLOTS: usize = 12;
+/// A table grows at so many ids for each bucket, and shrinks at so few.
+const MOST_LOAD: usize = 9;
+const LEAST_LOAD: usize = 2;
+/// From this many buckets on, a table grows by half and does not double.
+const HUGE_BUCKETS: usize = 1 << 19;
+/// A table of more buckets is resized in slices. Each change pays for so many buckets, of which a slice has at least so many.
+const SLICED_BUCKETS: usize = 1 << 12;
+const BUCKETS_PER_CHANGE: usize = 2;
+const SLICE_BUCKETS: usize = 64;
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Bucket {
+    /// 0 for a slot that is vacant. Those come last.
+    tags: [u8; SLOTS],
+    taken: u16,
+    /// How many ids are beyond it and at home here or before. At its greatest value it stays.
+    passed: u16,
+    ids: [u32; SLOTS],
+}
+
+impl Bucket {
+    /// A bit for each slot that has the tag of a hash.
+    #[inline(always)]
+    fn matches(&self, hash: u64) -> u32 {
+        let [tags, ..] = bytemuck::cast_ref::<Bucket, [u8x16; 4]>(self);
+        tags.simd_eq(u8x16::splat(tag(hash))).to_bitmask() & ((1 << SLOTS) - 1)
+    }
+}
+
+/// Hashes the keys of some ids.
+pub(crate) trait Rehash: Fn(&[u32]) -> Buffer<u64> {}
+impl<F: Fn(&[u32]) -> Buffer<u64>> Rehash for F {}
+
+#[derive(Debug, Default)]
+pub(crate) struct IdTable {
+    buckets: Array<Bucket>,
+    len: usize,
+    successor: Option<Box<Successor>>,
+}
+
+#[derive(Debug)]
+struct Successor {
+    buckets: Array<Bucket>,
+    /// It has the ids of so many of the old buckets, and changes have paid for so many.
+    copied: usize,
+    paid: usize,
+}
+
+/// A table that is only searched.
+#[derive(Clone, Copy)]
+pub(crate) struct Buckets<'a>(&'a [Bucket]);
+
+/// A table that is changed, and is not resized meanwhile.
+pub(crate) struct Writer<'a> {
+    buckets: &'a mut [Bucket],
+    len: &'a mut usize,
+    successor: &'a mut [Bucket],
+    copied: usize,
+}
+
+impl IdTable {
+    /// A table that need not grow for this many keys.
+    pub fn with_capacity(keys: usize) -> IdTable {
+        IdTable { buckets: Array::zeroed(keys.div_ceil(MOST_LOAD)), ..IdTable::default() }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Without its successor, which is there for a twentieth of its growth.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.buckets)
+    }
+
+    #[inline(always)]
+    pub fn buckets(&self) -> Buckets<'_> {
+        Buckets(&self.buckets)
+    }
+
+    #[inline(always)]
+    pub fn writer(&mut self) -> Writer<'_> {
+        let (successor, copied) = self.successor.as_mut().map_or((&mut [][..], 0), |it| (&mut it.buckets, it.copied));
+        Writer { buckets: &mut self.buckets, len: &mut self.len, successor, copied }
+    }
+
+    /// Makes room for at least one more id. Returns for how many of the `wanted` there is room.
+    #[inline]
+    pub fn make_room(&mut self, wanted: usize, rehash: impl Rehash) -> usize {
+        match (MOST_LOAD * self.buckets.len()).saturating_sub(self.len) {
+            room if room > 0 && self.successor.is_none() => room.min(wanted),
+            _ => self.grow(wanted, &rehash),
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self, wanted: usize, rehash: &dyn Rehash) -> usize {
+        let buckets = self.buckets.len();
+        let room = wanted.min(if buckets > SLICED_BUCKETS { SLICED_BUCKETS } else { MOST_LOAD * buckets.max(1) });
+        self.resize(if buckets < HUGE_BUCKETS { (2 * buckets).max(1) } else { buckets + buckets / 2 }, room, rehash);
+        room
+    }
+
+    /// Grows at once, so that it need not for so many more ids.
+    pub fn reserve(&mut self, more: usize, rehash: impl Rehash) {
+        let buckets = (self.len + more).div_ceil(MOST_LOAD - 1);
+        if buckets > self.buckets.len() {
+            self.successor = None;
+            self.resize(buckets, self.buckets.len(), &rehash);
+        }
+    }
+
+    /// After so many ids have been removed, shrinks if it is nearly empty.
+    #[inline]
+    pub fn shrink(&mut self, removed: usize, rehash: impl Rehash) {
+        if self.len + SLOTS < LEAST_LOAD * self.buckets.len() || self.successor.is_some() {
+            self.resize(self.buckets.len() / 2, removed, &rehash);
+        }
+    }
+
+    /// Begins a successor of so many buckets unless there is one, and copies as much as some changes pay for.
+    fn resize(&mut self, buckets: usize, changes: usize, rehash: &dyn Rehash) {
+        let new = || Box::new(Successor { buckets: Array::zeroed(buckets), copied: 0, paid: 0 });
+        let (successor, old) = (self.successor.get_or_insert_with(new), &*self.buckets);
+        successor.paid += if old.len() > SLICED_BUCKETS { BUCKETS_PER_CHANGE * changes } else { old.len() };
+        let (mut ids, new) = (Vec::new(), &mut *successor.buckets);
+        while successor.copied < successor.paid.min(old.len()) {
+            ids.clear();
+            for bucket in old[successor.copied..].iter().take(SLICE_BUCKETS) {
+                ids.extend_from_slice(&bucket.ids);
+                ids.truncate(ids.len() - SLOTS + usize::from(bucket.taken));
+            }
+            rehash(&ids).iter().zip(&ids).for_each(|(&hash, &id)| _ = place(new, hash, id));
+            successor.copied += SLICE_BUCKETS;
+        }
+        if let Some(successor) = self.successor.take_if(|successor| successor.copied >= old.len()) {
+            self.buckets = successor.buckets;
+        }
+    }
+}
+
+impl Buckets<'_> {
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The id with this hash that `matches`.
+    #[inline(always)]
+    pub fn find(self, hash: u64, matches: impl Fn(u32) -> bool) -> Option<u32> {
+        locate(self.0, hash, matches).map(|(bucket, slot)| self.0[bucket].ids[slot])
+    }
+
+    /// For each hash, the first id in its bucket that has its tag. Otherwise [`NONE`], or [`UNSURE`].
+    pub fn likely(self, hashes: &[u64], ids: &mut [u32]) {
+        let buckets = self.0;
+        if buckets.is_empty() {
+            return ids.fill(NONE);
+        }
+        hashes.iter().take(AHEAD).for_each(|&hash| self.prefetch(hash));
+        for (at, (&hash, id)) in hashes.iter().zip(ids).enumerate() {
+            self.prefetch(hashes.get(at + AHEAD).copied().unwrap_or(hash));
+            let bucket = &buckets[home(hash, buckets.len())];
+            let matches = bucket.matches(hash);
+            let first = bucket.ids[((matches | 1 << (SLOTS - 1)).trailing_zeros() as usize).min(SLOTS - 1)];
+            *id = std::hint::select_unpredictable(matches == 0, NONE - u32::from(bucket.passed > 0), first);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(self, hash: u64) {
+        prefetch_index(self.0, home(hash, self.0.len()));
+    }
+}
+
+impl Writer<'_> {
+    #[inline(always)]
+    pub fn buckets(&self) -> Buckets<'_> {
+        Buckets(self.buckets)
+    }
+
+    /// Adds an id whose key is not here, and for which room has been made.
+    #[inline(always)]
+    pub fn insert(&mut self, hash: u64, id: u32) {
+        *self.len += 1;
+        if place(self.buckets, hash, id) < self.copied {
+            place(self.successor, hash, id);
+        }
+    }
+
+    /// Replaces the id that stands for a key.
+    pub fn replace(&mut self, hash: u64, old: u32, new: u32) {
+        self.change(hash, old, |buckets, bucket, slot| buckets[bucket].ids[slot] = new);
+    }
+
+    /// Removes an id that is here.
+    #[inline]
+    pub fn remove(&mut self, hash: u64, id: u32) {
+        *self.len -= 1;
+        self.change(hash, id, |buckets, found, slot| {
+            let bucket = &mut buckets[found];
+            bucket.taken -= 1;
+            let last = usize::from(bucket.taken);
+            (bucket.tags[slot], bucket.ids[slot]) = (bucket.tags[last], bucket.ids[last]);
+            bucket.tags[last] = 0;
+            let mut at = home(hash, buckets.len());
+            while at != found {
+                buckets[at].passed -= u16::from(buckets[at].passed < u16::MAX);
+                at = after(at, buckets.len());
+            }
+        });
+    }
+
+    /// Changes the slot of an id, and that in the successor if it has one.
+    #[inline(always)]
+    fn change(&mut self, hash: u64, id: u32, change: impl Fn(&mut [Bucket], usize, usize)) {
+        for buckets in [&mut *self.buckets, &mut *self.successor] {
+            let (bucket, slot) = locate(buckets, hash, |other| other == id).expect("an id is in its hash table");
+            change(buckets, bucket, slot);
+            if bucket >= self.copied {
+                return;
+            }
+        }
+    }
+}
+
+/// The bucket and the slot of the id with this hash that `matches`.
+#[inline(always)]
+fn locate(buckets: &[Bucket], hash: u64, matches: impl Fn(u32) -> bool) -> Option<(usize, usize)> {
+    let first = home(hash, buckets.len());
+    let mut at = first;
+    loop {
+        let bucket = buckets.get(at)?;
+        let mut slots = bucket.matches(hash);
+        while slots != 0 {
+            let slot = slots.trailing_zeros() as usize;
+            if matches(bucket.ids[slot]) {
+                return Some((at, slot));
+            }
+            slots &= slots - 1;
+        }
+        at = after(at, buckets.len());
+        if bucket.passed == 0 || at == first {
+            return None;
+        }
+    }
+}
+
+/// Puts an id into the first bucket that has room. Returns that bucket.
+#[inline(always)]
+fn place(buckets: &mut [Bucket], hash: u64, id: u32) -> usize {
+    let mut at = home(hash, buckets.len());
+    loop {
+        let bucket = &mut buckets[at];
+        let slot = usize::from(bucket.taken);
+        if slot < SLOTS {
+            (bucket.tags[slot], bucket.ids[slot], bucket.taken) = (tag(hash), id, bucket.taken + 1);
+            return at;
+        }
+        bucket.passed = bucket.passed.saturating_add(1);
+        at = after(at, buckets.len());
+    }
+}
+
+/// Where a search starts. By the high bits, so that keys keep their order when the table is resized.
+#[inline(always)]
+fn home(hash: u64, buckets: usize) -> usize {
+    (((hash >> 32) * buckets as u64) >> 32) as usize
+}
+
+#[inline(always)]
+fn tag(hash: u64) -> u8 {
+    (hash as u8).max(1)
+}
+
+#[inline(always)]
+fn after(at: usize, buckets: usize) -> usize {
+    if at + 1 == buckets { 0 } else { at + 1 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Some ids have one of a few hashes, whose buckets overflow, also around the end.
+    fn hash(id: u32) -> u64 {
+        if id < 90 { [u64::MAX, 0, 1 << 63][id as usize % 3] } else { fastrand::Rng::with_seed(id.into()).u64(..) }
+    }
+
+    #[test]
+    fn ids_that_come_and_go_are_found_while_a_table_grows_and_shrinks_in_slices() {
+        let (mut table, random) = (IdTable::default(), &mut fastrand::Rng::with_seed(1));
+        let (mut is_there, rehash) = (vec![false; 200_000], |ids: &[u32]| ids.iter().copied().map(hash).collect());
+        let (mut most_bytes, mut sliced) = (0, [0; 2]);
+        for (phase, share) in [0.9, 0.01].into_iter().enumerate() {
+            for turn in 0..1_000_000 {
+                let id = random.u32(..(50 + turn + 200_000 * phase as u32).min(200_000));
+                assert_eq!(table.buckets().find(hash(id), |other| other == id).is_some(), is_there[id as usize]);
+                let stays = random.f64() < share;
+                match (std::mem::replace(&mut is_there[id as usize], stays), stays) {
+                    (false, true) => {
+                        table.make_room(1, rehash);
+                        table.writer().insert(hash(id), id);
+                    }
+                    (true, false) => {
+                        table.writer().remove(hash(id), id);
+                        table.shrink(1, rehash);
+                    }
+                    _ => {}
+                }
+                sliced[phase] += usize::from(table.successor.is_some());
+                most_bytes = table.bytes().max(most_bytes);
+            }
+        }
+        assert!(sliced.iter().all(|&turns| turns > 1000) && table.bytes() < most_bytes / 8, "{sliced:?}");
+    }
+}

@@ -1,0 +1,86 @@
+//! A table against a map, through steps of every size.
+
+use std::collections::BTreeMap;
+
+use super::{words::*, *};
+use crate::buffer::Buffer;
+
+type Row = [i64; 2];
+
+fn columns(rows: &[Row]) -> Vec<Buffer> {
+    (0..2).flat_map(|column| split_numbers(&Vec::from_iter(rows.iter().map(|row| row[column])))).collect()
+}
+
+fn add(table: &mut Table, rows: &[Row], change: i64) {
+    rows.chunks(BATCH_ROWS).for_each(|rows| _ = table.add_all(&borrow(&columns(rows)), rows.len(), change));
+}
+
+fn row(table: &Table, id: RowId) -> Row {
+    [0, 2].map(|offset| join_words(&[table.word(id, offset), table.word(id, offset + 1)]))
+}
+
+fn assert_same(table: &Table, index: IndexId, model: &BTreeMap<Row, i64>, probes: &[Row]) {
+    assert_eq!((table.present(), table.held()), (model.len(), model.len()));
+    let columns = columns(probes);
+    let (ids, groups) = (table.find_all(&borrow(&columns)), table.find_groups(index, &borrow(&columns[..2])));
+    for ((probe, &id), group) in probes.iter().zip(&*ids).zip(&*groups) {
+        assert_eq!((id != NONE).then(|| table.count(id)), model.get(probe).copied(), "{probe:?}");
+        let mut members = Vec::from_iter(table.groups(index).members(group).iter().map(|&id| row(table, id)));
+        members.sort_unstable();
+        assert!(members.iter().eq(model.range([probe[0], i64::MIN]..=[probe[0], i64::MAX]).map(|(row, _)| row)));
+    }
+}
+
+/// It grows large enough to be resized in slices, is widened twice on the way, and shrinks a little at a time.
+#[test]
+fn rows_counts_and_groups_are_those_of_a_map() {
+    let (mut table, mut model) = (Table::new([Type::Number; 2].into(), 0), BTreeMap::<Row, i64>::new());
+    let (index, random) = (table.index(&[0, 1], None), &mut fastrand::Rng::with_seed(1));
+    let mut most_bytes = 0;
+    for step in 0..400 {
+        let mut number =
+            |bound: i64, is_wide: bool| random.i64(0..bound) - (i64::from(is_wide && random.u8(..9) == 0) << 32);
+        let new = Vec::from_iter(
+            (0..if step < 150 { 1500 } else { 9 }).map(|_| [number(70_000, step > 60), number(9, step > 30)]),
+        );
+        let change = if step % 7 == 0 { 1 << 40 } else { 1 };
+        add(&mut table, &new, change);
+        new.iter().for_each(|&row| *model.entry(row).or_default() += change);
+
+        let first = random.u32(..table.bound());
+        let old = Vec::from_iter(table.ids_in(first..table.bound()).take(1000).map(|id| row(&table, id)));
+        for row in old.iter().filter(|_| random.u8(..10) < if step < 150 { 2 } else { 9 }) {
+            add(&mut table, &[*row], -model.remove(row).unwrap());
+        }
+        table.commit();
+        most_bytes = table.bytes().max(most_bytes);
+        assert_same(&table, index, &model, &old);
+        assert_same(
+            &table,
+            index,
+            &model,
+            &Vec::from_iter(new.iter().flat_map(|&[a, b]| [[a, b], [a - (1 << 32), b]])),
+        );
+    }
+    assert!(model.len() < 1000 && table.bytes() < most_bytes / 50, "{} rows in {} bytes", model.len(), table.bytes());
+}
+
+#[test]
+fn a_count_is_exact_on_both_sides_of_what_a_state_holds() {
+    let (mut table, mut count) = (Table::new([Type::Number; 2].into(), 0), 0);
+    for change in [(1 << 25) - 2, 1, 1, 1, -1, -1, -(1 << 26), 1, 1, 1 << 50, -(1 << 50)] {
+        add(&mut table, &[[1, 2]], change);
+        count += change;
+        assert_eq!((table.count(0), table.present()), (count, usize::from(count > 0)));
+    }
+}
+
+#[test]
+fn a_dropped_index_leaves_nothing_though_a_later_one_stays() {
+    let [mut plain, mut holed] = [(); 2].map(|()| Table::new([Type::Number; 2].into(), 0));
+    plain.index(&[2, 3], None);
+    let [first, _] = [[0, 1], [2, 3]].map(|key| holed.index(&key, None));
+    [&mut plain, &mut holed].into_iter().for_each(|table| add(table, &[[1, 2], [1, 3], [2, 3]], 1));
+    holed.drop_index(first);
+    assert_eq!((holed.bytes(), holed.needed_bytes()), (plain.bytes(), plain.needed_bytes()));
+}

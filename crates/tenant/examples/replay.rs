@@ -1,0 +1,224 @@
+//! Plays a workload through all its programs on one thread, and prints the CPU time of each marked write.
+//!
+//!     cargo run --release -p cutwater-tenant --example replay -- WORKLOAD [--queries] [--cut-ms 18] [--work]
+//!
+//! The time is that of loading, evaluating, encoding and committing. No disk, socket or compression is in it. Two builds print
+//! equal digests if every output had the same changes at every cut.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    fs,
+    hash::BuildHasher,
+    path::Path,
+};
+
+use cutwater_datalog::QueryId;
+use cutwater_engine::{Budget, DeltaRules, Evaluator};
+use cutwater_rows::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign, Value};
+use cutwater_store::parallel::Parallelism;
+use cutwater_tenant::{Outcome, PublicView, Tenant};
+use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, ViewId};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The changes of one cut.
+type Streams = HashMap<Output, Vec<Changes>>;
+/// A cut's mark, and its transactions as JSON.
+type Cut = (String, Vec<(SourceId, String)>);
+
+#[derive(Default)]
+struct Total {
+    cuts: u64,
+    seconds: [f64; 2],
+    rows: u64,
+    digest: u64,
+}
+
+fn main() {
+    let arguments = Vec::from_iter(std::env::args());
+    let flag = |name| arguments.iter().position(|argument| argument == name);
+    let folder = Path::new(&arguments[1]);
+    let network = Network::load(&folder.join("network.toml")).unwrap();
+    let one_thread = Parallelism::default().with_at_most(1);
+    let mut programs =
+        Vec::from_iter(network.programs.values().map(|it| DeltaRules::with_parallelism(&it.plan, one_thread)));
+    let mut tenants = flag("--queries").map(|_| Tenants::new(folder, &network, one_thread));
+    let (mut facts, mut totals) = (HashMap::new(), BTreeMap::<String, Total>::new());
+    let cut_ms = flag("--cut-ms").map_or(18, |at| arguments[at + 1].parse().unwrap());
+    for (cut, (mark, transactions)) in (1..).zip(cuts(folder, &network, cut_ms)) {
+        let (mut streams, total) =
+            (effects(&network, &mut facts, transactions), totals.entry(mark.clone()).or_default());
+        total.cuts += 1;
+        for ((&id, program), evaluator) in network.programs.iter().zip(&mut programs) {
+            let wired = program.inputs.iter().flat_map(|(input, from)| from.iter().map(move |from| (*input, from)));
+            let lists = wired
+                .flat_map(|(input, from)| streams.get(from).into_iter().flatten().map(move |it| (input, it.clone())));
+            let input = Vec::from_iter(lists);
+            if input.is_empty() && cut > 1 {
+                continue;
+            }
+            for (output, list) in timed(&mark, &mut total.seconds[0], || evaluator.step(vec![input])).remove(0) {
+                let output = Output { publisher: Publisher::Program(id), relation: output.0 };
+                total.note((cut, id.0, output.relation), &list);
+                streams.entry(output).or_default().push(list);
+            }
+        }
+        tenants.iter_mut().for_each(|tenants| tenants.commit(&network, (cut, &mark), &streams, total));
+    }
+    for (mark, Total { cuts, seconds: [programs, queries], rows, digest }) in totals {
+        println!(
+            "{mark:10} programs {programs:7.3} s, queries {queries:7.3} s, {cuts} cuts, {rows} rows, digest {digest:016x}"
+        );
+    }
+    for (program, evaluator) in network.programs.values().zip(&programs).filter(|_| flag("--work").is_some()) {
+        evaluator
+            .profile()
+            .relations
+            .iter()
+            .for_each(|(name, it)| println!("work {} {name} {}", program.name, it.cost.work));
+    }
+    println!("the programs hold {} MiB", programs.iter().map(|it| it.profile().bytes()).sum::<u64>() >> 20);
+    std::process::exit(0);
+}
+
+fn timed<T>(mark: &str, seconds: &mut f64, task: impl FnOnce() -> T) -> T {
+    // A profile tells the marks apart by the name of the thread.
+    let name = |name: &str| rustix::thread::set_name(&std::ffi::CString::new(name).unwrap()).unwrap();
+    let now = || std::time::Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap().as_secs_f64();
+    name(mark);
+    let (start, done) = (now(), task());
+    *seconds += now() - start;
+    name("replay");
+    done
+}
+
+impl Total {
+    fn note(&mut self, place: (u64, usize, usize), list: &Changes) {
+        for entry in list.clone().iter() {
+            self.digest = self.digest.wrapping_add(foldhash::quality::FixedState::default().hash_one((place, entry)));
+            self.rows += 1;
+        }
+    }
+}
+
+fn lines(path: &Path) -> Vec<String> {
+    fs::read_to_string(path).unwrap_or_default().lines().map(String::from).collect()
+}
+
+fn json(line: &str) -> serde_json::Value {
+    serde_json::from_str(line).unwrap()
+}
+
+/// The load, and then the traffic in cuts of so many milliseconds. A marked transaction has a cut of its own.
+fn cuts(folder: &Path, network: &Network, cut_ms: u64) -> Vec<Cut> {
+    let of = |part: &'static str| {
+        let sources = network.sources.iter().enumerate();
+        let read = move |name: &str| lines(&folder.join(format!("{part}/{name}.jsonl")));
+        sources.flat_map(move |(id, source)| read(&source.name).into_iter().map(move |line| (SourceId(id), line)))
+    };
+    let mut traffic = Vec::from_iter(of("run").map(|transaction| {
+        let fields = json(&transaction.1);
+        (fields["at_ms"].as_u64().unwrap(), fields["mark"].as_str().unwrap_or("steady").to_owned(), transaction)
+    }));
+    traffic.sort_by_key(|&(at, ..)| at);
+    let (mut cuts, mut began) = (vec![("load".to_owned(), Vec::from_iter(of("load")))], 0);
+    for (at, mark, transaction) in traffic {
+        match cuts.last_mut() {
+            Some((last, transactions)) if *last == mark && at < began + cut_ms => transactions.push(transaction),
+            _ => (began, _) = (at, cuts.push_mut((mark, vec![transaction]))),
+        }
+    }
+    cuts
+}
+
+/// The net effect of some transactions on the sources' rows.
+fn effects(
+    network: &Network,
+    facts: &mut HashMap<Output, HashSet<Vec<u8>>>,
+    lines: Vec<(SourceId, String)>,
+) -> Streams {
+    let mut changed = HashMap::<Output, Vec<(Sign, Vec<u8>)>>::new();
+    for (source, line) in lines {
+        let transaction = json(&line);
+        for (field, sign) in [("delete", Sign::Delete), ("insert", Sign::Insert)] {
+            for (name, rows) in transaction[field].as_object().into_iter().flatten() {
+                let relation = network.sources[source.0].relation_named(name).unwrap();
+                let output = Output { publisher: Publisher::Source(source), relation };
+                let (facts, changed) = (facts.entry(output).or_default(), changed.entry(output).or_default());
+                for values in rows.as_array().unwrap().iter().map(|row| row.as_array().unwrap().iter()) {
+                    let row = Row::encode(
+                        values.map(|it| it.as_i64().map_or_else(|| it.as_str().unwrap().into(), Value::Number)),
+                    );
+                    if if sign == Sign::Insert { facts.insert(row.clone()) } else { facts.remove(&row) } {
+                        changed.push((sign, row));
+                    }
+                }
+            }
+        }
+    }
+    let net = |(output, changed): (Output, Vec<(Sign, Vec<u8>)>)| {
+        let (mut seen, mut lists) = (HashSet::new(), [(); 2].map(|()| ChangesBuilder::default()));
+        for (sign, row) in &changed {
+            if seen.insert(row) && facts[&output].contains(row) == (*sign == Sign::Insert) {
+                lists[*sign as usize].push(*sign, Row::from_bytes(row));
+            }
+        }
+        (output, lists.iter_mut().filter(|list| !list.is_empty()).map(as_sent).collect())
+    };
+    changed.into_iter().map(net).collect()
+}
+
+fn as_sent(list: &mut ChangesBuilder) -> Changes {
+    list.finish().coded(STREAM_CHUNK_BYTES)
+}
+
+/// Each tenant, with the views that it reads; and the public views.
+struct Tenants(BTreeMap<String, (Tenant, HashSet<ViewId>)>, BTreeMap<ViewId, PublicView>);
+
+impl Tenants {
+    fn new(folder: &Path, network: &Network, parallelism: Parallelism) -> Tenants {
+        let mut all = Tenants(BTreeMap::new(), BTreeMap::new());
+        let new =
+            || (Tenant::with_parallelism(Budget { bytes: 8 << 30, ..Budget::default() }, parallelism), HashSet::new());
+        for (id, query) in (0..).zip(lines(&folder.join("queries.jsonl")).iter().map(|line| json(line))) {
+            let (plan, views) = network.compile_query(query["text"].as_str().unwrap(), false).unwrap();
+            let (tenant, read) = all.0.entry(query["tenant"].as_str().unwrap().into()).or_insert_with(new);
+            for &view in views.iter().filter(|view| network.views[view].audience == Audience::Public) {
+                tenant.share(view.0, all.1.entry(view).or_default());
+            }
+            tenant.add(QueryId(id), &plan, &Vec::from_iter(views.iter().map(|view| view.0)));
+            read.extend(views);
+        }
+        all
+    }
+
+    fn commit(&mut self, network: &Network, (cut, mark): (u64, &str), streams: &Streams, total: &mut Total) {
+        let lists = |view: &ViewId| network.views[view].from.iter().filter_map(|from| streams.get(from)).flatten();
+        for (view, public) in &self.1 {
+            timed(mark, &mut total.seconds[1], || public.publish(cut, Vec::from_iter(lists(view).cloned()).iter()));
+        }
+        let mut divided = HashMap::<&[u8], BTreeMap<ViewId, ChangesBuilder>>::new();
+        for (id, view) in &network.views {
+            let Audience::Tenant { column } = view.audience else { continue };
+            for (sign, row) in lists(id).flat_map(Changes::iter) {
+                let Some(Value::Symbol(tenant)) = row.values().nth(column) else { unreachable!("a tenant's name") };
+                divided.entry(tenant).or_default().entry(*id).or_default().push(sign, row);
+            }
+        }
+        for (name, (tenant, read)) in &mut self.0 {
+            let own = divided.get_mut(name.as_bytes()).into_iter().flatten().filter(|(view, _)| read.contains(view));
+            let own = Vec::from_iter(own.map(|(view, list)| (view.0, as_sent(list))));
+            let outcomes = timed(&format!("{mark}?"), &mut total.seconds[1], || {
+                tenant.advance_public(cut);
+                own.iter().for_each(|(view, list)| tenant.change(*view, list));
+                (tenant.commit(u64::MAX).unwrap(), tenant.take_interests()).0
+            });
+            for (query, outcome) in outcomes {
+                let Outcome::Changed(lists) = outcome else { panic!("{query:?}: {outcome:?}") };
+                lists.iter().for_each(|list| total.note((cut, usize::MAX, query.0 as usize), list));
+            }
+        }
+    }
+}
