@@ -369,9 +369,9 @@ fn assert_holds(files: &LogFiles, expected: State) {
     let (snapshot, _) = Snapshot::recover(files).unwrap().unwrap();
     let [found, expected] = [snapshot.read(Some(Heap::default())).unwrap().state, expected].map(|state| {
         let mut rows = BTreeSet::new();
-        state
-            .heap()
-            .inspect(|it| it.for_each(|index, row| assert!(rows.insert((index, row.as_bytes().to_vec())))).unwrap());
+        for (index, some) in state.rows_before(&Effects::default()).map(Result::unwrap) {
+            some.for_each(|_, row| assert!(rows.insert((index, row.as_bytes().to_vec()))));
+        }
         let Image { state, rows: frozen } = state.into_image();
         (cutwater_runtime::encode(&state), frozen.contents, rows)
     });

@@ -19,7 +19,7 @@ mod tests;
 
 use std::{collections::BTreeMap, hash::BuildHasher, io, sync::Arc};
 
-use cutwater_rows::{Row, Sign};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
 use cutwater_runtime::kib;
 use foldhash::quality::RandomState;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ use crate::storage::LogFiles;
 
 /// So much is written at a time, and read where all of a segment is.
 pub(crate) const RUN_BYTES: usize = kib(256);
+/// So much is listed at a time, as dictionaries pay only over many rows.
+const LISTED_BYTES: usize = kib(2048);
 /// The cleaner runs while the dead rows take more than half as much as the live ones, and this.
 const SLACK_BYTES: u64 = kib(256) as u64;
 /// Each start begins a segment. Those below this size are joined once there are more than so many.
@@ -301,12 +303,21 @@ impl Heap {
         Ok(())
     }
 
-    /// Shows each row with its relation.
-    pub(crate) fn for_each(&self, mut visit: impl FnMut(usize, Row<'_>)) -> io::Result<()> {
-        for run in self.segments.iter().flat_map(|(_, segment)| segment.clone().runs(RUN_BYTES)) {
-            records(&run?.records).for_each(|(table, row, _)| visit(table.relation(), row));
-        }
-        Ok(())
+    /// The rows that are wanted, as inserts, a few of one relation at a time.
+    pub(crate) fn rows(
+        &self,
+        is_wanted: impl Fn(usize, Row<'_>) -> bool,
+    ) -> impl Iterator<Item = io::Result<(usize, Changes)>> {
+        self.segments.iter().flat_map(|(_, segment)| segment.clone().runs(LISTED_BYTES)).flat_map(move |run| {
+            let (mut lists, bytes) = match run {
+                Ok(run) => (BTreeMap::<_, ChangesBuilder>::new(), run.records),
+                Err(error) => return vec![Err(error)],
+            };
+            for (table, row, _) in records(&bytes).filter(|&(table, row, _)| is_wanted(table.relation(), row)) {
+                lists.entry(table.relation()).or_default().push(Sign::Insert, row);
+            }
+            lists.into_iter().map(|(relation, mut rows)| Ok((relation, rows.finish()))).collect()
+        })
     }
 
     /// How many rows each relation has that has any.

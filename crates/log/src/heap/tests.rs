@@ -48,7 +48,10 @@ fn files_on(disk: &Arc<SimulatedDisk>) -> LogFiles {
 
 fn assert_has(state: &State, model: &Model) -> io::Result<()> {
     let (mut rows, mut expected) = (Vec::new(), Vec::from_iter(model.iter().map(|(key, row)| (key.0, row.clone()))));
-    state.heap().unwrap().for_each(|relation, row| rows.push((relation, row.as_bytes().to_vec())))?;
+    for some in state.heap().unwrap().rows(|_, _| true) {
+        let (relation, some) = some?;
+        some.for_each(|_, row| rows.push((relation, row.as_bytes().to_vec())));
+    }
     rows.sort();
     expected.sort();
     assert!(rows == expected && state.rows() == model.len() as u64, "other rows at {:?}", state.head.end);

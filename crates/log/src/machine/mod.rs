@@ -181,15 +181,15 @@ impl State {
     }
 
     /// Every row that its stream had before the latest effects, as an insert.
-    pub(crate) fn rows_before(&self, latest: &Effects) -> io::Result<Vec<(usize, Changes)>> {
+    pub(crate) fn rows_before(&self, latest: &Effects) -> Box<dyn Iterator<Item = io::Result<(usize, Changes)>> + '_> {
         let mut rows = Effects::default();
         latest.undo_in(&mut rows);
         match &self.machine {
-            StateMachine::Source(source) => return source.rows_after(&rows.take_through(u64::MAX)),
+            StateMachine::Source(source) => return Box::new(source.rows_after(rows.take_through(u64::MAX))),
             StateMachine::Registry(registry) => registry.list_rows(&mut rows),
             StateMachine::Cuts(cuts) => cuts.list_rows(&mut rows),
         }
-        Ok(rows.take_through(u64::MAX))
+        Box::new(rows.take_through(u64::MAX).into_iter().map(Ok))
     }
 }
 

@@ -244,21 +244,19 @@ impl Source {
     }
 
     /// Its rows as they would be after some exact changes, as inserts.
-    pub(super) fn rows_after(&self, changes: &[(usize, Changes)]) -> io::Result<Vec<(usize, Changes)>> {
-        let mut relations = BTreeMap::<usize, (Tally, ChangesBuilder)>::new();
+    pub(super) fn rows_after(
+        &self,
+        changes: Vec<(usize, Changes)>,
+    ) -> impl Iterator<Item = io::Result<(usize, Changes)>> {
+        let (mut gone, mut come) = (BTreeMap::<usize, Tally>::new(), Vec::new());
         for (relation, changes) in changes {
-            let (gone, rows) = relations.entry(*relation).or_default();
-            changes.iter().for_each(
-                |(sign, row)| if sign == Sign::Insert { rows.push(sign, row) } else { _ = gone.add(sign, row) },
+            let (gone, mut rows) = (gone.entry(relation).or_default(), ChangesBuilder::default());
+            changes.for_each(
+                |sign, row| if sign == Sign::Insert { rows.push(sign, row) } else { _ = gone.add(sign, row) },
             );
+            come.push(Ok((relation, rows.finish())));
         }
-        self.heap.for_each(|relation, row| {
-            let (gone, rows) = relations.entry(relation).or_default();
-            if gone.is_empty() || gone.count(row) == 0 {
-                rows.push(Sign::Insert, row);
-            }
-        })?;
-        Ok(relations.into_iter().map(|(relation, (_, mut rows))| (relation, rows.finish())).collect())
+        self.heap.rows(move |relation, row| gone.get(&relation).is_none_or(|gone| gone.count(row) == 0)).chain(come)
     }
 }
 

@@ -4,9 +4,9 @@
 
 use std::io;
 
-use cutwater_protocol::{Cut, Epoch, Lineage, log::Reply};
+use cutwater_protocol::{Epoch, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
-use cutwater_stream::Delta;
+use cutwater_stream::{Delta, Draft, FirstSnapshot};
 
 use super::boundaries::CutBoundary;
 use crate::{
@@ -34,10 +34,8 @@ pub(super) struct Task {
 }
 
 pub(super) struct Publication {
-    pub(super) epoch: Epoch,
-    pub(super) lineage: Lineage,
-    /// If given, the stream begins with a snapshot at this cut, which ends at `resume_index`.
-    pub(super) snapshot_cut: Option<Cut>,
+    /// If given, the stream begins with this snapshot, whose cut ends at `resume_index`.
+    pub(super) snapshot: Option<Draft>,
     /// The cuts to append.
     pub(super) boundaries: Vec<CutBoundary>,
 }
@@ -50,7 +48,7 @@ pub(super) struct Outcome {
     pub(super) last_stable: Option<Head>,
     /// The cuts that the entries made, if this is the cut log.
     pub(super) new_cuts: Vec<(Epoch, CutBoundary)>,
-    pub(super) snapshot: Option<(Epoch, Lineage, Delta)>,
+    pub(super) snapshot: Option<FirstSnapshot>,
     pub(super) deltas: Vec<Delta>,
     /// If a state was to be frozen and one was stable: that, unless there was no room.
     pub(super) frozen: Option<Option<Image>>,
@@ -95,27 +93,24 @@ impl Applier {
         self.state.heap_mut().into_iter().for_each(Heap::forget_reads);
         self.published_index = self.published_index.max(task.resume_index.min(self.state.head.end.index));
         self.effects.drop_through(self.published_index);
-        let Some(Publication { epoch, lineage, snapshot_cut, boundaries }) = task.publication else {
+        let Some(Publication { snapshot, boundaries }) = task.publication else {
             return Ok(outcome);
         };
-        if let Some(cut) = snapshot_cut {
+        if let Some(draft) = snapshot {
             outcome.snapshot =
-                Some((epoch, lineage, Delta { cut, changes: self.coded(self.state.rows_before(&self.effects)?) }));
+                Some(draft.write(self.state.rows_before(&self.effects).map(|rows| Ok(self.coded(rows?))))?);
         }
         for CutBoundary { cut, head } in boundaries {
             self.published_index = self.published_index.max(head.end.index);
             let changes = self.effects.take_through(head.end.index);
-            outcome.deltas.push(Delta { cut, changes: self.coded(changes) });
+            outcome.deltas.push(Delta { cut, changes: changes.into_iter().map(|rows| self.coded(rows)).collect() });
         }
         Ok(outcome)
     }
 
     /// A source's rows go to evaluators, which read columns. Those of the other logs are read one by one.
-    fn coded(&self, mut changes: Vec<(usize, Changes)>) -> Vec<(usize, Changes)> {
-        if let StateMachine::Source(_) = self.state.machine {
-            changes.iter_mut().for_each(|(_, rows)| *rows = rows.coded(STREAM_CHUNK_BYTES));
-        }
-        changes
+    fn coded(&self, (relation, rows): (usize, Changes)) -> (usize, Changes) {
+        (relation, if let StateMachine::Source(_) = self.state.machine { rows.coded(STREAM_CHUNK_BYTES) } else { rows })
     }
 
     /// If this is the cut log, its latest cut.

@@ -39,7 +39,7 @@ pub(crate) use requests::ReplyTo;
 
 use self::{
     applier::{Applier, Outcome, Publication, Task},
-    boundaries::{CutBoundary, ResumePoint},
+    boundaries::CutBoundary,
     exports::Exports,
     holds::Holds,
     housekeeping::Housekeeping,
@@ -255,7 +255,7 @@ impl Replica {
             // A stream of an undone history is discarded, and so begins afresh.
             outlet.follow(self.log, boundaries.epoch, &boundaries.lineage)?;
         }
-        let Some((task, weight)) = self.plan(outlet)? else {
+        let Some((task, weight)) = self.plan(io, outlet)? else {
             self.on_idle(outlet)?;
             return Ok(false);
         };
@@ -308,7 +308,7 @@ impl Replica {
     }
 
     /// The next task, if there is any, and about how many bytes it will go through.
-    fn plan(&mut self, outlet: &Outlet) -> io::Result<Option<(Task, usize)>> {
+    fn plan(&mut self, io: &mut dyn Io, outlet: &mut Outlet) -> Result<Option<(Task, usize)>, Fatal> {
         let ApplierSlot::Local(applier) = &self.applier else { return Ok(None) };
         let published = self.published(outlet);
         let applied = self.head().end;
@@ -338,7 +338,18 @@ impl Replica {
         let last_index = range.end().index;
         let publication = match (&self.boundaries, resume_point) {
             (Some(boundaries), Some(resume_point)) if !resume_point.needs_snapshot || resume_index <= last_index => {
-                publishable(boundaries, resume_point, published, later_cuts, last_index)?
+                let cuts = publishable(boundaries, resume_point.boundary, later_cuts, last_index)?;
+                let draft = || {
+                    outlet.stream_mut(self.log).draft(
+                        io,
+                        boundaries.epoch,
+                        &boundaries.lineage,
+                        resume_point.boundary.cut,
+                    )
+                };
+                let snapshot = resume_point.needs_snapshot.then(draft).transpose()?;
+                let has_new_cuts = cuts.last().is_some_and(|last| published < Some((boundaries.epoch, last.cut)));
+                (has_new_cuts || snapshot.is_some()).then_some(Publication { snapshot, boundaries: cuts })
             }
             _ => None,
         };
@@ -350,8 +361,8 @@ impl Replica {
                 return Ok(None);
             }
             None => range.weight(),
-            Some(Publication { snapshot_cut: None, .. }) => range.weight() + applier.effects.weight(),
-            Some(Publication { snapshot_cut: Some(_), .. }) => usize::MAX,
+            Some(Publication { snapshot: None, .. }) => range.weight() + applier.effects.weight(),
+            Some(Publication { snapshot: Some(_), .. }) => usize::MAX,
         };
         let sliced = if range.entries.is_empty() { 0 } else { applier.state.partial_entry.len() };
         Ok(Some((Task { range, resume_index, publication, freezes }, weight.saturating_add(sliced))))
@@ -392,8 +403,8 @@ impl Replica {
             }
         }
         self.update_own_boundaries()?;
-        if let Some((epoch, lineage, snapshot)) = outcome.snapshot {
-            outlet.stream_mut(self.log).begin(io, epoch, &lineage, snapshot)?;
+        if let Some(snapshot) = outcome.snapshot {
+            outlet.stream_mut(self.log).begin_with(snapshot)?;
         }
         for delta in outcome.deltas {
             outlet.stream_mut(self.log).append(delta)?;
@@ -476,29 +487,20 @@ impl Replica {
     }
 }
 
-/// What can be published from a resume point on, given the later cuts whose entries this log has, and the last index that
+/// The cuts that can be published from a resume point on, given the later cuts whose entries this log has, and the last index that
 /// will have been applied.
 fn publishable(
     boundaries: &CutBoundaries,
-    resume_point: ResumePoint,
-    published: Option<(Epoch, Cut)>,
+    resume_point: CutBoundary,
     mut later_cuts: Vec<CutBoundary>,
     last_index: u64,
-) -> io::Result<Option<Publication>> {
+) -> io::Result<Vec<CutBoundary>> {
     later_cuts.truncate(later_cuts.partition_point(|boundary| boundary.head.end.index <= last_index));
-    let last = later_cuts.last().copied().unwrap_or(resume_point.boundary);
+    let last = later_cuts.last().copied().unwrap_or(resume_point);
     let quiet_until =
         boundaries.after(last.cut)?.next().transpose()?.map_or(boundaries.upper, |next| next.cut.previous());
     if quiet_until > last.cut && last.head.end.index <= last_index {
         later_cuts.push(CutBoundary { cut: quiet_until, ..last });
     }
-    let snapshot_cut = resume_point.needs_snapshot.then_some(resume_point.boundary.cut);
-    let has_new_cuts =
-        snapshot_cut.is_some() || later_cuts.last().is_some_and(|last| published < Some((boundaries.epoch, last.cut)));
-    Ok(has_new_cuts.then(|| Publication {
-        epoch: boundaries.epoch,
-        lineage: boundaries.lineage.clone(),
-        snapshot_cut,
-        boundaries: later_cuts,
-    }))
+    Ok(later_cuts)
 }
