@@ -136,6 +136,11 @@ impl<'a> Scan<'a> {
         Scan { file, offset: 0, ahead: Bytes::new() }
     }
 
+    /// One that begins with the record at an offset.
+    pub fn starting_at(file: &'a dyn File, offset: u64) -> Self {
+        Scan { offset, ..Scan::new(file) }
+    }
+
     /// Where the next record starts: the length of the part that has proven sound.
     pub fn offset(&self) -> u64 {
         self.offset

@@ -55,13 +55,16 @@ impl<Header> Block<Header> {
         Ok(payloads)
     }
 
-    /// Takes in the block that follows it in its file, and that one's header, unless they are larger than this together. Otherwise
-    /// gives that back. So many small records need little memory.
-    pub fn absorb(&mut self, next: Block<Header>, max_bytes: usize) -> Option<Block<Header>> {
-        if !Arc::ptr_eq(&self.file, &next.file) || self.end() != next.offset || self.length + next.length > max_bytes {
-            return Some(next);
-        }
-        (self.header, self.length) = (next.header, self.length + next.length);
+    /// Takes in the block that follows it in its file, if their headers `join`. Otherwise gives that back. So many small records need
+    /// little memory.
+    pub fn absorb(
+        &mut self,
+        next: Block<Header>,
+        join: fn(&Header, &Header) -> Option<Header>,
+    ) -> Option<Block<Header>> {
+        let follows = Arc::ptr_eq(&self.file, &next.file) && self.end() == next.offset;
+        let Some(header) = join(&self.header, &next.header).filter(|_| follows) else { return Some(next) };
+        (self.header, self.length) = (header, self.length + next.length);
         None
     }
 
@@ -88,7 +91,12 @@ impl<Header> Block<Header> {
 
 /// The blocks of a file, each with its payload. Nothing is of use after the first error: see [`Scan::next_payload`].
 pub fn scan(file: &Arc<dyn File>) -> impl Iterator<Item = io::Result<(Block<()>, Bytes)>> {
-    let mut scan = Scan::new(&**file);
+    scan_from(file, 0)
+}
+
+/// The same, from the block at an offset on.
+pub fn scan_from(file: &Arc<dyn File>, offset: u64) -> impl Iterator<Item = io::Result<(Block<()>, Bytes)>> {
+    let mut scan = Scan::starting_at(&**file, offset);
     std::iter::from_fn(move || {
         let offset = scan.offset();
         let payload = scan.next_payload().transpose()?;
@@ -160,6 +168,14 @@ impl<Header> Segments<Header> {
         &self.blocks
     }
 
+    /// The name of each segment, and its blocks.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, impl DoubleEndedIterator<Item = &Block<Header>>)> {
+        self.segments.iter().scan(0, |end, Segment { name, blocks }| {
+            *end += blocks;
+            Some((&**name, self.blocks.range(*end - blocks..*end)))
+        })
+    }
+
     /// Appends a value as a block. If no segment is open, it starts one with the given name.
     pub fn append(
         &mut self,
@@ -182,10 +198,10 @@ impl<Header> Segments<Header> {
     }
 
     /// Has the last block but one [absorb](Block::absorb) the last.
-    pub fn join_last(&mut self, max_bytes: usize) {
+    pub fn join_last(&mut self, join: fn(&Header, &Header) -> Option<Header>) {
         let Some(segment) = self.segments.back_mut().filter(|segment| segment.blocks > 1) else { return };
         let last = self.blocks.pop_back().expect("two blocks");
-        match self.blocks.back_mut().expect("two blocks").absorb(last, max_bytes) {
+        match self.blocks.back_mut().expect("two blocks").absorb(last, join) {
             Some(last) => self.blocks.push_back(last),
             None => segment.blocks -= 1,
         }

@@ -18,7 +18,7 @@ use crate::{
     recorded_relations::RecordedRelations,
     server::waiting::latest_cut,
     startup::{self, CUTS, REGISTRY, SOURCE},
-    storage::{LogFiles, LogStore, SourceNames, Wal, read_source_names, survey},
+    storage::{ArchiveIndex, LogFiles, LogStore, SourceNames, Wal, read_source_names, survey},
 };
 
 /// With fewer whole replicas of a log than this, a confirmed write may be at none of them.
@@ -205,6 +205,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
     let mut logs = BTreeMap::new();
     for name in BTreeSet::from_iter(stored.chain(ids.values().map(String::as_str)).chain([CUTS, REGISTRY])) {
         let files = LogFiles::new(disk.clone(), name.to_owned());
+        ArchiveIndex::remove(&files)?;
         let (mut store, _) = startup::read_log(kind_of(name), files.clone())?;
         let id = ids.iter().find(|(_, known)| *known == name).map(|(&id, _)| id);
         for parked in id.map(|id| LogFiles::of_unnamed(disk.clone(), id)).into_iter().chain([files]) {

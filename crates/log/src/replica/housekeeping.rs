@@ -15,7 +15,7 @@ use cutwater_stream::Outlet;
 use super::{ApplierSlot, Replica, replay::Replay};
 use crate::{
     machine::Head,
-    storage::{Checkpoint, Image, Snapshot},
+    storage::{Checkpoint, Image, Snapshot, read_entries},
 };
 
 /// A snapshot or a checkpoint is written only to save more than this part of its size.
@@ -30,6 +30,12 @@ const SHORTEST_INTERVAL: Duration = Duration::from_secs(1);
 const KEPT_PER_RETENTION: u32 = 4;
 /// What has found no room is tried again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Once a start has had the disk to itself for this long, so many blocks of the archive are checked at this interval.
+const SCRUB_DELAY: Duration = Duration::from_secs(if cutwater_runtime::IS_CRAMPED { 0 } else { 10 });
+const SCRUB_BLOCKS: usize = 64;
+const SCRUB_INTERVAL: Duration = Duration::from_millis(100);
+/// Nobody reads a row that stays as it is, so the snapshot is checked this often. Or all three replicas could rot unnoticed.
+const SNAPSHOT_SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(super) struct Housekeeping {
@@ -43,6 +49,8 @@ pub(super) struct Housekeeping {
     /// The index at the last floor for which a replay was considered.
     considered: u64,
     not_before: Option<Instant>,
+    next_scrub: Option<Instant>,
+    next_snapshot_scrub: Option<Instant>,
 }
 
 enum Done {
@@ -73,7 +81,10 @@ impl Replica {
         if self.is_source() && may_write && !self.is_housekeeping() {
             self.thin_checkpoints(io.now(), retention)?;
             self.ask_for_image(io, retention);
-            self.housekeeping.job = self.write_checkpoint(io, outlet, format);
+            self.housekeeping.job = self.write_checkpoint(io, outlet, format).or_else(|| self.write_index(io));
+        }
+        if !self.is_housekeeping() && !self.is_replaying() {
+            self.housekeeping.job = self.scrub(io);
         }
         Ok(self.is_housekeeping())
     }
@@ -154,7 +165,7 @@ impl Replica {
     fn ask_for_image(&mut self, io: &mut dyn Io, retention: Duration) {
         let ApplierSlot::Local(applier) = &self.applier else { return };
         let (now, store, own) = (io.now(), self.group.store(), &mut self.housekeeping);
-        let (asked, share) = *own.schedule.get_or_insert_with(|| (now, 0.5 + (io.random() % 512) as f64 / 1024.0));
+        let (asked, share) = *own.schedule.get_or_insert_with(|| (now, random_share(io)));
         let interval = CHECKPOINT_INTERVAL.min(retention / FLOOR_STEPS).max(SHORTEST_INTERVAL);
         let (index, size, row_bytes) = store.last_saved();
         let is_new = applier.state.head.end.index > index && own.image.is_none() && !self.holds.is_held();
@@ -181,6 +192,29 @@ impl Replica {
         }))
     }
 
+    fn write_index(&mut self, io: &mut dyn Io) -> Option<Job<io::Result<Done>>> {
+        let (index, files) = (self.group.store_mut().take_index()?, self.group.store().files.clone());
+        Some(Job::start(io, move || index.write(&files).map(|()| Done::Nothing)))
+    }
+
+    /// Damage ends the process. The next start finds it, and has the log refilled.
+    fn scrub(&mut self, io: &mut dyn Io) -> Option<Job<io::Result<Done>>> {
+        let (now, store, own) = (io.now(), self.group.store_mut(), &mut self.housekeeping);
+        own.next_snapshot_scrub.get_or_insert_with(|| now + SNAPSHOT_SCRUB_INTERVAL.mul_f64(random_share(io)));
+        if own.next_snapshot_scrub.take_if(|due| now >= *due).is_some() {
+            let snapshot = store.snapshot()?.clone();
+            return Some(Job::start(io, move || snapshot.read(None).map(|_| Done::Nothing)));
+        }
+        let blocks = (now >= *own.next_scrub.get_or_insert(now + SCRUB_DELAY))
+            .then(|| store.take_unchecked(SCRUB_BLOCKS))
+            .filter(|it| !it.is_empty())?;
+        own.next_scrub = Some(now + SCRUB_INTERVAL);
+        let files = store.files.clone();
+        Some(Job::start(io, move || {
+            blocks.iter().try_for_each(|it| read_entries(&files, it).map(drop)).map(|()| Done::Nothing)
+        }))
+    }
+
     /// Drops the last checkpoint but two, unless that leaves a long gap. A stream may lose its end, and so need the last but one.
     /// While the floor is held, the gaps grow with the age of the oldest.
     fn thin_checkpoints(&mut self, now: Instant, retention: Duration) -> io::Result<()> {
@@ -190,6 +224,11 @@ impl Replica {
         let is_spare = after - before <= retention.max(now - own[0].0) / KEPT_PER_RETENTION;
         store.remove_checkpoints(|checkpoint| is_spare && checkpoint.head == spare)
     }
+}
+
+/// Between a half and one.
+fn random_share(io: &mut dyn Io) -> f64 {
+    0.5 + (io.random() % 512) as f64 / 1024.0
 }
 
 fn is_worth_writing(size: u64, saved: u64) -> bool {

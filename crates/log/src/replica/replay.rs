@@ -7,7 +7,7 @@ use cutwater_topology::Publisher;
 use crate::{
     heap::Heap,
     machine::{Head, State},
-    storage::{Block, Checkpoint, Image, LogStore, Snapshot, read_entries},
+    storage::{Block, Checkpoint, Image, LogFiles, LogStore, Snapshot, read_entries},
 };
 
 /// It can be run on any thread, whatever becomes of the log. It writes nothing, so a backup needs no room on the disk.
@@ -15,6 +15,7 @@ pub(super) struct Replay {
     pub(super) head: Head,
     snapshot: Option<Snapshot>,
     log: Publisher,
+    files: LogFiles,
     blocks: Vec<Block>,
 }
 
@@ -24,19 +25,25 @@ impl Replay {
         let checkpoint = store.checkpoints().iter().rfind(|checkpoint| checkpoint.head <= head);
         let start = checkpoint.map_or(store.base(), |checkpoint| checkpoint.head.end);
         let snapshot = checkpoint.map(Checkpoint::open).transpose()?.or_else(|| store.snapshot().cloned());
-        Ok(Replay { head, snapshot, log, blocks: store.blocks_between(start.index, head.end.index)? })
+        Ok(Replay {
+            head,
+            snapshot,
+            log,
+            files: store.files.clone(),
+            blocks: store.blocks_between(start.index, head.end.index)?,
+        })
     }
 
     /// The size of its entries.
     pub(super) fn bytes(&self) -> u64 {
-        self.blocks.iter().map(|block| block.size() as u64).sum()
+        self.blocks.iter().map(|block| block.header.plain_size).sum()
     }
 
     pub(super) fn run(&self) -> io::Result<Image> {
         let loaded = self.snapshot.as_ref().map(|snapshot| snapshot.read(Some(Heap::default()))).transpose()?;
         let mut state = loaded.map_or_else(|| State::new(self.log), |loaded| loaded.state);
         for block in &self.blocks {
-            let range = read_entries(block)?.between(state.head.end.index, self.head.end.index);
+            let range = read_entries(&self.files, block)?.between(state.head.end.index, self.head.end.index);
             state.replay(&range, |_, _| {})?;
         }
         assert_eq!(state.head, self.head, "a replay ends where the cut says");

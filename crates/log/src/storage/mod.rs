@@ -18,6 +18,7 @@
 //! file that the disk fails to read, which the [`survey`] finds first.
 
 mod archive;
+mod archive_index;
 mod durable_length;
 mod entries;
 mod row_files;
@@ -31,6 +32,7 @@ mod wal;
 use std::{fmt::Display, io, sync::Arc};
 
 pub(crate) use archive::{Block, read_entries};
+pub(crate) use archive_index::ArchiveIndex;
 use bytes::Bytes;
 pub(crate) use cutwater_runtime::is_damage;
 use cutwater_runtime::{Disk, File, record::Corruption, segment};
@@ -77,12 +79,16 @@ pub(crate) fn has_entries(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name.ends_with(snapshot::KIND) || name.ends_with(archive::KIND)))
 }
 
-/// The blocks of a file, each with its payload, up to the file's end, its padding or corruption.
-fn valid_blocks(file: &Arc<dyn File>, name: &str) -> impl Iterator<Item = io::Result<(segment::Block<()>, Bytes)>> {
+/// The blocks of a file, each with its payload, from an offset up to the file's end, its padding or corruption.
+fn valid_blocks(
+    file: &Arc<dyn File>,
+    name: &str,
+    offset: u64,
+) -> impl Iterator<Item = io::Result<(segment::Block<()>, Bytes)>> {
     let is_padding =
         |error: &io::Error| error.get_ref().and_then(|why| why.downcast_ref()) == Some(&Corruption::Version(0));
-    let mut valid_bytes = 0;
-    segment::scan(file).map_while(move |scanned| match scanned {
+    let mut valid_bytes = offset;
+    segment::scan_from(file, offset).map_while(move |scanned| match scanned {
         Err(error) if is_padding(&error) => None,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::warn!("{name} is of no use beyond byte {valid_bytes}: {error}");

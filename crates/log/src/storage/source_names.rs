@@ -25,7 +25,7 @@ pub(crate) fn read_source_names(disk: &dyn Disk) -> io::Result<SourceNames> {
     if !disk.list()?.iter().any(|name| name == TABLE) {
         return Ok(SourceNames::new());
     }
-    let Some(scanned) = valid_blocks(&disk.open(TABLE)?, TABLE).next() else { return Ok(SourceNames::new()) };
+    let Some(scanned) = valid_blocks(&disk.open(TABLE)?, TABLE, 0).next() else { return Ok(SourceNames::new()) };
     decode_positional(&scanned?.1).map_err(|why| unreadable(TABLE, why))
 }
 
@@ -70,7 +70,7 @@ impl LogFiles {
         if !self.disk.list()?.contains(&name) {
             return Ok(());
         }
-        for scanned in valid_blocks(&self.disk.open(&name)?, &name) {
+        for scanned in valid_blocks(&self.disk.open(&name)?, &name, 0) {
             let (_, payload) = scanned?;
             let (vote, rest) = postcard::take_from_bytes(&payload).map_err(|why| unreadable(&name, why))?;
             replay(vote, EntryRange::decode(&payload.slice_ref(rest)).map_err(|why| unreadable(&name, why))?);

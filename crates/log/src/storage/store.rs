@@ -8,7 +8,7 @@ use cutwater_protocol::EntryId;
 use cutwater_runtime::{File, Instant};
 use serde::{Deserialize, Serialize};
 
-use super::{Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, read_entries};
+use super::{ArchiveIndex, Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, read_entries};
 
 /// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(64);
@@ -43,9 +43,10 @@ impl LogStore {
     pub(crate) fn recover(files: LogFiles, snapshot: Option<(Snapshot, EntryId)>) -> io::Result<LogStore> {
         let (snapshot, base) = snapshot.unzip();
         let base = base.unwrap_or_default();
-        let mut terms = vec![base];
-        let mut archived = base.index;
-        let archive = Archive::recover(files.clone(), base, |range| {
+        let index = ArchiveIndex::recover(&files, base)?;
+        let mut terms = [&[base], &index.terms[..]].concat();
+        let mut archived = base.index.max(index.end());
+        let archive = Archive::recover(files.clone(), base, &index, |range| {
             for (end, _) in range.iter() {
                 record_term(&mut terms, end);
             }
@@ -148,14 +149,13 @@ impl LogStore {
 
     /// The size of its snapshot and its archive, were they not compressed.
     pub(crate) fn plain_bytes(&self) -> u64 {
-        self.snapshot.as_ref().map_or(0, Snapshot::plain_size) + self.archive.bytes()
+        self.snapshot.as_ref().map_or(0, Snapshot::plain_size) + self.archive.plain_bytes_after(0)
     }
 
     /// About the size of the entries after an index, and no less.
     pub(crate) fn bytes_after(&self, index: u64) -> u64 {
-        let archived = (index < self.archived).then(|| self.archive.blocks(index, self.archived).map(Block::size));
         let tail = self.tail.iter().skip(index.saturating_sub(self.archived) as usize).map(Entry::weight);
-        archived.into_iter().flatten().chain(tail).sum::<usize>() as u64
+        self.archive.plain_bytes_after(index) + tail.sum::<usize>() as u64
     }
 
     /// The last entry that is in the snapshot.
@@ -190,7 +190,7 @@ impl LogStore {
         while next < through && weight < bytes {
             let more = if next < self.archived {
                 let block = self.archive.blocks(next, through).next().expect("a block for each archived entry");
-                read_entries(block)?.between(next, through).entries
+                read_entries(&self.files, block)?.between(next, through).entries
             } else {
                 self.read_tail(next, through, bytes - weight)
             };
@@ -243,6 +243,16 @@ impl LogStore {
     pub(crate) fn blocks_between(&mut self, after: u64, through: u64) -> io::Result<Vec<Block>> {
         self.archive_through(through)?;
         Ok(if after < through { self.archive.blocks(after, through).cloned().collect() } else { Vec::new() })
+    }
+
+    /// The archive's index, if it is due to be written.
+    pub(crate) fn take_index(&mut self) -> Option<ArchiveIndex> {
+        self.archive.take_index(&self.terms)
+    }
+
+    /// At most so many of the blocks that the start has not read.
+    pub(crate) fn take_unchecked(&mut self, count: usize) -> Vec<Block> {
+        self.archive.take_unchecked(count)
     }
 
     /// Starts the log at a later snapshot, which is durable. The entries after it stay if they follow on from it.

@@ -3,12 +3,13 @@
 //! After a failed sync, the cache has bytes that the disk lacks. Recovery would take them for durable, and remove the older
 //! copy. So each file is [evicted](File::evict) first. It is then read through, before anything on the disk is changed.
 //! A start leaves out a source's rows and checkpoints: nothing names those before they are durable, and it reads the ones that it needs.
+//! It evicts the archives, and reads only what their [indexes](super::ArchiveIndex) lack.
 
 use std::io;
 
 use cutwater_runtime::{Disk, File};
 
-use super::{Wal, archive, row_files, snapshot, wal};
+use super::{Wal, archive, archive_index, row_files, snapshot, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
@@ -39,20 +40,25 @@ pub(crate) struct BadFile {
 
 /// Evicts and reads the files that every start reads, and returns those that the disk fails to read.
 pub(crate) fn survey(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
-    survey_those(disk, |name| !name.ends_with(row_files::KIND))
+    survey_files(disk, false)
 }
 
 /// The same for every file that the logs rely on.
 pub(crate) fn survey_all(disk: &dyn Disk) -> io::Result<Vec<BadFile>> {
-    survey_those(disk, |_| true)
+    survey_files(disk, true)
 }
 
-fn survey_those(disk: &dyn Disk, is_wanted: fn(&str) -> bool) -> io::Result<Vec<BadFile>> {
+fn survey_files(disk: &dyn Disk, reads_all: bool) -> io::Result<Vec<BadFile>> {
     let mut bad_files = Vec::new();
-    for name in disk.list()?.into_iter().filter(|name| is_relied_on(name) && is_wanted(name)) {
+    for name in
+        disk.list()?.into_iter().filter(|name| is_relied_on(name) && (reads_all || !name.ends_with(row_files::KIND)))
+    {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{name}: {error}"));
         let read = match disk.open(&name) {
-            Ok(file) => file.evict().map(|()| read_through(&*file)).map_err(named)?,
+            Ok(file) => {
+                file.evict().map_err(named)?;
+                if reads_all || !name.ends_with(archive::KIND) { read_through(&*file) } else { Ok(()) }
+            }
             // Such as `lost+found`, or another user's file. Recovery would not open it either.
             Err(error) if matches!(error.kind(), io::ErrorKind::IsADirectory | io::ErrorKind::PermissionDenied) => {
                 Ok(())
@@ -68,7 +74,9 @@ fn survey_those(disk: &dyn Disk, is_wanted: fn(&str) -> bool) -> io::Result<Vec<
 }
 
 fn is_relied_on(name: &str) -> bool {
-    is_worth_copying(name) && !DISPENSABLE.contains(&name) && !name.ends_with(snapshot::CHECKPOINT_KIND)
+    is_worth_copying(name)
+        && !DISPENSABLE.contains(&name)
+        && ![snapshot::CHECKPOINT_KIND, archive_index::KIND].iter().any(|kind| name.ends_with(kind))
 }
 
 /// Whether a file of a log server's folder is neither derived, nor unfinished, nor set aside.

@@ -111,7 +111,7 @@ impl Wal {
         let (recorded, mut replayed, mut is_damaged) = (durable_length::read_all(&files)?, BTreeMap::new(), false);
         for name in files.list(KIND)? {
             let (file, mut valid_bytes) = (files.disk.open(&name)?, 0);
-            for scanned in valid_blocks(&file, &name) {
+            for scanned in valid_blocks(&file, &name, 0) {
                 let (block, payload) = scanned?;
                 valid_bytes = block.end();
                 let ((log, vote), rest): ((_, Vote), _) =

@@ -33,7 +33,7 @@ fn cluster(retention: Duration) -> Cluster {
     cluster
 }
 
-fn remove(disk: &dyn Disk, prefixes: &[&str]) {
+pub fn remove(disk: &dyn Disk, prefixes: &[&str]) {
     let names = disk.list().unwrap().into_iter().filter(|name| prefixes.iter().any(|it| name.starts_with(it)));
     names.for_each(|name| disk.remove(&name).unwrap());
 }
@@ -65,7 +65,7 @@ fn assert_goes_on(cluster: &mut Cluster, latest: &[(NodeId, Snapshot)], position
 }
 
 /// Stops some servers, and gives their volumes.
-fn stop(cluster: &mut Cluster, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
+pub fn stop(cluster: &mut Cluster, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
     servers.iter().for_each(|&server| cluster.world.kill(server));
     cluster.snapshot(servers)
 }
@@ -87,10 +87,10 @@ fn two_lost_disks_are_not_refilled_from_a_third_that_is_behind() {
     }
 }
 
-type Change = fn(&mut Vec<u8>);
+pub type Change = fn(&mut Vec<u8>);
 
 /// Replaces the bytes of a server's files whose names end so, and keeps its seal.
-fn spoil(disk: &dyn Disk, end: &str, change: Change) {
+pub fn spoil(disk: &dyn Disk, end: &str, change: Change) {
     for name in disk.list().unwrap().iter().filter(|name| name.ends_with(end)) {
         let file = disk.open(name).unwrap();
         let mut bytes = file.read(0, file.size() as usize).unwrap().to_vec();

@@ -6,6 +6,7 @@
 mod admission;
 mod batches;
 mod checker;
+mod checkpoints;
 mod client;
 mod cluster;
 mod continued;
