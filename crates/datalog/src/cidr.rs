@@ -65,6 +65,11 @@ impl Block {
         ((bits >> u64::BITS) as u64 ^ low).wrapping_add(kind) as i64
     }
 
+    /// The index of the key that any address within it has in common with it.
+    pub fn index(self) -> u32 {
+        self.rounded_length() / u8::BITS
+    }
+
     fn rounded_length(self) -> u32 {
         (self.length + ROUNDED_UP_BITS) / u8::BITS * u8::BITS
     }

@@ -24,6 +24,7 @@ mod query_id;
 pub mod random;
 pub mod reference;
 mod rule_error;
+pub mod shape;
 mod strata;
 mod syntax;
 pub mod transfer;

@@ -446,6 +446,10 @@ pub enum Functor {
     CidrKeyCount(CidrSide),
     /// Of a symbol, and an index below that count: the key.
     CidrKey(CidrSide),
+    /// Of a symbol and a length: a hash of at most so many of its first bytes.
+    PrefixHash,
+    /// Of a symbol and an offset: a number that sorts like its next eight bytes.
+    BytesAt,
     /// Of a number, `from` and `to`: 1 if the number is in `range(from, to)`, or else 0.
     InRange,
     /// Of a number, `from` and `step`: 1 if some number of such steps lead there, or else 0.

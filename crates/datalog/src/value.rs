@@ -4,7 +4,7 @@
 //!
 //! Nothing here panics or wraps on any well-typed arguments, and the time taken is linear in their size.
 
-use std::{collections::BTreeMap, fmt::Write as _, io::Write as _};
+use std::{collections::BTreeMap, fmt::Write as _, hash::BuildHasher, io::Write as _};
 
 use cutwater_rows::{Type, Value};
 use regex_automata::{
@@ -81,6 +81,8 @@ impl Functor {
             (Functor::CidrKey(side), &[Symbol(text), Number(index)]) => {
                 Some(Number(Block::parse(text)?.key(side, index as u32)))
             }
+            (Functor::PrefixHash, &[Symbol(text), Number(length)]) => Some(Number(prefix_hash(text, length as usize))),
+            (Functor::BytesAt, &[Symbol(text), Number(offset)]) => Some(Number(bytes_at(text, offset as usize))),
             _ => unreachable!("{self:?} of {arguments:?} is ill typed"),
         }
     }
@@ -119,6 +121,8 @@ impl Functor {
             | Functor::ToString
             | Functor::CidrKeyCount(_)
             | Functor::CidrKey(_)
+            | Functor::PrefixHash
+            | Functor::BytesAt
             | Functor::InRange
             | Functor::OnStep
             | Functor::Before => {
@@ -139,6 +143,15 @@ fn saturating(operation: Arithmetic, end: Extreme, a: i128, b: i128) -> Option<i
         Extreme::Least => exact.max(i64::MIN.into()).try_into().ok(),
         Extreme::Greatest => exact.min(i64::MAX.into()).try_into().ok(),
     }
+}
+
+/// It has 32 bits, which a table stores in one word.
+pub(crate) fn prefix_hash(text: &[u8], length: usize) -> i64 {
+    (foldhash::fast::FixedState::default().hash_one(&text[..length.min(text.len())]) as u32).into()
+}
+
+pub(crate) fn bytes_at(text: &[u8], offset: usize) -> i64 {
+    i64::from_be_bytes(std::array::from_fn(|at| text.get(offset + at).copied().unwrap_or(0))) ^ i64::MIN
 }
 
 /// A negative exponent divides, and division truncates.

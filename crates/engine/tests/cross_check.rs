@@ -17,11 +17,12 @@ use cutwater_datalog::{
     plan::Constant,
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
+    shape::Templates,
 };
 use cutwater_engine::{Budget, DeltaRules, Evaluator, OverBudget, Part, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use cutwater_store::parallel::Parallelism;
-use cutwater_tenant::{Outcome, Tenant};
+use cutwater_tenant::{Basis, Outcome, PublicView, Tenant};
 use fastrand::Rng;
 
 const SEEDS: Range<u64> = 0..2000;
@@ -90,6 +91,103 @@ fn a_tenants_queries_agree_with_the_reference() {
             }
         }
     });
+}
+
+/// Each query comes in variants with other literals. One tenant has them in groups, and another compiles each text by itself.
+/// The first also has public views, runs out of fuel, and is rebuilt, with so little work that its groups are split.
+#[test]
+fn queries_that_share_their_shapes_agree_with_those_that_do_not() {
+    let grouped = std::cell::Cell::new(0);
+    for_each_story(|Story { case, batches, seed, .. }, rng| {
+        if seed % 4 > 0 {
+            return;
+        }
+        let view = |name: &str| case.inputs.iter().position(|view| view.name == name);
+        let columns = |name: &str| Some(&case.inputs[view(name)?].columns[..]);
+        let publics = Vec::from_iter(case.inputs.iter().map(|_| (rng.u8(..3) == 0).then(PublicView::default)));
+        let budget = Budget { rows: 5000, work: 2_000_000, ..Budget::default() };
+        let (mut alone, mut shared) = (Tenant::new(budget), Tenant::with_parallelism(budget, parallelism(rng)));
+        publics.iter().enumerate().for_each(|(view, it)| it.iter().for_each(|public| shared.share(view, public)));
+        shared.group_from(rng.usize(1..4));
+        let (templates, texts) =
+            (Templates::default(), [(); 2].map(|()| case.query(&rng.choice(&case.derived).unwrap().name)));
+        for (version, batch) in (1..).zip(batches) {
+            for (name, changes) in encode(&batch.changes) {
+                alone.change(view(name).unwrap(), &changes);
+                match &publics[view(name).unwrap()] {
+                    Some(public) => _ = public.publish(version, [changes].iter()),
+                    None => shared.change(view(name).unwrap(), &changes),
+                }
+            }
+            shared.advance_public(version);
+            for _ in 0..rng.usize(..4) {
+                let (query, text) = (QueryId(rng.u64(..10)), variant(&texts[rng.usize(..4) / 3], rng));
+                alone.remove(query);
+                shared.remove(query);
+                if let Ok(plan) = compile_query(&text, &columns) {
+                    let views = |plan: &Plan| Vec::from_iter(plan.inputs().flat_map(|(_, it)| view(&it.name)));
+                    let instance = templates.compile(&text, &columns).unwrap();
+                    assert_eq!(instance.text().join(), text);
+                    alone.add(query, &plan, &views(&plan));
+                    shared.add(query, &instance, &views(&instance.template.plan));
+                }
+            }
+            let (fuel, turn) = ([rng.u64(..2000), u64::MAX][rng.usize(..2)], rng.u64(1..2000));
+            let mut outcomes = shared.commit(fuel);
+            while outcomes.is_none() {
+                outcomes = shared.commit_in_turns(u64::MAX, turn);
+            }
+            let expected = alone.commit(u64::MAX).unwrap();
+            if expected.iter().any(|(_, it)| matches!(it, Outcome::Failed(OverBudget::Rows(_) | OverBudget::Work(_)))) {
+                // A variant may have no end, and then meet either limit first.
+                return;
+            }
+            assert_eq!(sorted(outcomes.unwrap()), sorted(expected), "at batch {version}");
+            if rng.u8(..8) == 0 {
+                shared.set_budget(Budget { work: rng.u64(..500), ..budget });
+                shared.rebuild(Basis::Merged);
+                assert_eq!(shared.commit(u64::MAX), Some(Vec::new()));
+                shared.set_budget(budget);
+            }
+            let answers =
+                |it: &Tenant| (0..10).map(QueryId).map(|id| (id, Outcome::Changed(vec![it.answer(id)]))).collect();
+            assert_eq!(sorted(answers(&shared)), sorted(answers(&alone)));
+            grouped.update(|count| count + usize::from(shared.usage().plans < alone.usage().plans));
+        }
+    });
+    assert!(grouped.get() > STORIES.len(), "only {} batches have had a group", grouped.get());
+}
+
+/// The same text with a few other digits, and a few of its symbols in the places of others.
+fn variant(text: &str, rng: &mut Rng) -> String {
+    let symbols = Vec::from_iter(text.split('"').skip(1).step_by(2));
+    let parts = text.split('"').enumerate().map(|(at, part)| {
+        if at % 2 == 1 {
+            return if rng.bool() { part } else { rng.choice(&symbols).unwrap() }.to_owned();
+        }
+        let mut bytes = part.as_bytes().to_vec();
+        for at in 2..bytes.len().saturating_sub(1) {
+            if let [_, b'(', b'0'..=b'9', b',' | b')' | b'.']
+            | [b',' | b'<' | b'=' | b'>', b' ', b'0'..=b'9', b',' | b')' | b'.'] = bytes[at - 2..at + 2]
+                && rng.bool()
+            {
+                bytes[at] = rng.u8(b'0'..b'5');
+            }
+        }
+        String::from_utf8(bytes).unwrap()
+    });
+    Vec::from_iter(parts).join("\"")
+}
+
+/// Each outcome's rows in order, or its failure.
+fn sorted(outcomes: Vec<(QueryId, Outcome)>) -> Vec<(QueryId, Vec<String>)> {
+    let lines = |outcome| match outcome {
+        Outcome::Changed(lists) => lists.iter().flat_map(Changes::iter).map(|row| format!("{row:?}")).collect(),
+        Outcome::Failed(reason) => vec![reason.to_string()],
+    };
+    let mut all = Vec::from_iter(outcomes.into_iter().map(|(query, outcome)| (query, lines(outcome))));
+    all.iter_mut().for_each(|(_, lines)| lines.sort());
+    all
 }
 
 /// Often so fine that a few rows are a large task.

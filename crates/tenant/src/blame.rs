@@ -22,7 +22,7 @@ pub(crate) type ByReaders = BTreeMap<Vec<QueryId>, i64>;
 impl Tenant {
     /// Notes that a view gains so many rows at this cut.
     pub(crate) fn note_growth(&mut self, view: usize, rows: i64) {
-        if self.views.index_bytes(view) > 0 {
+        if self.views.index_bytes(view) > 0 || !self.moving.is_empty() {
             *self.grown_views.entry(view).or_default() += rows;
         }
     }

@@ -6,6 +6,8 @@
 //! runs as many queries as it can in `parallel`. A commit can also be made in *turns*, which end between two queries and
 //! change no result.
 
+use std::collections::VecDeque;
+
 use cutwater_datalog::QueryId;
 use cutwater_engine::{
     budget::{Meter, OverBudget},
@@ -13,7 +15,12 @@ use cutwater_engine::{
 };
 use cutwater_rows::Changes;
 
-use crate::{Outcome, Tenant, clamp_amount, read_set::QuerySlot, rebuild::Basis, routing::Routes, verdict::Growth};
+use crate::{
+    Outcome, Tenant, clamp_amount, read_set::QuerySlot, rebuild::Basis, routing::Routes, shapes::Batch, verdict::Growth,
+};
+
+/// With less fuel than this, nothing begins that is slow to undo, or whose work is not all metered.
+const AMPLE_FUEL: i64 = 1 << 20;
 
 /// The progress of a commit.
 #[derive(Default)]
@@ -32,12 +39,31 @@ pub(crate) struct Commit {
     pub routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     pub waiting: Vec<QuerySlot>,
+    /// Those that have moved and been rewound, to which the changes have yet to be routed.
+    pub rewound: Vec<QuerySlot>,
+    /// The queries that have yet to be added, and the group that some are joining.
+    pub batches: VecDeque<Batch>,
+    pub joined: Option<QuerySlot>,
+    /// The work that it has done.
+    pub work: u64,
     pub outcomes: Vec<(QueryId, Outcome)>,
     pub scratch: Scratch,
 }
 
 /// The fuel ran out, or the turn is over.
 pub(crate) struct Interrupted;
+
+impl Commit {
+    pub fn check_ample_fuel(&self) -> Result<(), Interrupted> {
+        if self.fuel >= AMPLE_FUEL { Ok(()) } else { Err(Interrupted) }
+    }
+
+    /// A slot has been freed.
+    pub fn forget(&mut self, slot: QuerySlot) {
+        [&mut self.waiting, &mut self.rewound].into_iter().for_each(|slots| slots.retain(|&other| other != slot));
+        self.joined.take_if(|joined| *joined == slot);
+    }
+}
 
 impl Tenant {
     /// Applies what was staged. Returns the outcomes of the queries whose answer changed or that failed, by number.
@@ -64,6 +90,8 @@ impl Tenant {
             self.unfinished = Some(Box::new(commit));
             return None;
         }
+        // A split in this commit has put it off, as its cost was not known.
+        self.shapes.merge_at.iter_mut().filter(|due| **due == u64::MAX).for_each(|due| *due = self.work + commit.work);
         self.sweep();
         self.views.drop_unread_keys(&self.reads);
         commit.outcomes.sort_by_key(|&(query, _)| query);
@@ -103,17 +131,21 @@ impl Tenant {
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         self.apply_removals();
         commit.basis = self.rebuilding.or(commit.basis);
-        commit.waiting.retain(|&slot| self.slots[slot as usize].is_some());
+        for slots in [&mut commit.waiting, &mut commit.rewound] {
+            slots.retain(|&slot| self.slots[slot as usize].is_some());
+        }
         if !commit.is_summarized {
             let freed = self.freed.values().map(|need| need.size.bytes).sum::<i64>();
             self.staged_bytes = ((self.need() - self.settled).size.bytes + freed).max(0);
             self.summarize(commit)?;
         }
         if commit.routes.is_none() {
-            let mut meter = Meter::of_work(commit.fuel);
-            let routes = self.reads.route(&self.views, (&self.context.symbols, self.context.parallelism), &mut meter);
-            self.consume_fuel(commit, commit.fuel - meter.work);
-            commit.waiting = commit.routes.insert(routes.map_err(|_| Interrupted)?).slots();
+            let mut waiting = self.route(commit)?;
+            if !self.shrunk.is_empty() {
+                waiting.retain(|slot| !self.shrunk.contains(slot));
+                waiting.extend(std::mem::take(&mut self.shrunk));
+            }
+            commit.waiting = waiting;
         }
         if std::mem::take(&mut self.has_restarted) {
             // They run last, as they may take all the room that there is until the verdict.
@@ -122,44 +154,79 @@ impl Tenant {
             commit.waiting.splice(..0, restarted);
         }
         if self.rebuilding.take().is_some() {
-            commit.waiting = self.slot_of.values().rev().copied().collect();
+            commit.waiting = self.slots_where(|_| true).into_iter().rev().collect();
         }
         let is_large = commit.routes.as_ref().is_some_and(|routes| routes.rows() > self.context.parallelism.rows());
-        if !commit.is_fuel_limited && is_large && !std::mem::replace(&mut commit.has_run_in_parallel, true) {
+        if !commit.is_fuel_limited
+            && is_large
+            && self.last_answers.is_empty()
+            && !std::mem::replace(&mut commit.has_run_in_parallel, true)
+        {
             self.run_in_parallel(commit);
         }
-        self.run_waiting(commit)?;
-        self.commit_views();
-        self.settle(commit);
+        self.finish_step(commit)?;
+        self.merge_parts(commit)?;
         while !self.added.is_empty() {
             self.check_turn(commit)?;
-            let (id, registration) = self.added.pop_first().expect("just seen");
-            commit.basis = registration.rebuild.map(|rebuild| rebuild.basis);
-            self.before.clone_from(&registration.before);
-            let before = self.need();
-            let compiled = self.compile(commit, id, &registration);
-            self.measure_views();
-            commit.growths.push(Growth { query: id, need: self.need() - before, symbols: 0 });
-            match compiled {
-                Ok(Some(query)) => commit.waiting.push(self.insert_query(query)),
-                Ok(None) => {}
-                Err(Interrupted) => {
-                    self.added.insert(id, registration);
-                    return Err(Interrupted);
-                }
+            if commit.batches.is_empty() {
+                commit.batches = self.plan_batches();
             }
-            self.run_waiting(commit)?;
-            // It may have fetched rows of public views.
-            self.commit_views();
-            self.settle(commit);
+            let mut batch = commit.batches.pop_front().expect("a batch for each query");
+            let started = self.start_some(&mut batch, commit);
+            if !batch.queries.is_empty() {
+                commit.batches.push_front(batch);
+            }
+            started?;
+            // They may fetch rows of public views.
+            self.finish_step(commit)?;
         }
         // An emptied map keeps a node, which would outweigh a small tenant.
-        self.added.clear();
+        (self.added, self.moving, self.last_answers) = Default::default();
         Ok(())
+    }
+
+    /// Finds the queries that the changes of the views concern.
+    fn route(&mut self, commit: &mut Commit) -> Result<Vec<QuerySlot>, Interrupted> {
+        let mut meter = Meter::of_work(commit.fuel);
+        let routes = self.reads.route(&self.views, (&self.context.symbols, self.context.parallelism), &mut meter);
+        self.consume_fuel(commit, commit.fuel - meter.work);
+        Ok(commit.routes.insert(routes.map_err(|_| Interrupted)?).slots())
+    }
+
+    /// Runs the queries that wait or move, and gives the verdict on them.
+    fn finish_step(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        loop {
+            self.start_parts(commit)?;
+            self.release_retired(commit);
+            self.run_waiting(commit)?;
+            if !commit.rewound.is_empty() {
+                self.route(commit)?;
+                commit.waiting.extend(commit.rewound.drain(..).rev());
+            } else if self.parts.is_empty() && !self.dissolve_for_verdict(commit)? {
+                let joined = commit.joined.take().and_then(|slot| self.slots[slot as usize].as_mut()?.group.as_mut());
+                joined.into_iter().for_each(|group| group.joining = Vec::new());
+                commit.routes = Some(Routes::default());
+                self.commit_views();
+                // What a failed run has fetched counts only from now on, if others read it.
+                if !self.dissolve_for_verdict(commit)? {
+                    self.settle(commit);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Dissolves the groups if the verdict might end a query. Returns whether it has.
+    fn dissolve_for_verdict(&mut self, commit: &mut Commit) -> Result<bool, Interrupted> {
+        if self.shapes.groups == 0 || !self.is_beyond(commit.basis) {
+            return Ok(false);
+        }
+        commit.check_ample_fuel().map(|()| self.dissolve(commit))
     }
 
     pub(crate) fn consume_fuel(&mut self, commit: &mut Commit, work: i64) {
         commit.fuel -= work;
+        commit.work += work as u64;
         self.work += work as u64;
     }
 

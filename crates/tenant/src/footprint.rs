@@ -7,9 +7,13 @@
 use std::collections::BTreeMap;
 
 use cutwater_datalog::QueryId;
+use cutwater_engine::budget::Size;
+use cutwater_store::symbols::Symbols;
 
 use crate::{
     Tenant,
+    group::member_of,
+    query::Query,
     verdict::{Measure, Need},
 };
 
@@ -19,7 +23,7 @@ impl Footprints {
     /// This reads every derived row.
     pub fn of(tenant: &Tenant) -> Footprints {
         let queries = tenant.slots.iter().flatten();
-        Footprints(queries.map(|query| (query.id, query.footprint(&tenant.context.symbols))).collect())
+        Footprints(queries.flat_map(|query| footprints(query, &tenant.context.symbols)).collect())
     }
 
     /// By how much each query has grown since it had these.
@@ -36,4 +40,24 @@ impl Footprints {
         let is_cause = grown.clone().map(|(growth, _)| growth).sum::<i64>() >= measure(excess);
         grown.max().filter(|_| is_cause).map(|(_, query)| query)
     }
+}
+
+/// Those of the queries in a slot. A row that a group has once counts for each member. Only between steps.
+fn footprints(query: &Query, symbols: &Symbols) -> impl Iterator<Item = (QueryId, Need)> {
+    let (store, mut common, mut own) = (&query.derived.store, Size::default(), BTreeMap::<_, Size>::new());
+    for (at, table) in store.tables.iter().enumerate() {
+        let is_tagged = query.group.as_ref().map_or(Some(&false), |group| group.is_tagged.get(at));
+        let is_summary = store.summaries.iter().any(|summary| summary.table as usize == at);
+        let Some(&is_tagged) = is_tagged.filter(|_| !is_summary) else { continue };
+        let (offsets, row_bytes) = (table.symbol_offsets(), table.row_bytes());
+        for row in table.ids() {
+            let texts = table.key(row, &offsets).map(|word| Symbols::bytes_of(symbols.text(word).len()));
+            let size = if is_tagged { own.entry(member_of(table, row)).or_default() } else { &mut common };
+            *size = *size + Size { rows: 1, bytes: (row_bytes + texts.sum::<usize>()) as i64 };
+        }
+    }
+    query.ids().map(move |id| {
+        let answers = if query.group.is_some() { query.answer(id, symbols).size() as i64 } else { query.answer_bytes };
+        (id, Need { size: common + own.get(&id).copied().unwrap_or_default(), answers })
+    })
 }

@@ -1,6 +1,7 @@
 //! One tenant: its views, its queries, and the budget that they share.
 //!
 //! Changes of the views and of the queries are *staged*, and take effect together in a `commit`.
+//! Queries that differ only in their constants run together, in a `group`, until one has to be judged (`splitting`).
 //!
 //! A query fails only while it grows (`verdict`), or for its own work at one cut, and not for how it is evaluated
 //! (`rebuild`). Its failure frees all that only it needed.
@@ -12,6 +13,7 @@ mod cache;
 mod commit;
 mod footprint;
 mod garbage;
+mod group;
 mod parallel;
 mod public;
 mod query;
@@ -19,14 +21,19 @@ mod read_set;
 mod rebuild;
 mod routing;
 mod run;
+mod shapes;
 mod sharing;
+mod splitting;
 mod summaries;
 mod verdict;
 mod views;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use cutwater_datalog::{Plan, QueryId};
+use cutwater_datalog::QueryId;
 use cutwater_engine::{
     Patience,
     budget::{Budget, Meter, OverBudget, Size},
@@ -40,14 +47,17 @@ use self::{
     footprint::Footprints,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
+    shapes::{MIN_MEMBERS, Shapes},
     verdict::Need,
-    views::Views,
+    views::{PathRefs, Views},
 };
 
 pub use self::{
     cache::Interest,
     public::{Pin, PublicView, Published},
+    query::Rules,
     rebuild::Basis,
+    splitting::difference,
 };
 
 /// What a commit did to a query.
@@ -75,6 +85,8 @@ pub struct Usage {
     pub view_rows: u64,
     /// The keys by which its queries have searched those.
     pub reads: u64,
+    /// How many plans its queries run as. Those of one shape may share one.
+    pub plans: u64,
 }
 
 /// How much of a view is copied at a time.
@@ -108,6 +120,16 @@ pub struct Tenant {
     slot_of: BTreeMap<QueryId, QuerySlot>,
     added: BTreeMap<QueryId, Registration>,
     removed: Vec<QueryId>,
+    shapes: Shapes,
+    /// The groups that have lost members since the last commit began.
+    shrunk: BTreeSet<QuerySlot>,
+    /// The members of groups that were split in this step, and the parts in which they are to start again.
+    moving: BTreeMap<QueryId, Registration>,
+    parts: Vec<Vec<QueryId>>,
+    /// The answer of each query that has left its slot, until it has run in another.
+    last_answers: BTreeMap<QueryId, Changes>,
+    /// What those slots held of the views.
+    retired: Vec<PathRefs>,
     /// The queries that are expected back, each with what all had when it left.
     suspended: BTreeMap<QueryId, Arc<Footprints>>,
     /// If the next verdict is on such a query, or on a commit that merges many, that.
@@ -148,6 +170,7 @@ impl Tenant {
     pub fn with_parallelism(budget: Budget, parallelism: Parallelism) -> Tenant {
         let mut tenant = Tenant { parallelism, highest: budget, ..Tenant::default() };
         tenant.set_budget(budget);
+        tenant.group_from(MIN_MEMBERS);
         tenant
     }
 
@@ -226,11 +249,15 @@ impl Tenant {
 
     /// Adds a query with the next commit, in place of any that has its number. `views[i]` is the view of the plan's
     /// i-th input. Its first outcome is its whole answer; if that is empty, it has no outcome.
-    pub fn add(&mut self, query: QueryId, plan: &Plan, views: &[usize]) {
+    pub fn add(&mut self, query: QueryId, rules: impl Into<Rules>, views: &[usize]) {
         self.assert_finished();
         self.remove(query);
-        let (plan, views) = (plan.clone(), views.into());
-        self.added.insert(query, Registration { plan, views, rebuild: None, before: None, patience: None });
+        let last = self.added.last_key_value().map(|(_, last)| &last.views).filter(|last| ***last == *views);
+        let (rules, views) = (rules.into(), last.cloned().unwrap_or_else(|| views.into()));
+        self.added.insert(
+            query,
+            Registration { rules, views, rebuild: None, before: None, patience: None, has_answered: false },
+        );
     }
 
     /// Lets any thread end the runs of a query that has just been added. It then fails for its work.
@@ -241,6 +268,8 @@ impl Tenant {
     /// Removes a query, if there is one, with the next commit or the rest of an unfinished one.
     pub fn remove(&mut self, query: QueryId) {
         self.added.remove(&query);
+        self.moving.remove(&query);
+        self.last_answers.remove(&query);
         self.suspended.remove(&query);
         if self.slot_of.contains_key(&query) {
             self.removed.push(query);
@@ -249,8 +278,8 @@ impl Tenant {
 
     /// A query's answer when it last ran, as inserts. An unknown query's is empty.
     pub fn answer(&self, query: QueryId) -> Changes {
-        let query = self.slot_of.get(&query).and_then(|&slot| self.slots[slot as usize].as_ref());
-        query.map(|query| query.answer(&self.context.symbols)).unwrap_or_default()
+        let present = || Some(self.query(*self.slot_of.get(&query)?).answer(query, &self.context.symbols));
+        self.last_answers.get(&query).cloned().or_else(present).unwrap_or_default()
     }
 
     /// What the tenant used at the last commit.
@@ -259,15 +288,44 @@ impl Tenant {
         let work = self.work;
         let undefined = self.context.undefined;
         let view_rows = self.views_size.rows as u64;
-        Usage { rows: rows as u64, bytes: bytes as u64, work, undefined, view_rows, reads: self.reads.len() as u64 }
+        Usage {
+            rows: rows as u64,
+            bytes: bytes as u64,
+            work,
+            undefined,
+            view_rows,
+            reads: self.reads.len() as u64,
+            plans: (self.slots.len() - self.free_slots.len()) as u64,
+        }
     }
 
     fn apply_removals(&mut self) {
         for query in std::mem::take(&mut self.removed) {
-            if let Some(&slot) = self.slot_of.get(&query) {
+            let Some(&slot) = self.slot_of.get(&query) else { continue };
+            let owner = self.slots[slot as usize].as_mut().expect("a query in its slot");
+            if owner.ids().nth(1).is_none() {
                 self.remove_query(slot);
+                continue;
             }
+            let bytes = owner.answer(query, &self.context.symbols).size() as i64;
+            owner.answer_bytes -= bytes;
+            owner.group.iter_mut().for_each(|group| group.remove(query));
+            self.answer_bytes -= bytes;
+            self.slot_of.remove(&query);
+            self.shrunk.insert(slot);
         }
+    }
+
+    fn query(&self, slot: QuerySlot) -> &Query {
+        self.slots[slot as usize].as_ref().expect("a query in its slot")
+    }
+
+    /// In the order of their ids.
+    fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
+        let wanted = (0..).zip(&self.slots).filter(|(_, query)| query.as_deref().is_some_and(&is_wanted));
+        let mut slots = Vec::from_iter(wanted.map(|(slot, _)| slot));
+        slots.sort_by_key(|&slot| self.query(slot).id);
+        slots
     }
 
     fn insert_query(&mut self, query: Query) -> QuerySlot {
@@ -275,14 +333,16 @@ impl Tenant {
             self.slots.push(None);
             self.slots.len() as QuerySlot - 1
         });
-        self.slot_of.insert(query.id, slot);
+        self.shapes.insert(&query, slot);
         self.slots[slot as usize] = Some(Box::new(query));
         slot
     }
 
     fn remove_query(&mut self, slot: QuerySlot) {
         let query = self.slots[slot as usize].take().expect("a query in its slot");
-        self.slot_of.remove(&query.id);
+        query.ids().for_each(|id| _ = self.slot_of.remove(&id));
+        self.shapes.remove(&query, slot);
+        self.shrunk.remove(&slot);
         self.free_slots.push(slot);
         self.reads.forget(slot);
         self.views.release(query.refs);

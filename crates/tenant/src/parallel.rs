@@ -23,12 +23,12 @@ use cutwater_engine::{
     },
     views::{READ_BYTES, ReadChange, SharedReader},
 };
-use cutwater_rows::Changes;
 use cutwater_store::parallel::{Parallelism, map_on_new_threads};
 
 use crate::{
     Outcome, Tenant, clamp_amount,
     commit::Commit,
+    group::Diffs,
     query::Query,
     read_set::QuerySlot,
     routing::{AllReads, QueryRecorder, Routes},
@@ -72,7 +72,8 @@ impl Tenant {
         for Member { slot, mut query, .. } in members {
             let size = query.measure();
             self.queries_size = self.queries_size + size;
-            commit.growths.push(Growth { query: query.id, need: Need { size, answers: 0 }, symbols: 0 });
+            let growth = Growth { query: query.id, need: Need { size, answers: 0 }, symbols: 0 };
+            commit.growths.extend(query.group.is_none().then_some(growth));
             self.slots[slot as usize] = Some(query);
         }
         self.reads.commit();
@@ -96,7 +97,8 @@ impl Tenant {
             let (query, seeds) = (self.slots[slot as usize].as_ref().expect("a waiting query"), routes.to(slot).rows());
             let expected = query.size + Size { rows: seeds as i64, bytes: (BYTES_PER_SEED * seeds) as i64 };
             let fits = expected.rows <= share.rows && expected.bytes <= share.bytes;
-            let is_incremental = query.uncounted == Uncounted::Changes;
+            let is_incremental = query.uncounted == Uncounted::Changes
+                && query.group.as_ref().is_none_or(|group| group.leaving.is_empty());
             if let Some(dry_runs) = query
                 .derived
                 .dry_runs(&AllReads { views: &self.views, reads: &self.reads })
@@ -154,7 +156,7 @@ impl Tenant {
                 (work < self.budget.work).then(|| {
                     let ran = self.run_member(member, (routes, parallelism), (&mut headroom, &mut answer_room));
                     work += ran.work;
-                    (member.slot, member.query.id, ran)
+                    (member.slot, member.query.group.is_none().then_some(member.query.id), ran)
                 })
             };
             Vec::from_iter(group.iter_mut().map_while(run))
@@ -162,19 +164,21 @@ impl Tenant {
         let (mut done, mut restarted, mut runs) = (BTreeSet::new(), Vec::new(), Vec::new());
         for (slot, id, Ran { result, reads, work, undefined, .. }) in groups.into_iter().flatten() {
             self.work += work;
-            match result {
-                Ok((changes, growth)) => {
+            match (result, id) {
+                (Ok((diffs, growth)), _) => {
                     let bytes = reads.iter().map(|read| i64::from(read.change) * READ_BYTES as i64).sum();
                     let need = Need { answers: growth, ..Need::of_bytes(bytes) };
-                    commit.growths.push(Growth { query: id, need, symbols: 0 });
+                    commit.growths.extend(id.map(|query| Growth { query, need, symbols: 0 }));
                     runs.push((slot, reads));
                     self.answer_bytes += growth;
                     self.context.undefined += undefined;
-                    commit.outcomes.extend((!changes.is_empty()).then_some((id, Outcome::Changed(changes))));
+                    commit.outcomes.extend(diffs.into_iter().map(|(id, lists)| (id, Outcome::Changed(lists))));
                     done.insert(slot);
                 }
-                Err(Limit::Work) => commit.outcomes.push((id, Outcome::Failed(OverBudget::Work(self.budget.work)))),
-                Err(_) => restarted.push(slot),
+                (Err(Limit::Work), Some(id)) => {
+                    commit.outcomes.push((id, Outcome::Failed(OverBudget::Work(self.budget.work))))
+                }
+                (Err(_), _) => restarted.push(slot),
             }
         }
         self.reads.add_runs(runs, self.context.parallelism);
@@ -188,7 +192,7 @@ impl Tenant {
         member: &mut Member,
         plan: (&Routes, Parallelism),
         (headroom, answer_room): (&mut Size, &mut i64),
-    ) -> Ran<(Vec<Changes>, i64)> {
+    ) -> Ran<(Diffs, i64)> {
         let meter = &mut Meter::new(clamp_amount(self.step_work()), *headroom).until(&member.query.patience);
         let mut ran = self.run_shared(member, plan, meter, |query, run| {
             let Run { context, scratch, meter, shared, .. } = run;

@@ -1,8 +1,12 @@
-//! One query of a tenant: its rules, its tables, and its answer.
+//! What runs in one slot of a tenant, a query or a `group` of them: its rules, its tables, and its answer.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use cutwater_datalog::{Plan, QueryId};
+use cutwater_datalog::{
+    Plan, QueryId,
+    plan::RelationId,
+    shape::{Instance, Literals},
+};
 use cutwater_engine::{
     Patience,
     budget::{BYTES_PER_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
@@ -20,8 +24,9 @@ use cutwater_store::{
 
 use crate::{
     footprint::Footprints,
+    group::{Diffs, Group},
     rebuild::Rebuild,
-    verdict::Need,
+    shapes::{Common, ShapeKey},
     views::{PathRefs, QueryCatalog, Views},
 };
 
@@ -30,28 +35,89 @@ const WORDS_PER_WORK: usize = 64;
 /// How many indexes a row enters for a unit of work. Planning can give a table hundreds.
 const INDEXES_PER_WORK: usize = 64;
 
-/// A query that waits for the next commit.
+/// The rules of a query.
+pub enum Rules {
+    /// It always runs alone.
+    Plan(Box<Plan>),
+    /// It may share its plan with others of its shape.
+    Instance(Instance),
+}
+
+impl From<&Plan> for Rules {
+    fn from(plan: &Plan) -> Rules {
+        Rules::Plan(Box::new(plan.clone()))
+    }
+}
+
+impl From<&Instance> for Rules {
+    fn from(instance: &Instance) -> Rules {
+        Rules::Instance(instance.clone())
+    }
+}
+
+impl Rules {
+    pub(crate) fn instance(&self) -> Option<&Instance> {
+        if let Rules::Instance(instance) = self { Some(instance) } else { None }
+    }
+}
+
+/// A query that waits to be compiled.
 pub(crate) struct Registration {
-    pub plan: Plan,
+    pub rules: Rules,
     /// The view of each input.
-    pub views: Box<[usize]>,
+    pub views: Arc<[usize]>,
     pub rebuild: Option<Rebuild>,
     /// If it has been suspended, what all queries had then.
     pub before: Option<Arc<Footprints>>,
     pub patience: Option<Patience>,
+    /// Whether it only moves to another slot.
+    pub has_answered: bool,
 }
 
 impl Registration {
-    /// The plan to compile. It is dropped once that is done, so it may take all `bytes`, whatever else is in use.
-    pub fn rewrite(&self, views: &Views, bytes: i64, meter: &mut Meter) -> Metered<Plan> {
-        let public = self.plan.inputs().zip(&self.views).filter(|&(_, &view)| views.is_shared(view));
+    pub fn moved(
+        instance: Instance,
+        views: Arc<[usize]>,
+        rebuild: Rebuild,
+        patience: Option<Patience>,
+    ) -> Registration {
+        let (rules, rebuild) = (Rules::Instance(instance), Some(rebuild));
+        Registration { rules, views, rebuild, before: None, patience, has_answered: true }
+    }
+
+    /// The plan to compile, for a group with its placeholders. It is dropped once that is done, so it may take all `bytes`,
+    /// whatever else is in use.
+    pub fn rewrite(&self, is_group: bool, views: &Views, bytes: i64, meter: &mut Meter) -> Metered<Plan> {
+        let plan = match &self.rules {
+            Rules::Plan(plan) => plan,
+            Rules::Instance(instance) if is_group => &instance.template.plan,
+            Rules::Instance(instance) => &instance.plan(),
+        };
         meter.headroom.bytes = bytes;
-        rewrite_within(&self.plan, Some(public.map(|((input, _), _)| input).collect()), meter)
+        rewrite_within(plan, Some(self.public_inputs(plan, views)), meter)
+    }
+
+    fn public_inputs(&self, plan: &Plan, views: &Views) -> BTreeSet<RelationId> {
+        let public = plan.inputs().zip(self.views.iter()).filter(|&(_, &view)| views.is_shared(view));
+        public.map(|((input, _), _)| input).collect()
+    }
+
+    pub fn shape(&self) -> Option<ShapeKey> {
+        Some((self.rules.instance()?.template.skeleton.clone(), self.views.clone()))
     }
 }
 
 pub(crate) struct Query {
+    /// A group has that of its first member.
     pub id: QueryId,
+    pub shape: Option<ShapeKey>,
+    /// Those of one that has a shape.
+    pub literals: Option<Literals>,
+    pub group: Option<Box<Group>>,
+    /// Whether it has been compiled within a step, and is yet to be rewound. No change has been routed to it.
+    pub is_moving: bool,
+    /// The work of its last run from scratch.
+    pub build_work: u64,
     pub derived: Derived,
     pub refs: PathRefs,
     pub uncounted: Uncounted,
@@ -69,18 +135,25 @@ pub(crate) struct Query {
 }
 
 impl Query {
-    /// Compiles a query, which has yet to run.
+    /// Compiles a query, which has yet to run. Given what it has in `common` with others, it makes a group without members.
     pub fn new(
-        id: QueryId,
-        (plan, registration): (&Plan, &Registration),
+        (id, registration): (QueryId, &Registration),
+        (plan, common): (Plan, Option<Common>),
         views: &mut Views,
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered<Query> {
-        let Registration { views: of_inputs, rebuild, patience, .. } = registration;
-        let mut refs = PathRefs::default();
-        let inputs = Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs };
-        let derived = match planner::compile(plan, inputs, symbols, meter) {
+        let Registration { rules, views: of_inputs, rebuild, patience, .. } = registration;
+        let public = registration.public_inputs(&plan, views);
+        let template = rules.instance().map(|instance| &instance.template);
+        let shared =
+            template.zip(common).map(|(it, common)| (it.share(plan.clone(), &common.constants(), &public), it, common));
+        let (plan, parameters) =
+            shared.as_ref().map_or((&plan, &[][..]), |(shared, ..)| (&shared.plan, &shared.parameters));
+
+        let (mut refs, parameters) = (PathRefs::default(), &Vec::from_iter(parameters.iter().map(|it| it.relation)));
+        let inputs = Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs, parameters };
+        let mut derived = match planner::compile(plan, inputs, symbols, meter) {
             Ok(derived) => derived,
             Err(limit) => {
                 views.release(refs);
@@ -88,52 +161,76 @@ impl Query {
             }
         };
         let (answer, _) = plan.outputs().next().expect("a query has an output");
-        let weight = derived.store.tables.iter().map(weight).fold(1, usize::max) as i64;
+        let group = shared.map(|(shared, template, common)| {
+            let answer = &mut derived.store.tables[answer.0];
+            Box::new(Group::new((template.clone(), of_inputs.clone()), common, shared, answer))
+        });
         Ok(Query {
             id,
+            shape: registration.shape(),
+            literals: rules.instance().map(|instance| instance.literals.clone()),
+            is_moving: rebuild.is_some_and(|rebuild| rebuild.rewinds),
+            build_work: 0,
+            weight: derived.store.tables.iter().map(weight).fold(1, usize::max) as i64,
             derived,
             refs,
             uncounted: Uncounted::All,
             rebuild: *rebuild,
-            patience: patience.clone(),
-            weight,
+            patience: patience.clone().filter(|_| group.is_none()),
+            group,
             size: Size::default(),
             answer_bytes: 0,
             answer: answer.0 as TableId,
         })
     }
 
-    /// The rows that the answer had at the last commit.
-    pub fn answer(&self, symbols: &Symbols) -> Changes {
+    /// Its own id, or those of its members.
+    pub fn ids(&self) -> impl Iterator<Item = QueryId> {
+        let members = self.group.iter().flat_map(|group| group.members.keys().copied());
+        members.chain(self.group.is_none().then_some(self.id))
+    }
+
+    /// The rows that the answer of one of those had at the last commit.
+    pub fn answer(&self, id: QueryId, symbols: &Symbols) -> Changes {
         let (table, mut out) = (self.answer_table(), ChangesBuilder::default());
-        let mut rows = &Vec::from_iter(table.ids().filter(|&row| table.flags(row) & OLD != 0))[..];
+        let mut rows = self.group.as_ref().map_or_else(|| table.ids().collect(), |group| group.rows_of(id, table));
+        rows.retain(|&row| table.flags(row) & OLD != 0);
+        let (mut rows, columns) = (&rows[..], table.kinds().len() - usize::from(self.group.is_some()));
         while !rows.is_empty() {
-            rows = &rows[codec::encode_rows(&mut out, (1, WATCH_CHUNK_BYTES), table, rows, symbols)..];
+            rows = &rows[codec::encode_columns(&mut out, (1, WATCH_CHUNK_BYTES), (table, columns), rows, symbols)..];
         }
         out.finish()
     }
 
     /// Ends a run, unless the answer grows by more than `room` bytes. Returns its changes, and by how much it has grown.
-    pub fn finish(&mut self, room: i64, symbols: &Symbols, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
+    pub fn finish(&mut self, room: i64, symbols: &Symbols, meter: &mut Meter) -> Metered<(Diffs, i64)> {
         meter.headroom.bytes = room;
-        let (changes, growth) = self.changes(symbols, meter)?;
+        if self.gains_too_long_a_row(symbols) {
+            return Err(Limit::Row);
+        }
+        let (diffs, growth) = match &self.group {
+            Some(_) if self.gains_more_text_than(room as usize, symbols) => return Err(Limit::Bytes),
+            Some(group) => group.changes(self.answer_table(), symbols, meter)?,
+            None => {
+                let (lists, growth) = self.changes(symbols, meter)?;
+                (Vec::from_iter((!lists.is_empty()).then_some((self.id, lists))), growth)
+            }
+        };
         self.answer_bytes += growth;
         self.end_step();
-        Ok((changes, growth))
+        Ok((diffs, growth))
     }
 
     /// Makes what it has derived the state from which its next run starts.
     pub fn end_step(&mut self) {
         self.derived.store.commit();
         self.uncounted = Uncounted::Changes;
+        self.group.iter_mut().for_each(|group| group.leaving = Vec::new());
     }
 
     /// The changes of the answer in this step, and by how many bytes they grow it. That is charged to the meter.
     fn changes(&self, symbols: &Symbols, meter: &mut Meter) -> Metered<(Vec<Changes>, i64)> {
         let (table, mut lists, mut growth, mut uncharged_bytes) = (self.answer_table(), Vec::new(), 0, 0);
-        if self.gains_too_long_a_row(symbols) {
-            return Err(Limit::Row);
-        }
         for sign in [-1, 1] {
             if sign > 0 && self.gains_more_text_than(meter.headroom.bytes.max(0) as usize, symbols) {
                 return Err(Limit::Bytes);
@@ -156,7 +253,8 @@ impl Query {
 
     /// Abandons a run that was stopped half way. The next one starts from scratch, and ends in the same changes.
     pub fn restart(&mut self) {
-        if self.uncounted == Uncounted::Changes {
+        // No view changes while members join a group, and a rewind would hide their first answers.
+        if self.uncounted == Uncounted::Changes && self.group.as_ref().is_none_or(|group| group.joining.is_empty()) {
             self.rebuild = Some(Rebuild::REWIND);
         }
         self.derived.store.restart(self.answer);
@@ -165,18 +263,11 @@ impl Query {
 
     /// Brings `size` up to date, and returns by how much it grew.
     pub fn measure(&mut self) -> Size {
-        let size = self.derived.store.need() + Size::of_bytes(size_of::<Query>() + self.derived.code.bytes());
+        let Derived { code, store, .. } = &self.derived;
+        let fixed = size_of::<Query>() + code.bytes();
+        let surcharge = self.group.as_ref().map(|group| group.surcharge(store, fixed + size_of_val(&*store.tables)));
+        let size = store.need() + Size::of_bytes(fixed) + surcharge.unwrap_or_default();
         size - std::mem::replace(&mut self.size, size)
-    }
-
-    /// The size of its rows, each with its own copy of its texts. Only between steps.
-    pub fn footprint(&self, symbols: &Symbols) -> Need {
-        let texts = self.derived.store.tables.iter().map(|table| {
-            let offsets = table.symbol_offsets();
-            let words = table.ids().flat_map(|row| table.key(row, &offsets));
-            words.map(|word| Symbols::bytes_of(symbols.text(word).len())).sum::<usize>()
-        });
-        Need { size: self.size + Size::of_bytes(texts.sum()), answers: self.answer_bytes }
     }
 
     /// Rows are measured before they are encoded, as one could take gigabytes. Unless some symbol is long, none need be.

@@ -10,20 +10,20 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::{Plan, QueryId};
+use cutwater_datalog::QueryId;
 
-use crate::{Tenant, footprint::Footprints};
+use crate::{Rules, Tenant, footprint::Footprints};
 
-/// What is known of the cut at which a query is rebuilt, which sets the limit of its rows and memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What is known of the cut at which a query is rebuilt, which sets the limit of its rows and memory: the lowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Basis {
-    /// The query was within its budget there, at this evaluator or another.
-    Passed,
     /// It stands for many cuts, at which the query has not been evaluated.
     Merged,
     /// The same, and only another evaluator has seen the tenant before them. That one can tell who has grown, so this one
     /// leaves room both for the queries that have waited and for those that have gone on.
     Unseen,
+    /// The query was within its budget there, at this evaluator or another.
+    Passed,
 }
 
 /// A rebuild that is due.
@@ -47,9 +47,9 @@ impl Rebuild {
 
 impl Tenant {
     /// As [`Tenant::add`], for a query that has run before.
-    pub fn restore(&mut self, query: QueryId, plan: &Plan, views: &[usize], basis: Basis) {
+    pub fn restore(&mut self, query: QueryId, rules: impl Into<Rules>, views: &[usize], basis: Basis) {
         let before = self.suspended.remove(&query);
-        self.add(query, plan, views);
+        self.add(query, rules, views);
         self.added.entry(query).and_modify(|added| (added.rebuild, added.before) = (Some(Rebuild::new(basis)), before));
     }
 
@@ -58,7 +58,8 @@ impl Tenant {
     pub fn rebuild(&mut self, basis: Basis) {
         self.assert_finished();
         (self.rebuilding, self.before) = (Some(basis), Some(Arc::new(Footprints::of(self))));
-        for slot in Vec::from_iter(self.slot_of.values().copied()) {
+        self.moving.values_mut().for_each(|query| query.rebuild = Some(Rebuild::new(basis)));
+        for slot in self.slots_where(|_| true) {
             let mut query = self.slots[slot as usize].take().expect("a query in its slot");
             self.restart(&mut query, slot);
             query.rebuild = Some(Rebuild::new(basis));

@@ -13,12 +13,24 @@ use crate::{
     query::{Query, Registration},
     read_set::QuerySlot,
     rebuild::{Basis, Rebuild},
-    routing::QueryRecorder,
+    routing::{QueryRecorder, Routes},
+    shapes::Common,
     verdict::{Growth, Need},
 };
 
 /// How many budgets of work a query has at a cut that is replayed.
 const REPLAY_BUDGETS: u64 = 12;
+
+/// A group with more members does not run on little fuel, as it would be slow to rewind if that ran out.
+const LIGHT_MEMBERS: usize = 256;
+
+/// What has come of compiling.
+pub(crate) enum Started {
+    In(QuerySlot),
+    Failed,
+    /// The queries are to try again, alone.
+    Again,
+}
 
 /// What one task of a query may use.
 #[derive(Clone, Copy)]
@@ -29,23 +41,48 @@ struct Allowance<'a> {
 }
 
 impl Tenant {
-    /// Rewrites a query's rules and compiles them. Each has the work of its first run.
-    pub(crate) fn compile(
+    /// Compiles a query, with the work of its first run. Given what several have in common, it makes a group for them.
+    pub(crate) fn start(
         &mut self,
+        queries: &[(QueryId, Registration)],
+        common: Option<Common>,
         commit: &mut Commit,
-        id: QueryId,
-        new: &Registration,
-    ) -> Result<Option<Query>, Interrupted> {
+    ) -> Result<Started, Interrupted> {
+        let (&(id, ref new), is_group, before) = (&queries[0], common.is_some(), self.need());
         let work = if new.rebuild.is_some() { u64::MAX } else { self.step_work() };
         let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
-        let plan = self.attempt(commit, allowance, |tenant, _, meter| new.rewrite(&tenant.views, bytes, meter));
-        let Some(plan) = self.or_fail(commit, id, plan?) else { return Ok(None) };
-        let query = self.attempt(commit, allowance, |tenant, _, meter| {
-            Query::new(id, (&plan, new), &mut tenant.views, &mut tenant.context.symbols, meter)
+        let plan =
+            self.attempt(commit, allowance, |tenant, _, meter| new.rewrite(is_group, &tenant.views, bytes, meter))?;
+        let compiled = self.attempt(commit, allowance, |tenant, _, meter| {
+            Query::new((id, new), (plan?, common), &mut tenant.views, &mut tenant.context.symbols, meter)
         });
-        Ok(self.or_fail(commit, id, query?))
+        self.measure_views();
+        commit.summary_growths.append(&mut self.views.late_growths);
+        if !is_group && !new.has_answered {
+            commit.growths.push(Growth { query: id, need: self.need() - before, symbols: 0 });
+        }
+        Ok(match compiled? {
+            Ok(query) => Started::In(self.insert_query(query)),
+            Err(_) if is_group => {
+                self.stop_grouping(commit);
+                Started::Again
+            }
+            Err(Limit::Indexes | Limit::Bytes) if self.dissolve(commit) => Started::Again,
+            Err(limit) => {
+                self.fail(id, self.budget.exceeded(limit), commit);
+                Started::Failed
+            }
+        })
+    }
+
+    fn fail(&mut self, id: QueryId, reason: OverBudget, commit: &mut Commit) {
+        // It may have made this step in a group already.
+        if self.last_answers.remove(&id).is_some() {
+            commit.outcomes.retain(|(of, outcome)| *of != id || matches!(outcome, Outcome::Failed(_)));
+        }
+        commit.outcomes.push((id, Outcome::Failed(reason)));
     }
 
     /// The work that one query may do for one cut.
@@ -56,36 +93,52 @@ impl Tenant {
     pub(crate) fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         while let Some(&slot) = commit.waiting.last() {
             self.check_turn(commit)?;
-            let mut query = self.slots[slot as usize].take().expect("a query in each waiting slot");
-            let (id, before, fetched, symbols) =
-                (query.id, self.need(), self.fetched_bytes(), self.made_symbol_bytes());
-            let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
-            let ran = self.try_run(&mut query, slot, commit);
-            if ran.is_err() {
-                self.restart(&mut query, slot);
+            if self.query(slot).group.as_ref().is_some_and(|group| group.members.len() > LIGHT_MEMBERS) {
+                commit.check_ample_fuel()?;
             }
-            let error = matches!(ran, Ok(Err(Limit::Error))).then(|| query.derived.error(&self.context.symbols));
-            self.queries_size = self.queries_size + query.measure();
-            self.slots[slot as usize] = Some(query);
+            self.run_next(slot, commit)?;
+            if self.abandoned_bytes as u64 > self.budget.bytes {
+                self.end_step_early(commit);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs or rewinds the last of those that wait, and notes its growth.
+    fn run_next(&mut self, slot: QuerySlot, commit: &mut Commit) -> Result<(), Interrupted> {
+        let mut query = self.slots[slot as usize].take().expect("a query in each waiting slot");
+        let (before, fetched, symbols) = (self.need(), self.fetched_bytes(), self.made_symbol_bytes());
+        let (id, is_group, is_moving) = (query.id, query.group.is_some(), query.is_moving);
+        let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
+        let ran = self.try_run(&mut query, slot, commit);
+        if ran.is_err() {
+            self.restart(&mut query, slot);
+        }
+        let error =
+            (matches!(ran, Ok(Err(Limit::Error))) && !is_group).then(|| query.derived.error(&self.context.symbols));
+        self.queries_size = self.queries_size + query.measure();
+        self.slots[slot as usize] = Some(query);
+        if !is_group && !is_moving {
             // What it has fetched is the growth of all who read that.
             let symbols = self.made_symbol_bytes() - symbols;
             let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64 - symbols);
             commit.growths.push(Growth { query: id, need: self.need() - before - shared, symbols });
-            if let Err(limit) = ran? {
-                let reason = error.flatten().map_or_else(|| self.budget.exceeded(limit), OverBudget::Rule);
-                commit.outcomes.push((id, Outcome::Failed(reason)));
-                self.remove_query(slot);
-                self.sweep();
-                self.abandoned_bytes += self.fetched_bytes().saturating_sub(fetched);
-                self.views.drop_unread_keys(&self.reads);
-            } else if rewinds {
-                continue;
-            }
-            commit.waiting.pop();
-            if self.abandoned_bytes as u64 > self.budget.bytes {
-                self.end_step_early(&commit.waiting);
-            }
         }
+        let Err(limit) = ran? else {
+            commit.waiting.pop_if(|_| is_moving || !rewinds);
+            commit.rewound.extend(is_moving.then_some(slot));
+            return Ok(());
+        };
+        commit.waiting.pop();
+        if is_group {
+            self.split(slot, commit);
+        } else {
+            self.fail(id, error.flatten().map_or_else(|| self.budget.exceeded(limit), OverBudget::Rule), commit);
+            self.remove_query(slot);
+        }
+        self.sweep();
+        self.abandoned_bytes += self.fetched_bytes().saturating_sub(fetched);
+        self.views.drop_unread_keys(&self.reads);
         Ok(())
     }
 
@@ -98,18 +151,23 @@ impl Tenant {
             Some(Rebuild { is_long: true, .. }) => u64::MAX,
         };
         let headroom = self.headroom(query.rebuild.map(|rebuild| rebuild.basis), Some(query));
+        let (before, is_from_scratch) = (self.work, query.uncounted == Uncounted::All);
         let ran =
             self.attempt(commit, Allowance { work, headroom, patience: &patience }, |tenant, commit, meter| {
                 meter.weighted(query.weight, |meter| tenant.run(query, slot, headroom.answers, commit, meter))
             })?;
         let is_wanted = patience.is_none_or(|patience| patience.times() > 0);
         match (ran, &mut query.rebuild) {
+            (Err(_), _) if query.group.is_some() => commit.check_ample_fuel().map(|()| ran),
             (Err(Limit::Work), Some(Rebuild { is_long: is_long @ false, .. })) if is_wanted => {
                 *is_long = true;
                 Err(Interrupted)
             }
             (Ok(()), rebuild) => {
-                *rebuild = None;
+                (*rebuild, query.is_moving) = (None, false);
+                if is_from_scratch {
+                    query.build_work = self.work - before;
+                }
                 Ok(ran)
             }
             _ => Ok(ran),
@@ -118,8 +176,11 @@ impl Tenant {
 
     /// Frees what failed queries have fetched. The views then no longer tell what has changed, so the queries that have
     /// yet to run start from scratch.
-    fn end_step_early(&mut self, waiting: &[QuerySlot]) {
-        for &slot in waiting {
+    fn end_step_early(&mut self, commit: &mut Commit) {
+        commit.waiting.append(&mut commit.rewound);
+        commit.routes = Some(Routes::default());
+        self.moving.values_mut().for_each(|query| query.rebuild = Some(Rebuild::new(Basis::Merged)));
+        for &slot in &commit.waiting {
             let needs_step = |query: &mut Box<Query>| {
                 query.uncounted == Uncounted::Changes || query.rebuild.is_some_and(|rebuild| rebuild.rewinds)
             };
@@ -135,7 +196,7 @@ impl Tenant {
         let before = self.need();
         self.restart(&mut query, slot);
         self.note_freed(query.id, before - self.need());
-        query.rebuild = Some(Rebuild::new(Basis::Merged));
+        (query.rebuild, query.is_moving) = (Some(Rebuild::new(Basis::Merged)), false);
         self.slots[slot as usize] = Some(query);
     }
 
@@ -158,12 +219,15 @@ impl Tenant {
     ) -> Metered {
         let hits = commit.routes.as_ref().map(|routes| routes.to(slot)).unwrap_or_default();
         let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
+        if let Some(group) = &query.group {
+            group.stage(query.uncounted == Uncounted::All, &mut query.derived.store, &mut self.context.symbols);
+        }
         QueryRecorder { views: &mut self.views, reads: &mut self.reads, slot }.lend(hits, |reader| {
             let (context, scratch) = (&mut self.context, &mut commit.scratch);
             let run = Run { context, scratch, meter, reader: Some(reader), shared: None };
             if rewinds { query.derived.rewind(run) } else { query.derived.run(query.uncounted, run) }
         })?;
-        if rewinds {
+        if rewinds && !query.is_moving {
             self.reads.commit();
             query.end_step();
             return Ok(());
@@ -174,10 +238,13 @@ impl Tenant {
         }
         self.reads.commit();
 
-        let (changes, growth) = query.finish(room, &self.context.symbols, meter)?;
+        let (mut diffs, growth) = query.finish(room, &self.context.symbols, meter)?;
         self.answer_bytes += growth;
-        if !changes.is_empty() {
-            commit.outcomes.push((query.id, Outcome::Changed(changes)));
+        if !rewinds {
+            if !self.last_answers.is_empty() {
+                self.correct_diffs(query, &mut diffs);
+            }
+            commit.outcomes.extend(diffs.into_iter().map(|(id, lists)| (id, Outcome::Changed(lists))));
         }
         Ok(())
     }
@@ -199,10 +266,5 @@ impl Tenant {
             commit.scratch = Scratch::default();
         }
         if matches!(result, Err(Limit::Work)) && is_short_of_fuel { Err(Interrupted) } else { Ok(result) }
-    }
-
-    /// What a task has made, or else reports its query as failed.
-    fn or_fail<T>(&self, commit: &mut Commit, query: QueryId, done: Metered<T>) -> Option<T> {
-        done.map_err(|limit| commit.outcomes.push((query, Outcome::Failed(self.budget.exceeded(limit))))).ok()
     }
 }

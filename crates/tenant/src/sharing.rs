@@ -15,8 +15,8 @@ use foldhash::HashSet;
 use crate::{
     Outcome, Tenant,
     cache::{Paths, Update},
+    commit::Commit,
     public::hash_key,
-    query::Query,
     read_set::QuerySlot,
 };
 
@@ -31,6 +31,7 @@ impl Tenant {
             let update = loop {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
                     Ok(update) => break update,
+                    Err(_) if self.dissolve(&mut Commit::default()) => {}
                     Err(slots) => slots.into_iter().for_each(|slot| self.rebuild_or_fail(slot)),
                 }
             };
@@ -70,6 +71,9 @@ impl Tenant {
 
     /// Fails the newest query that needs the last index of a view, as the verdict would.
     fn fail_for_index(&mut self, view: usize) {
+        if self.dissolve(&mut Commit::default()) {
+            return;
+        }
         self.fail_for_bytes(self.slot_of[self.users_of_last_index(view).last().expect("an index that is charged")]);
     }
 
@@ -86,11 +90,6 @@ impl Tenant {
     fn swept(&mut self) -> &Tenant {
         self.sweep_now();
         self
-    }
-
-    pub(crate) fn slots_where(&self, is_wanted: impl Fn(&Query) -> bool) -> Vec<QuerySlot> {
-        let slots = self.slot_of.values().copied();
-        slots.filter(|&slot| self.slots[slot as usize].as_deref().is_some_and(&is_wanted)).collect()
     }
 
     /// The version that a cache comes to and its update, or else some queries that make that too large.

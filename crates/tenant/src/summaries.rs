@@ -37,6 +37,9 @@ impl Tenant {
             }
         }
         self.note_summaries(&needs, commit);
+        if !over_budget.is_empty() {
+            self.dissolve(commit);
+        }
         for table in over_budget {
             let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
             for id in readers.map(|query| query.id).collect::<Vec<_>>() {

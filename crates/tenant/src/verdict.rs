@@ -105,6 +105,23 @@ impl Tenant {
         Size { rows: rows.max(0), bytes: bytes.max(0) }
     }
 
+    /// Whether it needs no more than three quarters of its budget.
+    pub(crate) fn has_ample_room(&self) -> bool {
+        let (Need { size, answers }, Budget { rows, bytes, .. }) = (self.need(), self.budget);
+        size.rows as u64 <= rows / 4 * 3 && size.bytes.max(answers) as u64 <= bytes / 4 * 3
+    }
+
+    /// Whether the verdict might end a query.
+    pub(crate) fn is_beyond(&mut self, basis: Option<Basis>) -> bool {
+        let limit = self.limit(basis);
+        let mut excess = self.need() - limit;
+        if excess.size.bytes > 0 {
+            self.sweep_now();
+            excess = self.need() - limit;
+        }
+        excess.size.rows.max(excess.size.bytes).max(excess.answers) > 0
+    }
+
     /// The most that it may take before the verdict.
     pub(crate) fn ceiling(&self, basis: Option<Basis>) -> Need {
         let limit = self.limit(basis);

@@ -126,6 +126,8 @@ pub(crate) struct Views {
     /// How many rows have ever been fetched, and the memory of the symbols that were new with them.
     pub fetched_rows: usize,
     pub fetched_symbol_bytes: usize,
+    /// By how many bytes the summaries that were made within this step have grown in it.
+    pub late_growths: Vec<(TableId, i64)>,
 }
 
 impl Views {
@@ -301,7 +303,7 @@ impl Views {
         Ok(())
     }
 
-    /// The table of a summary, which is up to date. Only between steps.
+    /// The table of a summary, which is up to date. Within a step, the others must be.
     fn acquire_summary(
         &mut self,
         shape: SummaryShape,
@@ -314,13 +316,17 @@ impl Views {
         let table = self.store.summaries[summary].table;
         self.acquire_path(table, &[], Purpose::Summary, refs, meter)?;
         if summary == known {
-            self.store.refresh(summary, Uncounted::All, symbols, meter)?;
+            self.store.refresh(summary, Uncounted::Old, symbols, meter)?;
             self.store.tables[table as usize].commit();
+            let before = self.store.size_of(table).bytes;
+            self.store.refresh(summary, Uncounted::Changes, symbols, meter)?;
+            let growth = self.store.size_of(table).bytes - before;
+            self.late_growths.extend((growth > 0).then_some((table, growth)));
         }
         Ok(table)
     }
 
-    /// The path into a table by the words at these offsets. Only between steps.
+    /// The path into a table by the words at these offsets.
     fn acquire_path(
         &mut self,
         table: TableId,

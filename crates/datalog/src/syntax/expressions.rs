@@ -210,6 +210,13 @@ impl<'t> Parser<'t> {
     }
 }
 
+/// Whether the parentheses after this name are part of an expression.
+pub(super) fn is_operator_or_functor(text: &str) -> bool {
+    matches!(text, "as" | "bnot" | "lnot" | "sum")
+        || binary_operator(text).is_some()
+        || functor(Name { text, span: Span::default() }).is_ok()
+}
+
 /// The functor of this name, none for `range`, and how many arguments it takes if that is fixed.
 fn functor(Name { text, span }: Name<'_>) -> Parsed<(Option<Functor>, Option<usize>)> {
     match text {

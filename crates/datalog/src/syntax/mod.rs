@@ -7,6 +7,7 @@
 
 mod cursor;
 mod expressions;
+pub(crate) mod literals;
 mod rules;
 mod statements;
 mod tokens;

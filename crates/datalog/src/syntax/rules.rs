@@ -88,7 +88,7 @@ impl<'t> Parser<'t> {
 }
 
 /// The test, and whether it takes its sides the other way round.
-fn comparison(text: &str) -> Option<(Test, bool)> {
+pub(super) fn comparison(text: &str) -> Option<(Test, bool)> {
     Some(match text {
         "=" => (Test::Equal, false),
         "!=" => (Test::NotEqual, false),

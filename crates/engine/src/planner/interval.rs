@@ -6,10 +6,10 @@
 //!
 //! The search may return too many rows, but never too few: the tests are still applied after it.
 
-use cutwater_datalog::plan::{Expression, Functor, Literal, Test, Variable};
+use cutwater_datalog::plan::{Expression, Functor, Literal, Term, Test, Variable};
 use cutwater_rows::Type;
 
-use crate::planner::order::{Bindings, RuleInfo};
+use crate::planner::order::{Bindings, Origin, RuleInfo};
 
 /// The terms of two sums, of which the first is no greater than the second.
 pub(crate) type Comparison<'r> = [Vec<&'r Expression>; 2];
@@ -36,10 +36,15 @@ impl Bindings {
         let is_column = |endpoint: &Endpoint| {
             rule.variables[endpoint.variable.0] == Type::Number && atom.variables().any(|it| it == endpoint.variable)
         };
+        // A view is searched between parameters only if nothing else narrows it, as only a new member gains by that.
+        let is_free = |term: &Term| matches!(term, Term::Variable(it) if !self.0[it.0]);
+        let is_selection = atom.terms.iter().all(is_free) && info.parameters_at.is_some_and(|first| first + 1 == at);
+        let constants =
+            if is_selection && info.origins[at] != Some(Origin::Public) { &[][..] } else { &info.parameters };
         let (mut lows, mut highs) = (Vec::new(), Vec::new());
         for [less, more] in comparisons {
-            highs.extend(self.endpoint(less, more).filter(is_column));
-            lows.extend(self.endpoint(more, less).filter(is_column));
+            highs.extend(self.endpoint(less, more, constants).filter(is_column));
+            lows.extend(self.endpoint(more, less, constants).filter(is_column));
         }
         let pairs = lows.iter().flat_map(|low| highs.iter().map(move |high| (low, high)));
         let (low, high) = pairs.min_by_key(|(low, high)| low.variable != high.variable)?;
@@ -48,11 +53,19 @@ impl Bindings {
 
     /// Solves a comparison of two sums for a variable on its own side. Constants alone make no endpoint, as a search
     /// with those would find the same rows every time.
-    fn endpoint<'r>(&self, own: &[&'r Expression], other: &[&'r Expression]) -> Option<Endpoint<'r>> {
+    fn endpoint<'r>(
+        &self,
+        own: &[&'r Expression],
+        other: &[&'r Expression],
+        constants: &[Variable],
+    ) -> Option<Endpoint<'r>> {
         let (subtracted, unknown): (Vec<_>, Vec<_>) = own.iter().partition(|term| self.has(term, &mut 0));
         let [&Expression::Variable(variable)] = unknown[..] else { return None };
         let mut varies = false;
-        subtracted.iter().chain(other).for_each(|term| term.visit_variables(&mut |_| varies = true));
+        subtracted
+            .iter()
+            .chain(other)
+            .for_each(|term| term.visit_variables(&mut |it| varies |= !constants.contains(&it)));
         let is_solved = other.iter().all(|term| self.has(term, &mut 0));
         (varies && is_solved).then(|| Endpoint { variable, added: other.to_vec(), subtracted })
     }

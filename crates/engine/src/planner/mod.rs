@@ -58,6 +58,8 @@ pub enum Inputs<'a> {
         views: &'a mut dyn Catalog,
         /// The number of each input's view.
         of_inputs: &'a [usize],
+        /// If it is a [`SharedPlan`](cutwater_datalog::shape::SharedPlan), its relations of parameters.
+        parameters: &'a [RelationId],
     },
 }
 
@@ -263,7 +265,8 @@ impl<'a, 'i> Planner<'a, 'i> {
         self.explanation.add_line(|| self.plan.rule_text(rule));
         let sources = rule.body.iter().map(|_| None).collect();
         let is_query = matches!(self.inputs, Inputs::Query { .. });
-        let info = RuleInfo::new(rule, self.origins(rule, stratum), is_query);
+        let parameters = if let Inputs::Query { parameters, .. } = self.inputs { parameters } else { &[] };
+        let info = RuleInfo::new(rule, self.origins(rule, stratum), is_query).with_parameters(parameters);
         let forward =
             Bindings::nothing(rule.variables.len()).order(&info, (0..rule.body.len()).collect(), self.meter)?;
         let mut body = Body { stages: Stages::new(&info, &forward, self.meter)?, info, sources };

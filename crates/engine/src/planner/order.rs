@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Expression, Fold, Length, Literal, Range, Rule, Term, Test, Variable};
+use cutwater_datalog::plan::{Atom, Expression, Fold, Length, Literal, Range, RelationId, Rule, Term, Test, Variable};
 
 use crate::{
     budget::{Meter, Metered},
@@ -77,6 +77,11 @@ pub(crate) struct RuleInfo<'r> {
     /// The places of the ranges that are *postponed* until an atom has bound their number. A query's short ranges are not, as
     /// their numbers narrow its reads.
     postponed: Vec<usize>,
+    /// In a shared plan, the member and the variables of its parameters. They count as constants, which they are for one query:
+    /// two atoms that have only such variables in common are a cross product.
+    pub parameters: Vec<Variable>,
+    /// The place of the atom that binds them, which has a row or a few for each member.
+    pub parameters_at: Option<usize>,
 }
 
 impl<'r> RuleInfo<'r> {
@@ -104,7 +109,30 @@ impl<'r> RuleInfo<'r> {
             is_in_atom && (!is_query || matches!(range.length, Length::Over(_)))
         };
         let postponed = (0..rule.body.len()).filter(is_postponed).collect();
-        RuleInfo { rule, origins, comparisons, is_query, is_optimized, is_unanchored, neighbours, postponed }
+        RuleInfo {
+            rule,
+            origins,
+            comparisons,
+            is_query,
+            is_optimized,
+            is_unanchored,
+            neighbours,
+            postponed,
+            parameters: Vec::new(),
+            parameters_at: None,
+        }
+    }
+
+    /// The same in a plan that has these relations of parameters.
+    pub fn with_parameters(mut self, relations: &[RelationId]) -> RuleInfo<'r> {
+        let Rule { body, variables, .. } = self.rule;
+        if !relations.is_empty() {
+            self.parameters_at =
+                body.iter().position(|it| it.atom().is_some_and(|it| relations.contains(&it.relation)));
+            self.parameters.extend(self.parameters_at.into_iter().flat_map(|at| body[at].variables()));
+            self.parameters.push(Variable(variables.len() - 1));
+        }
+        self
     }
 
     /// Whether the literal at this place reads one of a tenant's views.
@@ -163,9 +191,11 @@ impl Bindings {
         // Of an atom that would be searched along a chain: its bound variables, and its unbound ones.
         let searched = |at: usize| {
             let Literal::Present(atom) = &info.rule.body[at] else { return None };
-            let (known, unknown): (BTreeSet<_>, BTreeSet<_>) = atom.variables().partition(|it| self.0[it.0]);
+            let (mut known, unknown): (BTreeSet<_>, BTreeSet<_>) = atom.variables().partition(|it| self.0[it.0]);
+            known.retain(|it| !info.parameters.contains(it));
             let is_chain = !unknown.is_empty() && self.interval(info, at).is_none() && self.range(info, at).is_none();
-            (is_chain && info.origins[at] != Some(Origin::Public)).then_some((known, unknown))
+            let has_own_variable = atom.variables().any(|it| !info.parameters.contains(&it));
+            (is_chain && has_own_variable && info.origins[at] != Some(Origin::Public)).then_some((known, unknown))
         };
         let mut found = Alternatives::default();
         if !info.is_optimized || !left[1..].iter().any(|&at| matches!(info.rule.body[at], Literal::Present(_))) {
@@ -223,8 +253,18 @@ impl Bindings {
         let constants = terms.iter().filter(|term| matches!(term, Term::Constant(_))).count();
         let count =
             |known| literal.atom().into_iter().flat_map(Atom::variables).filter(|v| self.0[v.0] == known).count();
-        let (known, unknown) = (count(true), count(false));
+        let is_bound = |it: &Variable| self.0[it.0];
+        let given = literal.atom().into_iter().flat_map(Atom::variables).filter(|it| info.parameters.contains(it));
+        let given = given.filter(is_bound).count();
+        let (constants, known, unknown) = (constants + given, count(true) - given, count(false));
         match literal {
+            _ if Some(at) == info.parameters_at && info.parameters.last().is_some_and(is_bound) => {
+                Some(Priority::Lookup)
+            }
+            // A shared rule has been written to begin with this.
+            Literal::Present(_) if at == 0 && info.parameters_at.is_some() && !self.0.contains(&true) => {
+                Some(Priority::Lookup)
+            }
             Literal::Present(_) | Literal::Absent(_) if unknown == 0 => Some(Priority::Lookup),
             Literal::Present(_) if known > 0 => {
                 Some(Priority::Connected { is_own, known: known + constants, unknown: Reverse(unknown) })

@@ -29,15 +29,19 @@ fn work_of_program(columns: &str, rules: &str, writes: &[(&str, Changes)]) -> u6
 
 #[test]
 fn queries_whose_keys_are_not_touched_cost_nothing() {
-    let work_among = |queries| {
+    let work_among = |queries, grouped_from| {
         let mut tenant = Tenant::new(Budget::default());
+        tenant.group_from(grouped_from);
         for n in 0..queries {
             add(&mut tenant, n, "vm: symbol", &REACH.replace("root", &format!("root{n}")));
         }
         write(&mut tenant, LINK, (0..queries).map(|n| format!("+root{n},a{n}")));
         work_of(&mut tenant, LINK, &["+a0,b", "+x,y"])
     };
-    assert_eq!(work_among(1), work_among(1000));
+    for grouped_from in [1, usize::MAX] {
+        assert_eq!(work_among(2, grouped_from), work_among(1000, grouped_from));
+    }
+    assert_eq!(work_among(1, usize::MAX), work_among(2, usize::MAX));
 }
 
 #[test]

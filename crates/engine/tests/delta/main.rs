@@ -14,11 +14,16 @@ mod public;
 mod queries;
 mod ranges;
 mod rebuilds;
+mod shapes;
 mod sharing;
 mod subsumption;
 mod verdicts;
 
-use cutwater_datalog::{Plan, QueryId, compile_query, plan::Column};
+use cutwater_datalog::{
+    Plan, QueryId,
+    plan::Column,
+    shape::{Instance, Templates},
+};
 use cutwater_engine::{Budget, Evaluator, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 use cutwater_tenant::{Basis, Interest, Outcome, PublicView, Tenant};
@@ -38,16 +43,24 @@ const SHARED: usize = 4;
 
 /// Adds the query whose answer has these columns.
 fn add(tenant: &mut Tenant, query: u64, columns: &str, rules: &str) {
-    let plan = plan(&format!(".decl answer({columns})\n.output answer\n{rules}"));
+    let instance = instance(&format!(".decl answer({columns})\n.output answer\n{rules}"));
     let view = |name: &str| VIEWS.iter().position(|view| view.0 == name).unwrap();
-    tenant.add(QueryId(query), &plan, &plan.inputs().map(|(_, input)| view(&input.name)).collect::<Vec<_>>());
+    tenant.add(
+        QueryId(query),
+        &instance,
+        &instance.template.plan.inputs().map(|(_, input)| view(&input.name)).collect::<Vec<_>>(),
+    );
 }
 
 fn plan(query: &str) -> Plan {
+    instance(query).plan()
+}
+
+fn instance(query: &str) -> Instance {
     let column = |(at, &kind)| Column { name: format!("c{at}"), kind };
     let columns = VIEWS.map(|(_, kinds)| kinds.iter().enumerate().map(column).collect::<Vec<_>>());
     let views = |name: &str| Some(&columns[VIEWS.iter().position(|view| view.0 == name)?][..]);
-    compile_query(query, &views).unwrap_or_else(|errors| panic!("{errors}"))
+    Templates::default().compile(query, &views).unwrap_or_else(|errors| panic!("{errors}"))
 }
 
 /// A tenant with one query, number 0, that has been committed over empty views.

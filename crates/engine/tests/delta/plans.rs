@@ -116,8 +116,9 @@ fn an_interval_search_reads_only_its_rows() {
 
 #[test]
 fn queries_with_adaptive_joins_do_no_work_for_changes_of_other_keys() {
-    let work_among = |queries: u64| {
+    let work_among = |queries: u64, grouped_from| {
         let mut tenant = Tenant::new(Budget::default());
+        tenant.group_from(grouped_from);
         for n in 0..queries {
             let rule = format!("answer(a, b) :- step({n}, a), step(a, z), step(b, z), shared(a, b).");
             add(&mut tenant, n, "a: number, b: number", &rule);
@@ -128,7 +129,10 @@ fn queries_with_adaptive_joins_do_no_work_for_changes_of_other_keys() {
         write(&mut tenant, SHARED, ["+-10,-5", "+-6,-6"]);
         tenant.usage().work - before
     };
-    assert_eq!(work_among(1), work_among(200));
+    for grouped_from in [1, usize::MAX] {
+        assert_eq!(work_among(2, grouped_from), work_among(200, grouped_from));
+    }
+    assert_eq!(work_among(1, usize::MAX), work_among(2, usize::MAX));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Applies what ingestion has brought: queues rows, registers and ends queries, and schedules the tenants that are concerned.
 
+use cutwater_datalog::shape::Text;
 use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{Cut, Gaps, QueryId};
@@ -15,7 +16,7 @@ use crate::{
     events::{Reason, SavedAnswer, TenantEvent},
     ingest::{Applied, Ingested, Origin, ViewUpdate},
     revisions::Revisions,
-    tenant::{QueryText, Tenant},
+    tenant::{Compiler, QueryText, Tenant},
     tenant_id::TenantId,
 };
 
@@ -148,10 +149,9 @@ impl Tenants {
         let tenant = self.tenants.get_mut(&owner).expect("just found or created");
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
-                let network = self.revisions.network().clone();
-                let is_operator = name == Shard::OPERATOR;
+                let compiler = Compiler::of(self.revisions.network(), name == Shard::OPERATOR, &mut self.compiler);
                 let (restored, patience) = ((cut <= origin.cut).then_some(origin.basis), Patience::new(1));
-                let text = QueryText { rules: text.into(), network, is_operator, restored, patience };
+                let text = QueryText { rules: Text::whole(text), compiler, restored, patience };
                 if let Some(fork) = self.forks.of(owner) {
                     fork.tenant.register(
                         id,

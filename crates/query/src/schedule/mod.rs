@@ -40,7 +40,7 @@ use crate::{
     history::{History, Kept},
     revisions::Revisions,
     spool::SPILL_BYTES,
-    tenant::{Query, Step, Task, Tenant},
+    tenant::{Compiler, Query, Step, Task, Tenant},
     tenant_id::TenantId,
 };
 
@@ -56,6 +56,8 @@ pub(crate) struct Tenants {
     pub(crate) revisions: Revisions,
     /// The highest quotas of the revisions that have been replaced. A tenant starts with those, which its engine remembers.
     former_quotas: Option<QuotaTable>,
+    /// That of the last query to be registered.
+    compiler: Option<Arc<Compiler>>,
     pub(crate) backlog: Backlog,
     pub(crate) history: History,
     /// A cut that every stream and every tenant has passed.
@@ -97,6 +99,7 @@ impl Tenants {
             revisions: Revisions::new(Cut(0), catalog.present().clone()),
             former_quotas: catalog.former_quotas().cloned(),
             passed: Cut(0),
+            compiler: None,
             events: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),

@@ -43,7 +43,13 @@ use crate::{
     tenant_id::TenantId,
 };
 
-pub(crate) use self::{compiled::QueryText, fork::Fork, frontier::Step, query::Query, task::Task};
+pub(crate) use self::{
+    compiled::{Compiler, QueryText},
+    fork::Fork,
+    frontier::Step,
+    query::Query,
+    task::Task,
+};
 
 /// Requests by the cut that each waits for.
 type Reads = BTreeMap<(Cut, Requester), ReadRequest>;

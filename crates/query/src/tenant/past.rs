@@ -15,7 +15,8 @@ impl Tenant {
     pub(crate) fn views_of(&self, queries: &[QueryId]) -> BTreeSet<ViewId> {
         let reads = |&view: &ViewId| queries.iter().any(|&id| self.query_reads(id, &[view].into()));
         let uncompiled = queries.iter().filter_map(|&id| self.uncompiled.get(&(self.queries.get(&id)?.registered, id)));
-        let named = uncompiled.flat_map(|text| text.network.views_named_in(&text.rules, text.is_operator));
+        let named = uncompiled
+            .flat_map(|text| text.compiler.network.views_named_in(&text.rules.join(), text.compiler.is_operator));
         self.views.keys().copied().filter(reads).chain(named).collect()
     }
 

@@ -140,6 +140,7 @@ impl Tenant {
     fn add_compiled(&mut self, id: QueryId, compiled: CompiledQuery, events: &mut Vec<TenantEvent>) {
         let Some(query) = self.queries.get_mut(&id).filter(|query| query.failure.is_none()) else { return };
         let cut = query.registered;
+        query.text.iter_mut().for_each(|text| text.rules = compiled.instance.text());
         query.plan_bytes = compiled.plan_bytes;
         self.plan_bytes += compiled.plan_bytes;
         for &view in &compiled.views {

@@ -28,7 +28,7 @@ pub(crate) struct Query {
     /// Whether the floor may pass the acknowledged cut before the answer there has been saved.
     pub(crate) is_postponed: bool,
     /// That answer, once the registry has it.
-    pub(super) saved: Option<Saved>,
+    pub(super) saved: Option<Box<Saved>>,
     /// The registry's gap answers, by their cuts.
     pub(super) gap_answers: BTreeMap<Cut, Saved>,
     /// Its rules while it is live, from which it starts again after a gap.
@@ -58,7 +58,9 @@ impl Saved {
 impl Query {
     /// Whether an earlier release gave it other answers in a network.
     pub(crate) fn is_reinterpreted(&self, network: &Network) -> bool {
-        self.text.as_ref().is_some_and(|text| network.depends_on_negated_range(&text.rules, text.is_operator))
+        self.text
+            .as_ref()
+            .is_some_and(|text| network.depends_on_negated_range(&text.rules.join(), text.compiler.is_operator))
     }
 
     /// The acknowledged cut, unless the answer there has been saved.
@@ -84,17 +86,25 @@ impl Query {
 
     /// Its answer at a cut, if the registry has that.
     pub(crate) fn saved_at(&self, cut: Cut) -> Option<&Saved> {
-        self.saved.iter().chain(self.gap_answers.values()).find(|saved| (saved.since..=saved.cut).contains(&cut))
+        self.saved
+            .as_deref()
+            .into_iter()
+            .chain(self.gap_answers.values())
+            .find(|saved| (saved.since..=saved.cut).contains(&cut))
     }
 
     /// The answer that the registry knows by this cut, unless it is in memory.
     pub(crate) fn unfetched(&self, cut: Cut) -> Option<&Saved> {
-        self.saved.iter().chain(self.gap_answers.get(&cut)).find(|saved| saved.cut == cut && saved.rows.is_none())
+        self.saved
+            .as_deref()
+            .into_iter()
+            .chain(self.gap_answers.get(&cut))
+            .find(|saved| saved.cut == cut && saved.rows.is_none())
     }
 
     /// That answer has been fetched.
     pub(crate) fn set_fetched(&mut self, cut: Cut, rows: &Changes) {
-        let both = self.saved.iter_mut().chain(self.gap_answers.get_mut(&cut));
+        let both = self.saved.as_deref_mut().into_iter().chain(self.gap_answers.get_mut(&cut));
         both.filter(|saved| saved.cut == cut).for_each(|saved| saved.rows = Some(rows.clone()));
     }
 
@@ -107,7 +117,7 @@ impl Query {
             }
             (Sign::Insert, QueryAttribute::Acked(_, cut)) => self.acked = Some(cut),
             (Sign::Insert, QueryAttribute::Saved(cut, size)) if self.acked == Some(cut) => {
-                self.saved = Some(Saved::new(cut, cut, size));
+                self.saved = Some(Box::new(Saved::new(cut, cut, size)));
             }
             (_, QueryAttribute::Postponed(_)) => self.is_postponed = sign == Sign::Insert,
             (Sign::Insert, QueryAttribute::GapAnswer { since, cut, size, .. }) => {

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_protocol::{Cut, QueryId};
-use cutwater_rows::{Changes, Sign, Tally};
-use cutwater_tenant::{Basis, Tenant as Engine};
+use cutwater_rows::Changes;
+use cutwater_tenant::{Basis, Tenant as Engine, difference};
 
 use super::{
     compiled::{Failure, QueryText},
-    diff::{Diff, rows_of_sign},
+    diff::Diff,
 };
 
 /// The queries that leave the engine at one cut, and those that come back. Its task applies that cut alone.
@@ -58,12 +58,8 @@ impl Switch {
 
     /// After that commit, the diffs of the queries that have come back.
     pub(super) fn diffs(&self, engine: &Engine, cut: Cut) -> impl Iterator<Item = Diff> {
-        self.resumed.iter().map(move |(&query, (.., last))| {
-            let mut net = Tally::default();
-            net.add_all(&engine.answer(query));
-            net.subtract_all(last);
-            let entries = [Sign::Delete, Sign::Insert].map(|sign| rows_of_sign(&net, sign));
-            Diff::new(query, cut, entries.into_iter().filter(|rows| !rows.is_empty()).collect())
-        })
+        self.resumed
+            .iter()
+            .map(move |(&query, (.., last))| Diff::new(query, cut, difference(&engine.answer(query), last)))
     }
 }

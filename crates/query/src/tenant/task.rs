@@ -86,7 +86,7 @@ pub(crate) struct TaskInput {
     pub(crate) replayed: Cut,
     /// If earlier tasks have staged rows, their cut. No commit comes before it.
     pub(crate) first_commit: Option<Cut>,
-    pub(crate) texts: Vec<(QueryId, QueryText)>,
+    pub(crate) texts: VecDeque<(QueryId, QueryText)>,
     /// How many bytes the texts and plans of all its queries may take, unless these are restored.
     pub(crate) plan_quota: usize,
     /// The size of those that it has.

@@ -97,10 +97,21 @@ pub fn encode_rows(
     ids: &[RowId],
     symbols: &Symbols,
 ) -> usize {
+    encode_columns(out, form, (table, table.kinds().len()), ids, symbols)
+}
+
+/// The same with only the first so many columns.
+pub fn encode_columns(
+    out: &mut ChangesBuilder,
+    form: (i64, usize),
+    (table, columns): (&Table, usize),
+    ids: &[RowId],
+    symbols: &Symbols,
+) -> usize {
     let (rows, mut places) = (table.records.rows(), table.records.places.iter().map(|&place| place as usize));
     let places = few(table.kinds().iter().map(|&kind| pair(kind, &mut places, OMITTED as usize)));
     let places = &places[..];
-    encode(out, form, (table.kinds(), ids.len()), symbols, |row, column| {
+    encode(out, form, (&table.kinds()[..columns], ids.len()), symbols, |row, column| {
         let ([low, high], id) = (places[column], ids[row]);
         [rows.get(id, low), if high == OMITTED as usize { 0 } else { rows.get(id, high) }]
     })

@@ -3,7 +3,8 @@
 //! Each row spans the numbers from one of its columns to another, or to the same. In place of an interval tree, one
 //! B-tree sorts the rows by the *scale* (the logarithm) of their length, and then by their start, much like the bins of
 //! a genome browser (Kent et al., 2002). A row of some scale that overlaps the interval starts at most its length
-//! before it, so a search reads one short range for each scale in use.
+//! before it, so a search reads one short range for each scale in use. Rows that have no start, as they begin at
+//! the least number, have a scale of their own, and are sorted by their end.
 //!
 //! A search may also find rows that are only near the interval, or whose key only has the same hash.
 
@@ -16,6 +17,8 @@ use crate::table::{
 
 /// Each scale is for rows that are up to 2^this times as long as those of the one before.
 const SCALE_BITS: u32 = 2;
+/// The scale of the rows that have no start.
+const NO_START: u32 = u32::MAX;
 /// About what an entry takes in a B-tree.
 const ENTRY_BYTES: usize = 40;
 
@@ -66,9 +69,11 @@ impl IntervalIndex {
     pub fn search(&self, key: impl Iterator<Item = u32>, [low, high]: [i64; 2], found: &mut Vec<RowId>) -> usize {
         let hash = hash(key);
         for &scale in self.scales.keys() {
-            let longest = u64::MAX.unbounded_shr(u64::BITS - scale * SCALE_BITS);
-            let run = self.entries.range((hash, scale, low.saturating_sub_unsigned(longest), 0)..);
-            found.extend(run.take_while(|&&entry| entry <= (hash, scale, high, RowId::MAX)).map(|&(.., id)| id));
+            let longest = || u64::MAX.unbounded_shr(u64::BITS - scale * SCALE_BITS);
+            let (from, to) =
+                if scale == NO_START { (low, i64::MAX) } else { (low.saturating_sub_unsigned(longest()), high) };
+            let run = self.entries.range((hash, scale, from, 0)..);
+            found.extend(run.take_while(|&&entry| entry <= (hash, scale, to, RowId::MAX)).map(|&(.., id)| id));
         }
         self.scales.len()
     }
@@ -77,7 +82,8 @@ impl IntervalIndex {
         let [first, last] = self.ends.map(|offset| join_words(&[words(offset), words(offset + 1)]));
         let length = last.max(first).abs_diff(first);
         let scale = (u64::BITS - length.leading_zeros()).div_ceil(SCALE_BITS);
-        (hash(self.key.iter().copied().map(words)), scale, first, id)
+        let (scale, place) = if first == i64::MIN { (NO_START, last) } else { (scale, first) };
+        (hash(self.key.iter().copied().map(words)), scale, place, id)
     }
 }
 
