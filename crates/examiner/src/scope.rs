@@ -126,7 +126,7 @@ impl<'n> Scope<'n> {
             origins.insert(name.clone(), from);
         }
         drop(loaded);
-        let size = |rows: &Changes| (INPUT_COPIES * rows.size() + INPUT_ROW_BYTES * rows.iter().count()) as u64;
+        let size = |rows: &Changes| (INPUT_COPIES * rows.size() + INPUT_ROW_BYTES * rows.len()) as u64;
         let for_inputs = inputs.iter().map(|(_, rows)| size(rows)).sum::<u64>().min(self.input_bytes);
         let held = inputs.iter().map(|(_, rows)| rows.size() as u64).sum();
         let budget = Budget { bytes: self.budget.bytes.saturating_add(for_inputs).saturating_sub(held), ..self.budget };

@@ -142,7 +142,7 @@ fn hash(row: Row<'_>) -> u64 {
 /// The same rows, but for those that cancel.
 fn net_effect(lists: Lists) -> Lists {
     let lists = Vec::from_iter(lists.into_iter().map(|(input, rows)| (input, rows.into_changes())));
-    let deletes = |rows: &Changes| rows.iter().any(|(sign, _)| sign == Sign::Delete);
+    let deletes = |rows: &Changes| rows.chunks().any(|chunk| chunk.sign() == Sign::Delete);
     let mut net =
         BTreeMap::from_iter(lists.iter().filter(|(_, rows)| deletes(rows)).map(|it| (it.0, Tally::default())));
     let mut kept = Vec::new();

@@ -118,7 +118,7 @@ impl WorkerRunner {
                 let some = rows.split_front(budget.min(room.max(SLICE_BYTES)));
                 self.worker.push(input, &some);
                 budget = budget.saturating_sub(some.size());
-                room = room.saturating_sub(some.iter().count());
+                room = room.saturating_sub(some.len());
                 self.list = (!rows.is_empty()).then_some((input, rows));
             } else if let Some((input, rows)) = self.input[0].changes.pop() {
                 self.input_bytes -= rows.weight();

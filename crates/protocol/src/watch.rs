@@ -29,7 +29,8 @@ use crate::{BranchId, Cut, Epoch, QueryId};
 
 /// How often an evaluator sends a heartbeat.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
-/// A piece ends at this size, or sooner with its watch's credit, even within a row.
+/// A piece ends at this size, or sooner with its watch's credit, even within a row. Only a row of a chunk that is sent
+/// plain may take it beyond.
 pub const PIECE_BYTES: usize = cutwater_runtime::kib(32);
 /// What a piece counts for beyond its rows: about what it takes to render an event without any.
 const PIECE_OVERHEAD_BYTES: usize = 512;

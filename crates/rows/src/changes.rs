@@ -94,12 +94,7 @@ impl Changes {
         Changes::new(self.pack(), self.size)
     }
 
-    /// The list that has this [packed] encoding.
-    pub fn unpack(bytes: Bytes) -> Self {
-        Changes::from_bytes(bytes)
-    }
-
-    /// The size of that encoding, in bytes. It depends on the rows alone, so quotas and verdicts may go by it.
+    /// The size of its [packed] encoding, in bytes. It depends on the rows alone, so quotas and verdicts may go by it.
     #[inline]
     pub fn size(&self) -> usize {
         self.size
@@ -159,7 +154,7 @@ impl Changes {
         Changes::new(bytes.into(), self.size)
     }
 
-    /// The same rows in another order, with the plain ones in chunks of up to `max_bytes` wherever those are smaller.
+    /// The same rows in another order, with the plain ones in chunks of up to `max_bytes` wherever that pays.
     pub fn coded(&self, max_bytes: usize) -> Changes {
         if entries(&self.bytes).filter(|entry| !entry.is_coded()).nth(MIN_ROWS - 1).is_none() {
             return self.clone();
@@ -304,8 +299,8 @@ impl ChangesBuilder {
         self.packer.push_values(sign, values);
     }
 
-    /// Adds the first of some rows, as one chunk of up to `max_bytes`, and returns how many. Rows that are few, long or no
-    /// smaller in a chunk are added plain. It adds at least one, if there is any.
+    /// Adds the first of some rows, as one chunk of up to `max_bytes`, and returns how many. Rows that are few, long or little
+    /// smaller in a chunk are added plain, up to a few times that size. It adds at least one, if there is any.
     ///
     /// `key` is given a row and a column, and `value` a column and a key of it, about once for each distinct key.
     #[inline]

@@ -31,7 +31,7 @@ fn cases() -> impl Iterator<Item = Case> {
     (0..150).map(Rng::with_seed).map(|mut rng| {
         let (width, mut rows, mut list) = (rng.usize(1..5), Rows::new(), ChangesBuilder::default());
         for _ in 0..rng.usize(..4) {
-            let (count, max_bytes) = ([1, 31, 32, 33, 300, 2000][rng.usize(..6)], 1 << rng.u8(8..19));
+            let (count, max_bytes) = ([1, 255, 256, 257, 600, 3000][rng.usize(..6)], 1 << rng.u8(8..19));
             let sign = if rng.bool() { Sign::Insert } else { Sign::Delete };
             let columns = Vec::from_iter((0..width).map(|_| any_column(&mut rng, count)));
             let key = |row: usize, column: usize| Row::from_bytes(&columns[column][row]).value(0);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Payload;
 
-/// A chunk ends with the row that takes it to this size.
+/// A chunk ends with the row, or the coded chunk, that takes it to this size as plain rows.
 pub(crate) const CHUNK_BYTES: usize = cutwater_runtime::kib(64);
 /// How much a publisher may send before the reader has asked for more.
 pub(crate) const CREDIT_BYTES: usize = cutwater_runtime::kib(512);

@@ -1,4 +1,6 @@
-//! The rows of a chunk, as they are stored and sent: plain, or compressed with LZ4.
+//! The rows of a chunk, as they are stored and sent: a list as it is, or compressed with LZ4.
+//!
+//! Dictionaries remove repeated values. LZ4 removes what is left: the prefixes that symbols share, and codes that recur.
 //!
 //! A node's one thread writes each chunk to its disk and to every reader, so a large cut moves no faster than that thread
 //! copies it. A publisher that has other threads compresses such a cut on them first. Where shards read it, it divides the rows

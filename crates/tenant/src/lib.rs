@@ -217,9 +217,12 @@ impl Tenant {
     /// The same with several lists, which is faster if they add up to megabytes.
     pub fn change_all(&mut self, view: usize, lists: &[Changes]) {
         self.assert_finished();
-        let Some((_, first)) = lists.iter().flat_map(Changes::iter).next() else { return };
+        let Some(first) = lists.iter().flat_map(Changes::chunks).next() else { return };
         let kind = |value| if matches!(value, Value::Number(_)) { Type::Number } else { Type::Symbol };
-        let table = self.views.table(view, || first.values().map(kind).collect());
+        let table = self.views.table(view, || {
+            let columns = first.decode_all();
+            (0..first.width()).map(|column| kind(columns.get(column).values[0])).collect()
+        });
         self.afford_indexes(view, table, lists);
         let (before, rows) = (self.context.symbols.bytes(), self.views.tables()[table as usize].present());
         codec::load(&mut self.views.store.tables[table as usize], lists, &mut self.context.symbols, |_| {});

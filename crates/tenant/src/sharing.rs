@@ -81,7 +81,7 @@ impl Tenant {
     pub(crate) fn afford_indexes(&mut self, view: usize, table: TableId, lists: &[Changes]) {
         if self.views.surcharge(table) > 0 {
             self.apply_removals();
-            let growth = lists.iter().flat_map(Changes::iter).map(|(sign, _)| sign.count()).sum();
+            let growth = lists.iter().map(Changes::growth).sum();
             self.bound_indexes(view, self.views.tables()[table as usize].present() as i64, growth);
         }
     }

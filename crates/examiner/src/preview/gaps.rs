@@ -155,7 +155,7 @@ async fn fetch(cluster: &Cluster, answer: AnswerId, size: u64) -> Option<Changes
         let log::Reply::Fetched(piece) = cluster.call(vec![request]).await.pop()? else { return None };
         bytes.extend_from_slice(&piece);
     }
-    Some(Changes::unpack(bytes.into()))
+    Some(Changes::from_bytes(bytes.into()))
 }
 
 /// The rows that some views had at an earlier cut, if they are still known.

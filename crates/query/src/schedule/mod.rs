@@ -215,7 +215,7 @@ impl Tenants {
             bytes.reserve_exact(size - bytes.len());
             bytes.extend_from_slice(piece);
             if bytes.len() == size {
-                query.set_fetched(answer.cut, &Changes::unpack(std::mem::take(bytes).into()));
+                query.set_fetched(answer.cut, &Changes::from_bytes(std::mem::take(bytes).into()));
             }
         }
     }

@@ -3,7 +3,6 @@
 use std::{collections::BTreeSet, io};
 
 use cutwater_protocol::Cut;
-use cutwater_rows::{Changes, Sign};
 use cutwater_tenant::{Basis, Tenant as Engine};
 use cutwater_topology::ViewId;
 
@@ -52,9 +51,7 @@ impl ForkInput {
     pub(super) fn copy_engine(&self, engine: &Engine) -> io::Result<Box<Engine>> {
         let mut copy = Box::new(engine.copy_views(self.views.iter().map(|(view, _)| view.0)));
         for (view, staged) in &self.views {
-            let opposite = |sign| if sign == Sign::Insert { Sign::Delete } else { Sign::Insert };
-            let undo = |rows: &Changes| Changes::from_iter(rows.iter().map(|(sign, row)| (opposite(sign), row)));
-            staged.clone().drain(|rows| copy.change(view.0, &undo(rows)))?;
+            staged.clone().drain(|rows| copy.change(view.0, &rows.negated()))?;
         }
         Ok(copy)
     }

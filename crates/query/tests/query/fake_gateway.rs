@@ -31,6 +31,7 @@ impl FakeGateway {
             owed: None,
             pieces: Vec::new(),
             lines: Vec::new(),
+            coded_lists: 0,
             tenant: None,
             reached: Reached::default(),
             next_cut: cursor.next().max(subscription.not_before),
@@ -56,6 +57,8 @@ pub struct WatchLog {
     next_cut: Cut,
     last_event: Instant,
     progress: Duration,
+    /// How many of its lists had coded chunks.
+    pub coded_lists: usize,
 }
 
 impl WatchLog {
@@ -75,6 +78,7 @@ impl WatchLog {
         assert!(!lists.is_empty() || kind != PieceKind::Diff);
         let mut words = Vec::new();
         for (query, sign, rows) in lists {
+            self.coded_lists += usize::from(rows.bytes().len() < rows.size());
             assert!(rows.iter().all(|(own, _)| own == sign));
             let sign = if sign == Sign::Insert { '+' } else { '-' };
             words.extend(rows.iter().map(|(_, row)| format!(" {sign}{query}:{}", row.values().next().unwrap())));

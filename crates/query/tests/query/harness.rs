@@ -196,7 +196,11 @@ impl Harness {
 
     /// Registers, with the next cut, the query whose answer is `x` in this body. Further rules may follow it.
     pub fn register(&mut self, tenant: &str, body: &str) -> QueryId {
-        let text = format!(".decl answer(x: symbol)\n.output answer\nanswer(x) :- {body}.");
+        self.register_text(tenant, format!(".decl answer(x: symbol)\n.output answer\nanswer(x) :- {body}."))
+    }
+
+    /// The same for any query.
+    pub fn register_text(&mut self, tenant: &str, text: String) -> QueryId {
         self.texts.push(text.clone());
         let query = QueryId(self.texts.len() as u64);
         self.write_attribute(Sign::Insert, tenant, query, QueryAttribute::Registered { name: "q", text: &text });

@@ -1,5 +1,6 @@
 //! The query evaluator's rules, each as a story, and then all of them at once against a model.
 
+mod chunks;
 mod cursors;
 mod cuts;
 mod disk;

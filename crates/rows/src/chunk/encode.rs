@@ -11,6 +11,9 @@ use crate::{ChangesBuilder, Sign, Value, varint};
 const MAX_ROW_BYTES: usize = 4 << 10;
 /// So many rows at most are coded a column at a time. The limits are checked between two such batches.
 const BATCH_ROWS: usize = 2048;
+const FIRST_BATCH_ROWS: usize = 32;
+/// Where rows turn out to repeat too little, so many times as many go plain before the next try.
+const PLAIN_FACTOR: usize = 4;
 /// Upper bounds on the headers of a chunk and of each column.
 const CHUNK_HEADER_BYTES: usize = HEAD_BYTES + 12;
 const COLUMN_HEADER_BYTES: usize = 12;
@@ -26,15 +29,17 @@ pub(crate) fn push_chunk<'v, K: Copy + Eq + Hash>(
 ) -> usize {
     let (key, value) = (&key, &value);
     let values = |row| (0..width).map(move |column| value(column, key(row, column)));
+    let (mut plain_rows, mut plain_bytes) = (MIN_ROWS, max_bytes);
     if rows.len() >= MIN_ROWS && (1..=MAX_ROW_BYTES).contains(&values(rows.start).map(Value::size).sum()) {
         let chunk = ChunkBuilder::from_keys(rows.clone(), width, max_bytes, key, value);
-        if chunk.rows > 0 {
-            chunk.write(sign, out);
+        if chunk.write(sign, out) {
             return chunk.rows;
         }
+        (plain_rows, plain_bytes) =
+            (plain_rows.max(PLAIN_FACTOR * chunk.rows), max_bytes.max(PLAIN_FACTOR * chunk.size));
     }
-    let (enough, mut taken) = (out.size() + max_bytes, 0);
-    while taken < rows.len().min(MIN_ROWS) && out.size() < enough {
+    let (enough, mut taken) = (out.size() + plain_bytes, 0);
+    while taken < rows.len().min(plain_rows) && out.size() < enough {
         out.push_values(sign, values(rows.start + taken));
         taken += 1;
     }
@@ -99,7 +104,7 @@ impl<'v> ChunkBuilder<'v> {
         key: impl Fn(usize, usize) -> K,
         value: impl Fn(usize, K) -> Value<'v>,
     ) -> Self {
-        let (mut chunk, mut batch) = (ChunkBuilder::new(width), rows.start..rows.start + MIN_ROWS);
+        let (mut chunk, mut batch) = (ChunkBuilder::new(width), rows.start..rows.start + FIRST_BATCH_ROWS);
         let (mut dictionaries, mut keys, mut new) = (vec![HashMap::default(); width], Vec::new(), Vec::new());
         loop {
             for (index, (column, dictionary)) in chunk.columns.iter_mut().zip(&mut dictionaries).enumerate() {
@@ -116,7 +121,7 @@ impl<'v> ChunkBuilder<'v> {
             let fitting = |used: usize, most: usize| (most - used) * chunk.rows / used;
             let room = fitting(stored, max_bytes).min(fitting(chunk.size, MAX_EXPANSION * max_bytes));
             let left = rows.len().min(MAX_ROWS) - chunk.rows;
-            if left == 0 || room < left.min(MIN_ROWS) {
+            if left == 0 || room < left.min(FIRST_BATCH_ROWS) {
                 return chunk;
             }
             batch = batch.end..batch.end + left.min(room).min(7 * chunk.rows).min(BATCH_ROWS);
@@ -140,14 +145,11 @@ impl<'v> ChunkBuilder<'v> {
         fits
     }
 
-    /// Adds its rows to a list: as a chunk, if that is smaller.
-    fn write(&self, sign: Sign, out: &mut ChangesBuilder) {
+    /// Adds it to a list, unless it saves less than a quarter, which would not pay for dividing it. Returns whether it did.
+    fn write(&self, sign: Sign, out: &mut ChangesBuilder) -> bool {
         let stored = stored_size(self.columns.iter().map(|column| column.accepted));
-        if stored >= self.size {
-            for row in 0..self.rows {
-                out.push_values(sign, self.columns.iter().map(|column| column.values[usize::from(column.codes[row])]));
-            }
-            return;
+        if 4 * stored > 3 * self.size {
+            return false;
         }
         out.push_entries(self.size, |bytes| {
             let start = bytes.len();
@@ -158,6 +160,7 @@ impl<'v> ChunkBuilder<'v> {
             let length = (bytes.len() - start - HEAD_BYTES) as u32;
             bytes[start + 2..start + HEAD_BYTES].copy_from_slice(&length.to_le_bytes());
         });
+        true
     }
 }
 
@@ -165,7 +168,7 @@ impl<'v> ChunkBuilder<'v> {
 #[inline]
 fn assign_codes<K: Copy + Eq + Hash>(keys: &[K], known: &mut HashMap<K, u16>, codes: &mut Vec<u16>, new: &mut Vec<K>) {
     let mut last = None;
-    known.reserve(keys.len().min(MIN_ROWS.max(7 * known.len())));
+    known.reserve(keys.len().min(FIRST_BATCH_ROWS.max(7 * known.len())));
     codes.extend(keys.iter().map(|&key| match last {
         Some((same, code)) if same == key => code,
         _ => {
@@ -243,15 +246,19 @@ impl<'a> Selector<'a> {
 
     /// Adds the rows with these indexes to a list.
     pub(crate) fn copy(&mut self, rows: &[u16], out: &mut ChangesBuilder) {
-        let Selector { sign, columns, cells, new_codes, subset } = self;
-        let (values, width) = (columns.values(), subset.columns.len());
-        if rows.len() < MIN_ROWS {
-            for &row in rows {
-                let row = &cells[usize::from(row) * width..][..width];
-                out.push_values(*sign, row.iter().map(|&cell| values[cell as usize]));
-            }
+        if rows.len() >= MIN_ROWS && self.copy_coded(rows, out) {
             return;
         }
+        let (values, width) = (self.columns.values(), self.subset.columns.len());
+        for &row in rows {
+            let row = &self.cells[usize::from(row) * width..][..width];
+            out.push_values(self.sign, row.iter().map(|&cell| values[cell as usize]));
+        }
+    }
+
+    fn copy_coded(&mut self, rows: &[u16], out: &mut ChangesBuilder) -> bool {
+        let Selector { sign, columns, cells, new_codes, subset } = self;
+        let (values, width) = (columns.values(), subset.columns.len());
         (subset.rows, subset.size) = (0, 0);
         for (index, column) in subset.columns.iter_mut().enumerate() {
             let cells = rows.iter().map(|&row| cells[usize::from(row) * width + index] as usize);
@@ -269,6 +276,6 @@ impl<'a> Selector<'a> {
             cells.for_each(|cell| new_codes[cell] = 0);
         }
         assert!(subset.accept(usize::MAX), "a chunk has no long row");
-        subset.write(*sign, out);
+        subset.write(*sign, out)
     }
 }

@@ -29,7 +29,7 @@ pub const WATCH_CHUNK_BYTES: usize = 64 << 10;
 /// A code has 16 bits at most.
 pub(crate) const MAX_ROWS: usize = 1 << 16;
 /// Fewer rows are not worth a dictionary.
-pub(crate) const MIN_ROWS: usize = 32;
+pub(crate) const MIN_ROWS: usize = 256;
 /// As plain rows, a chunk is at most this many times the limit on its stored size.
 pub(crate) const MAX_EXPANSION: usize = 16;
 /// So many plain rows at most are read as one chunk.

@@ -185,7 +185,7 @@ pub(crate) mod tests {
         let (mut changes, mut rows) = (ChangesBuilder::default(), Vec::new());
         for _ in 0..rng.usize(..6) {
             let (width, most) = (rng.usize(..5), [1, 20, 500, 3000][rng.usize(..4)]);
-            let is_chunk = most <= 20 && rng.bool();
+            let is_chunk = most <= 20 && rng.u8(..4) == 0;
             let value = |_| match rng.u8(..3) {
                 0 => json!(rng.i64(..) >> rng.u8(..64)),
                 _ => {
@@ -198,7 +198,7 @@ pub(crate) mod tests {
             let values =
                 row.iter().map(|value| value.as_str().map_or_else(|| value.as_i64().unwrap().into(), Value::from));
             if is_chunk {
-                let picks = Vec::from_iter((0..40).map(|_| Vec::from_iter((0..width).map(|_| rng.usize(..width)))));
+                let picks = Vec::from_iter((0..260).map(|_| Vec::from_iter((0..width).map(|_| rng.usize(..width)))));
                 let (values, key) = (Vec::from_iter(values), |row: usize, column: usize| picks[row][column]);
                 let count = changes.push_chunk(sign, 0..picks.len(), width, 1 << 16, key, |_, pick| values[pick]);
                 rows.extend(picks[..count].iter().map(|picks| picks.iter().map(|&pick| row[pick].clone()).collect()));
