@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, hash::BuildHasher, io, sync::Arc};
 use cutwater_datalog::profile::Profile;
 use cutwater_engine::{Exhausted, Patience};
 use cutwater_protocol::Cut;
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
+use cutwater_rows::{ChangesBuilder, Row, Tally};
 use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode_positional, kib, mib, record};
 use cutwater_stream::{Arrival, Delta, Payload};
 use foldhash::quality::FixedState;
@@ -141,18 +141,16 @@ fn hash(row: Row<'_>) -> u64 {
 
 /// The same rows, but for those that cancel.
 fn net_effect(lists: Lists) -> Lists {
-    let lists = Vec::from_iter(lists.into_iter().map(|(input, rows)| (input, rows.into_changes())));
-    let deletes = |rows: &Changes| rows.chunks().any(|chunk| chunk.sign() == Sign::Delete);
-    let mut net =
-        BTreeMap::from_iter(lists.iter().filter(|(_, rows)| deletes(rows)).map(|it| (it.0, Tally::default())));
+    let mut deleted = BTreeMap::<usize, Tally>::new();
     let mut kept = Vec::new();
-    for (input, rows) in lists {
-        match net.get_mut(&input) {
-            Some(tally) => tally.add_all(&rows),
-            None => kept.push((input, rows.into())),
-        }
+    for (input, rows) in lists.into_iter().rev() {
+        let deleted = deleted.entry(input).or_default();
+        let is_untouched = deleted.is_empty() && rows.deleted_size() == 0;
+        let rows = if is_untouched { rows } else { deleted.cancel(&rows.into_changes()).into() };
+        kept.extend((rows.size() > 0).then_some((input, rows)));
     }
-    kept.extend(lists_of(net));
+    kept.reverse();
+    kept.extend(lists_of(deleted));
     kept
 }
 

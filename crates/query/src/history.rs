@@ -21,10 +21,10 @@ mod runs;
 #[cfg(test)]
 mod tests;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use cutwater_protocol::Cut;
-use cutwater_runtime::{Disk, Io};
+use cutwater_runtime::{Disk, Instant, Io};
 use cutwater_topology::{Limits, Shard};
 
 pub(crate) use self::{
@@ -36,6 +36,7 @@ use crate::recompute::Requests;
 
 /// The reserve is `Limits::unspilled_bytes` divided by this.
 const RESERVE_SHARE: usize = 4;
+const HUNG_FLUSH: Duration = Duration::from_millis(500);
 
 pub(crate) struct History {
     pub(crate) diffs: Diffs,
@@ -114,9 +115,9 @@ impl History {
         self.diffs.burst.is_exceeded(self.diffs.resident(), &self.limits)
     }
 
-    /// Whether some of that is on its way to the disk.
-    pub(crate) fn is_spilling(&self) -> bool {
-        self.should_spill() && self.diffs.is_flushing()
+    /// Whether some of that is on its way to the disk. One that hangs counts as full, so that no single tenant waits for it.
+    pub(crate) fn is_spilling(&self, now: Instant) -> bool {
+        self.should_spill() && self.diffs.flushing_since().is_some_and(|since| now - since < HUNG_FLUSH)
     }
 
     /// Whether some diffs should go to the disk, and cannot.
@@ -152,7 +153,7 @@ impl History {
             Err(error) => return Err(error),
         }
         // A flush that is running may have begun before the last of the manifest's diffs was made.
-        if !self.diffs.is_flushing() {
+        if self.diffs.flushing_since().is_none() {
             if std::mem::take(&mut self.flush_through.1) {
                 self.diffs.awaited = self.diffs.unflushed.len();
             }

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table::Entry};
 
-use crate::{Changes, Row, Sign};
+use crate::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign};
 
 /// Forgotten rows are swept out once they outnumber both the counted ones and this.
 const SWEEP_ROWS: usize = 1024;
@@ -59,6 +59,29 @@ impl Tally {
     /// Takes back every change of a list.
     pub fn subtract_all(&mut self, changes: &Changes) {
         changes.for_each(|sign, row| _ = self.add(-sign, row));
+    }
+
+    /// For a tally of later deletes: the inserts of a list that none of those cancels. Those that do are taken out, and the list's
+    /// own deletes go in. So lists that are passed newest first give their net effect, and only deletes are ever held.
+    pub fn cancel(&mut self, changes: &Changes) -> Changes {
+        let (has_deletes, has_later_deletes) = (changes.growth() < changes.len() as i64, !self.is_empty());
+        let mut is_kept = |sign, row: Row<'_>| {
+            let is_counted = sign == Sign::Delete || self.count(row) < 0;
+            if is_counted {
+                self.add(sign, row);
+            }
+            !is_counted
+        };
+        if !has_deletes {
+            return if has_later_deletes { changes.filter(|row| is_kept(Sign::Insert, row)) } else { changes.clone() };
+        }
+        let mut kept = ChangesBuilder::default();
+        changes.for_each(|sign, row| {
+            if is_kept(sign, row) {
+                kept.push(sign, row);
+            }
+        });
+        kept.finish().coded(STREAM_CHUNK_BYTES)
     }
 
     /// The sum of a row's signs.

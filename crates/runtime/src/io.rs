@@ -171,6 +171,11 @@ pub trait Jobs {
 
     /// Runs slow work on another thread, and then polls the role. See [`Job`](crate::Job).
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>);
+
+    /// The same at a low priority.
+    fn spawn_in_background(&mut self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn(work);
+    }
 }
 
 /// The world, as a role sees it. Code that needs only a part of it takes only that.

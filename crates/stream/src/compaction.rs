@@ -20,9 +20,10 @@ use crate::{
     fold::{fold, newest_first},
 };
 
-/// It folds when the deltas above the base weigh this part of the snapshot, and `SMALL_BYTES` at least.
-const FOLD_SHARE: usize = 4;
-/// Or when those below the floor weigh this part, to free their room.
+/// It folds so long after the deltas above the base have come to weigh as much as the snapshot, and `SMALL_BYTES` at least.
+/// If a storm has brought them, that needs the cores first.
+const FOLD_DELAY: Duration = Duration::from_secs(20);
+/// Or when those below the floor weigh this part of the snapshot, to free their room.
 const GARBAGE_SHARE: usize = 16;
 /// A stream of no more than this is not synced. It is read whole at a start, and is soon derived again.
 const SMALL_BYTES: usize = mib(4);
@@ -86,11 +87,14 @@ impl Content {
             if highest > self.extent.since {
                 self.raise_since(needed().map_or(highest, |needed| needed.min(highest)));
             }
-            let is_far_from_head = self.is_far_from_head(policy);
+            if !policy.is_read_from_floor && self.unfolded >= self.manifest.snapshot.weight.max(SMALL_BYTES) {
+                self.fold_due = self.fold_due.min(io.now() + FOLD_DELAY);
+            }
             self.compaction = match &mut self.compaction {
-                Compaction::Idle if is_far_from_head => Compaction::Considered,
-                Compaction::Idle | Compaction::PutOff => return Ok(Instant::NEVER),
-                Compaction::Considered => match self.is_worth_compacting(policy) {
+                Compaction::Idle if io.now() < self.fold_due => return Ok(self.fold_due),
+                Compaction::Idle => Compaction::Considered,
+                Compaction::PutOff => return Ok(Instant::NEVER),
+                Compaction::Considered => match self.is_worth_compacting(io.now()) {
                     true => Compaction::Due(self.next_turn(io, policy)),
                     false => Compaction::Idle,
                 },
@@ -113,23 +117,19 @@ impl Content {
         }
     }
 
-    fn is_far_from_head(&self, policy: Policy) -> bool {
-        !policy.is_read_from_floor && self.unfolded >= (self.manifest.snapshot.weight / FOLD_SHARE).max(SMALL_BYTES)
+    fn is_worth_folding(&self, now: Instant) -> bool {
+        now >= self.fold_due || self.weight_through(self.floor) > self.manifest.snapshot.weight / GARBAGE_SHARE
     }
 
-    fn is_worth_folding(&self, policy: Policy) -> bool {
-        self.is_far_from_head(policy) || self.weight_through(self.floor) > self.manifest.snapshot.weight / GARBAGE_SHARE
-    }
-
-    fn is_worth_compacting(&self, policy: Policy) -> bool {
+    fn is_worth_compacting(&self, now: Instant) -> bool {
         let has_garbage = self.manifest.segments.first().is_some_and(|first| first.last.through <= self.extent.since);
         let is_unsynced = is_large(&self.manifest) && !self.manifest.snapshot.is_synced;
-        self.closed > 0 || has_garbage || is_unsynced || self.is_worth_folding(policy)
+        self.closed > 0 || has_garbage || is_unsynced || self.is_worth_folding(now)
     }
 
     /// Some time in the first second of this copy's next turn, as many streams may share a host.
     fn next_turn(&self, io: &mut dyn Io, policy: Policy) -> Instant {
-        let bytes = if self.is_worth_folding(policy) { self.manifest.snapshot.weight + self.unfolded } else { 0 };
+        let bytes = if self.is_worth_folding(io.now()) { self.manifest.snapshot.weight + self.unfolded } else { 0 };
         let turn = 1000 * bytes.div_ceil(TURN_BYTES).next_power_of_two() as u128;
         let (round, now) = (TURNS * turn, io.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis());
         let wait = (policy.turn as u128 * turn + round - now % round) % round;
@@ -139,7 +139,7 @@ impl Content {
     fn start(&mut self, io: &mut dyn Io, policy: Policy) -> io::Result<Job<io::Result<Compacted>>> {
         let cut = if policy.is_read_from_floor { self.floor.min(self.extent.upper) } else { self.extent.upper };
         let (epoch, incarnation, branch) = (self.extent.epoch, self.incarnation, self.lineage.branch_at(cut));
-        let id = self.is_worth_folding(policy).then_some(SnapshotId { epoch, incarnation, cut, branch });
+        let id = self.is_worth_folding(io.now()).then_some(SnapshotId { epoch, incarnation, cut, branch });
         if id.is_some() {
             self.flush()?;
             self.closed = self.unsealed.len();
@@ -148,13 +148,16 @@ impl Content {
         let manifest = Manifest { since, floor, gaps, lineage, ..self.manifest.clone() };
         let unchanged = Compacted { manifest, snapshot: self.snapshot.clone(), lacked_room: false };
         let (files, closed) = (self.files.clone(), self.unsealed[..self.closed].to_vec());
-        Ok(Job::start(io, move || unchanged.compact(&files, &closed, id)))
+        Ok(Job::start_in_background(io, move || unchanged.compact(&files, &closed, id)))
     }
 
     fn finish(&mut self, outcome: io::Result<Compacted>) -> io::Result<Compaction> {
         let lacked_room = match outcome {
             Ok(Compacted { manifest, snapshot, lacked_room }) => {
                 self.closed -= self.unsealed.extract_if(.., |it| it.last().header.number < manifest.next_block).count();
+                if manifest.base() > self.manifest.base() {
+                    self.fold_due = Instant::NEVER;
+                }
                 (self.manifest, self.snapshot, self.last_read) = (manifest, snapshot, Default::default());
                 self.unfolded = self.weight_through(Cut(u64::MAX));
                 lacked_room

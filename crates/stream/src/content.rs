@@ -6,6 +6,7 @@
 use std::{borrow::Cow, cell::RefCell, collections::VecDeque, io, sync::Arc};
 
 use cutwater_protocol::{Cut, Gaps, Lineage};
+use cutwater_runtime::Instant;
 
 use crate::{
     Extent,
@@ -39,6 +40,8 @@ pub(crate) struct Content {
     pub(crate) closed: usize,
     /// The weight of the blocks above the base.
     pub(crate) unfolded: usize,
+    /// When they are to be folded for that.
+    pub(crate) fold_due: Instant,
     /// The chunks of the last blocks, while these are of an unfinished cut.
     recent: VecDeque<Vec<Chunk>>,
     pub(crate) tail: Tail,
@@ -86,6 +89,7 @@ impl Content {
             closed: unsealed.len().saturating_sub(1),
             unsealed,
             unfolded: 0,
+            fold_due: Instant::NEVER,
             recent: VecDeque::new(),
             tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
             is_whole: true,
@@ -195,6 +199,7 @@ impl Content {
             floor: self.floor,
             whole,
             plain_bytes: plain_bytes(chunks),
+            deleted_bytes: chunks.iter().map(|chunk| chunk.changes.deleted_size()).sum(),
             has_mark: has_mark(chunks),
         };
         self.unfolded += weight(match self.unsealed.get_mut(self.closed) {

@@ -46,6 +46,8 @@ pub(crate) struct BlockHeader {
     pub(crate) whole: bool,
     /// The size of its rows, when they are not compressed.
     pub(crate) plain_bytes: usize,
+    /// How much of that is of deletes.
+    pub(crate) deleted_bytes: usize,
     /// Whether a gap begins or ends in it.
     pub(crate) has_mark: bool,
 }
@@ -153,9 +155,9 @@ pub(crate) fn plain_bytes(chunks: &[Chunk]) -> usize {
     chunks.iter().map(|chunk| chunk.changes.size()).sum()
 }
 
-/// What the work of reading a block goes by.
+/// What the work of reading a block goes by. A delete counts thrice: it is also held, and its insert has been read in vain.
 pub(crate) fn weight(block: &Block) -> usize {
-    block.size().max(block.header.plain_bytes)
+    block.size().max(block.header.plain_bytes) + 2 * block.header.deleted_bytes
 }
 
 pub(crate) fn has_mark(chunks: &[Chunk]) -> bool {
@@ -221,6 +223,7 @@ impl StreamFiles {
                 floor: Cut(0),
                 whole,
                 plain_bytes: plain_bytes(chunk.as_slice()),
+                deleted_bytes: 0,
                 has_mark: has_mark(chunk.as_slice()),
             };
             written(blocks.push_mut(write_block(&file, header, chunk.as_slice())?))?;

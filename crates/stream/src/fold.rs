@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io};
 
 use cutwater_protocol::Cut;
-use cutwater_rows::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign, Tally};
+use cutwater_rows::{ChangesBuilder, STREAM_CHUNK_BYTES, Tally};
 
 use crate::{
     files::{BLOCK_BYTES, Block, read_chunks},
@@ -36,31 +36,9 @@ pub(crate) fn fold(
         if of == base && deleted.is_empty() {
             return Ok(Chunk { cut, relation, changes });
         }
-        let kept = uncancelled(&changes.clone().into_changes(), deleted);
+        let kept = deleted.cancel(&changes.clone().into_changes());
         Ok(Chunk { cut, relation, changes: if kept.size() == changes.size() { changes } else { kept.into() } })
     }))
-}
-
-/// The inserts that none of the later deletes cancels. Those that do are taken out of the tally, and the list's own go into it.
-fn uncancelled(changes: &Changes, deleted: &mut Tally) -> Changes {
-    let (has_deletes, has_later_deletes) = (changes.growth() < changes.len() as i64, !deleted.is_empty());
-    let mut is_kept = |sign, row: Row<'_>| {
-        let is_counted = sign == Sign::Delete || deleted.count(row) < 0;
-        if is_counted {
-            deleted.add(sign, row);
-        }
-        !is_counted
-    };
-    if !has_deletes {
-        return if has_later_deletes { changes.filter(|row| is_kept(Sign::Insert, row)) } else { changes.clone() };
-    }
-    let mut kept = ChangesBuilder::default();
-    changes.for_each(|sign, row| {
-        if is_kept(sign, row) {
-            kept.push(sign, row);
-        }
-    });
-    kept.finish().coded(STREAM_CHUNK_BYTES)
 }
 
 /// Joins the small chunks of each relation, which would otherwise grow in number with every fold.

@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cutwater_protocol::Cut;
-use cutwater_rows::{Sign, Tally};
+use cutwater_rows::Tally;
 
 use crate::{
     Delta, Payload,
@@ -103,14 +103,7 @@ impl InputBuffer {
     fn cancel_deletes(&mut self) {
         for (&relation, net) in self.folded.iter_mut().filter(|(_, net)| net.iter().any(|(_, count)| count < 0)) {
             for Chunk { changes, .. } in self.unfolded.iter_mut().filter(|chunk| chunk.relation == relation) {
-                let kept = changes.clone().into_changes().filter(|row| {
-                    let is_deleted = net.count(row) < 0;
-                    if is_deleted {
-                        net.add(Sign::Insert, row);
-                    }
-                    !is_deleted
-                });
-                *changes = kept.into();
+                *changes = net.cancel(&changes.clone().into_changes()).into();
             }
         }
         self.unfolded.retain(|chunk| chunk.changes.size() > 0);

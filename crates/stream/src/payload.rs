@@ -32,6 +32,7 @@ enum Form {
 struct Compressed {
     /// The size of the changes.
     size: usize,
+    deleted_size: usize,
     /// The length of their bytes.
     length: usize,
     bytes: Bytes,
@@ -81,6 +82,14 @@ impl Payload {
         match &self.0 {
             Form::Plain(changes) => changes.size(),
             Form::Compressed(compressed) => compressed.size,
+        }
+    }
+
+    /// About how much of that is of deletes. It is 0 only if there are none.
+    pub fn deleted_size(&self) -> usize {
+        match &self.0 {
+            Form::Plain(changes) => deleted_size(changes),
+            Form::Compressed(compressed) => compressed.deleted_size,
         }
     }
 
@@ -140,10 +149,16 @@ impl Payload {
     }
 }
 
+fn deleted_size(changes: &Changes) -> usize {
+    let rows = changes.len();
+    let deletes = (rows as i64 - changes.growth()) as usize / 2;
+    deletes * changes.size().div_ceil(rows.max(1))
+}
+
 fn compress(changes: &Changes, owner: Option<(usize, Shard)>) -> Payload {
     let bytes = Bytes::copy_from_slice(&lz4_flex::block::compress(changes.bytes()));
-    let (size, length) = (changes.size(), changes.bytes().len());
-    Payload(Form::Compressed(Box::new(Compressed { size, length, bytes, owner })))
+    let (size, deleted_size, length) = (changes.size(), deleted_size(changes), changes.bytes().len());
+    Payload(Form::Compressed(Box::new(Compressed { size, deleted_size, length, bytes, owner })))
 }
 
 #[inline]

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, io, sync::Arc};
 
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
-use cutwater_runtime::{Io, Job};
+use cutwater_runtime::{Instant, Io, Job};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
@@ -40,6 +40,7 @@ pub(crate) struct Diffs {
 }
 
 struct Flush {
+    began: Instant,
     /// For the first of the unflushed queries, the last entry that it takes, if any.
     taken: Vec<Option<SpoolEntryId>>,
     /// Whether the last of those has more that was to be taken.
@@ -216,8 +217,8 @@ impl Diffs {
         all.filter_map(|(query, span)| Some((query, span.within(Cut(0), cut)?))).collect()
     }
 
-    pub(super) fn is_flushing(&self) -> bool {
-        self.flush.is_some()
+    pub(super) fn flushing_since(&self) -> Option<Instant> {
+        self.flush.as_ref().map(|flush| flush.began)
     }
 
     /// Starts to flush the next queries' entries up to a cut.
@@ -242,7 +243,7 @@ impl Diffs {
             entries.sort_by_key(|&(query, _)| query);
             Run::write(&*disk, id, 0, entries.into_iter().map(Ok))
         });
-        self.flush = Some(Flush { taken, is_partial, job });
+        self.flush = Some(Flush { began: io.now(), taken, is_partial, job });
     }
 
     /// If a flush has finished, takes its entries out of memory. Returns whether it has.

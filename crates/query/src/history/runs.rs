@@ -98,7 +98,8 @@ impl Runs {
         // The newest runs have little garbage, and to tell it takes a look at every query.
         let firsts = (level > 1 || inputs.len() == 1).then(firsts);
         let runs = inputs.clone();
-        self.merges.push(Merge { inputs, job: Job::start(io, move || merge(&*disk, id, level, &runs, firsts)) });
+        self.merges
+            .push(Merge { inputs, job: Job::start_in_background(io, move || merge(&*disk, id, level, &runs, firsts)) });
     }
 
     fn next_merge(&self, stored: usize, room: usize) -> Option<Range<usize>> {

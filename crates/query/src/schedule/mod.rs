@@ -320,7 +320,7 @@ impl Tenants {
     /// Moves to the disk some of what does not fit in memory. Returns whether there is more to do at once.
     pub(crate) fn spill(&mut self, io: &mut dyn Io) -> io::Result<bool> {
         self.history.poll(io)?;
-        if !self.history.is_spilling() {
+        if !self.history.is_spilling(io.now()) {
             std::mem::take(&mut self.throttled).into_iter().for_each(|id| _ = self.schedule(id));
         }
         self.backlog.spool.spill()

@@ -313,6 +313,12 @@ impl Jobs for Process {
         self.thread_pool.is_background = is_background;
     }
 
+    fn spawn_in_background(&mut self, work: Box<dyn FnOnce() + Send>) {
+        let was_background = std::mem::replace(&mut self.thread_pool.is_background, true);
+        self.spawn(work);
+        self.thread_pool.is_background = was_background;
+    }
+
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
         // A new thread inherits the affinity.
         self.unpin();

@@ -20,7 +20,7 @@ fn aged(mode: ReadMode) -> (Graph, [NodeId; 3]) {
         graph.cut((LARGE..LARGE + 200).chain([round]));
         graph.world.run_for(Duration::from_secs(1));
     }
-    graph.world.run_for(Duration::from_secs(5));
+    graph.world.run_for(Duration::from_secs(25));
     (graph, nodes)
 }
 
@@ -52,7 +52,7 @@ fn a_reader_without_a_disk_gets_every_cut_from_the_floor_though_the_snapshot_is_
         graph.world.run_until(|world| received(world, reader) > 10_000);
         graph.world.pause(reader);
         (0..11).for_each(|_| _ = graph.cut(LARGE..LARGE + 200));
-        graph.world.run_for(Duration::from_secs(10));
+        graph.world.run_for(Duration::from_secs(30));
         graph.world.resume(reader);
         graph.settle();
         assert_eq!((since(&graph.world, reader), graph.world.fatal_errors()), (Some(Cut(7)), &[][..]));
