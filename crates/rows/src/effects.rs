@@ -92,11 +92,18 @@ impl Effects {
         }
     }
 
-    /// Adds to `rows` the opposite of every effect that is kept.
-    pub fn undo_in(&self, rows: &mut Effects) {
-        for effect in &self.effects[self.taken..] {
-            rows.push(effect.relation as usize, -effect.sign, self.row(effect));
-        }
+    /// The effects of the entries after one index and up to another.
+    pub fn between(&self, after: u64, through: u64) -> impl Iterator<Item = (usize, Sign, Row<'_>)> {
+        let effects =
+            self.effects[self.taken..].iter().filter(move |effect| after < effect.entry && effect.entry <= through);
+        effects.map(|effect| (effect.relation as usize, effect.sign, self.row(effect)))
+    }
+
+    /// Forgets the effects of the entries after an index.
+    pub fn drop_after(&mut self, index: u64) {
+        let kept = self.taken + self.effects[self.taken..].partition_point(|effect| effect.entry <= index);
+        self.bytes.truncate(self.effects.get(kept).map_or(usize::MAX, |first| first.start));
+        self.effects.truncate(kept);
     }
 
     fn row(&self, effect: &Effect) -> Row<'_> {

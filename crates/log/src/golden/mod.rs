@@ -369,7 +369,7 @@ fn assert_holds(files: &LogFiles, expected: State) {
     let (snapshot, _) = Snapshot::recover(files).unwrap().unwrap();
     let [found, expected] = [snapshot.read(Some(Heap::default())).unwrap().state, expected].map(|state| {
         let mut rows = BTreeSet::new();
-        for (index, some) in state.rows_before(&Effects::default()).map(Result::unwrap) {
+        for (index, some) in state.rows_before(&Effects::default()).unwrap().map(Result::unwrap) {
             some.for_each(|_, row| assert!(rows.insert((index, row.as_bytes().to_vec()))));
         }
         let Image { state, rows: frozen } = state.into_image();

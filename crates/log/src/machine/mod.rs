@@ -3,6 +3,7 @@
 //! Applying an entry gives its reply, and records in [`Effects`] exactly which rows of the log's stream were inserted
 //! and deleted.
 
+mod effects;
 mod marks;
 pub(crate) mod positional;
 mod relations;
@@ -18,10 +19,10 @@ use cutwater_protocol::{
 };
 pub(crate) use cutwater_registry::Registry;
 use cutwater_rows::Changes;
-pub(crate) use cutwater_rows::Effects;
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
 use cutwater_topology::{Publisher, RelationTable};
+pub(crate) use effects::{Effects, Pieces, Taken};
 pub(crate) use marks::mark_entry;
 pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,9 @@ use crate::{
 
 /// The first byte of a tagged entry. That of a positional one is the number of a variant, which is far smaller.
 const TAGGED_ENTRY: u8 = 0xfd;
+
+/// Rows with their relations, a few at a time.
+type Rows<'a> = Box<dyn Iterator<Item = io::Result<(usize, Changes)>> + 'a>;
 
 /// The state after a prefix of a log. A snapshot holds one, by the names of its fields.
 #[derive(Serialize, Deserialize)]
@@ -110,7 +114,7 @@ impl State {
     pub(crate) fn apply(&mut self, end: EntryId, data: &[u8], effects: &mut Effects) -> io::Result<Reply> {
         assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
         self.head.end = end;
-        effects.begin_entry(end.index);
+        effects.in_memory.begin_entry(end.index);
         let Some(data) = &Part::assemble(&mut self.partial_entry, data) else { return Ok(Reply::Done) };
         Ok(match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
@@ -121,8 +125,10 @@ impl State {
                 }
                 source.apply(data, &mut self.head, effects)?
             }
-            StateMachine::Registry(registry) => registry.apply(decode_entry(data), &mut self.head.position, effects),
-            StateMachine::Cuts(cuts) => cuts.apply(decode_entry(data), end, effects),
+            StateMachine::Registry(registry) => {
+                registry.apply(decode_entry(data), &mut self.head.position, &mut effects.in_memory)
+            }
+            StateMachine::Cuts(cuts) => cuts.apply(decode_entry(data), end, &mut effects.in_memory),
         })
     }
 
@@ -181,15 +187,14 @@ impl State {
     }
 
     /// Every row that its stream had before the latest effects, as an insert.
-    pub(crate) fn rows_before(&self, latest: &Effects) -> Box<dyn Iterator<Item = io::Result<(usize, Changes)>> + '_> {
-        let mut rows = Effects::default();
-        latest.undo_in(&mut rows);
+    pub(crate) fn rows_before(&self, latest: &Effects) -> io::Result<Rows<'_>> {
+        let mut rows = latest.undone()?;
         match &self.machine {
-            StateMachine::Source(source) => return Box::new(source.rows_after(rows.take_through(u64::MAX))),
+            StateMachine::Source(source) => return Ok(Box::new(source.rows_after(rows.take_through(u64::MAX)))),
             StateMachine::Registry(registry) => registry.list_rows(&mut rows),
             StateMachine::Cuts(cuts) => cuts.list_rows(&mut rows),
         }
-        Box::new(rows.take_through(u64::MAX).into_iter().map(Ok))
+        Ok(Box::new(rows.take_through(u64::MAX).into_iter().map(Ok)))
     }
 }
 

@@ -201,7 +201,10 @@ impl Source {
     }
 
     fn clear(&mut self, relation: usize, effects: &mut Effects) -> io::Result<()> {
-        self.heap.clear(relation, |row| effects.push(relation, Sign::Delete, row))
+        self.heap.clear(relation, |row| {
+            effects.push(relation, Sign::Delete, row);
+            effects.spill_if_large();
+        })
     }
 
     pub(super) fn without_rows(&self) -> Source {

@@ -4,15 +4,15 @@
 
 use std::io;
 
-use cutwater_protocol::{Epoch, log::Reply};
+use cutwater_protocol::{Cut, Epoch, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
 use cutwater_stream::{Delta, Draft, FirstSnapshot};
 
 use super::boundaries::CutBoundary;
 use crate::{
     heap::Heap,
-    machine::{Effects, Head, State, StateMachine},
-    storage::{EntryRange, Image},
+    machine::{Effects, Head, Pieces, State, StateMachine, Taken},
+    storage::{EntryRange, Image, LogFiles},
 };
 
 pub(super) struct Applier {
@@ -21,6 +21,8 @@ pub(super) struct Applier {
     pub(super) effects: Effects,
     /// The index up to which entries are in the stream, or will be in its first snapshot.
     pub(super) published_index: u64,
+    /// The cut that ends there, while the stream has only some of it. Each task adds one piece.
+    pub(super) unfinished: Option<(Cut, Pieces)>,
 }
 
 /// Some entries to apply, and what can then be published.
@@ -50,13 +52,16 @@ pub(super) struct Outcome {
     pub(super) new_cuts: Vec<(Epoch, CutBoundary)>,
     pub(super) snapshot: Option<FirstSnapshot>,
     pub(super) deltas: Vec<Delta>,
+    /// Some of the cut after those.
+    pub(super) piece: Option<Delta>,
     /// If a state was to be frozen and one was stable: that, unless there was no room.
     pub(super) frozen: Option<Option<Image>>,
 }
 
 impl Applier {
-    pub(super) fn new(state: State) -> Self {
-        Applier { published_index: state.head.end.index, effects: Effects::default(), state }
+    pub(super) fn new(state: State, files: LogFiles) -> Self {
+        let index = state.head.end.index;
+        Applier { published_index: index, effects: Effects::new(files, index), unfinished: None, state }
     }
 
     /// Executes a task, and does what may wait for the disk.
@@ -65,6 +70,7 @@ impl Applier {
         self.state.prefetch(&task.range);
         let outcome = self.execute(task)?;
         self.state.heap_mut().map_or(Ok(()), |heap| heap.tidy(bytes))?;
+        self.effects.spill_if_large();
         Ok(outcome)
     }
 
@@ -83,6 +89,7 @@ impl Applier {
             freeze(&mut self.state)?;
             if self.state.is_stable() {
                 outcome.last_stable = Some(self.state.head);
+                self.effects.mark_stable(end.index);
             }
             if let Some((epoch, boundary)) = self.latest_cut()
                 && boundary.head.end == end
@@ -93,19 +100,41 @@ impl Applier {
         self.state.heap_mut().into_iter().for_each(Heap::forget_reads);
         self.published_index = self.published_index.max(task.resume_index.min(self.state.head.end.index));
         self.effects.drop_through(self.published_index);
-        let Some(Publication { snapshot, boundaries }) = task.publication else {
-            return Ok(outcome);
-        };
+        if let Some(publication) = task.publication {
+            self.publish(publication, &mut outcome)?;
+        }
+        if let Some((cut, mut pieces)) = self.unfinished.take() {
+            let (changes, is_last) = pieces.take_next()?;
+            if is_last {
+                outcome.deltas.push(self.delta(cut, changes));
+            } else {
+                (outcome.piece, self.unfinished) = (Some(self.delta(cut, changes)), Some((cut, pieces)));
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// It stops at a cut that comes in pieces.
+    fn publish(&mut self, Publication { snapshot, boundaries }: Publication, outcome: &mut Outcome) -> io::Result<()> {
         if let Some(draft) = snapshot {
-            outcome.snapshot =
-                Some(draft.write(self.state.rows_before(&self.effects).map(|rows| Ok(self.coded(rows?))))?);
+            let rows = self.state.rows_before(&self.effects)?;
+            outcome.snapshot = Some(draft.write(rows.map(|rows| Ok(self.coded(rows?))))?);
         }
         for CutBoundary { cut, head } in boundaries {
             self.published_index = self.published_index.max(head.end.index);
-            let changes = self.effects.take_through(head.end.index);
-            outcome.deltas.push(Delta { cut, changes: changes.into_iter().map(|rows| self.coded(rows)).collect() });
+            match self.effects.take_through(head.end.index) {
+                Taken::Whole(changes) => outcome.deltas.push(self.delta(cut, changes)),
+                Taken::InPieces(pieces) => {
+                    self.unfinished = Some((cut, pieces));
+                    break;
+                }
+            }
         }
-        Ok(outcome)
+        Ok(())
+    }
+
+    fn delta(&self, cut: Cut, changes: Vec<(usize, Changes)>) -> Delta {
+        Delta { cut, changes: changes.into_iter().map(|rows| self.coded(rows)).collect() }
     }
 
     /// A source's rows go to evaluators, which read columns. Those of the other logs are read one by one.

@@ -5,7 +5,7 @@
 //! prefers writers does (Courtois et al., 1971). A holder may be dead, or waiting for the very producer that is refused. So after a
 //! while one newcomer is let in, and the next waits twice as long. In the end that outlasts any transaction.
 //!
-//! Every replica keeps in memory what waits for a cut, so others may write only [`BYTES_BEHIND`] to a source while it is held.
+//! Every replica keeps what waits for a cut, so others may write only [`BYTES_BEHIND`] to a source while it is held.
 //!
 //! A holder may also wait for positions that it follows. The leader remembers those, so that a gateway can find a deadlock.
 

@@ -69,6 +69,9 @@ impl Replica {
         retention: Duration,
     ) -> io::Result<bool> {
         self.group.store().files.sweep_row_files()?;
+        if self.is_within_cut {
+            return Ok(false);
+        }
         if self.is_source() {
             self.rewind_for_stream(io, outlet)?;
         }

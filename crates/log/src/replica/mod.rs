@@ -74,6 +74,8 @@ pub(crate) struct Replica {
     /// `None` until a cut has been heard of.
     boundaries: Option<CutBoundaries>,
     applier: ApplierSlot,
+    /// Whether the stream has only some of a large cut. Until it has all, nothing else is published or compacted.
+    is_within_cut: bool,
     positions: PositionIndex,
     /// The last applied entry after which the state [was stable](State::is_stable). It is the furthest that a cut may name,
     /// like Kafka's last stable offset.
@@ -110,6 +112,7 @@ impl Replica {
             group,
             boundaries: None,
             applier: ApplierSlot::Moving,
+            is_within_cut: false,
             positions: PositionIndex::new(state.head),
             last_stable: state.head,
             holds: Holds::default(),
@@ -229,6 +232,9 @@ impl Replica {
     pub(crate) fn advance(&mut self, io: &mut dyn Io, outlet: &mut Outlet, may_replay: bool) -> Result<bool, Fatal> {
         if let Some(state) = self.group.install()? {
             self.requests.applied(io, state.head.end, Reply::Unknown);
+            if std::mem::take(&mut self.is_within_cut) {
+                outlet.stream_mut(self.log).discard()?;
+            }
             self.start_from(state);
             return Ok(true);
         }
@@ -251,7 +257,7 @@ impl Replica {
         if self.idle_at == Some(self.group.committed()) || self.is_replaying() && !may_replay {
             return Ok(false);
         }
-        if let Some(boundaries) = &self.boundaries {
+        if let Some(boundaries) = self.boundaries.as_ref().filter(|_| !self.is_within_cut) {
             // A stream of an undone history is discarded, and so begins afresh.
             outlet.follow(self.log, boundaries.epoch, &boundaries.lineage)?;
         }
@@ -281,7 +287,7 @@ impl Replica {
         state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
         self.rows = state.rows();
         (self.sizes.rows, self.sizes.effects) = (state.row_bytes(), 0);
-        let applier = Box::new(Applier::new(state));
+        let applier = Box::new(Applier::new(state, self.group.store().files.clone()));
         if let Some((epoch, boundary)) = applier.latest_cut() {
             self.boundaries = Some(CutBoundaries::new(epoch, boundary.cut, boundary.head));
         }
@@ -314,8 +320,8 @@ impl Replica {
         let applied = self.head().end;
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
-        let resume_point =
-            self.boundaries.as_ref().map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
+        let boundaries = self.boundaries.as_ref().filter(|_| !self.is_within_cut);
+        let resume_point = boundaries.map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
         let resume_index = resume_point.map_or(0, |resume_point| resume_point.boundary.head.end.index);
@@ -356,10 +362,13 @@ impl Replica {
         let freezes = self.housekeeping.wants_image && (applier.state.is_stable() || !range.entries.is_empty());
         let clears = self.is_source() && range.entries.iter().any(|entry| batch::is_clearing(&entry.data));
         let weight = match &publication {
-            _ if freezes || clears || applier.state.heap().is_some_and(Heap::is_untidy) => usize::MAX,
+            _ if freezes || clears || self.is_within_cut || applier.state.heap().is_some_and(Heap::is_untidy) => {
+                usize::MAX
+            }
             None if range.entries.is_empty() && resume_index.min(last_index) <= applier.published_index => {
                 return Ok(None);
             }
+            _ if applier.effects.need_the_disk() => usize::MAX,
             None => range.weight(),
             Some(Publication { snapshot: None, .. }) => range.weight() + applier.effects.weight(),
             Some(Publication { snapshot: Some(_), .. }) => usize::MAX,
@@ -379,7 +388,7 @@ impl Replica {
                 self.requests.check_follows(io, None);
             }
             self.rows = applier.state.rows();
-            (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.weight() as u64);
+            (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.size());
         }
         let disk = io.disk();
         if let Some(image) = outcome.frozen {
@@ -408,6 +417,10 @@ impl Replica {
         }
         for delta in outcome.deltas {
             outlet.stream_mut(self.log).append(delta)?;
+        }
+        self.is_within_cut = outcome.piece.is_some();
+        if let Some(piece) = outcome.piece {
+            outlet.stream_mut(self.log).extend(piece)?;
         }
         Ok(())
     }

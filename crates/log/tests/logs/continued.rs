@@ -1,10 +1,13 @@
 //! A transaction that is written in parts, which holds its source out of the cuts until the last.
 
+use std::collections::BTreeSet;
+
 use cutwater_log::Settings;
 use cutwater_protocol::{
     Position,
     log::{Hold, LatestWrite, Overload, Reply, Request, Transaction, batch::Batch},
 };
+use cutwater_rows::Value;
 use cutwater_topology::SourceId;
 
 use crate::cluster::{Cluster, LOG, SECOND, SOURCE, idempotency_key, padding};
@@ -133,4 +136,30 @@ fn a_hold_at_the_highest_seq_is_ended_with_that_seq_once() {
         [release.clone(), release, another].map(|batch| cluster.ask(Request::Write { source: SOURCE, batch }));
     assert_eq!(replies, [crate::written(2), crate::written(2), Reply::Conflict]);
     assert_eq!(position_in_cuts(&mut cluster), Position(2));
+}
+
+/// Its effects are spilled, and so are those of the `clear`.
+#[test]
+fn a_very_large_transaction_is_published_as_its_net_change() {
+    let mut cluster = Cluster::small();
+    let mut seq = 0;
+    for numbers in [0..400, 100..500] {
+        for part in Vec::from_iter(numbers.clone()).chunks(50) {
+            seq += 1;
+            let (idempotency_key, continued) = (idempotency_key("loader", seq), !part.contains(&(numbers.end - 1)));
+            let mut transaction = Transaction { idempotency_key, continued, ..cluster.transaction() };
+            transaction.clears.extend(part.contains(&numbers.start).then_some(1));
+            transaction.inserts.extend(part.iter().map(|&number| (1, padding(number, 100_000))));
+            assert!(matches!(
+                cluster.ask(Request::Write { source: SOURCE, batch: transaction.into() }),
+                Reply::Written(..)
+            ));
+        }
+        cluster.settle();
+        for reader in cluster.client().readers.iter().filter(|reader| reader.log == LOG) {
+            let found = BTreeSet::from_iter(reader.rows.of(1).flat_map(|row| row.values().next()));
+            assert!(found.into_iter().eq(numbers.clone().map(Value::Number)));
+        }
+    }
+    assert_eq!(cluster.world.fatal_errors(), []);
 }
