@@ -101,11 +101,15 @@ fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
     });
 }
 
-/// Waits beyond the retention, restarts every evaluator, and mends the program.
+/// Waits beyond the retention, restarts every evaluator without its disk, and mends the program.
 async fn outlast_both_copies(cluster: &Cluster) {
     cluster.sleep(4 * RETENTION).await;
     let is_copy = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. });
-    cluster.nodes().into_iter().filter(is_copy).for_each(|node| cluster.world().restart(node));
+    for node in cluster.nodes().into_iter().filter(is_copy) {
+        cluster.world().kill(node);
+        cluster.world().disk(node).wipe();
+        cluster.start(node);
+    }
     write(cluster, Sign::Delete, &[TRIGGER]).await;
 }
 
