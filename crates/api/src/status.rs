@@ -110,7 +110,7 @@ pub enum HostHealth {
 pub struct Node {
     /// Its name.
     pub name: String,
-    /// `log`, `program`, `query`, `gateway` or `examiner`.
+    /// `log`, `program`, `query`, `gateway`, `relay` or `examiner`.
     pub role: String,
     /// Its host.
     pub host: String,

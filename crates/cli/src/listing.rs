@@ -45,6 +45,7 @@ impl Listing {
             NodeKind::Query { .. } => ("query", None, None),
             NodeKind::Gateway => ("gateway", None, None),
             NodeKind::Examiner => ("examiner", None, None),
+            NodeKind::Relay { .. } => ("relay", None, None),
         };
         Listing {
             name: node.name.clone(),

@@ -24,6 +24,7 @@ use cutwater_membership::catalog_check;
 use cutwater_program::ProgramNode;
 use cutwater_protocol::{Succession, catalog::HostReport};
 use cutwater_query::QueryEvaluator;
+use cutwater_relay::Relay;
 use cutwater_runtime::{
     Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Storage,
     process::{Config, Process, SmallProcesses, Waker},
@@ -193,6 +194,7 @@ impl RunNode {
             }
             NodeKind::Query { .. } => Box::new(QueryEvaluator::new(&mut process, catalog, me)?),
             NodeKind::Examiner => Box::new(Examiner::new(&mut process, catalog, me)),
+            NodeKind::Relay { .. } => Box::new(Relay::new(&catalog, me)),
             NodeKind::Gateway => {
                 let flags = &settings.gateway;
                 let options = Options {

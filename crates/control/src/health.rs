@@ -77,7 +77,7 @@ impl Health {
                     self.others.push(id)
                 }
                 NodeKind::Query { shard, .. } => shards.entry(shard).or_default().push(id),
-                NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => {}
+                NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner | NodeKind::Relay { .. } => {}
             }
         }
         self.units = programs.into_values().chain(shards.into_values()).collect();

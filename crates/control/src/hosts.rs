@@ -254,7 +254,8 @@ impl Hosts {
         };
         let is_slow = |node| self.trailing.get(node).is_some_and(|it| it.lag + CATCHING_UP > it.mean_lag);
         let slow = nodes.iter().filter(|(node, _)| is_slow(node) && !self.held_up.contains(node)).count();
-        let derived = nodes.iter().filter(|(_, node)| node.kind.moves_by_itself() && node.kind != NodeKind::Examiner);
+        let derived =
+            nodes.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Program { .. } | NodeKind::Query { .. }));
         match is_heard {
             false => HostState::Silent,
             true if slow > 0 && slow * 3 >= derived.count() => HostState::Slow,

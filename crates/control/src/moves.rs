@@ -7,6 +7,7 @@
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent,
 //!    loading or trailing leaves a host whose disk is failing.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
+//!    Relays are added if the network has too few.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
@@ -115,7 +116,7 @@ impl Mover {
         }
         self.unfitting = std::mem::take(&mut plan.unfitting);
         if plan.moves.is_empty() && plan.leaving == catalog.leaving {
-            if let Some(step) = plan.reshard(unchanged_for) {
+            if let Some(step) = plan.reshard(unchanged_for).or_else(|| catalog.add_relays()) {
                 return or_log(step);
             }
             if now - self.calm_since >= self.calm_needed {
@@ -382,7 +383,7 @@ fn is_in_use(catalog: &Catalog, kind: &NodeKind) -> bool {
     match kind {
         NodeKind::Program { program, .. } => catalog.network().programs.contains_key(program),
         NodeKind::Query { .. } => kind.shards().is_none_or(|of| of == catalog.layout.shards),
-        NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner => false,
+        NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner | NodeKind::Relay { .. } => false,
     }
 }
 
@@ -391,7 +392,7 @@ fn weigh(kind: &NodeKind, cost: u64) -> u64 {
     match kind {
         NodeKind::Log { .. } | NodeKind::Gateway => (2 * cost).max(SERVER_COST),
         NodeKind::Query { shard: Shard::Tenants { .. }, .. } => cost.max(EVALUATOR_COST),
-        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => cost,
+        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner | NodeKind::Relay { .. } => cost,
     }
 }
 
@@ -401,7 +402,9 @@ fn settling_time(kind: &NodeKind) -> Duration {
         NodeKind::Gateway => GATEWAYS_LEARNED,
         // Its logs have no replica to spare until it runs, so it goes only to a host that has been heard since the drain began.
         NodeKind::Log { .. } => FRESH,
-        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner => Duration::ZERO,
+        NodeKind::Program { .. } | NodeKind::Query { .. } | NodeKind::Examiner | NodeKind::Relay { .. } => {
+            Duration::ZERO
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use cutwater_protocol::{
     report::{FloorHold, LogReport, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
-use cutwater_stream::Outlet;
+use cutwater_stream::{Outlet, RelayClient};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
 use self::waiting::{Announcer, LatestCut};
@@ -91,6 +91,7 @@ pub struct LogServer {
     gateways: GatewayList,
     supervisors: Supervisors,
     outlet: Outlet,
+    relays: RelayClient,
     cut_dispatcher: CutDispatcher,
     announcer: Announcer,
     latest_cut: LatestCut,
@@ -141,6 +142,7 @@ impl LogServer {
             told_leads_cuts: None,
             head_notifier: HeadNotifier::new(&layout),
             outlet,
+            relays: RelayClient::default(),
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             announcer: Announcer::default(),
             latest_cut: LatestCut::recover(&*io.disk()),
@@ -440,6 +442,7 @@ impl Role for LogServer {
             }
             (Service::Stream, false, _) if self.peers.is_confirmed() => self.outlet.handle(io, link, event)?,
             (Service::Stream, true, _) => self.cut_dispatcher.handle(io, link, event),
+            (Service::Relay, true, _) => _ = self.relays.handle(link, event)?,
             (Service::Report, false, Some(cutter)) => {
                 if let Event::Received(message) = event {
                     cutter.on_report(io.now(), link, decode(&message)?, &self.cut_dispatcher);
@@ -493,6 +496,10 @@ impl Role for LogServer {
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;
         }
+        if has_new_cut {
+            self.relays.poll(io, Some(&mut self.outlet), None);
+            io.flush();
+        }
         deadline = deadline.min(self.head_notifier.poll(io.now(), &self.gossip, &mut self.peers));
         let is_halted = self.announcer.is_halted();
         if let Some(cutter) = self.cutter.as_mut().filter(|_| !is_halted) {
@@ -517,6 +524,8 @@ impl Role for LogServer {
         if self.is_cutting() {
             io.prefer_low_latency();
         }
-        Ok(deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?).min(self.report(io)))
+        deadline = deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?);
+        self.relays.poll(io, Some(&mut self.outlet), None);
+        Ok(deadline.min(self.report(io)))
     }
 }

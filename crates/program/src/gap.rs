@@ -174,6 +174,11 @@ impl ProgramNode {
         own.or(self.inlet.is_in_gap().then_some(released))
     }
 
+    /// Whether it evaluates, and knows of no gap from this cut on.
+    pub(crate) fn has_no_gap_after(&self, cut: Cut) -> bool {
+        self.state.is_evaluating() && self.own_gaps.gaps().is_some_and(|gaps| gaps.first_within(cut).is_none())
+    }
+
     pub(crate) fn fail(&mut self, io: &mut dyn Io, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
         let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");

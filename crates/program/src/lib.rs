@@ -35,7 +35,7 @@ use cutwater_protocol::{
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
 use cutwater_store::parallel::Parallelism;
-use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, Selection, Stream};
+use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
@@ -52,6 +52,9 @@ use self::{
 const STEP_BYTES: usize = cutwater_runtime::kib(256);
 /// A report may be this late, so that it can share a wake-up with other work.
 const REPORT_LEEWAY: Duration = Duration::from_millis(250);
+
+/// Progress that leaves a program nothing to do waits at its relay for at least this long, so that the cut's rows go first.
+const RELAY_LINGER: Duration = Duration::from_millis(15);
 
 /// The role of a program's copy.
 pub struct ProgramNode {
@@ -72,6 +75,9 @@ pub struct ProgramNode {
     group: Group,
     deferral: Deferral,
     outlet: Outlet,
+    /// The relay that it reads through, if any.
+    relay: Option<NodeId>,
+    relays: RelayClient,
     reporter: Reporter,
     own_gaps: OwnGaps,
     state: State,
@@ -132,6 +138,7 @@ impl ProgramNode {
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId) -> Result<Self, Fatal> {
         let (layout, kind) = (&catalog.layout, catalog.layout.node(me).kind.clone());
         let NodeKind::Program { program, copy, .. } = kind else { panic!("{me:?} is no program") };
+        let relay = catalog.relays_by_program(copy).remove(&program);
         let network = catalog.network_of(program).expect("a program that has nodes");
         let is_superseded = catalog.is_superseded(program);
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
@@ -171,6 +178,8 @@ impl ProgramNode {
             group,
             deferral: Deferral::default(),
             outlet,
+            relay,
+            relays: RelayClient::new(RELAY_LINGER),
             reporter: Reporter::new(&catalog),
             own_gaps: OwnGaps::default(),
             state: State::Evaluating { after_gap: None },
@@ -351,6 +360,20 @@ impl ProgramNode {
         kept.is_some_and(|kept| Some(kept.epoch) == self.inlet.epoch() && kept.upper >= cut)
     }
 
+    /// The last cut of its stream, if from there only the rows of its own inputs can change that.
+    fn idle_after(&self) -> Option<Cut> {
+        let is_alone = self.setup.kind.partition() == Partition::WHOLE;
+        self.cut.filter(|&cut| is_alone && Some(cut) > self.replays_through() && self.has_no_gap_after(cut))
+    }
+
+    /// Keeps its relay, and those of its readers, up to date.
+    fn tell_relays(&mut self, io: &mut dyn Io) {
+        let relay = self.relay.filter(|_| self.cut.is_some() && !self.is_finished);
+        self.relays.route(io, [&mut self.inlet], |_| relay);
+        let idle_after = self.idle_after();
+        self.relays.poll(io, Some(&mut self.outlet), idle_after);
+    }
+
     /// Passes the inputs' lineage on to the stream. If that was kept from an undone history, the inlet is waiting for
     /// its last cut, so the node starts again without it.
     fn follow_lineage(&mut self) -> Result<(), Fatal> {
@@ -390,6 +413,7 @@ impl Role for ProgramNode {
                 self.outlet.handle(io, link, event)?;
                 self.set_priority(io);
             }
+            (Service::Relay, true) => _ = self.inlet.on_relay_event(io, &self.relays.handle(link, event)?)?,
             (Service::Report, true) => {
                 self.reporter.handle(link, &event);
                 self.own_gaps.handle(link, event)?;
@@ -431,8 +455,9 @@ impl Role for ProgramNode {
             .min(self.outlet.poll(io)?)
             .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
             .min(if self.group.is_formed() { self.inlet.poll(io) } else { forming });
+        self.tell_relays(io);
         if self.outlet.is_caught_up() && self.runner.awaits_only_input() {
-            self.inlet.awaited().for_each(|link| io.defer_until_readable(link));
+            self.inlet.awaited(&self.relays).for_each(|link| io.defer_until_readable(link));
         }
         if !is_behind {
             io.flush();

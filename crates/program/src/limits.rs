@@ -71,7 +71,7 @@ impl Setup {
 
 impl ProgramNode {
     /// The last cut that an earlier evaluation may have published. Nobody is served by a staged version.
-    fn replays_through(&self) -> Option<Cut> {
+    pub(crate) fn replays_through(&self) -> Option<Cut> {
         let epoch = self.inlet.epoch().filter(|_| !self.span.is_staged)?;
         self.own_gaps.first_cut(epoch).max(self.published.filter(|&(of, _)| of == epoch).map(|(_, cut)| cut))
     }

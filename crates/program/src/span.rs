@@ -11,7 +11,7 @@ use cutwater_protocol::{
     report::{Progress, Report},
 };
 use cutwater_runtime::{Fatal, Instant, Io};
-use cutwater_topology::{Catalog, Publisher, Reconfigure};
+use cutwater_topology::{Catalog, NodeKind, Reconfigure};
 
 use crate::ProgramNode;
 
@@ -50,7 +50,9 @@ impl ProgramNode {
             return Err(Fatal::Restored("this copy's stream was"));
         }
         let progress = Some(Progress { epoch, cut, needs: Progress::NEEDS_NOTHING });
-        Ok(self.outlet.poll(io)?.min(self.reporter.poll(io, || Report { progress, ..Report::default() })))
+        let deadline = self.outlet.poll(io)?;
+        self.tell_relays(io);
+        Ok(deadline.min(self.reporter.poll(io, || Report { progress, ..Report::default() })))
     }
 }
 
@@ -58,9 +60,10 @@ impl Reconfigure for ProgramNode {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.setup.steps.shards.store(catalog.layout.shards, Relaxed);
         // Its supervisor is about to stop a node that the catalog lacks.
-        if let Publisher::Program(program) = self.publisher
+        if let NodeKind::Program { program, copy, .. } = self.setup.kind
             && catalog.program(program).is_some()
         {
+            self.relay = catalog.relays_by_program(copy).remove(&program).or(self.relay);
             (self.span, self.is_superseded) = (catalog.span(program), catalog.is_superseded(program));
             self.set_priority(io);
         }

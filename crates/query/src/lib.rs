@@ -276,6 +276,7 @@ impl QueryEvaluator {
         match link.service {
             Service::Stream if self.recomputations.owns(link) => self.recomputations.handle(io, link, event),
             Service::Stream if link.dialed => self.inputs.handle(io, link, event, self.tenants.applied())?,
+            Service::Relay if link.dialed => self.inputs.handle_relay(io, link, event)?,
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
             Service::Report if link.dialed => self.reporter.handle(link, &event),
             Service::Watch => self.watches.handle(link, event, &mut self.tenants)?,

@@ -57,6 +57,8 @@ pub enum Service {
     Waiting,
     /// `cutwater recover` copies a log server's folder.
     Files,
+    /// A node tells a relay how far its readers have come, and hears how far its inputs have.
+    Relay,
 }
 
 /// One connection between two nodes, as one of them sees it.

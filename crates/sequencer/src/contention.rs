@@ -50,7 +50,7 @@ impl Contention {
                 NodeKind::Program { program, .. } if network.programs.contains_key(&program) => 1,
                 NodeKind::Query { .. } => 2,
                 NodeKind::Gateway => 3,
-                NodeKind::Program { .. } | NodeKind::Examiner => continue,
+                NodeKind::Program { .. } | NodeKind::Examiner | NodeKind::Relay { .. } => continue,
             };
             stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }

@@ -20,6 +20,7 @@ use cutwater_log::{LogServer, Settings};
 use cutwater_membership::Known;
 use cutwater_program::ProgramNode;
 use cutwater_query::QueryEvaluator;
+use cutwater_relay::Relay;
 use cutwater_runtime::{IS_CRAMPED, Io, NodeId, Secrets, mib, simulated::World};
 use cutwater_topology::{Catalog, Layout, Limits, Network, Node, NodeKind, Placement, Publisher};
 
@@ -100,7 +101,9 @@ impl Cluster {
     ) -> Cluster {
         network.limits = limits();
         let network = Arc::new(network);
-        let layout = Arc::new(Layout::plan(&network, placement).expect("a placement that fits"));
+        let mut layout = Layout::plan(&network, placement).expect("a placement that fits");
+        layout.add_relays(&network, spec.relays, &mut layout.nodes.len()).expect("ports for the relays");
+        let layout = Arc::new(layout);
         let (spec, first) = (Rc::new(spec), Known::new(Catalog::first(network.clone(), layout.clone())));
         let history = Rc::new(RefCell::new(History { revisions: Revisions::new(spec.clone()), ..History::default() }));
         let hosts = if spec.has_hosts { hosts::HOSTS.max(placement.hosts.len()) } else { HOSTS };
@@ -177,6 +180,7 @@ impl Cluster {
                 let catalog = catalog(io);
                 Ok(Examiner::new(io, catalog, me))
             }),
+            NodeKind::Relay { .. } => world.add_at(machine, name, move |io| Ok(Relay::new(&catalog(io), me))),
             NodeKind::Gateway => {
                 let (secrets, replies) = (Secrets::only("secret"), self.replies.clone());
                 world.add_at(machine, name, move |io| {

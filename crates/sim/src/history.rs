@@ -51,6 +51,8 @@ pub(crate) struct History {
     pub(crate) recoveries: usize,
     /// The most forks of tenants that the evaluators have told of at once. A restart forgets them.
     pub(crate) forks: usize,
+    /// The most cuts that the relays have together reported to have answered for.
+    pub(crate) skipped_cuts: usize,
     /// A cut of a cluster at rest, and the programs that its status named as failed.
     pub(crate) standing: Option<(Cut, BTreeSet<usize>)>,
 }
@@ -195,6 +197,7 @@ impl History {
             ),
             ("cursors too old", self.expiries.iter().filter(|expiry| !expiry.merged).count()),
             ("forks", self.forks),
+            ("cuts skipped by relays", self.skipped_cuts),
             ("queries given up", self.failures.len()),
         ];
         counts.into_iter().chain(self.revisions.counts()).map(|(name, count)| (name, count as u64))

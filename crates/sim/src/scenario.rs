@@ -94,7 +94,7 @@ pub fn run_starved(seed: u64) -> Summary {
 
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
-    let mut spec = network(&mut rng);
+    let mut spec = RandomNetwork { relays: (seed % 3) as usize, ..network(&mut rng) };
     let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
@@ -311,10 +311,12 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     settle(cluster).await;
     fail_on_timeout(cluster, "the cut log does not answer");
     let Status { cut, nodes, .. } = status().await;
-    let counters = nodes.values().flatten().flat_map(|node| &node.report.counters);
-    let forks = counters.filter(|(name, _)| name == "forks_total").map(|&(_, made)| made as usize).sum::<usize>();
-    let most = cluster.history().forks.max(forks);
-    cluster.history().forks = most;
+    let counters = || nodes.values().flatten().flat_map(|node| &node.report.counters);
+    let total = |wanted| counters().filter(|(name, _)| name == wanted).map(|&(_, count)| count as usize).sum::<usize>();
+    let forks = cluster.history().forks.max(total("forks_total"));
+    cluster.history().forks = forks;
+    let skipped_cuts = cluster.history().skipped_cuts.max(total("skipped_cuts_total"));
+    cluster.history().skipped_cuts = skipped_cuts;
     fail_on_timeout(cluster, "a node does not catch up");
     let last_looks = cluster.now() + TIMEOUT - LAST_LOOKS;
     let passed = |id, NodeStatus { report, .. }: &NodeStatus| {

@@ -20,6 +20,7 @@ use cutwater_membership::{Known, State, catalog_check, places_of};
 use cutwater_program::ProgramNode;
 use cutwater_protocol::catalog::HostReport;
 use cutwater_query::QueryEvaluator;
+use cutwater_relay::Relay;
 use cutwater_runtime::{AddressBook, CatalogCheck, Io, NodeId, simulated::World};
 use cutwater_topology::{Catalog, Node, NodeKind, Publisher, Reconfigure};
 use fastrand::Rng;
@@ -192,6 +193,7 @@ fn start_or_tell(cluster: &Cluster, host: usize, id: NodeId) -> bool {
         NodeKind::Program { .. } => tell::<ProgramNode>(world, node, &catalog),
         NodeKind::Query { .. } => tell::<QueryEvaluator>(world, node, &catalog),
         NodeKind::Examiner => tell::<Examiner>(world, node, &catalog),
+        NodeKind::Relay { .. } => tell::<Relay>(world, node, &catalog),
         NodeKind::Gateway => tell::<SimulatedGateway>(world, node, &catalog),
     }
     true

@@ -58,7 +58,7 @@ fn seeds_with_a_small_history_keep_every_promise(part: u64) {
 }
 
 /// The tests above are worth little unless these things happen in their seeds.
-#[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator"]; "plain")]
+#[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays"]; "plain")]
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]

@@ -31,6 +31,7 @@ use cutwater_topology::Publisher;
 use crate::{
     Extent, Input, Selection,
     frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Request},
+    relay::{HEARTBEAT, Route},
 };
 
 const NORMAL_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(200), grace: Duration::from_millis(150) };
@@ -80,6 +81,8 @@ pub(crate) struct Follower {
     pub(crate) gaps: Gaps,
     /// Where the reader wants its snapshot.
     pub(crate) wanted: Option<(Epoch, Cut)>,
+    /// The subscription's way through a relay.
+    pub(crate) route: Route,
     /// The preferred one first.
     copies: Vec<CopyLink>,
     /// What the layout adds to every silence and grace.
@@ -150,6 +153,7 @@ impl Follower {
             standby: input.standby,
             gaps: Gaps::default(),
             wanted: None,
+            route: Route::new(input.slack),
             copies: input.copies.into_iter().map(|node| CopyLink { node, link: None, probed: None }).collect(),
             slack: input.slack,
             current: 0,
@@ -276,6 +280,7 @@ impl Follower {
             let timeout = if self.is_mid_cut_or_silent() { self.timeout(now) } else { NORMAL_TIMEOUT };
             let grace = if self.late_rounds >= LATE_ROUNDS { timeout.grace.min(LATE) } else { timeout.grace };
             let grace = (grace + self.slack) * (1 << self.failovers_at(frontier).min(GRACE_DOUBLINGS));
+            let wait = if self.route.is_muted() { wait + HEARTBEAT } else { wait };
             let due = now + LATE + self.slack + wait;
             let lead = Lead { progress: (epoch, upper), deadline: now + grace + wait };
             self.candidate = Some(Candidate { copy, lead, due });
@@ -288,6 +293,7 @@ impl Follower {
         self.copies[copy].probed = None;
         if copy == self.current {
             self.subscribed = false;
+            self.route.end();
             self.current = (copy + 1) % self.copies.len();
             self.disconnects += 1;
             let rounds = self.disconnects / self.copies.len() as u32;
@@ -364,8 +370,11 @@ impl Follower {
             let link = self.link(io, self.current);
             io.send(link, &Request::Credit(std::mem::take(&mut self.used_credit)));
         }
+        if now >= self.end_of_silence() {
+            self.route.set_muted(io, false);
+        }
         if self.copies.len() == 1 {
-            return Instant::NEVER;
+            return if self.route.is_muted() { self.end_of_silence() } else { Instant::NEVER };
         }
         let interval = if self.current == 0 && !self.is_late { PROBE_INTERVAL } else { SHORT_PROBE_INTERVAL };
         if now >= self.end_of_silence().min(self.probed + interval) {
@@ -436,6 +445,7 @@ impl Follower {
         }
         copy.probed = None;
         self.subscribed = false;
+        self.route.end();
         self.retry_at = Instant::START;
     }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
 use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
+use cutwater_runtime::NodeId;
 use cutwater_topology::{Publisher, Shard};
 use serde::{Deserialize, Serialize};
 
-use crate::Payload;
+use crate::{Payload, relay::SubscriptionId};
 
 /// A chunk ends with the row, or the coded chunk, that takes it to this size as plain rows.
 pub(crate) const CHUNK_BYTES: usize = cutwater_runtime::kib(64);
@@ -44,6 +45,10 @@ pub(crate) enum Request {
     Credit(usize),
     /// Say how far a stream has come, without sending any of it.
     Probe(Publisher),
+    /// Report the progress of this subscription to a relay too, under this name.
+    Relay(NodeId, SubscriptionId),
+    /// Leave bare progress to that relay, or send it again.
+    Mute(bool),
 }
 
 /// From a publisher.

@@ -13,7 +13,7 @@ use cutwater_topology::{Layout, Publisher};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delta, Payload, Selection,
+    Delta, Payload, RelayClient, RelayEvent, Selection,
     follower::{Follower, Frontier},
     frame::{Frame, GAP},
     multiplexer::Multiplexer,
@@ -304,6 +304,8 @@ impl Inlet {
                 self.followers[input].on_refused(io.now(), copy);
                 return Ok(());
             }
+            // A relay has answered for a program at a cut that has since come to be within a gap.
+            Frame::Rows(chunk) if Some(chunk.cut) <= self.followers[input].route.upper => return Err(Fatal::OtherGaps),
             Frame::Rows(mut chunk) => {
                 // Now, while the rest of a large cut is still coming.
                 if !self.multiplexer.is_taken_early {
@@ -313,7 +315,7 @@ impl Inlet {
                 self.multiplexer.receive(input, chunk);
             }
             Frame::Progress { upper, floor } => {
-                self.multiplexer.advance(input, upper);
+                self.multiplexer.advance(input, self.followers[input].route.on_progress(io.now(), upper));
                 self.floor = self.floor.max(floor);
                 self.followers[input].log_failover(upper);
                 if upper < floor {
@@ -323,6 +325,25 @@ impl Inlet {
         }
         self.followers[input].on_frame(io.now(), weight, mid_cut);
         check_history(&self.lineages[input], self.multiplexer.upper(input), &self.lineage)
+    }
+
+    /// Takes what a relay has said of any of its inputs. Returns whether one has come further.
+    pub fn on_relay_event(&mut self, io: &mut dyn Io, event: &RelayEvent) -> Result<bool, Fatal> {
+        let mut has_advanced = false;
+        for (input, follower) in self.followers.iter_mut().enumerate() {
+            follower.route.on_event(io, event);
+            if let Some(upper) = follower.route.upper.filter(|&upper| Some(upper) > self.multiplexer.upper(input)) {
+                self.multiplexer.advance(input, upper);
+                follower.on_frame(io.now(), 0, false);
+                check_history(&self.lineages[input], Some(upper), &self.lineage)?;
+                has_advanced = true;
+            }
+        }
+        Ok(has_advanced)
+    }
+
+    pub(crate) fn followers_mut(&mut self) -> &mut [Follower] {
+        &mut self.followers
     }
 
     /// The next delta that every input has reached. Call it until it gives `None`, or to hold the inputs back, don't.
@@ -380,10 +401,13 @@ impl Inlet {
     }
 
     /// The links that must all speak before anything more can be released. None while an input is busy with a large cut.
-    pub fn awaited(&self) -> impl Iterator<Item = Link> {
+    pub fn awaited(&self, relays: &RelayClient) -> impl Iterator<Item = Link> {
         let is_steady = !self.followers.iter().any(|it| it.is_mid_cut_or_silent() || it.is_timing_preferred());
         let inputs = (0..self.followers.len()).filter(move |&input| is_steady && self.multiplexer.waits_for(input));
-        inputs.filter_map(|input| self.followers[input].subscription())
+        inputs.map(|input| &self.followers[input]).filter_map(|follower| match follower.route.awaited() {
+            Some(relay) => relays.link(relay),
+            None => follower.subscription(),
+        })
     }
 
     /// The next whole cut, without its marks.

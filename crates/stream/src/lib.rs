@@ -26,6 +26,7 @@ mod multiplexer;
 mod outlet;
 mod payload;
 mod recovery;
+mod relay;
 mod snapshot;
 mod stream;
 
@@ -35,4 +36,5 @@ pub use frame::{Extent, Selection};
 pub use inlet::{Arrival, Inlet, Input, Start};
 pub use outlet::Outlet;
 pub use payload::{Payload, Sharding};
+pub use relay::{RelayClient, RelayEvent, Tracker};
 pub use stream::{Draft, FirstSnapshot, Stream};

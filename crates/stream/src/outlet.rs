@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
 use cutwater_topology::Publisher;
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     content::{Content, ReadBlock},
     files::BLOCK_BYTES,
     frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
+    relay::{Relayed, Report},
     snapshot::{SnapshotPart, SnapshotRead},
 };
 
@@ -35,6 +36,8 @@ pub struct Outlet {
     subscriptions: BTreeMap<Link, Publisher>,
     /// The first reader that is behind for which the last poll had nothing left.
     next_behind: Option<ReaderId>,
+    /// What relays have yet to be told.
+    reports: Vec<Report>,
 }
 
 /// Readers are served in the order of these.
@@ -83,6 +86,7 @@ struct Reader {
     next: Next,
     credit: isize,
     served: Instant,
+    relayed: Option<Relayed>,
 }
 
 /// What to send a reader next, within one incarnation of the stream.
@@ -125,7 +129,7 @@ impl Outlet {
         let Event::Received(message) = event else {
             if let Some(offer) = self.subscriptions.remove(&link).and_then(|publisher| self.offers.get_mut(&publisher))
             {
-                offer.readers.remove(&link);
+                self.reports.extend(offer.readers.remove(&link).and_then(|reader| reader.relayed?.report(None)));
             }
             return Ok(());
         };
@@ -151,19 +155,26 @@ impl Outlet {
                     next: Next::Undecided,
                     credit,
                     served: io.now(),
+                    relayed: None,
                 };
                 offer.readers.insert(link, reader);
                 offer.is_dirty = true;
                 self.subscriptions.insert(link, publisher);
             }
             Request::Credit(bytes) => {
-                if let Some(offer) = self.subscriptions.get(&link).and_then(|publisher| self.offers.get_mut(publisher))
-                {
-                    if let Some(reader) = offer.readers.get_mut(&link) {
-                        reader.credit += bytes as isize;
-                    }
-                    offer.is_dirty = true;
+                if let Some(reader) = self.reader_mut(link) {
+                    reader.credit += bytes as isize;
                 }
+            }
+            Request::Relay(relay, id) => {
+                let earlier = self.reader_mut(link).and_then(|reader| {
+                    reader.set_muted(io, link, false);
+                    reader.relayed.replace(Relayed::new(relay, id))
+                });
+                self.reports.extend(earlier.and_then(|mut earlier| earlier.report(None)));
+            }
+            Request::Mute(is_muted) => {
+                self.reader_mut(link).into_iter().for_each(|it| it.set_muted(io, link, is_muted))
             }
             Request::Probe(publisher) => {
                 io.send_positional(
@@ -173,6 +184,24 @@ impl Outlet {
             }
         }
         Ok(())
+    }
+
+    /// The reader on a link, which is served at the next poll.
+    fn reader_mut(&mut self, link: Link) -> Option<&mut Reader> {
+        let offer = self.offers.get_mut(self.subscriptions.get(&link)?)?;
+        offer.is_dirty = true;
+        offer.readers.get_mut(&link)
+    }
+
+    pub(crate) fn take_reports(&mut self) -> impl Iterator<Item = Report> {
+        self.reports.drain(..)
+    }
+
+    /// Whether every reader takes its bare progress from this relay.
+    pub(crate) fn is_muted_for(&self, relay: NodeId) -> bool {
+        let is_muted = |relayed: &Relayed| relayed.is_muted && relayed.relay == relay;
+        let mut readers = self.offers.values().flat_map(|offer| offer.readers.values());
+        readers.all(|reader| !reader.in_batches && reader.relayed.as_ref().is_some_and(is_muted))
     }
 
     /// Whether only standby copies have subscribed, if any.
@@ -191,6 +220,7 @@ impl Outlet {
         let Some(content) = stream.content() else { return Ok(()) };
         for (&link, reader) in readers.iter_mut().filter(|(_, reader)| reader.caught_up && !reader.in_batches) {
             stream.discard_if_damaged(reader.serve(io, link, content))?;
+            self.reports.extend(reader.report());
         }
         io.flush();
         Ok(())
@@ -211,6 +241,7 @@ impl Outlet {
                     } else if batch_is_due || !reader.in_batches {
                         *is_dirty |= stream.discard_if_damaged(reader.serve(io, link, content))?;
                     }
+                    self.reports.extend(reader.report());
                 }
             }
             if stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
@@ -359,9 +390,28 @@ impl Reader {
             }
         }
         if let Some(upper) = upper.filter(|&upper| Some(upper) > frontier) {
-            self.send(io, link, Frame::Progress { upper, floor: content.floor });
+            if !self.relayed.as_ref().is_some_and(|relayed| relayed.carries(upper, content.floor, &content.lineage)) {
+                self.send(io, link, Frame::Progress { upper, floor: content.floor });
+            }
             self.frontier = Some((content.extent.epoch, upper));
         }
+    }
+
+    /// A reader that turns from its relay is sent the progress that was left to that.
+    fn set_muted(&mut self, io: &mut dyn Io, link: Link, is_muted: bool) {
+        let Some(relayed) = &mut self.relayed else { return };
+        relayed.is_muted = is_muted;
+        if let Some(((sent, floor), (_, upper))) = relayed.sent.zip(self.frontier)
+            && !is_muted
+            && sent < upper
+        {
+            self.send(io, link, Frame::Progress { upper, floor });
+        }
+    }
+
+    /// What its relay is to be told, after a turn.
+    fn report(&mut self) -> Option<Report> {
+        self.relayed.as_mut()?.report(self.frontier.filter(|_| self.caught_up).map(|(_, cut)| cut))
     }
 
     fn send_lineage(&mut self, io: &mut dyn Io, link: Link, content: &Content) {
@@ -379,6 +429,7 @@ impl Reader {
     fn send(&mut self, io: &mut dyn Io, link: Link, frame: Frame) {
         self.credit -= frame.weight() as isize;
         self.served = io.now();
+        self.relayed.iter_mut().for_each(|relayed| relayed.on_sent(&frame));
         io.send_positional(link, &frame);
     }
 }

@@ -111,12 +111,25 @@ pub enum NodeKind {
     Gateway,
     /// It looks inside the network at one cut, when asked. It stores nothing, and no other node depends on it.
     Examiner,
+    /// It carries the bare progress of some programs, and answers for those that get no rows. It stores nothing, and all works without it.
+    Relay {
+        /// Which of its copy's relays, from 0.
+        index: usize,
+        /// Which copy of the programs it serves.
+        copy: usize,
+    },
 }
 
 impl NodeKind {
     /// Whether no diff waits for it while all is well: it is a copy other than the first, or an examiner.
     pub fn is_standby(&self) -> bool {
-        matches!(self, NodeKind::Program { copy: 1.., .. } | NodeKind::Query { copy: 1.., .. } | NodeKind::Examiner)
+        matches!(
+            self,
+            NodeKind::Program { copy: 1.., .. }
+                | NodeKind::Query { copy: 1.., .. }
+                | NodeKind::Relay { copy: 1.., .. }
+                | NodeKind::Examiner
+        )
     }
 
     /// Whether it leaves a host as soon as that is silent or slow. Log servers hold data, and clients know gateways.
@@ -210,7 +223,7 @@ impl Layout {
         self.with_kind(|kind| match kind {
             NodeKind::Log { logs } => logs.contains(&publisher),
             NodeKind::Program { program, .. } => publisher == Publisher::Program(*program),
-            NodeKind::Query { .. } | NodeKind::Gateway | NodeKind::Examiner => false,
+            NodeKind::Query { .. } | NodeKind::Gateway | NodeKind::Examiner | NodeKind::Relay { .. } => false,
         })
     }
 
@@ -236,6 +249,7 @@ impl Layout {
                 NodeKind::Query { shard, copy } => ((2, None, Some(shard)), copy),
                 NodeKind::Program { program, copy, .. } => ((3, Some(Publisher::Program(program)), None), copy),
                 NodeKind::Examiner => ((4, None, None), id.0),
+                NodeKind::Relay { index, copy } => ((5 + index, None, None), copy),
             };
             families.entry(family).or_default().entry(copy).or_default().push(id);
         }
@@ -272,7 +286,7 @@ impl Layout {
         copies
     }
 
-    fn with_kind(&self, wanted: impl Fn(&NodeKind) -> bool) -> Vec<NodeId> {
+    pub(crate) fn with_kind(&self, wanted: impl Fn(&NodeKind) -> bool) -> Vec<NodeId> {
         self.iter().filter(|(_, node)| wanted(&node.kind)).map(|(id, _)| id).collect()
     }
 }

@@ -22,6 +22,7 @@ mod packed;
 mod placement;
 mod quotas;
 mod relation_table;
+mod relays;
 mod size;
 mod versions;
 mod wiring;

@@ -165,7 +165,10 @@ impl Layout {
         let member = |host: &Host| Member { host: host.clone(), port: placement.port, is_draining: false };
         let (nodes, hosts) =
             (Layout::number(placer.finish(placement.port)?), placement.hosts.iter().map(member).collect());
-        Ok(Layout { nodes, shards: counts.shards as u32, slack, hosts, wanted_shards: None })
+        let mut next_node = nodes.len();
+        let mut layout = Layout { nodes, shards: counts.shards as u32, slack, hosts, wanted_shards: None };
+        layout.add_relays(network, network.wanted_relays(), &mut next_node)?;
+        Ok(layout)
     }
 }
 

@@ -88,6 +88,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
             .map(|mut role| process.run(&mut role)),
         NodeKind::Query { .. } => QueryEvaluator::new(&mut process, Catalog::first(network, layout), me)
             .map(|mut role| process.run(&mut role)),
+        NodeKind::Relay { .. } => unreachable!("the network is too small"),
         NodeKind::Examiner => {
             let mut role = Examiner::new(&mut process, Catalog::first(network, layout), me);
             Ok(process.run(&mut role))

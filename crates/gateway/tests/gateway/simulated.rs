@@ -86,6 +86,7 @@ impl Cluster {
                         QueryEvaluator::new(io, Catalog::first(network.clone(), layout.clone()), me)
                     });
                 }
+                NodeKind::Relay { .. } => unreachable!("the network is too small"),
                 NodeKind::Examiner => {
                     world.add(name, move |io| {
                         Ok(Examiner::new(io, Catalog::first(network.clone(), layout.clone()), me))

@@ -2,7 +2,7 @@
 
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link};
-use cutwater_stream::{Delta, Inlet};
+use cutwater_stream::{Delta, Inlet, RelayEvent};
 
 /// How much of one stream is ingested before the tenants run: this many deltas, or this many bytes of them.
 const ROUND_DELTAS: usize = 32;
@@ -32,6 +32,13 @@ impl InputStream {
         self.is_dirty = true;
         self.due = Instant::START;
         self.inlet.handle(io, link, event)
+    }
+
+    pub(super) fn on_relay_event(&mut self, io: &mut dyn Io, event: &RelayEvent) -> Result<(), Fatal> {
+        if self.inlet.on_relay_event(io, event)? {
+            (self.is_dirty, self.due) = (true, Instant::START);
+        }
+        Ok(())
     }
 
     /// Whether it may have something to release, up to a cut.

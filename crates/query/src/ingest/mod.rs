@@ -14,6 +14,7 @@ mod difference;
 mod event;
 mod input;
 mod past;
+mod relays;
 mod view;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -32,6 +33,7 @@ pub(crate) use self::{
 };
 use self::{
     input::{InputStream, ROUND_BYTES},
+    relays::Relays,
     view::{Reader, ViewStream, revision_is_gone},
 };
 use crate::{
@@ -50,6 +52,7 @@ pub(crate) struct InputStreams {
     /// Whether the catalog is what they wait for.
     awaits_catalog: bool,
     views: Vec<ViewStream>,
+    relays: Relays,
     /// For each node, the indexes of the views that it has been seen to serve.
     served: HashMap<NodeId, Vec<usize>>,
     /// Where the manifest ends, unless the evaluator has started elsewhere.
@@ -82,6 +85,7 @@ impl InputStreams {
         InputStreams {
             registry: InputStream::new(Inlet::resuming(Input::gather(&catalog.layout, me, wanted), start)),
             resume,
+            relays: Relays::new(&catalog, me),
             reader: Reader { catalog, me, shard },
             held: VecDeque::new(),
             awaits_catalog: false,
@@ -100,6 +104,7 @@ impl InputStreams {
         catalog: Arc<Catalog>,
         applied: Applied,
     ) -> Result<(), Fatal> {
+        self.relays.reconfigure(&catalog);
         (self.reader.catalog, self.awaits_catalog) = (catalog, false);
         self.views.iter_mut().try_for_each(|view| view.look_ahead(io, &self.reader, applied.revisions))
     }
@@ -190,6 +195,11 @@ impl InputStreams {
         self.views[index].handle(io, &self.reader, applied.revisions, link, event)
     }
 
+    /// Takes an event on a link of `Service::Relay`.
+    pub(crate) fn handle_relay(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.relays.handle(io, link, event, &mut self.views)
+    }
+
     /// The next events of a round, in which each stream has one turn. `None` ends the round, and the next call begins another.
     pub(crate) fn ingest(&mut self, io: &mut dyn Io, applied: Applied) -> Result<Option<Vec<Ingested>>, Fatal> {
         let mut events = Vec::new();
@@ -231,6 +241,7 @@ impl InputStreams {
 
     /// Keeps the subscriptions going.
     pub(crate) fn poll(&mut self, io: &mut dyn Io) -> Instant {
+        self.relays.poll(io, &mut self.views);
         let deadline = self.registry.poll(io);
         self.views.iter_mut().map(|view| view.poll(io)).fold(deadline, Instant::min)
     }

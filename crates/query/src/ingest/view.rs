@@ -162,6 +162,12 @@ impl ViewStream {
         Ok(())
     }
 
+    /// Its own stream, and that of its difference.
+    pub(super) fn streams(&mut self) -> impl Iterator<Item = &mut InputStream> {
+        let own = (!self.from.is_empty()).then_some(&mut self.stream);
+        own.into_iter().chain(self.difference.as_mut().map(|difference| &mut difference.stream))
+    }
+
     pub(super) fn owns(&self, link: Link) -> bool {
         self.stream.inlet.owns(link) || self.difference.as_ref().is_some_and(|it| it.stream.inlet.owns(link))
     }

@@ -1,13 +1,13 @@
-//! A network of streams in a simulated world. Sources copy the model, and each relay offers the union of its inputs.
+//! A network of streams in a simulated world. Sources copy the model, and each other node offers the union of its inputs.
 //!
-//! A relay checks every cut that it is released against the model, so any test that runs one checks that much.
+//! A union checks every cut that it is released against the model, so any test that runs one checks that much.
 
 use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::Changes;
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, simulated::World};
-use cutwater_stream::{Arrival, Delta, Extent, Inlet, Input, Outlet, Payload, Selection, Stream};
+use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, simulated::World};
+use cutwater_stream::{Arrival, Delta, Extent, Inlet, Input, Outlet, Payload, RelayClient, Selection, Stream, Tracker};
 use cutwater_topology::{ProgramId, Publisher};
 
 use crate::{
@@ -18,7 +18,11 @@ use crate::{
 /// How often a source looks at the model.
 const TICK: Duration = Duration::from_millis(50);
 
-/// How the relays take a large cut.
+/// The relays of the first copies, and of the second. Unless they have been started, all works without them.
+pub const RELAYS: [NodeId; 2] = [NodeId(1000), NodeId(1001)];
+const LINGER: Duration = Duration::from_millis(15);
+
+/// How the unions take a large cut.
 #[derive(Clone, Copy)]
 pub enum ReadMode {
     Whole,
@@ -43,7 +47,7 @@ pub struct Graph {
     mode: ReadMode,
     pub world: World,
     pub model: Shared,
-    /// The sources, and then the relays.
+    /// The sources, and then the unions.
     pub streams: Vec<Vertex>,
 }
 
@@ -59,11 +63,17 @@ pub struct Node {
     model: Shared,
     me: Vertex,
     outlet: Outlet,
-    relay: Option<Relay>,
+    union: Option<Union>,
+    relay: NodeId,
+    relays: RelayClient,
     pub bytes_received: usize,
+    pub messages_received: usize,
 }
 
-struct Relay {
+#[derive(Default)]
+struct Relay(Tracker);
+
+struct Union {
     inlet: Inlet,
     inputs: Vec<(Vertex, Rows)>,
     released: Option<Cut>,
@@ -72,15 +82,15 @@ struct Relay {
 }
 
 impl Graph {
-    /// So many sources, then a relay for each list of earlier streams, all with two copies.
-    pub fn new(mode: ReadMode, seed: u64, sources: usize, relays: &[&[usize]]) -> Graph {
+    /// So many sources, then a union for each list of earlier streams, all with two copies.
+    pub fn new(mode: ReadMode, seed: u64, sources: usize, unions: &[&[usize]]) -> Graph {
         let mut graph = Graph { mode, world: World::new(seed), model: Model::new(sources), streams: Vec::new() };
         (0..sources).for_each(|_| graph.add(&[]));
-        relays.iter().for_each(|inputs| graph.add(inputs));
+        unions.iter().for_each(|inputs| graph.add(inputs));
         graph
     }
 
-    /// Adds a relay of these streams, or with none a source.
+    /// Adds a union of these streams, or with none a source.
     pub fn add(&mut self, inputs: &[usize]) {
         let index = self.streams.len();
         let inputs: Vec<_> = inputs.iter().map(|&input| self.streams[input].clone()).collect();
@@ -94,6 +104,10 @@ impl Graph {
             self.world.add(&format!("{index}-{copy}"), move |io| Node::new(io, &model, &me, &inputs, copy, mode));
         }
         self.streams.push(me);
+    }
+
+    pub fn start_relays(&mut self) {
+        RELAYS.into_iter().for_each(|relay| _ = self.world.add_at(relay, "relay", |_| Ok(Relay::default())));
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -156,10 +170,10 @@ impl Node {
             slack: Duration::ZERO,
         };
         let resume = stream.extent().map(|extent| (extent.epoch, extent.upper));
-        let relay = (!inputs.is_empty()).then(|| {
+        let union = (!inputs.is_empty()).then(|| {
             let inlet = Inlet::resuming(inputs.iter().enumerate().map(input).collect(), resume);
             let early = mode.is_early(io).then(Vec::new);
-            Relay {
+            Union {
                 inlet: if early.is_some() { inlet.taken_early() } else { inlet },
                 inputs: inputs.iter().map(|input| (input.clone(), Rows::new())).collect(),
                 released: None,
@@ -168,7 +182,16 @@ impl Node {
         });
         let mut outlet = Outlet::default();
         outlet.offer(me.publisher, stream);
-        Ok(Node { model: model.clone(), me: me.clone(), outlet, relay, bytes_received: 0 })
+        Ok(Node {
+            model: model.clone(),
+            me: me.clone(),
+            outlet,
+            union,
+            relay: RELAYS[copy],
+            relays: RelayClient::new(LINGER),
+            bytes_received: 0,
+            messages_received: 0,
+        })
     }
 
     fn extent(&self) -> Option<Extent> {
@@ -206,7 +229,7 @@ impl Node {
     }
 }
 
-impl Relay {
+impl Union {
     fn release(&mut self) -> Option<Delta> {
         let Some(early) = &mut self.early else { return self.inlet.release() };
         loop {
@@ -242,26 +265,44 @@ impl Role for Node {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         if let Event::Received(message) = &event {
             self.bytes_received += message.len();
+            self.messages_received += 1;
         }
-        match &mut self.relay {
-            Some(relay) if link.dialed => relay.inlet.handle(io, link, event),
+        match &mut self.union {
+            union if link.service == Service::Relay => {
+                let event = self.relays.handle(link, event)?;
+                union.iter_mut().try_for_each(|union| union.inlet.on_relay_event(io, &event).map(drop))
+            }
+            Some(union) if link.dialed => union.inlet.handle(io, link, event),
             _ => self.outlet.handle(io, link, event),
         }
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        while let Some((delta, relay)) = self.relay.as_mut().and_then(|relay| Some((relay.release()?, relay))) {
-            let (epoch, first) = (relay.inlet.epoch().unwrap(), relay.released.is_none());
-            relay.check(&self.model.borrow(), &delta);
+        while let Some((delta, union)) = self.union.as_mut().and_then(|union| Some((union.release()?, union))) {
+            let (epoch, first) = (union.inlet.epoch().unwrap(), union.released.is_none());
+            union.check(&self.model.borrow(), &delta);
             self.write(io, epoch, delta.cut, first)?;
         }
-        let (floor, deadline) = match &mut self.relay {
-            Some(relay) => (relay.released.map(|_| relay.inlet.floor()), relay.inlet.poll(io)),
+        let (floor, deadline) = match &mut self.union {
+            Some(union) => (union.released.map(|_| union.inlet.floor()), union.inlet.poll(io)),
             None => (Some(self.copy_the_model(io)?), io.now() + TICK),
         };
         if let Some(floor) = floor {
             self.outlet.stream_mut(self.me.publisher).raise_floor(floor)?;
         }
-        Ok(deadline.min(self.outlet.poll(io)?))
+        let deadline = deadline.min(self.outlet.poll(io)?);
+        self.relays.route(io, self.union.iter_mut().map(|union| &mut union.inlet), |_| Some(self.relay));
+        self.relays.poll(io, Some(&mut self.outlet), self.union.as_ref().and_then(|union| union.released));
+        Ok(deadline)
+    }
+}
+
+impl Role for Relay {
+    fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        self.0.handle(io, link, event)
+    }
+
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        Ok(self.0.poll(io))
     }
 }

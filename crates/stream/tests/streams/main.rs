@@ -4,6 +4,7 @@ mod base;
 mod graph;
 mod model;
 mod random;
+mod relays;
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use model::LARGE;
 /// Rows that come to about 4 MB.
 const BULK: std::ops::Range<i64> = LARGE..LARGE + 1000;
 
-/// One source and one relay: the source's two copies, and the relay's copy that prefers the first of them.
+/// One source and one union: the source's two copies, and the union's copy that prefers the first of them.
 fn pair(mode: ReadMode, seed: u64) -> (Graph, [NodeId; 3]) {
     let mut graph = Graph::new(mode, seed, 1, &[&[0]]);
     graph.settle();

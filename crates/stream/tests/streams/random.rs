@@ -1,4 +1,4 @@
-//! Random networks under random faults. The relays check every cut, and once all is healed every node must catch up.
+//! Random networks under random faults. The unions check every cut, and once all is healed every node must catch up.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use cutwater_runtime::{
 use fastrand::Rng;
 
 use crate::{
-    graph::{Graph, ReadMode},
+    graph::{Graph, RELAYS, ReadMode},
     model::LARGE,
 };
 
@@ -39,7 +39,8 @@ fn run(mode: ReadMode, seed: u64, compresses: bool) {
         graph.add(&rng.choose_multiple(0..graph.streams.len(), inputs));
     }
     graph.world.set_latencies(if rng.bool() { Latencies::ROUGH } else { Latencies::CALM });
-    let (nodes, large_rows) = (graph.nodes(), rng.choice([0, 20, 300]).unwrap());
+    graph.start_relays();
+    let (nodes, large_rows) = (all_nodes(&graph), rng.choice([0, 20, 300]).unwrap());
     let mut backups = vec![Image::new(); nodes.len()];
     for _ in 0..ROUNDS {
         match rng.u8(..40) {
@@ -61,8 +62,12 @@ fn run(mode: ReadMode, seed: u64, compresses: bool) {
     graph.settle();
 }
 
+fn all_nodes(graph: &Graph) -> Vec<NodeId> {
+    [graph.nodes(), RELAYS.into()].concat()
+}
+
 fn inject_fault(graph: &mut Graph, rng: &mut Rng, node: NodeId, backup: &mut Image) {
-    let other = rng.choice(graph.nodes()).unwrap();
+    let other = rng.choice(all_nodes(graph)).unwrap();
     let world = &mut graph.world;
     match rng.u8(..12) {
         0 => world.kill(node),
@@ -88,7 +93,7 @@ fn inject_fault(graph: &mut Graph, rng: &mut Rng, node: NodeId, backup: &mut Ima
 
 fn heal(graph: &mut Graph) {
     graph.world.heal();
-    for node in graph.nodes() {
+    for node in all_nodes(graph) {
         graph.world.disk(node).repair();
         graph.world.resume(node);
         graph.world.start(node);

@@ -110,6 +110,16 @@ impl Catalog {
         Ok(next)
     }
 
+    /// Adds the relays that the network lacks, as it has grown or began with an earlier version. `None` if there are none.
+    pub fn add_relays(&self) -> Option<Result<Catalog, PlacementError>> {
+        let wanted = self.network().wanted_relays();
+        (self.layout.relays(0).len() < wanted).then(|| {
+            let mut next = self.next();
+            Arc::make_mut(&mut next.layout).add_relays(self.network(), wanted, &mut next.past.next.node)?;
+            Ok(next)
+        })
+    }
+
     /// Sends watches to the evaluators of so many shards.
     pub fn use_evaluators(&self, shards: u32) -> Catalog {
         let mut next = self.next();
@@ -177,7 +187,7 @@ impl Layout {
     }
 
     /// A node on the lowest port that is free on a host. The first is left for a gateway, so that clients find one there.
-    pub(super) fn new_node(&self, name: String, kind: NodeKind, host: usize) -> Result<Node, PlacementError> {
+    pub(crate) fn new_node(&self, name: String, kind: NodeKind, host: usize) -> Result<Node, PlacementError> {
         let Member { host, port: first, .. } = &self.hosts[host];
         let mut ports = self.unused_ports(&host.name, *first).filter(|port| port != first || kind == NodeKind::Gateway);
         let port = ports.next().ok_or_else(|| PlacementError::OutOfPorts(host.name.clone()))?;

@@ -364,7 +364,8 @@ impl Catalog {
     /// Whether a node that has an earlier catalog needs this one. A program's inputs never change, so hundreds of
     /// processes are spared most changes.
     pub fn concerns(&self, earlier: &Catalog, node: NodeId) -> bool {
-        let NodeKind::Program { program, .. } = self.layout.node(node).kind else { return true };
+        let NodeKind::Program { program, copy, .. } = self.layout.node(node).kind else { return true };
+        let relay = |catalog: &Catalog| catalog.relays_by_program(copy).remove(&program);
         let has_moved = |(id, old): (NodeId, &Node)| {
             self.layout.nodes.get(&id).is_some_and(|new| new.incarnation != old.incarnation)
         };
@@ -373,6 +374,8 @@ impl Catalog {
             || self.format != earlier.format
             || self.layout.shards != earlier.layout.shards
             || earlier.layout.iter().any(has_moved)
+            || self.layout.relays(copy) != earlier.layout.relays(copy)
+            || self.present().id != earlier.present().id && relay(self) != relay(earlier)
     }
 
     /// Tells a role of this catalog.

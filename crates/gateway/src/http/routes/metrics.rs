@@ -58,6 +58,7 @@ const REPORTED: &[(&str, &str)] = &[
     ("history_bytes", "Bytes of the diffs that a query evaluator keeps, so that watches can resume."),
     ("history_is_full", "Whether a query evaluator has no room for more diffs, and so lags (1 or 0)."),
     ("failed_queries_total", "Queries that a query evaluator has stopped for exceeding a quota."),
+    ("skipped_cuts_total", "Cuts at which a relay has answered for a program, which was not woken."),
     ("examinations_total", "Requests that an examiner has worked on, such as `why` and `show`."),
 ];
 const NODE_LABELS: [&str; 2] = ["node", "role"];

@@ -227,6 +227,7 @@ fn describe_node(
         NodeKind::Query { shard: Shard::Operator, .. } => ("query", None, Some("operator".into())),
         NodeKind::Gateway => ("gateway", None, None),
         NodeKind::Examiner => ("examiner", None, None),
+        NodeKind::Relay { .. } => ("relay", None, None),
     };
     let health = match reported.filter(|reported| reported.age <= REPORT_TIMEOUT) {
         None => Health::Silent,
