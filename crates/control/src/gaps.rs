@@ -190,6 +190,10 @@ impl GapKeeper {
         self.verdicts.extend(removed.map(|(program, _)| (program, Verdict::Evaluable(epoch, cuts.cut))));
     }
 
+    pub(super) fn owes_notices(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
     /// Whether a gap is to begin or to end.
     pub(super) fn has_verdict(&self) -> bool {
         !self.verdicts.is_empty()

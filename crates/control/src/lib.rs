@@ -233,6 +233,11 @@ impl Controller {
         self.client.poll(io).min(self.rollout.poll(io, &self.health, led, moves))
     }
 
+    /// Whether a program waits to be told of its gaps, which it is only while no cut is in flight.
+    pub fn owes_notices(&self) -> bool {
+        self.gaps.owes_notices()
+    }
+
     /// Whether a gap is to begin or to end.
     pub fn has_verdict(&self) -> bool {
         self.gaps.has_verdict()

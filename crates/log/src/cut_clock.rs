@@ -12,7 +12,7 @@ use cutwater_runtime::{Disk, Instant, paged::PagedQueue};
 /// A healthy cluster takes no longer from one cut to the next. A longer step counts for more only if this node has waited as long.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 /// What a step counts for at least while `time` stands still, as the cuts may arrive at once. It is the fastest pace of a network.
-const SHORTEST_STEP: Duration = Duration::from_millis(5);
+const SHORTEST_STEP: Duration = Duration::from_millis(1);
 const PAGES_IN_MEMORY: usize = 2;
 
 pub(crate) struct CutClock {
@@ -84,6 +84,6 @@ mod tests {
     #[test]
     fn a_leap_counts_for_one_step_and_a_standstill_for_as_long_as_it_lasts() {
         assert_eq!(span(&[(0, 0), (HOUR, 20)]), 1000);
-        assert_eq!(span(&[(HOUR, 0), (HOUR, 800), (HOUR, 1600), (HOUR, 1600), (HOUR + 20, 1620)]), 1625);
+        assert_eq!(span(&[(HOUR, 0), (HOUR, 800), (HOUR, 1600), (HOUR, 1600), (HOUR + 20, 1620)]), 1621);
     }
 }

@@ -10,7 +10,7 @@ use cutwater_log_client::{
     CutFollower, CutVector,
     cut_follower::{HEAD, LAGGING, TIME, numbers, slot},
 };
-use cutwater_protocol::report::Progress;
+use cutwater_protocol::{Cut, report::Progress};
 use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
@@ -20,6 +20,9 @@ use crate::{
     machine::{Head, head_of},
     replica::{CutBoundaries, Replica},
 };
+
+/// Standbys get their cuts in batches. One ends with the first cut whose time is in a new period of so many milliseconds.
+const BATCH_MILLISECONDS: u64 = 100;
 
 pub(crate) struct CutDispatcher {
     layout: Arc<Layout>,
@@ -31,6 +34,8 @@ pub(crate) struct CutDispatcher {
     /// By slot, at the latest cut. Empty until the first cut has come.
     heads: Vec<Head>,
     lagging: bool,
+    /// The last cut that ends a batch.
+    pub(crate) batch_end: Cut,
 }
 
 impl CutDispatcher {
@@ -44,6 +49,7 @@ impl CutDispatcher {
             links: Vec::new(),
             heads: Vec::new(),
             lagging: false,
+            batch_end: Cut(0),
         }
     }
 
@@ -99,9 +105,9 @@ impl CutDispatcher {
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replicas: &mut [Replica]) -> io::Result<Instant> {
         let (before, disk, now) = (self.cut_follower.latest(), io.disk(), io.now());
         let mut time = self.latest().map_or(0, |latest| latest.time);
-        let CutDispatcher { cut_follower, clock, heads, lagging, .. } = self;
+        let CutDispatcher { cut_follower, clock, heads, lagging, batch_end, .. } = self;
         let deadline = cut_follower.poll_with(io, |epoch, delta| {
-            let is_first = heads.is_empty();
+            let (is_first, period) = (heads.is_empty(), time / BATCH_MILLISECONDS);
             grow(heads, replicas.last().filter(|last| last.log != Publisher::Cuts).map_or(0, |last| slot(last.log)));
             for (relation, changes) in &delta.changes {
                 for (sign, row) in changes.iter() {
@@ -116,6 +122,9 @@ impl CutDispatcher {
                         _ => {}
                     }
                 }
+            }
+            if time / BATCH_MILLISECONDS != period {
+                *batch_end = delta.cut;
             }
             clock.extend(&*disk, now, delta.cut, time);
             for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {

@@ -54,7 +54,8 @@ impl Cutter {
         let term = replica.group.term();
         let phase = self.sequencer.phase(replica.is_established().then_some(term), replica.head().end);
         let deadline = self.controller.poll(io, cuts, phase, &self.sequencer);
-        if phase != Phase::Leading(term) || !replica.group.takes_proposals() {
+        let must_wait = phase == Phase::Proposing(term) && self.controller.owes_notices();
+        if phase == Phase::Following || must_wait || !replica.group.takes_proposals() {
             return deadline;
         }
         let due = self.sequencer.due(cuts, term, self.controller.has_verdict());

@@ -491,6 +491,7 @@ impl Role for LogServer {
         if self.peers.is_confirmed() {
             deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         }
+        self.outlet.end_batch_at(self.cut_dispatcher.batch_end);
         let has_new_cut = self.cut_dispatcher.progress() != known;
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {

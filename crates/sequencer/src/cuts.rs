@@ -92,6 +92,11 @@ impl Cuts {
         self.heads.get(slot).copied().unwrap_or_default()
     }
 
+    /// Whether the leader of a term has begun its branch. Only the first cut of an epoch has none, by which programs tell that the floor has not risen.
+    pub(crate) fn has_branch_of(&self, term: u64) -> bool {
+        term == self.entry.term && self.lineage.branch_at(self.cut).is_some()
+    }
+
     /// Applies the entry with this id.
     pub fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);

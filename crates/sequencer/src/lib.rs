@@ -5,7 +5,8 @@
 //! and also carries what `cutwater-control` has decided: the floor, the signal for backpressure, and the gaps of failed programs.
 //!
 //! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew. Only
-//! committed entries are ever observed. One cut is proposed at a time, so a slow disk makes cuts fewer and not later.
+//! committed entries are ever observed. Several cuts may be in flight, so replicas that are far apart make them no fewer.
+//! One that begins an epoch, a term or a gap, or ends a gap, waits until all before it have been applied.
 
 mod contention;
 mod cuts;
@@ -22,14 +23,17 @@ use cutwater_topology::{Catalog, Publisher};
 
 use self::{contention::Contention, pace::Pace};
 
+/// So many cuts may be proposed and not yet applied. Beyond that, a slow disk makes cuts fewer and not later.
+const MAX_IN_FLIGHT: u64 = 8;
+
 /// What a replica of the cut log is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// It does not lead, or has yet to apply all that earlier leaders have committed.
     Following,
-    /// It leads in this term, and may propose a cut.
+    /// It leads in this term, and has applied all that it has proposed.
     Leading(u64),
-    /// It leads in this term, and has yet to apply the cut that it has proposed.
+    /// It leads in this term, and has yet to apply a cut that it has proposed.
     Proposing(u64),
 }
 
@@ -51,8 +55,9 @@ pub struct Sequencer {
     chosen: Option<Duration>,
     pace: Pace,
     contention: Contention,
-    /// The entry of the last cut that was proposed here.
+    /// The entry of the last cut that was proposed here, and what had been observed by then.
     proposed: EntryId,
+    proposed_heads: Vec<Head>,
 }
 
 impl Sequencer {
@@ -60,7 +65,14 @@ impl Sequencer {
     pub fn new(catalog: &Catalog, chosen: Option<Duration>) -> Self {
         let (network, layout) = (catalog.network(), &catalog.layout);
         let (pace, contention) = (Pace::new(chosen, network, layout), Contention::new(network, layout));
-        let mut sequencer = Sequencer { observed: Vec::new(), chosen, pace, contention, proposed: EntryId::default() };
+        let mut sequencer = Sequencer {
+            observed: Vec::new(),
+            chosen,
+            pace,
+            contention,
+            proposed: EntryId::default(),
+            proposed_heads: Vec::new(),
+        };
         sequencer.reconfigure(catalog);
         sequencer
     }
@@ -115,7 +127,11 @@ impl Sequencer {
 
     /// When the leader of a term is to take the cut after these. Reads wait for its first.
     pub fn due(&self, cuts: &Cuts, term: u64, has_verdict: bool) -> Instant {
-        self.pace.due(self.moved_heads(cuts).next().is_some() || has_verdict || cuts.entry.term != term)
+        let in_flight = self.in_flight(cuts, term);
+        if in_flight >= MAX_IN_FLIGHT || in_flight > 0 && (has_verdict || !cuts.has_branch_of(term)) {
+            return Instant::NEVER;
+        }
+        self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_verdict || cuts.entry.term != term)
     }
 
     /// That cut. A cluster's first begins its epoch.
@@ -126,26 +142,33 @@ impl Sequencer {
         term: u64,
         Signals { floor, lagging, take_verdict }: Signals<impl FnOnce(&mut dyn Io) -> Begins>,
     ) -> CutEntry {
-        assert!(self.proposed <= cuts.entry || self.proposed.term < term, "one cut is proposed at a time");
+        let has_branch = cuts.has_branch_of(term);
+        assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
         let time = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         if cuts.epoch.is_none() {
             return CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() };
         }
         assert!((cuts.floor..=cuts.cut).contains(&floor), "the floor rises, and only to a cut that has been taken");
-        // Only the first cut of an epoch has no branch, by which programs tell that the floor has not risen.
-        let has_branch = term == cuts.entry.term && cuts.lineage.branch_at(cuts.cut).is_some();
         let begins = if has_branch { take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
-        CutEntry { begins, time, heads: self.moved_heads(cuts).collect(), floor, lagging, is_earlier: false }
+        CutEntry { begins, time, heads: self.moved_heads(cuts, term).collect(), floor, lagging, is_earlier: false }
     }
 
     /// It has been proposed, as this entry.
     pub fn on_proposed(&mut self, now: Instant, entry: EntryId) {
         self.pace.on_cut(now);
         self.proposed = entry;
+        self.proposed_heads.clone_from(&self.observed);
     }
 
-    /// The slots of the logs that have come further than the latest cut, with their heads.
-    fn moved_heads(&self, cuts: &Cuts) -> impl Iterator<Item = (usize, Head)> {
-        self.observed.iter().copied().enumerate().filter(|&(slot, head)| head > cuts.head(slot))
+    /// About how many cuts of a term have been proposed after these. It is exact in saying that there are none.
+    fn in_flight(&self, cuts: &Cuts, term: u64) -> u64 {
+        if self.proposed.term == term { self.proposed.index.saturating_sub(cuts.entry.index) } else { 0 }
+    }
+
+    /// The slots of the logs that have come further than the latest cut and those in flight, with their heads.
+    fn moved_heads(&self, cuts: &Cuts, term: u64) -> impl Iterator<Item = (usize, Head)> {
+        let proposed = if self.in_flight(cuts, term) > 0 { &self.proposed_heads[..] } else { &[] };
+        let has_moved = move |&(slot, head): &(usize, Head)| head > cuts.head(slot) && Some(&head) > proposed.get(slot);
+        self.observed.iter().copied().enumerate().filter(has_moved)
     }
 }

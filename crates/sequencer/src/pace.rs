@@ -1,7 +1,8 @@
 //! When to take the next cut: the one setting that trades latency for CPU.
 //!
-//! A cut costs about the same whatever it holds: a message on every link of the network. So the fastest pace follows the
-//! size of the network, and the cuts take about the same CPU in any large one. It never waits for a program.
+//! A cut is taken as soon as a log has moved, within a budget: one in each *interval* in the long run, and a few more after a lull.
+//! That is the generic cell rate algorithm (ITU-T I.371). The interval follows the size of the network, so the cuts take about the
+//! same CPU in any large one. It never waits for a program.
 //!
 //! Where CPU is short, a cut waits for it at every hop, and the interval grows until those waits fit well within it. As in CoDel
 //! (Nichols and Jacobson, 2012), only the least wait of the last few seconds counts. So a burst changes nothing, and the pace
@@ -15,26 +16,28 @@ use cutwater_topology::{Layout, Network};
 /// The time between two cuts while nothing moves. It leaves slack within the second that subscribers are promised.
 const IDLE: Duration = Duration::from_millis(800);
 
-/// What each relation that a program or a view reads adds to the time between two cuts.
-const PER_INPUT: Duration = Duration::from_micros(8);
+/// What each relation that a program or a view reads adds to the interval.
+const PER_INPUT: Duration = Duration::from_micros(2);
 /// Between hosts a message is a packet, which costs more than shared memory. So several hosts wait this many times as long.
 const BETWEEN_HOSTS: u32 = 2;
-/// Cuts that came faster would save less than a write takes to commit.
-const FASTEST: Duration = Duration::from_millis(5);
+/// A cut's time is in milliseconds, so no two are closer than one.
+const RESOLUTION: Duration = Duration::from_millis(1);
+/// After a lull, so many cuts may come ahead of their turns.
+const BURST: u32 = 4;
 const SLOWEST: Duration = Duration::from_millis(200);
 
 /// The share of the interval for which a cut may wait for CPU, over all its hops.
 const TARGET_CONTENTION: f64 = 0.75;
 /// The interval grows to at most this many times the shortest. By then nearly all the work is that of the rows.
 /// Between hosts that takes [`BETWEEN_HOSTS`] times as long again.
-const MAX_SLOWDOWN: u32 = 4;
+const MAX_SLOWDOWN: u32 = 16;
 /// The interval is reviewed as often as nodes report.
 const REVIEW: Duration = cutwater_protocol::report::INTERVAL;
 /// It grows only if so many reviews in a row have asked for that.
 const REVIEWS: usize = 3;
 
 pub(super) struct Pace {
-    /// The least time between two cuts.
+    /// The least time between two cuts, in the long run.
     interval: Duration,
     bounds: RangeInclusive<Duration>,
     /// The interval before the last review, and those that the last reviews asked for.
@@ -42,6 +45,8 @@ pub(super) struct Pace {
     wanted: [Duration; REVIEWS],
     next_review: Instant,
     last: Option<Instant>,
+    /// When the next cut would be due, had none come ahead of its turn.
+    turn: Instant,
 }
 
 impl Pace {
@@ -51,14 +56,14 @@ impl Pace {
         let inputs: usize = unions.chain(network.views.values().map(|view| &view.from)).map(Vec::len).sum();
         let on_one_host = layout.nodes.values().all(|node| node.host == layout.node(NodeId(0)).host);
         let factor = if on_one_host { 1 } else { BETWEEN_HOSTS };
-        let shortest = (PER_INPUT * factor * inputs as u32).clamp(FASTEST, SLOWEST);
+        let shortest = ((PER_INPUT * inputs as u32).max(RESOLUTION) * factor).min(SLOWEST);
         Pace::within(chosen.map_or(shortest..=shortest * MAX_SLOWDOWN * factor, |chosen| chosen..=chosen))
     }
 
     /// Takes the bounds of a pace that was made for a later network.
     pub(super) fn reconfigure(&mut self, later: Pace) {
         if later.bounds != self.bounds {
-            *self = Pace { last: self.last, ..later };
+            *self = Pace { last: self.last, turn: self.turn, ..later };
         }
     }
 
@@ -71,6 +76,7 @@ impl Pace {
             wanted: [interval; REVIEWS],
             next_review: Instant::START,
             last: None,
+            turn: Instant::START,
         }
     }
 
@@ -101,12 +107,20 @@ impl Pace {
 
     /// When the next cut is due, given whether any log has moved since the last.
     pub(super) fn due(&self, moved: bool) -> Instant {
-        self.last.map_or(Instant::START, |last| last + if moved { self.interval.min(IDLE) } else { IDLE })
+        let Some(last) = self.last else { return Instant::START };
+        let is_chosen = self.bounds.start() == self.bounds.end();
+        let wait = match moved {
+            false => IDLE,
+            true if is_chosen => self.interval,
+            true => (self.turn - last).saturating_sub(self.interval * BURST).max(RESOLUTION).min(self.interval),
+        };
+        last + wait.min(IDLE)
     }
 
     /// A cut has been taken.
     pub(super) fn on_cut(&mut self, now: Instant) {
         self.last = Some(now);
+        self.turn = self.turn.clamp(now, now + self.interval * BURST) + self.interval;
     }
 }
 
@@ -127,6 +141,19 @@ mod tests {
             interval.round() as u32
         };
         loads.into_iter().map(second).collect()
+    }
+
+    #[test]
+    fn after_a_lull_a_few_cuts_come_at_once_unless_the_operator_has_chosen_the_pace() {
+        let waits = |longest| {
+            let mut pace = Pace::within(Duration::from_millis(10)..=Duration::from_millis(longest));
+            let mut now = Instant::START;
+            [(); 7].map(|()| {
+                pace.on_cut(now);
+                (pace.due(true) - std::mem::replace(&mut now, pace.due(true))).as_millis()
+            })
+        };
+        assert_eq!([waits(80), waits(10)], [[1, 1, 1, 1, 6, 10, 10], [10; 7]]);
     }
 
     const CALM: (f64, f64) = (0.075, 3.0);

@@ -30,7 +30,7 @@ use cutwater_topology::Publisher;
 
 use crate::{
     Extent, Input, Selection,
-    frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Request},
+    frame::{BATCH_WAIT, CREDIT_BYTES, Request},
     relay::{HEARTBEAT, Route},
 };
 
@@ -39,8 +39,8 @@ const SHORT_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(70), gra
 /// The short timeouts apply for this long after a cut that came within their silence of the one before. That gives a
 /// standby, which is a batch behind, the time to get ahead.
 const SHORT_TIMEOUT_LASTS: Duration = Duration::from_millis(300);
-/// A silence is at least twice the mean interval between cuts, but never need be longer than this.
-const LONGEST_SILENCE: Duration = Duration::from_millis(600);
+/// A silence is at least twice the mean interval between cuts, but never need be longer than this. An idle cluster's cuts come sooner.
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// The latest interval is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
 const INTERVAL_PARTS: u32 = 8;
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
@@ -102,8 +102,8 @@ pub(crate) struct Follower {
     mean_interval: Duration,
     short_timeout_until: Instant,
     probed: Instant,
-    /// The reader's frontier at the last probe. By the time of an answer it is often further.
-    frontier_at_probe: Frontier,
+    /// The reader's frontier at the last probe, and at the one before. By the time of an answer it is often further.
+    frontiers_at_probes: [Frontier; 2],
     candidate: Option<Candidate>,
     /// Whether a cut has come late since the last probe, and between how many probes in a row before that.
     is_late: bool,
@@ -165,7 +165,7 @@ impl Follower {
             mean_interval: Duration::ZERO,
             short_timeout_until: Instant::START,
             probed: Instant::START,
-            frontier_at_probe: None,
+            frontiers_at_probes: [None; 2],
             candidate: None,
             is_late: false,
             late_rounds: 0,
@@ -264,11 +264,11 @@ impl Follower {
             return;
         }
         // While cuts flow, a standby's inputs are a batch behind those of the first copies.
-        let cuts_behind = if self.standby && is_sending { BATCH_CUTS } else { 0 };
+        let expected = self.frontiers_at_probes[usize::from(self.standby && is_sending)];
         let wait = if self.standby { BATCH_WAIT } else { Duration::ZERO };
-        let keeps_up = self.frontier_at_probe.is_some_and(|frontier| (epoch, Cut(upper.0 + cuts_behind)) >= frontier);
+        let keeps_up = expected.is_some_and(|frontier| (epoch, upper) >= frontier);
         // An answer may lie unread until the next cut wakes the reader, so it is late only if a further one has come.
-        let is_overtaken = self.frontier_at_probe.map(|(epoch, cut)| (epoch, cut.next())) < frontier;
+        let is_overtaken = self.frontiers_at_probes[0].map(|(epoch, cut)| (epoch, cut.next())) < frontier;
         if copy == 0 && is_overtaken && probed.is_some_and(|probed| now - probed > LATE + self.slack + wait) {
             self.penalty.impose(now);
         }
@@ -418,7 +418,7 @@ impl Follower {
 
     fn probe_other_copies(&mut self, io: &mut dyn Io, frontier: Frontier) {
         self.probed = io.now();
-        self.frontier_at_probe = frontier;
+        self.frontiers_at_probes = [frontier, self.frontiers_at_probes[0]];
         self.late_rounds = if std::mem::take(&mut self.is_late) { self.late_rounds + 1 } else { 0 };
         for copy in 0..self.copies.len() {
             if copy != self.current && self.copies[copy].probed.is_none() {

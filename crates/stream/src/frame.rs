@@ -17,8 +17,7 @@ use crate::{Payload, relay::SubscriptionId};
 pub(crate) const CHUNK_BYTES: usize = cutwater_runtime::kib(64);
 /// How much a publisher may send before the reader has asked for more.
 pub(crate) const CREDIT_BYTES: usize = cutwater_runtime::kib(512);
-/// Batches end at the same cuts at every publisher, so that a fan-in gets them from all of its inputs together.
-pub(crate) const BATCH_CUTS: u64 = 16;
+/// The longest that a cut waits for the end of its batch.
 pub(crate) const BATCH_WAIT: Duration = Duration::from_millis(120);
 /// What a frame counts for beyond its rows: about what it takes to hold one.
 const FRAME_BYTES: usize = 96;
@@ -30,7 +29,7 @@ pub(crate) const GAP: usize = usize::MAX;
 pub(crate) enum Request {
     /// Send these parts of a stream: the cuts after the given one, or else a snapshot and all that follows. That is
     /// at the cut that is `wanted` or before it, unless the stream begins later.
-    /// If `in_batches`, new cuts wait for a multiple of [`BATCH_CUTS`], but no longer than [`BATCH_WAIT`].
+    /// If `in_batches`, new cuts wait for the end of a batch, but no longer than [`BATCH_WAIT`].
     /// `in_gap` says whether the reader has the given cut as one within a gap.
     Subscribe {
         publisher: Publisher,

@@ -15,7 +15,7 @@ use crate::{
     Selection, Stream,
     content::{Content, ReadBlock},
     files::BLOCK_BYTES,
-    frame::{BATCH_CUTS, BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
+    frame::{BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
     relay::{Relayed, Report},
     snapshot::{SnapshotPart, SnapshotRead},
 };
@@ -36,6 +36,8 @@ pub struct Outlet {
     subscriptions: BTreeMap<Link, Publisher>,
     /// The first reader that is behind for which the last poll had nothing left.
     next_behind: Option<ReaderId>,
+    /// The last cut that ends a batch.
+    batch_end: Cut,
     /// What relays have yet to be told.
     reports: Vec<Report>,
 }
@@ -122,6 +124,11 @@ impl Outlet {
     pub fn follow(&mut self, publisher: Publisher, epoch: Epoch, lineage: &Lineage) -> Result<bool, Fatal> {
         let is_known = self.stream(publisher).content().is_none_or(|content| content.lineage.extends(lineage));
         if is_known { Ok(true) } else { self.stream_mut(publisher).follow(epoch, lineage) }
+    }
+
+    /// Has a batch end at a cut, once a stream has that. If all publishers name the same cuts, a fan-in gets its inputs' batches together.
+    pub fn end_batch_at(&mut self, cut: Cut) {
+        self.batch_end = cut;
     }
 
     /// Takes an event on a link of `Service::Stream` that another node dialed.
@@ -234,7 +241,7 @@ impl Outlet {
             if (std::mem::take(is_dirty) || now >= batch.due)
                 && let Some(content) = stream.content()
             {
-                let batch_is_due = batch.end_at(content.extent.upper, now);
+                let batch_is_due = batch.end_at(content.extent.upper, self.batch_end, now);
                 for (&link, reader) in readers.iter_mut() {
                     if !reader.caught_up {
                         *is_dirty |= stream.discard_if_damaged(budget.serve(io, (publisher, link), reader, content))?;
@@ -281,9 +288,9 @@ impl CatchUpBudget {
 }
 
 impl Batch {
-    /// Starts the next batch after `upper` if this one is due, and returns whether it was.
-    fn end_at(&mut self, upper: Cut, now: Instant) -> bool {
-        let is_due = now >= self.due || upper.0 / BATCH_CUTS != self.after.0 / BATCH_CUTS;
+    /// Starts the next batch after `upper` if this one is due, and returns whether it was. A lone cut is no batch.
+    fn end_at(&mut self, upper: Cut, end: Cut, now: Instant) -> bool {
+        let is_due = now >= self.due || self.after.next() < end && end <= upper;
         if is_due {
             *self = Batch { after: upper, due: Instant::NEVER };
         } else if upper != self.after {

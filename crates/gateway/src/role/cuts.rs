@@ -22,7 +22,7 @@ const MAX_SKEW: Duration = Duration::from_secs(1);
 /// How many event headers are cached. Nearly all events are of the last few cuts.
 const CACHED_HEADERS: usize = 256;
 /// How many cuts below the floor are kept, on disk, for watches that are catching up. That is five hours' worth at full load.
-const MAX_CUTS_BELOW_FLOOR: u64 = 1 << 20;
+const MAX_CUTS_BELOW_FLOOR: u64 = 1 << 22;
 
 /// All that an event says of its cut. It is made once for the thousands of events that share it.
 #[derive(Clone, Debug, PartialEq, Eq)]
