@@ -29,7 +29,6 @@ use crate::{
     cutter::Cutter,
     gateways::GatewayList,
     head_notifier::HeadNotifier,
-    machine::StateMachine,
     replica::Replica,
     salvage::Doubts,
     startup,
@@ -314,14 +313,6 @@ impl LogServer {
         Ok(unfinished)
     }
 
-    /// Whether its replica of the cut log has a cut that has yet to reach its other logs.
-    fn is_cutting(&self) -> bool {
-        let cuts = &self.replicas[0];
-        let Some(StateMachine::Cuts(taken)) = cuts.machine() else { return false };
-        cuts.group.store().end() > cuts.head().end
-            || self.cut_dispatcher.progress().is_some_and(|known| known.cut < taken.cut)
-    }
-
     /// Does the housekeeping of one log at a time, each in turn, since writes wait behind its syncs.
     fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Fatal> {
         let was_running = self.replicas[self.compacting].is_housekeeping();
@@ -522,9 +513,6 @@ impl Role for LogServer {
             deadline = Instant::START;
         }
         self.wal.flush(io);
-        if self.is_cutting() {
-            io.prefer_low_latency();
-        }
         deadline = deadline.min(self.peers.flush(io)).min(self.outlet.poll(io)?);
         self.relays.poll(io, Some(&mut self.outlet), None);
         Ok(deadline.min(self.report(io)))

@@ -282,9 +282,6 @@ impl Evaluation for WorkerRunner {
         if let Some(exhausted) = self.worker.error().or_else(|| self.worker.overruns(&self.plan, &work)) {
             return self.halt(io, group, exhausted).map(|()| Instant::NEVER);
         }
-        if self.is_behind() {
-            io.prefer_low_latency();
-        }
         Ok(if self.can_feed() || !self.worker.is_idle() { Instant::START } else { Instant::NEVER })
     }
 

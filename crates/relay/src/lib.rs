@@ -51,8 +51,6 @@ impl Role for Relay {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let deadline = self.tracker.poll(io);
         io.flush();
-        // A cut passes it once for each program on its way.
-        io.prefer_low_latency();
         while self.cuts.release().is_some() {}
         let report = || Report {
             progress: self.cuts.epoch().zip(self.cuts.released()).map(|(epoch, cut)| Progress {

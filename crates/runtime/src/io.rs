@@ -153,8 +153,8 @@ pub trait Transport {
     /// Other events may be deferred for a little while, which saves wake-ups.
     fn defer_until_readable(&mut self, _link: Link) {}
 
-    /// A hint for the next wait: the next event is on many clients' critical path, so its wake-up should not be coalesced.
-    fn prefer_low_latency(&mut self) {}
+    /// A hint for a link that the peer dialed: whether what is sent on it need not wake the peer, as another node is sure to.
+    fn set_quiet(&mut self, _link: Link, _is_quiet: bool) {}
 }
 
 /// Files.

@@ -27,8 +27,7 @@ impl Role for Echo {
         Ok(())
     }
 
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        io.prefer_low_latency();
+    fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
         Ok(Instant::NEVER)
     }
 }
@@ -196,7 +195,6 @@ impl Role for PingPong {
             io.flush();
             self.under_way.push_back(message);
         }
-        io.prefer_low_latency();
         Ok(Instant::NEVER)
     }
 }

@@ -20,8 +20,8 @@ const BUSIEST_SHARE: usize = 8;
 const COST_REPORTS: f64 = 10.0;
 
 pub(super) struct Contention {
-    /// The log servers, programs, evaluators and gateways.
-    stages: [Stage; 4],
+    /// The log servers, programs, evaluators, gateways and relays.
+    stages: [Stage; 5],
     samples: BTreeMap<NodeId, Sample>,
 }
 
@@ -43,14 +43,15 @@ struct Sample {
 
 impl Contention {
     pub(super) fn new(network: &Network, layout: &Layout) -> Self {
-        let mut stages = [1, depth(network), 1, 1].map(|hops| Stage { hosts: BTreeMap::new(), hops });
+        let mut stages = [1, depth(network), 1, 1, 1].map(|hops| Stage { hosts: BTreeMap::new(), hops });
         for (id, node) in layout.iter().filter(|(_, node)| !node.kind.is_standby()) {
             let stage = match node.kind {
                 NodeKind::Log { .. } => 0,
                 NodeKind::Program { program, .. } if network.programs.contains_key(&program) => 1,
                 NodeKind::Query { .. } => 2,
                 NodeKind::Gateway => 3,
-                NodeKind::Program { .. } | NodeKind::Examiner | NodeKind::Relay { .. } => continue,
+                NodeKind::Relay { .. } => 4,
+                NodeKind::Program { .. } | NodeKind::Examiner => continue,
             };
             stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }

@@ -408,6 +408,7 @@ impl Reader {
     fn set_muted(&mut self, io: &mut dyn Io, link: Link, is_muted: bool) {
         let Some(relayed) = &mut self.relayed else { return };
         relayed.is_muted = is_muted;
+        io.set_quiet(link, is_muted);
         if let Some(((sent, floor), (_, upper))) = relayed.sent.zip(self.frontier)
             && !is_muted
             && sent < upper

@@ -107,6 +107,12 @@ impl Connection {
         if let Shm::In(receiver) = &self.shm { Some(receiver.slot) } else { None }
     }
 
+    pub(super) fn set_quiet(&mut self, is_quiet: bool) {
+        if let Shm::Out(sender) = &mut self.shm {
+            sender.is_quiet = is_quiet;
+        }
+    }
+
     pub(super) fn is_in_handshake(&self) -> bool {
         matches!(self.state, State::Handshake(_))
     }

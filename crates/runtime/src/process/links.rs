@@ -173,6 +173,12 @@ impl Links {
         }
     }
 
+    pub(super) fn set_quiet(&mut self, link: Link, is_quiet: bool) {
+        if let Some(connection) = self.connections.get_mut(&link.serial) {
+            connection.set_quiet(is_quiet);
+        }
+    }
+
     pub(super) fn unsent(&self, link: Link) -> usize {
         self.connections.get(&link.serial).map_or(0, Connection::unsent)
     }

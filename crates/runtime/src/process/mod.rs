@@ -3,13 +3,12 @@
 //! One thread waits for its sockets, hands the role whatever has come, polls it, and sends what it queued. That is one *turn*.
 //! All that is sent on a link in a turn costs one system call, and a node that falls behind works in larger, cheaper turns.
 //!
-//! A wake-up costs more CPU than most messages do, on both sides. So wake-ups are coalesced: a process that is woken very often
-//! sleeps between turns, and one whose role [names some links](Transport::defer_until_readable) sleeps until all of them are readable.
+//! A wake-up costs more CPU than most messages do, on both sides. So a process
+//! whose role [names some links](Transport::defer_until_readable) sleeps until all of them are readable.
 //! Within a host, small messages go through shared memory (`shm_channel`) instead of the kernel, and on a crowded one the small
 //! processes share a few cores (`affinity`).
 
 mod affinity;
-mod coalescing;
 mod connection;
 mod datagrams;
 mod file_disk;
@@ -33,10 +32,7 @@ use std::{
     time::{Duration, Instant as StdInstant, SystemTime},
 };
 
-use self::{
-    affinity::Affinity, coalescing::WakeupCoalescer, links::Links, rss::RssMonitor, schedstat::SchedulerStats,
-    thread_pool::ThreadPool,
-};
+use self::{affinity::Affinity, links::Links, rss::RssMonitor, schedstat::SchedulerStats, thread_pool::ThreadPool};
 pub use self::{
     affinity::SmallProcesses,
     datagrams::Datagrams,
@@ -90,14 +86,12 @@ pub struct Process {
     random: fastrand::Rng,
     started: StdInstant,
     now: Instant,
-    coalescer: WakeupCoalescer,
     rss: RssMonitor,
     /// How many it may use while it is not pinned.
     cores: usize,
     affinity: Option<Affinity>,
-    /// The role's hints for its next wait.
+    /// The role's hint for its next wait.
     awaited: Vec<Link>,
-    wants_low_latency: bool,
 }
 
 /// Has a process poll its role, from any thread.
@@ -137,12 +131,10 @@ impl Process {
             random,
             started: StdInstant::now(),
             now: Instant::START,
-            coalescer: WakeupCoalescer::default(),
             rss: RssMonitor::default(),
             cores: std::thread::available_parallelism().map_or(1, usize::from),
             affinity: None,
             awaited: Vec::new(),
-            wants_low_latency: false,
         })
     }
 
@@ -191,7 +183,6 @@ impl Process {
         }
         self.wait(deadline)?;
         self.awaited.clear();
-        self.wants_low_latency = false;
         self.read_clock();
         while let Some((link, event)) = self.links.next_event() {
             role.handle(self, link, event)?;
@@ -202,18 +193,9 @@ impl Process {
     /// Waits for events, but not beyond the deadline. If that saves wake-ups, it lets them accumulate for a while.
     fn wait(&mut self, deadline: Instant) -> io::Result<()> {
         if self.links.is_bulk_transfer() {
-            self.coalescer = WakeupCoalescer::default();
             self.unpin();
-        } else {
-            let (delay, left) = (self.coalescer.delay(self.now), deadline - self.now);
-            let may_coalesce = !left.is_zero() && !self.links.has_urgent_work() && !self.wants_low_latency;
-            if may_coalesce && !self.awaited.is_empty() {
-                return self.links.wait_for(&self.awaited, left.min(MAX_DEFERRAL));
-            }
-            if may_coalesce && !delay.is_zero() {
-                std::thread::sleep(left.min(delay));
-                self.read_clock();
-            }
+        } else if !self.awaited.is_empty() && deadline > self.now && !self.links.has_urgent_work() {
+            return self.links.wait_for(&self.awaited, (deadline - self.now).min(MAX_DEFERRAL));
         }
         self.links.wait((deadline < Instant::NEVER).then(|| deadline - self.now))
     }
@@ -293,8 +275,8 @@ impl Transport for Process {
         self.awaited.push(link);
     }
 
-    fn prefer_low_latency(&mut self) {
-        self.wants_low_latency = true;
+    fn set_quiet(&mut self, link: Link, is_quiet: bool) {
+        self.links.set_quiet(link, is_quiet);
     }
 }
 

@@ -88,6 +88,8 @@ pub(super) struct ShmSender {
     page: Page,
     notifier: Page,
     event_fd: OwnedFd,
+    /// Whether it wakes only a receiver that waits for this very channel.
+    pub(super) is_quiet: bool,
 }
 
 impl Page {
@@ -220,7 +222,7 @@ pub(super) fn read_with_handles(
 impl ShmSender {
     /// The handles must be from an authenticated peer: a page that shrinks would end this process.
     pub(super) fn open([page, notifier, event_fd]: ShmHandles) -> io::Result<ShmSender> {
-        Ok(ShmSender { page: Page::map(&page)?, notifier: Page::map(&notifier)?, event_fd })
+        Ok(ShmSender { page: Page::map(&page)?, notifier: Page::map(&notifier)?, event_fd, is_quiet: false })
     }
 
     /// Puts the bytes at this offset of the stream into the page, if they fit and all before them has been read.
@@ -239,7 +241,7 @@ impl ShmSender {
         let flags = self.notifier[FLAGS + word].fetch_or(flag, SeqCst);
         let armed = self.notifier[ARMED].load(SeqCst);
         let is_last = armed == word as u64 && self.notifier[AWAITED].load(Relaxed) & !flags == flag;
-        if is_last || armed == ANY_SLOT {
+        if is_last || armed == ANY_SLOT && !self.is_quiet {
             rustix::io::write(&self.event_fd, &1u64.to_ne_bytes()).expect("a writable eventfd");
         }
         true
@@ -284,6 +286,17 @@ mod tests {
         receiver.take(b"", &mut stream);
         receiver.take(b"", &mut stream);
         assert_eq!(stream, b"shared, sent, shared");
+    }
+
+    #[test]
+    fn a_quiet_message_wakes_only_a_receiver_that_awaits_it() {
+        let mut notifier = Notifier::new().unwrap();
+        let senders = [6, 7].map(|connection| ShmSender { is_quiet: true, ..channel(&mut notifier, connection).1 });
+        for (slot, awaited) in [(0, None), (1, Some(1))] {
+            notifier.arm(awaited.into_iter());
+            senders[slot].try_send(0, b"!");
+            assert_eq!(is_notified(&notifier), awaited.is_some());
+        }
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub use self::{
 };
 
 /// While cuts flow, a program that gets no rows still hears of them this often. That is how it knows that its inputs live.
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(33);
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(30);
 
 /// A reader's random name for one subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -86,7 +86,19 @@ impl Tracker {
         concerned.sort_unstable();
         concerned.dedup();
         concerned.into_iter().for_each(|node| self.notify(io, node));
-        self.timers.first().map_or(Instant::NEVER, |&(due, _)| due)
+        self.deadline()
+    }
+
+    /// A timer may be late by a third of its node's linger, so that it can share a wake-up with other work.
+    fn deadline(&self) -> Instant {
+        let mut deadline = Instant::NEVER;
+        for &(due, node) in &self.timers {
+            if due >= deadline {
+                break;
+            }
+            deadline = deadline.min(due + self.nodes[&node].inputs.linger / 3);
+        }
+        deadline
     }
 
     fn update(&mut self, id: NodeId, Update { inputs, outputs, idle_after }: Update) {
