@@ -22,6 +22,8 @@ pub type Register = u32;
 
 /// The registers of the highest rank among the rows that a binding has joined.
 pub const RANK: Register = 0;
+/// In a lookahead, the register of the binding that it is for.
+pub const ORIGIN: Register = 2;
 
 /// A part of one of the arrays of [`Code`].
 #[derive(Clone, Copy, Default)]
@@ -151,6 +153,21 @@ impl Op {
             | Op::Fold { search, .. } => Some(search.source),
             _ => None,
         }
+    }
+
+    /// Whether it holds once at most, and does nothing else.
+    pub fn is_filter(&self) -> bool {
+        let is_lookup = matches!(self, Op::Present(_) | Op::Absent(_) | Op::Fold { .. });
+        is_lookup
+            || matches!(
+                self,
+                Op::Compare { .. } | Op::Test { .. } | Op::Arithmetic { .. } | Op::Apply { .. } | Op::InRange { .. }
+            )
+    }
+
+    /// Whether its work depends on the lengths of texts.
+    pub fn reads_texts(&self) -> bool {
+        matches!(self, Op::Apply { .. } | Op::Test { a: Operand { kind: Type::Symbol, .. }, .. })
     }
 
     /// Whether it may make a symbol or compile a pattern.

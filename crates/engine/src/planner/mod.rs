@@ -18,11 +18,7 @@ use cutwater_datalog::{
     Plan,
     plan::{self, Atom, Constant, Fold, Literal, RelationId, Term},
 };
-use cutwater_rows::Type;
-use cutwater_store::{
-    symbols::Symbols,
-    table::{Table, words::width},
-};
+use cutwater_store::{symbols::Symbols, table::Table};
 
 use self::{
     explain::Explanation,
@@ -34,7 +30,7 @@ use crate::{
     budget::{Meter, Metered, Size},
     eval::{
         Derived, aggregate,
-        code::{Code, Maintenance, Register, Rule, Source, Span, Stratum},
+        code::{Code, Maintenance, ORIGIN, Register, Rule, Source, Span, Stratum},
         dred,
         pruning::Pruning,
         store::{Store, SummaryShape, TableId},
@@ -159,7 +155,7 @@ impl<'a, 'i> Planner<'a, 'i> {
             inputs,
             symbols,
             meter,
-            code: Code { registers: vec![0; width(Type::Number)], ..Code::default() },
+            code: Code { registers: vec![0; ORIGIN as usize + 1], ..Code::default() },
             store: Store::default(),
             chosen: BTreeMap::new(),
             constants: BTreeMap::new(),

@@ -10,20 +10,21 @@
 //!
 //! The *preferred* branch is the one that the planner's heuristic suggests. A *connected* branch reaches the same
 //! unbound variables through another atom. An *independent* one shares none of them: it multiplies the preferred
-//! branch's cost by its own rows, so it goes first only if it has almost none, and may end the join early. Every branch
-//! finds the same derivations.
+//! branch's cost by its own rows, so it goes first only if it has almost none, or a `lookahead` shows that few survive.
+//! Every branch finds the same derivations.
 
 use cutwater_store::table::words::{filter, word_at};
 
 use super::{Join, Remaining};
 use crate::{
     budget::Metered,
-    eval::code::{Bounds, ChoosePlan},
+    eval::code::{Bounds, ChoosePlan, Op, Register},
 };
 
 /// A preferred branch with no more rows than this is taken without a look at the others.
-const FEW_ROWS: u32 = 8;
-/// A connected branch is taken only if it has fewer rows than the preferred one by this factor.
+pub(super) const FEW_ROWS: u32 = 8;
+/// A connected branch is taken only if it has fewer rows than the preferred one by this factor, unless it binds the same
+/// variables. Then the rest of the join is the same too.
 const SWITCH_FACTOR: u32 = 4;
 /// An independent branch may have this many rows: one, and another that replaces it.
 const MAX_INDEPENDENT_ROWS: u32 = 2;
@@ -41,21 +42,31 @@ impl Join<'_, '_> {
         let [independent, connected] = [plan.independent, plan.connected].map(|places| self.code.numbers(places));
         self.meter.spend(long * (independent.len() + connected.len()))?;
 
-        // For each binding, the best branch so far, and a number that the rows of a better one are below.
-        let to_beat = |size: u32| if size > FEW_ROWS { size.div_ceil(SWITCH_FACTOR) + 1 } else { 0 };
-        let mut best = Vec::from_iter((0..bindings).map(|it| (plan.preferred, to_beat(word_at(&preferred.sizes, it)))));
-        let mut branches = vec![(plan.preferred, preferred)];
+        // For each binding, the best branch so far and its rows. Those are 0 once the choice is made.
+        let sizes = &preferred.sizes;
+        let rows = |binding| Some(word_at(sizes, binding)).filter(|&rows| rows > FEW_ROWS).unwrap_or(0);
+        let (mut best, mut branches) = (Vec::from_iter((0..bindings).map(|it| (plan.preferred, rows(it)))), Vec::new());
         for (number, &at) in independent.iter().chain(connected).enumerate() {
             let (_, opened) = branches.push_mut((at, self.open(at as usize)));
+            let is_within =
+                |a: u32, b: u32| self.bound_by(a as usize).all(|it| self.bound_by(b as usize).any(|same| same == it));
+            let factor = if is_within(at, plan.preferred) && is_within(plan.preferred, at) { 1 } else { SWITCH_FACTOR };
             for (binding, best) in best.iter_mut().enumerate() {
                 match word_at(&opened.sizes, binding) {
                     size if size >= best.1 => {}
-                    size if number >= independent.len() => *best = (at, size),
-                    ..=MAX_INDEPENDENT_ROWS => *best = (at, 0),
+                    ..=MAX_INDEPENDENT_ROWS if number < independent.len() => *best = (at, 0),
+                    size if number >= independent.len() && size <= rows(binding).div_ceil(factor) => *best = (at, size),
                     _ => {}
                 }
             }
         }
+        for (at, opened) in &branches[..independent.len()] {
+            let is_undecided = |binding: usize| matches!(best[binding], (at, 1..) if at == plan.preferred);
+            for &binding in self.look_ahead([(plan.preferred, sizes), (*at, &opened.sizes)], is_undecided)?.iter() {
+                best[binding as usize] = (*at, 0);
+            }
+        }
+        branches.push((plan.preferred, preferred));
         for (at, opened) in branches {
             let scan = opened.of(bindings, |binding| best[binding].0 == at);
             if !scan.is_done() {
@@ -63,6 +74,12 @@ impl Join<'_, '_> {
             }
         }
         Ok(None)
+    }
+
+    /// The registers that the scan at this place binds.
+    pub(super) fn bound_by(&self, at: usize) -> impl Iterator<Item = Register> {
+        let Op::Scan { pattern, .. } = self.code.ops[at] else { unreachable!("a branch begins with a scan") };
+        self.code.numbers(pattern.binds).as_chunks().0.iter().map(|&[_, register]| register)
     }
 
     /// Sends the bindings whose range is long to the scan at this place. Returns whether any others go on.

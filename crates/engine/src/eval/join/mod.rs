@@ -11,6 +11,7 @@ mod choose_plan;
 mod counting;
 mod expressions;
 mod frame;
+mod lookahead;
 mod pass;
 mod searches;
 
@@ -136,6 +137,10 @@ enum Remaining {
     Branch(Buffer),
 }
 
+/// What a search began with: so many choice points, the bindings, and so many symbols made.
+#[derive(Clone, Copy, Default)]
+struct Base(usize, Mark, usize);
+
 /// Everything that the joins of one rule work on.
 pub(crate) struct Join<'a, 'r> {
     pub code: &'a Code,
@@ -155,18 +160,33 @@ pub(crate) struct Join<'a, 'r> {
 impl Join<'_, '_> {
     /// Runs the steps of a join for the bindings in the frame, which is empty afterwards.
     pub fn run(&mut self, ops: Span) -> Metered {
-        let mut next = Some(ops.range().start);
+        self.search(Some(ops.range().start), Base::default(), Join::execute)
+    }
+
+    /// Goes on from a step, and then from each choice point above the base. At last it goes back to that.
+    #[inline(always)]
+    fn search(
+        &mut self,
+        mut next: Option<usize>,
+        Base(choice_points, first_mark, first_made): Base,
+        mut execute: impl FnMut(&mut Self, usize) -> Metered<Option<usize>>,
+    ) -> Metered {
         loop {
             while let Some(at) = next {
-                next = self.execute(at)?;
+                next = execute(self, at)?;
             }
-            let Some(ChoicePoint { at, mark, made, rest }) = self.scratch.choice_points.pop() else {
-                self.undo(Mark::default(), 0);
+            let is_own = self.scratch.choice_points.len() > choice_points;
+            let Some(ChoicePoint { at, mark, made, rest }) = self.scratch.choice_points.pop_if(|_| is_own) else {
+                self.undo(first_mark, first_made);
                 return Ok(());
             };
             self.undo(mark, made);
             next = self.resume(at, rest)?;
         }
+    }
+
+    fn base(&self) -> Base {
+        Base(self.scratch.choice_points.len(), self.scratch.frame.mark(), self.scratch.made.len())
     }
 
     /// Drops what is left of a join that was stopped.
