@@ -9,6 +9,11 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use memmap2::{Advice, MmapMut, RemapOptions};
 
+use crate::ulimit::ulimit;
+
+/// From this size on, a list of one step grows by this factor.
+const LEAP_BYTES: usize = 256 << 10;
+const LEAP: usize = 8;
 /// An array is mapped from this size on, in multiples of a huge page.
 const MAPPED_BYTES: usize = 2 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -33,6 +38,10 @@ impl<T: Pod> Array<T> {
     pub fn zeroed(length: usize) -> Self {
         let mut array = Array::default();
         array.grow(length);
+        // One that fills its last huge page wastes nothing.
+        if let (Array::Large(mapping, _), 0) = (&array, length * size_of::<T>() % HUGE_PAGE_BYTES) {
+            _ = mapping.advise(Advice::HugePage);
+        }
         array
     }
 
@@ -139,6 +148,16 @@ fn grown(length: usize) -> usize {
 pub(crate) fn reserve<T>(items: &mut Vec<T>, more: usize) {
     if items.len() + more > items.capacity() {
         items.reserve_exact(more.max(grown(items.len()) - items.len()));
+    }
+}
+
+/// The same in a list that goes with its step. A long one leaps, as capacity costs nothing until it is used, while each move
+/// costs page faults. Under a `ulimit` it only doubles.
+#[inline]
+pub(crate) fn reserve_ahead<T>(items: &mut Vec<T>, more: usize) {
+    if items.len() + more > items.capacity() {
+        let leaps = size_of_val(&**items) >= LEAP_BYTES && ulimit().is_none();
+        items.reserve(if leaps { more + (LEAP - 1) * items.len() } else { more });
     }
 }
 

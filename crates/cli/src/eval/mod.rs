@@ -69,11 +69,11 @@ impl Eval {
         let derived = evaluate(&plan, facts)?;
         for transfer in outputs {
             let ((id, output), format) = (named(plan.outputs(), transfer), Format::of(transfer));
-            let rows = derived.iter().filter(|(relation, _)| *relation == id).flat_map(|(_, rows)| rows.iter());
-            let rows = rows.map(|(_, row)| row);
+            let lists = derived.iter().filter(|(relation, _)| *relation == id).map(|(_, rows)| rows);
+            let rows = lists.clone().flat_map(|rows| rows.iter()).map(|(_, row)| row);
             match &transfer.file {
                 _ if transfer.direction == Direction::Size => {
-                    writeln!(io::stdout(), "{}\t{}", output.name, rows.count())?
+                    writeln!(io::stdout(), "{}\t{}", output.name, lists.map(|rows| rows.len()).sum::<usize>())?
                 }
                 None => write_rows(io::stdout().lock(), rows.collect(), &output.columns, format)?,
                 Some(file) => write_file(&self.output_dir.join(file), rows.collect(), &output.columns, format)?,

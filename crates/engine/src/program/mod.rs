@@ -14,7 +14,7 @@ pub(crate) mod loader;
 mod profile;
 pub(crate) mod ranked;
 
-use std::collections::VecDeque;
+use std::{borrow::Cow, collections::VecDeque};
 
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
@@ -94,7 +94,8 @@ struct Encoding {
     /// The output's index among all.
     place: usize,
     change: i64,
-    rows: Vec<RowId>,
+    /// `None` for all that are touched.
+    rows: Option<Vec<RowId>>,
     done: usize,
 }
 
@@ -244,7 +245,9 @@ impl DeltaRules {
         let Some((place, output)) = self.outputs.iter().enumerate().skip(place).find(has_changes) else {
             return self.end_step();
         };
-        Phase::Encoding(Encoding { place, change, rows: self.derived.store.tables[output.0].changed(change), done: 0 })
+        let rows =
+            if let Cow::Owned(rows) = self.derived.store.tables[output.0].changed(change) { Some(rows) } else { None };
+        Phase::Encoding(Encoding { place, change, rows, done: 0 })
     }
 
     /// Encodes the next piece of an output.
@@ -252,6 +255,7 @@ impl DeltaRules {
         let Encoding { place, change, ref rows, ref mut done } = encoding;
         let (id, symbols) = (self.outputs[place], &self.context.symbols);
         let (output, table) = (&mut self.scratch.outputs[id.0], &self.derived.store.tables[id.0]);
+        let rows = rows.as_deref().unwrap_or(table.touched());
         if *done < rows.len() {
             self.context.stopwatch.start();
             *done += codec::encode_rows(&mut output.last, (change, STREAM_CHUNK_BYTES), table, &rows[*done..], symbols);

@@ -9,7 +9,14 @@ use super::{
     search::{Key, Keys, find_all, is_zero, with_key},
     words::{BATCH_ROWS, Column, OwnedColumns, few, filter},
 };
-use crate::{buffer::Buffer, id_table::NONE};
+use crate::{
+    array::reserve_ahead,
+    buffer::Buffer,
+    id_table::{AHEAD, NONE},
+};
+
+/// A table is filling while it knows no more of a batch than its rows divided by this.
+const KNOWN_SHARE: usize = 16;
 
 impl Table {
     /// The id of each row, present or not, or else [`NONE`].
@@ -34,6 +41,7 @@ impl Table {
     pub fn insert_unindexed(&mut self, columns: &[Column], rows: usize) -> Buffer {
         let (before, ids) = (self.touched.len(), self.insert(columns, rows));
         if !self.indexes.is_empty() {
+            reserve_ahead(&mut self.unindexed, self.touched.len() - before);
             self.unindexed.extend_from_slice(&self.touched[before..]);
         }
         self.measure();
@@ -56,10 +64,13 @@ impl Table {
             }
         }
         let keys = Keys::new(&self.records, (0..).zip(columns.iter().copied()));
-        let mut ids = self.find_keys(&keys);
+        // A new row would be searched for twice.
+        let mut ids = if self.is_filling { Buffer::filled(NONE, keys.count) } else { self.find_keys(&keys) };
+        let before = self.held();
         if ids.contains(&NONE) {
             with_key!(keys.places, key => self.insert_missing(key, &keys.words, &mut ids));
         }
+        self.is_filling = keys.count > AHEAD && self.held() - before > keys.count - keys.count / KNOWN_SHARE;
         if let ([only], 2..) = (&ids[..], rows) {
             return Buffer::filled(*only, rows);
         }
@@ -129,19 +140,23 @@ impl Table {
         with_key!(keys.places, key => find_all(key, (self.rows.buckets(), rows), (&keys.words, keys.count), is_listed))
     }
 
-    /// Gives an id to each key that has none. Some of those may be the same.
+    /// Finds or makes the row of each key that has no id yet.
     #[inline(never)]
     fn insert_missing(&mut self, key: impl Key, keys: &[u32], ids: &mut [RowId]) {
         let (missing, hasher) = (filter(ids.len(), |at| ids[at] == NONE), Hasher::get());
-        let (mut left, stride) = (&missing[..], self.records.stride as usize);
-        while !left.is_empty() {
-            let room = self.rows.make_room(left.len(), |ids: &[RowId]| key.hashes(self.records.rows(), ids));
+        let hashes = Buffer::from_iter(missing.iter().map(|&at| key.hash(hasher, key.nth(keys, at as usize))));
+        let (missing, hashes, stride, mut done) = (&missing[..], &hashes[..], self.records.stride as usize, 0);
+        while done < missing.len() {
+            let room = self.rows.make_room(missing.len() - done, |ids: &[RowId]| key.hashes(self.records.rows(), ids));
             self.records.words.grow(self.ids.bound_after(room) * stride);
-            self.touched.reserve(room);
+            reserve_ahead(&mut self.touched, room);
             let (mut table, records) = (self.rows.writer(), &mut *self.records.words);
-            for &at in left.split_off(..room).expect("no more room than was wanted") {
+            hashes[done + 1..].iter().take(AHEAD - 1).for_each(|&hash| table.buckets().prefetch(hash));
+            done += room;
+            for place in done - room..done {
+                let (at, hash) = (missing[place], hashes[place]);
+                table.buckets().prefetch(hashes.get(place + AHEAD).copied().unwrap_or(hash));
                 let (words, rows) = (key.nth(keys, at as usize), Rows { words: records, stride });
-                let hash = key.hash(hasher, words);
                 ids[at as usize] = match table.buckets().find(hash, |id| key.is_in(rows.record(id), words)) {
                     Some(id) => id,
                     None => {

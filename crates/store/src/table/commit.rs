@@ -46,6 +46,7 @@ impl Table {
         self.committed = self.present;
         clear(&mut touched);
         self.touched = touched;
+        self.measure();
     }
 
     /// Removes the rows that have come and gone in this step and have no count, unless they are needed. Other ids stay.
@@ -55,6 +56,7 @@ impl Table {
         let (touched, transient): (_, Vec<_>) = self.touched.iter().copied().partition(stays);
         self.touched = touched;
         self.remove_uncounted(&transient);
+        self.measure();
     }
 
     /// Commits by copying the rows that are present. Its size then follows from those alone. Ids change, and keep their order.
@@ -67,6 +69,7 @@ impl Table {
             self.copy_rows(&old, &Vec::from_iter(present.by_ref().take(BATCH_ROWS)));
         }
         self.committed = self.present;
+        self.measure();
     }
 
     /// Moves so many rows from the end to the first vacant records.
@@ -124,6 +127,5 @@ impl Table {
                 groups.truncate(self.ids.bound());
             }
         }
-        self.measure();
     }
 }

@@ -20,7 +20,7 @@ mod search;
 mod tests;
 pub mod words;
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use cutwater_rows::Type;
 use smallvec::SmallVec;
@@ -64,37 +64,46 @@ const DENSE_ROWS: usize = 64;
 const DENSE_SHARE: usize = 256;
 
 /// Counted rows, and the indexes on them.
+///
+/// An owner measures all its tables at each step, though few have changed. So all that takes comes first, in one cache line.
+#[repr(C, align(64))]
 pub struct Table {
-    records: Records,
-    ids: Ids,
-    rows: IdTable,
-    indexes: Vec<Index>,
     touched: Vec<RowId>,
-    /// The new rows that have yet to enter the indexes.
-    unindexed: Vec<RowId>,
-    kinds: Box<[Type]>,
-    /// The memory of the hash table and of the indexes, which each change of them brings up to date.
-    search_bytes: usize,
     /// How many rows are [`NEW`], and how many are [`OLD`].
     present: u32,
     committed: u32,
+    /// Its [`Table::bytes`] without the touched rows, and its [`Table::needed_bytes`] when there last were none.
+    bytes: usize,
+    needed_bytes: usize,
+    kinds: Box<[Type]>,
+    records: Records,
+    rows: IdTable,
+    indexes: Vec<Index>,
+    ids: Ids,
+    /// The new rows that have yet to enter the indexes.
+    unindexed: Vec<RowId>,
+    /// Whether most rows of the last batch that was inserted were new.
+    is_filling: bool,
 }
 
 impl Table {
     /// A table with these columns, and this many words of payload for each row.
     pub fn new(kinds: Box<[Type]>, payload: u32) -> Table {
-        let (ids, rows, indexes, touched, unindexed, search_bytes, present, committed) = Default::default();
+        let (touched, present, committed, rows, indexes, ids, unindexed, is_filling) = Default::default();
+        let (records, bytes, needed_bytes) = (Records::new(&kinds, payload), TABLE_BYTES, TABLE_BYTES);
         Table {
-            records: Records::new(&kinds, payload),
-            ids,
-            rows,
-            indexes,
             touched,
-            unindexed,
-            kinds,
-            search_bytes,
             present,
             committed,
+            bytes,
+            needed_bytes,
+            kinds,
+            records,
+            rows,
+            indexes,
+            ids,
+            unindexed,
+            is_filling,
         }
     }
 
@@ -133,18 +142,28 @@ impl Table {
     /// The memory in use.
     #[inline]
     pub fn bytes(&self) -> usize {
-        let words = self.bound() as usize * self.records.stride as usize + self.touched.len();
-        TABLE_BYTES + size_of::<u32>() * words + self.search_bytes
+        self.bytes + size_of_val(&*self.touched)
     }
 
+    /// Brings its sizes up to date, after rows or indexes have come or gone.
     fn measure(&mut self) {
         let indexes = self.indexes.iter().map(|index| index.bytes() + MEMBER_BYTES * self.unindexed.len());
-        self.search_bytes = self.rows.bytes() + indexes.sum::<usize>();
+        let words = self.bound() as usize * self.records.stride as usize;
+        self.bytes = TABLE_BYTES + size_of::<u32>() * words + self.rows.bytes() + indexes.sum::<usize>();
+        if self.touched.is_empty() {
+            self.needed_bytes = self.need();
+        }
     }
 
     /// The memory that its present rows need. Between steps that depends on those rows alone, and not on its past. So it counts
     /// on no packing.
+    #[inline]
     pub fn needed_bytes(&self) -> usize {
+        debug_assert!(!self.touched.is_empty() || self.needed_bytes == self.need(), "a change was not measured");
+        if self.touched.is_empty() { self.needed_bytes } else { self.need() }
+    }
+
+    fn need(&self) -> usize {
         let (rows, words) = (self.present(), self.width() + self.records.payload as usize);
         let indexes = self.indexes.iter().map(|index| index.needed_bytes(rows)).sum::<usize>();
         TABLE_BYTES + (size_of::<i64>() + size_of::<u32>() * words) * rows + typical_slot_bytes(rows) + indexes
@@ -200,12 +219,12 @@ impl Table {
         self.touched.iter().map(|&id| (id, self.change(id))).filter(|&(_, change)| change != 0)
     }
 
-    /// Those with one change.
-    pub fn changed(&self, change: i64) -> Vec<RowId> {
+    /// Those with one change. The list is borrowed only if it is all the touched rows.
+    pub fn changed(&self, change: i64) -> Cow<'_, [RowId]> {
         let rows = self.records.rows();
         match [change, -change].map(|change| self.may_have_change(change)) {
-            [false, _] => Vec::new(),
-            [true, false] => self.touched.clone(),
+            [false, _] => Cow::Owned(Vec::new()),
+            [true, false] => Cow::Borrowed(&self.touched),
             [true, true] => rows.prefetched(&self.touched).filter(|&id| change_of(rows.get(id, 0)) == change).collect(),
         }
     }

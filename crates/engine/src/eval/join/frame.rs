@@ -6,12 +6,19 @@
 //!
 //! As in Prolog, a *trail* has what registers held before, so that the join can go back to a [`Mark`].
 
+use std::cell::RefCell;
+
 use cutwater_store::{
     buffer::Buffer,
     table::words::{Column, Columns, few, filter, join_words, select, split_numbers, split_words, word_at},
 };
 
 use crate::eval::code::Register;
+
+thread_local! {
+    /// All runs on a thread use the same lists, so a small one allocates none, and finds them in the cache.
+    static SPARE: RefCell<Frame> = RefCell::default();
+}
 
 #[derive(Default)]
 pub(crate) struct Frame {
@@ -61,6 +68,7 @@ impl Numbers<'_> {
 impl Frame {
     /// Takes the registers of some code, with its constants. They are moved, as they may be millions.
     pub fn begin(&mut self, registers: Vec<u32>) {
+        SPARE.with_borrow_mut(|spare| std::mem::swap(self, spare));
         self.homes.resize(self.homes.len().max(registers.len()), 0);
         self.words = registers;
     }
@@ -68,7 +76,9 @@ impl Frame {
     /// Gives them back as they were.
     pub fn end(&mut self) -> Vec<u32> {
         self.undo(Mark::default());
-        std::mem::take(&mut self.words)
+        let registers = std::mem::take(&mut self.words);
+        SPARE.with_borrow_mut(|spare| std::mem::swap(self, spare));
+        registers
     }
 
     /// How many bindings there are.
