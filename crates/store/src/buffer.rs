@@ -38,13 +38,13 @@ items!(bool, u32, u64, i64, Group);
 
 impl<T: Item> Buffer<T> {
     /// An empty one.
-    #[inline]
+    #[inline(never)]
     pub fn new() -> Self {
         Buffer(T::spare().with_borrow_mut(Vec::pop).unwrap_or_default())
     }
 
     /// One that has one item.
-    #[inline]
+    #[inline(never)]
     pub fn of(item: T) -> Self {
         let mut buffer = Buffer::new();
         buffer.push(item);
@@ -52,7 +52,7 @@ impl<T: Item> Buffer<T> {
     }
 
     /// One that has an item so many times.
-    #[inline]
+    #[inline(never)]
     pub fn filled(item: T, length: usize) -> Self {
         let mut buffer = Buffer::new();
         buffer.resize(length, item);
@@ -78,7 +78,7 @@ impl<T: Item> FromIterator<T> for Buffer<T> {
 }
 
 impl<T: Item> Drop for Buffer<T> {
-    #[inline]
+    #[inline(never)]
     fn drop(&mut self) {
         if (1..=SPARE_BYTES / size_of::<T>()).contains(&self.capacity()) {
             self.clear();

@@ -73,7 +73,7 @@ impl JoinWriter<'_, '_, '_> {
         self.push(Op::ChoosePlan(choose_plan));
         choose_plan.preferred = self.branch("either", sequence[0], &left)?;
         let connected = ("or, if this finds far fewer rows", &mut choose_plan.connected, alternatives.connected);
-        let independent = ("or, if this finds next to none", &mut choose_plan.independent, alternatives.independent);
+        let independent = ("or, if next to none of these pass", &mut choose_plan.independent, alternatives.independent);
         for (heading, span, literals) in [connected, independent] {
             let places: Vec<_> =
                 literals.into_iter().map(|at| self.branch(heading, at, &left)).collect::<Metered<_>>()?;

@@ -108,12 +108,14 @@ fn a_chain_with_dead_ends_is_loaded_in_linear_work() {
 /// Both atoms have many rows for the hub. Nearly all of one pass its filter, and two of the other.
 #[test]
 fn of_two_arms_of_a_star_the_selective_one_comes_first() {
-    let (rules, arms) = (".decl hub(n: number) hub(0). answer(a, b)", ["hub(h)", "step(h, a), a != 3", "shared(h, b)"]);
-    for filter in ["b < 3", "!step(b, -1)", "step(-1, b)", "shared(b, c), c != a"] {
+    let rules = ".decl hub, closed, open(n: number) .decl next(a: number, b: number) hub(0).
+        closed(n) :- step(n, -1). open(n) :- step(-1, n). next(n, -5) :- open(n). answer(a, b)";
+    let arms = ["hub(h)", "step(h, a), a != 3", "shared(h, b)"];
+    for filter in ["b < 3", "!closed(b)", "open(b)", "next(b, c), c != a", "strlen(to_string(4 * b)) = 1"] {
         assert_growth(rules, &[&arms[..], &[filter]].concat(), 200, &[1], |size| {
             let arm = || (1..size).map(|n| (0, n));
             let steps = arm().chain((3..size).map(|n| (n, -1))).chain([(-1, 1), (-1, 2)]);
-            vec![vec![(STEP, rows('+', steps)), (SHARED, rows('+', arm().chain([(1, -5), (2, -5)])))]]
+            vec![vec![(STEP, rows('+', steps)), (SHARED, rows('+', arm()))]]
         });
     }
 }

@@ -7,7 +7,7 @@ use super::{
     hash::{Hasher, RowId},
     record::{OMITTED, Records, Rows},
     search::{Key, Keys, find_all, is_zero, with_key},
-    words::{BATCH_ROWS, Column, OwnedColumns, few, filter},
+    words::{BATCH_ROWS, Column, FEW_ROWS, OwnedColumns, few, filter},
 };
 use crate::{
     array::reserve_ahead,
@@ -52,7 +52,7 @@ impl Table {
     pub fn reserve(&mut self, rows: usize) {
         if rows > self.held().max(BATCH_ROWS) {
             let (places, records) = (self.records.key_places(), self.records.rows());
-            self.rows.reserve(rows, |ids: &[RowId]| with_key!(places, key => key.hashes(records, ids)));
+            self.rows.reserve(rows, |ids: &[RowId]| with_key!(places, ids.len(), key => key.hashes(records, ids)));
             self.measure();
         }
     }
@@ -65,12 +65,16 @@ impl Table {
         }
         let keys = Keys::new(&self.records, (0..).zip(columns.iter().copied()));
         // A new row would be searched for twice.
-        let mut ids = if self.is_filling { Buffer::filled(NONE, keys.count) } else { self.find_keys(&keys) };
+        let mut ids = if self.is_filling || keys.count <= FEW_ROWS {
+            Buffer::filled(NONE, keys.count)
+        } else {
+            self.find_keys(&keys)
+        };
         let before = self.held();
         if ids.contains(&NONE) {
-            with_key!(keys.places, key => self.insert_missing(key, &keys.words, &mut ids));
+            with_key!(keys.places, keys.count, key => self.insert_missing(key, &keys.words, &mut ids));
         }
-        self.is_filling = keys.count > AHEAD && self.held() - before > keys.count - keys.count / KNOWN_SHARE;
+        self.is_filling = keys.count > FEW_ROWS && self.held() - before > keys.count - keys.count / KNOWN_SHARE;
         if let ([only], 2..) = (&ids[..], rows) {
             return Buffer::filled(*only, rows);
         }
@@ -106,10 +110,10 @@ impl Table {
     pub fn flags_of(&self, ids: &[RowId]) -> Buffer {
         let rows = self.records.rows();
         let flags = |id: RowId| *rows.words.get(id as usize * rows.stride).unwrap_or(&0);
-        match ids {
-            [id] => Buffer::of(flags(*id)),
-            _ if rows.are_near(ids) => ids.iter().copied().map(flags).collect(),
-            _ => rows.prefetched(ids).map(flags).collect(),
+        if ids.len() <= FEW_ROWS || rows.are_near(ids) {
+            ids.iter().copied().map(flags).collect()
+        } else {
+            rows.prefetched(ids).map(flags).collect()
         }
     }
 
@@ -137,7 +141,7 @@ impl Table {
     fn find_keys(&self, keys: &Keys) -> Buffer {
         let (rows, bound) = (self.records.rows(), self.bound());
         let is_listed = |id: RowId| id < bound && rows.get(id, 0) & VACANT == 0;
-        with_key!(keys.places, key => find_all(key, (self.rows.buckets(), rows), (&keys.words, keys.count), is_listed))
+        with_key!(keys.places, keys.count, key => find_all(key, (self.rows.buckets(), rows), (&keys.words, keys.count), is_listed))
     }
 
     /// Finds or makes the row of each key that has no id yet.

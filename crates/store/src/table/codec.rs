@@ -18,7 +18,7 @@ use crate::{
 pub const PIECE_BYTES: usize = 24 << 10;
 
 /// Fewer rows are encoded one by one, and would wait for each text in turn.
-const FEW_ROWS: usize = 32;
+const PLAIN_ROWS: usize = 32;
 
 /// Some columns of a chunk, as words.
 pub struct Decoded {
@@ -141,7 +141,7 @@ fn encode(
     };
     let (sign, key) =
         (if change > 0 { Sign::Insert } else { Sign::Delete }, |row, column| join_words(&words(row, column)));
-    if rows < FEW_ROWS {
+    if rows < PLAIN_ROWS {
         let columns = (0..kinds.len()).filter(|&column| kinds[column] == Type::Symbol);
         let mut words = Buffer::new();
         columns.for_each(|column| words.extend((0..rows).map(|row| key(row, column) as u32)));

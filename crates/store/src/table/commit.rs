@@ -107,7 +107,7 @@ impl Table {
         let stride = self.records.stride as usize;
         let places = self.records.key_places();
         for ids in ids.rchunks(BATCH_ROWS) {
-            let hashes_of = |ids: &[RowId]| with_key!(places, key => key.hashes(self.records.rows(), ids));
+            let hashes_of = |ids: &[RowId]| with_key!(places, ids.len(), key => key.hashes(self.records.rows(), ids));
             let (hashes, mut table) = (hashes_of(ids), self.rows.writer());
             for (at, (&id, &hash)) in ids.iter().zip(&*hashes).enumerate() {
                 table.buckets().prefetch(hashes.get(at + AHEAD).copied().unwrap_or(hash));

@@ -55,7 +55,7 @@ impl Index {
     /// Adds rows, whose ids are below the `bound`.
     pub fn add(&mut self, records: &Records, ids: &[RowId], bound: RowId) {
         match self {
-            Index::Hash(offsets, groups) => with_key!(places(records, offsets), key => {
+            Index::Hash(offsets, groups) => with_key!(places(records, offsets), ids.len(), key => {
                 ids.chunks(BATCH_ROWS).for_each(|ids| groups.add(key, records.rows(), ids, bound));
             }),
             Index::Interval(interval) => ids.iter().for_each(|&id| interval.insert(id, |at| word_of(records, id, at))),
@@ -67,7 +67,7 @@ impl Index {
     pub fn remove(&mut self, records: &Records, ids: &[RowId]) {
         match self {
             Index::Hash(offsets, groups) => {
-                with_key!(places(records, offsets), key => groups.remove(key, records.rows(), ids))
+                with_key!(places(records, offsets), ids.len(), key => groups.remove(key, records.rows(), ids))
             }
             Index::Interval(interval) => ids.iter().for_each(|&id| interval.remove(id, |at| word_of(records, id, at))),
             Index::Dropped => {}
@@ -158,7 +158,8 @@ impl Table {
         let (offsets, groups) = self.hash_index(index);
         let (keys, rows) =
             (Keys::new(&self.records, offsets.iter().copied().zip(columns.iter().copied())), self.records.rows());
-        let mut heads = with_key!(keys.places, key => groups.find_heads(key, rows, (&keys.words, keys.count)));
+        let mut heads =
+            with_key!(keys.places, keys.count, key => groups.find_heads(key, rows, (&keys.words, keys.count)));
         keys.reject_too_wide(&mut heads);
         groups.of_heads(&heads)
     }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{
     hash::{Hasher, RowId},
     record::{OMITTED, Records, Rows},
-    words::{Column, Columns, transpose, word_at},
+    words::{Column, Columns, FEW_ROWS, transpose, word_at},
 };
 use crate::{
     buffer::Buffer,
@@ -24,14 +24,15 @@ const KEYS_PER_MISS: usize = 32;
 /// The places in a record of the words of a key, in ascending order. So a word that a table gains comes last.
 pub(super) type Places = SmallVec<[usize; 8]>;
 
-/// Evaluates an expression with `$key` as the [`Key`] at these places. It is compiled apart for the commonest widths.
+/// Evaluates an expression with `$key` as the [`Key`] at some places. It is compiled apart for the commonest widths. A few `$keys`
+/// all take the same code, as theirs would seldom be in the cache.
 macro_rules! with_key {
-    ($places:expr, $key:ident => $body:expr) => {
-        with_key!(&$places[..], $key => $body, 1 2 3 4 5 6)
+    ($places:expr, $keys:expr, $key:ident => $body:expr) => {
+        with_key!(&$places[..], $keys, $key => $body, 1 2 3 4 5 6)
     };
-    ($places:expr, $key:ident => $body:expr, $($width:literal)*) => {
+    ($places:expr, $keys:expr, $key:ident => $body:expr, $($width:literal)*) => {
         match $places {
-            $(places if places.len() == $width => {
+            $(places if $keys > $crate::table::words::FEW_ROWS && places.len() == $width => {
                 let $key: [usize; $width] = std::array::from_fn(|at| places[at]);
                 $body
             })*
@@ -157,11 +158,21 @@ impl<F: Fn(RowId) -> bool> Listed for F {
 /// The id of each of so many keys, or [`NONE`].
 #[inline(always)]
 pub(super) fn find_all(key: impl Key, table: (Buckets, Rows), keys: (&[u32], usize), listed: impl Listed) -> Buffer {
-    if keys.1 == 1 {
-        Buffer::of(find_one(key, table, keys.0, Hasher::get()))
-    } else {
-        find_many(key, table, keys, listed)
+    if keys.1 <= FEW_ROWS { find_few(key.as_ref(), table, keys) } else { find_many(key, table, keys, listed) }
+}
+
+/// Once the buckets are there, the processor's own speculation overlaps the misses of the records.
+#[inline(never)]
+fn find_few(key: &[usize], (buckets, rows): (Buckets, Rows), (keys, count): (&[u32], usize)) -> Buffer {
+    let (hasher, mut hashes, mut ids) = (Hasher::get(), [0; FEW_ROWS], Buffer::new());
+    for (at, hash) in hashes[..count].iter_mut().enumerate() {
+        *hash = key.hash(hasher, key.nth(keys, at));
+        buckets.prefetch(*hash);
     }
+    for (at, &hash) in hashes[..count].iter().enumerate() {
+        ids.push(buckets.find(hash, |id| key.is_in(rows.record(id), key.nth(keys, at))).unwrap_or(NONE));
+    }
+    ids
 }
 
 #[inline(never)]

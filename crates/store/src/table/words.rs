@@ -8,6 +8,9 @@ use crate::buffer::Buffer;
 /// The most rows of a batch: enough to spread the cost of each step thin, and few enough to stay in the cache.
 pub const BATCH_ROWS: usize = 1024;
 
+/// A batch of no more rows is not worth the loops that make a large one fast.
+pub const FEW_ROWS: usize = 12;
+
 /// One word of each row of a batch. If it has only one word, all rows have that.
 pub type Column<'a> = &'a [u32];
 
@@ -46,11 +49,16 @@ pub fn select(column: Column, rows: &[u32]) -> Buffer {
 }
 
 /// The words of so many rows, one row after another.
-#[inline]
 pub fn transpose(columns: &[Column], rows: usize) -> Buffer {
-    if rows == 1 { columns.iter().map(|column| column[0]).collect() } else { transpose_many(columns, rows) }
+    if rows > FEW_ROWS {
+        return transpose_many(columns, rows);
+    }
+    let mut words = Buffer::new();
+    (0..rows).for_each(|row| columns.iter().for_each(|column| words.push(word_at(column, row))));
+    words
 }
 
+#[inline(never)]
 fn transpose_many(columns: &[Column], rows: usize) -> Buffer {
     match columns {
         [only] if only.len() == rows => only.iter().copied().collect(),
