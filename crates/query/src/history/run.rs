@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{Arc, Mutex, atomic::AtomicBool, atomic::Ordering},
 };
 
@@ -16,8 +17,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::spool::{Entry, SpoolEntryId};
 
 /// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
-const BLOCK_BYTES: usize = cutwater_runtime::kib(16);
-const PAGE_BLOCKS: usize = if IS_CRAMPED { 2 } else { 256 };
+const BLOCK_BYTES: usize = cutwater_runtime::kib(4);
+const PAGE_BLOCKS: usize = if IS_CRAMPED { 2 } else { 512 };
 /// A long run is synced after so many bytes, so that no fsync of a log waits behind more of it.
 const SYNCED_BYTES: u64 = cutwater_runtime::mib(8) as u64;
 /// What an entry on disk counts for beyond its rows.
@@ -25,12 +26,17 @@ const ENTRY_BYTES: usize = 12;
 pub(super) const SUFFIX: &str = ".diffs";
 
 pub(super) type Key = (QueryId, SpoolEntryId);
-/// An entry's rows, and whether they are continued.
-type Rows = (Bytes, bool);
+/// Where an entry's rows are among the bytes of its block, and whether they are continued.
+type Rows = (Range<usize>, bool);
 /// The offset and the length of a record.
 type Place = (u64, usize);
-/// A block, with the key of each entry. Or a page, with the last key of each block.
-type Node<T> = Arc<Vec<(Key, T)>>;
+
+/// A block, with the key of each entry. Or a page, with the last key of each block and no bytes.
+#[derive(Deserialize)]
+struct Node<T> {
+    items: Vec<(Key, T)>,
+    bytes: Bytes,
+}
 
 /// What an entry counts for, on disk. That is before compression, so that it depends on the entry alone.
 pub(super) fn stored_size(entry: &Entry) -> usize {
@@ -49,7 +55,7 @@ pub(super) struct RunInfo {
     /// The [`stored_size`] of all entries, and the size of the file.
     pub(super) bytes: usize,
     file_bytes: u64,
-    pages: Node<Place>,
+    pages: Arc<Vec<(Key, Place)>>,
 }
 
 pub(super) struct Run {
@@ -61,7 +67,7 @@ pub(super) struct Run {
 }
 
 /// The node that was read last, with its offset.
-type Cache<T> = Mutex<Option<(u64, Node<T>)>>;
+type Cache<T> = Mutex<Option<(u64, Arc<Node<T>>)>>;
 
 pub(super) fn file_name(id: u64) -> String {
     format!("{id:016x}{SUFFIX}")
@@ -76,7 +82,7 @@ impl Run {
         entries: impl Iterator<Item = io::Result<(QueryId, Entry)>>,
     ) -> io::Result<Run> {
         let file = disk.create(&file_name(id))?;
-        let mut info = RunInfo { id, level, through: Cut(0), bytes: 0, file_bytes: 0, pages: Node::default() };
+        let mut info = RunInfo { id, level, through: Cut(0), bytes: 0, file_bytes: 0, pages: Arc::default() };
         info.write(&*file, entries).inspect_err(|_| drop(disk.remove(&file_name(id))))?;
         Ok(Run::new(info, file, false))
     }
@@ -106,42 +112,43 @@ impl Run {
 
     /// Those from a key on, up to the end of a query.
     pub(super) fn range(&self, mut from: Key, last: QueryId) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
-        let (mut block, mut index) = (Node::<Rows>::default(), 0);
+        let (mut block, mut index) = (None::<Arc<Node<Rows>>>, 0);
         let mut next = move || loop {
-            if index == block.len() {
-                let Some(found) = self.block_with(from)? else { return Ok(None) };
-                (index, block) = (position(&found, from), found);
+            if block.as_ref().is_none_or(|block| index == block.items.len()) {
+                block = self.block_with(from)?;
+                index = block.as_ref().map_or(0, |block| position(&block.items, from));
             }
-            let ((query, id), (bytes, is_continued)) = block[index].clone();
+            let Some(Node { items, bytes }) = block.as_deref() else { return Ok(None) };
+            let ((query, id), (rows, is_continued)) = items[index].clone();
             if query > last {
                 return Ok(None);
             }
             (from, index) = ((query, id.next()), index + 1);
             if id.cut <= self.info.through {
-                return Ok(Some((query, Entry { id, bytes, is_continued, saved: 0 })));
+                return Ok(Some((query, Entry { id, bytes: bytes.slice(rows), is_continued, saved: 0 })));
             }
         };
         std::iter::from_fn(move || next().transpose())
     }
 
     /// The first block that has this key or a later one.
-    fn block_with(&self, key: Key) -> io::Result<Option<Node<Rows>>> {
+    fn block_with(&self, key: Key) -> io::Result<Option<Arc<Node<Rows>>>> {
         let Some(&pointer) = self.info.pages.get(position(&self.info.pages, key)) else { return Ok(None) };
         let page = self.read(&self.last_page, pointer)?;
-        self.read(&self.last_block, page[position(&page, key)]).map(Some)
+        self.read(&self.last_block, page.items[position(&page.items, key)]).map(Some)
     }
 
     fn read<T: DeserializeOwned>(
         &self,
         cache: &Cache<T>,
         (last, (offset, length)): (Key, Place),
-    ) -> io::Result<Node<T>> {
+    ) -> io::Result<Arc<Node<T>>> {
         let cached = || cache.lock().expect("no panic under the lock");
         if let Some((_, node)) = cached().as_ref().filter(|(at, _)| *at == offset) {
             return Ok(node.clone());
         }
-        let node: Node<T> = record::decompress(&record::read(&*self.file, offset, length)?)?;
-        if node.last().is_none_or(|(key, _)| *key != last) {
+        let node: Arc<Node<T>> = record::decompress(&record::read(&*self.file, offset, length)?)?;
+        if node.items.last().is_none_or(|(key, _)| *key != last) {
             return Err(misplaced());
         }
         Ok(cached().insert((offset, node)).1.clone())
@@ -160,17 +167,18 @@ impl RunInfo {
         entries: impl Iterator<Item = io::Result<(QueryId, Entry)>>,
     ) -> io::Result<()> {
         let (mut entries, mut block, mut page) = (entries.peekable(), Vec::new(), Vec::new());
-        let (mut block_end, mut synced) = (BLOCK_BYTES, 0);
+        let (mut rows, mut block_end, mut synced) = (Vec::new(), BLOCK_BYTES, 0);
         while let Some((query, entry)) = entries.next().transpose()? {
             (self.through, self.bytes) = (self.through.max(entry.id.cut), self.bytes + stored_size(&entry));
-            block.push(((query, entry.id), (entry.bytes, entry.is_continued)));
+            block.push(((query, entry.id), (rows.len()..rows.len() + entry.bytes.len(), entry.is_continued)));
+            rows.extend_from_slice(&entry.bytes);
             let is_last = entries.peek().is_none();
             if self.bytes >= block_end || is_last {
-                page.push(write_node(file, &mut block)?);
+                page.push(write_node(file, &mut block, std::mem::take(&mut rows).into())?);
                 block_end = self.bytes + BLOCK_BYTES;
             }
             if page.len() == PAGE_BLOCKS || is_last {
-                Arc::make_mut(&mut self.pages).push(write_node(file, &mut page)?);
+                Arc::make_mut(&mut self.pages).push(write_node(file, &mut page, Bytes::new())?);
                 self.file_bytes = file.size();
                 if self.file_bytes >= synced + SYNCED_BYTES {
                     synced = file.sync().map(|()| self.file_bytes)?;
@@ -182,9 +190,9 @@ impl RunInfo {
 }
 
 /// Writes and empties a node, and returns the pointer to it.
-fn write_node<T: Serialize>(file: &dyn File, node: &mut Vec<(Key, T)>) -> io::Result<(Key, Place)> {
+fn write_node<T: Serialize>(file: &dyn File, node: &mut Vec<(Key, T)>, rows: Bytes) -> io::Result<(Key, Place)> {
     let (mut bytes, offset, last) = (Vec::new(), file.size(), node.last().expect("no node is empty").0);
-    record::put(&mut bytes, &record::compress(node));
+    record::put(&mut bytes, &record::compress(&(&*node, rows)));
     node.clear();
     file.append(&bytes).map(|()| (last, (offset, bytes.len())))
 }

@@ -1,0 +1,26 @@
+# Diffs that outlive the process
+
+**The problem.** An evaluator emptied its disk at each start, and replayed from the floor: 1.1 s when young, 36 s after twelve minutes. Its spool had 40 bytes of memory for each block, and with many queries a block
+was one diff. That came to 3 GB an hour at 25,000 diffs a second.
+
+| where the diffs go | why not, or why |
+|---|---|
+| One log in the order of cuts, or one for each tenant | A resume wants a few queries of a tenant that may have a million |
+| A chain of blocks for each query, with skip pointers | Nothing is merged. But each diff is a random read, nothing compresses, and reclaiming trimmed diffs rewrites every pointer |
+| An embedded database | Its threads and files would be outside the simulation |
+| **Sorted runs, merged with their neighbours in time** | One pointer in memory for 2 MB. The floor removes whole files. A diff is written three or four times |
+
+The quota `history` needs each query's size up to any cut, and a floor that rises must not read the disk for a million queries. So a query has a few *spans* in memory, and sizes within one are interpolated.
+
+Blocks first had 16 kB, and an allocation for each entry. Ten thousand watches that were seconds behind then caught up at only 12,000 diffs a second on starved cores, and by reading the code that was the cause. They now have 4 kB, and their entries share one buffer.
+
+**The manifest's cut.** A cut for each tenant would spare the others when one is slow, but each would need the views at its own cut. So there is one, which all have passed. Nothing is stopped for it:
+what a tenant knew at that cut is worked out from what it knows now. That fails only for a query that has come out of a gap since, and then the next checkpoint is taken instead.
+
+**No digests.** The plan had a digest of each answer, to catch files that are whole but wrong. That would hash every diff on the way to its subscriber, and a mismatch would show only after old diffs had been sent.
+Runs have random names and checksums, so the wrong files left are those of another history or of other gaps. The manifest is checked for those two directly.
+
+**What is easy to miss.** A query's `since` used to be no earlier than its start, so a read at `since` waited for its tenant to load. With kept diffs it would have read an empty answer. A query that has failed has lost its diffs,
+so no manifest is written until the registry has logged that. And a flush is now a job, so with a disk that hangs the node goes on sending heartbeats. A tenant that waited for the flush would never have been left for the other copy, so it waits half a second at most.
+
+**Not done.** A copy without a disk replays, and does not copy its sibling's runs.
