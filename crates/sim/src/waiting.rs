@@ -69,7 +69,7 @@ fn a_cursor_before_a_gap_outlasts_the_retention_and_a_restart_of_every_reader() 
             cluster.sleep(4 * RETENTION).await;
             assert!(status(cluster).await.floor > before.cut.next());
             let reads = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. } | NodeKind::Gateway);
-            cluster.nodes().into_iter().filter(reads).for_each(|node| cluster.world().restart(node));
+            cluster.nodes().into_iter().filter(reads).for_each(|node| cluster.world().restart_empty(node));
         }
         write(cluster, Sign::Delete, &[["an", "old", "row"], TRIGGER]).await;
         let (_, pieces) = first_event(cluster, &QUERIES, WatchStart::After(before.cursor.parse().unwrap())).await;
@@ -93,7 +93,7 @@ fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
         cluster.sleep(4 * RETENTION).await;
         assert!(status(cluster).await.floor > before.cut.next());
         let is_first = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { copy: 0, .. });
-        cluster.nodes().into_iter().filter(is_first).for_each(|node| cluster.world().restart(node));
+        cluster.nodes().into_iter().filter(is_first).for_each(|node| cluster.world().restart_empty(node));
         cluster.sleep(RETENTION).await;
         let cursor = WatchStart::After(before.cursor.parse().unwrap());
         write(cluster, Sign::Delete, &[TRIGGER]).await;
@@ -105,11 +105,7 @@ fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
 async fn outlast_both_copies(cluster: &Cluster) {
     cluster.sleep(4 * RETENTION).await;
     let is_copy = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. });
-    for node in cluster.nodes().into_iter().filter(is_copy) {
-        cluster.world().kill(node);
-        cluster.world().disk(node).wipe();
-        cluster.start(node);
-    }
+    cluster.nodes().into_iter().filter(is_copy).for_each(|node| cluster.world().restart_empty(node));
     write(cluster, Sign::Delete, &[TRIGGER]).await;
 }
 

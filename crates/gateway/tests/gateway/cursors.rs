@@ -91,7 +91,7 @@ fn the_quota_of_history_spares_an_acknowledged_cursor() {
     cluster.insert("forgetful", 0..1000);
     // Within the retention, then at copies that have replayed it, and then beyond it.
     for (restarts, wait) in [(false, RETENTION / 2), (true, RETENTION / 2), (true, 3 * RETENTION)] {
-        cluster.evaluators().into_iter().filter(|_| restarts).for_each(|copy| cluster.world.restart(copy));
+        cluster.evaluators().into_iter().filter(|_| restarts).for_each(|copy| cluster.world.restart_empty(copy));
         cluster.world.run_for(wait);
         let request_id = resume(&mut cluster, "forgetful");
         assert_eq!(cluster.event(request_id).map(|(_, rows)| rows), Ok(1000));

@@ -23,7 +23,7 @@ fn with_history(seed: u64) -> (Harness, QueryId) {
 #[test]
 fn the_diffs_are_the_same_at_each_copy_and_after_a_restart() {
     let (mut harness, query) = with_history(1);
-    harness.restart(COPIES[1]);
+    harness.rebuild(COPIES[1]);
     for copy in COPIES {
         let watch = harness.subscribe(copy, harness.subscription("ann", &[query], Start::After(Cut(3))));
         harness.expect(watch, &["accepted", "diff 4 -0:a -0:d", "diff 5 +0:e -0:c"]);
@@ -45,7 +45,7 @@ fn a_cursor_is_refused_if_it_is_older_than_a_query_or_of_an_earlier_epoch() {
 #[test]
 fn a_cursor_is_gone_once_the_floor_has_passed_a_diff_after_it() {
     let (mut harness, query) = with_history(3);
-    harness.raise_floor(Cut(4)).settle().restart(COPIES[1]);
+    harness.raise_floor(Cut(4)).settle().rebuild(COPIES[1]);
     for copy in COPIES {
         let [old, kept] = [3, 4].map(|cut| harness.subscription("ann", &[query], Start::After(Cut(cut))));
         let [old, kept] = [old, kept].map(|wanted| harness.subscribe(copy, wanted));
@@ -96,7 +96,7 @@ fn an_acknowledged_cursor_below_the_floor_waits_for_its_answer_for_as_long_as_it
     let (mut harness, query) = with_history(6);
     harness.write_attribute(Sign::Insert, "ann", query, QueryAttribute::Acked(EPOCH, Cut(2))).cut();
     // The floor may be heard of before the cut that holds the saved answer.
-    harness.raise_floor(Cut(4)).settle().restart(COPIES[1]);
+    harness.raise_floor(Cut(4)).settle().rebuild(COPIES[1]);
     let wanted = Subscription { not_before: Cut(4), ..harness.subscription("ann", &[query], Start::After(Cut(2))) };
     let watches = COPIES.map(|copy| harness.subscribe(copy, wanted.clone()));
     watches.into_iter().for_each(|watch| harness.expect(watch, &[]));

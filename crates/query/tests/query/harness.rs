@@ -285,6 +285,12 @@ impl Harness {
         self.world.with(GATEWAY, |gateway: &mut FakeGateway, _| gateway.links.remove(&evaluator));
     }
 
+    /// The same without its disk, so that it replays from the floor.
+    pub fn rebuild(&mut self, evaluator: NodeId) {
+        self.world.restart_empty(evaluator);
+        self.restart(evaluator);
+    }
+
     /// Lets the evaluators do all that they can.
     pub fn settle(&mut self) -> &mut Self {
         self.world.run_for(QUIET);

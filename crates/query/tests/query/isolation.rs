@@ -180,7 +180,7 @@ fn a_copy_does_not_claim_its_streams_while_it_works_through_their_snapshots() {
     let mut harness = Harness::new(3);
     let query = harness.register("ann", "links(_, x)");
     harness.cut().raise_floor(Cut(2)).settle().world.set_latencies(SLOW_JOBS);
-    harness.restart(COPIES[0]);
+    harness.rebuild(COPIES[0]);
     for copy in COPIES {
         harness.subscribe(copy, harness.subscription("ann", &[query], Start::Answer));
     }
@@ -388,7 +388,7 @@ fn a_query_that_grew_slowly_past_the_work_of_one_cut_outlives_a_restart() {
     for link in ["a", "b", "c", "d", "e", "f", "g", "h"] {
         harness.write(LINKS, &format!("+ann:{link}")).cut().settle();
     }
-    harness.raise_floor(Cut(9)).settle().restart(COPIES[0]);
+    harness.raise_floor(Cut(9)).settle().rebuild(COPIES[0]);
     for copy in COPIES {
         let watch = harness.subscribe(copy, harness.subscription("ann", &[query], Start::Answer));
         harness.expect(watch, &["accepted", "snapshot 10 +0:a +0:b +0:c +0:d +0:e +0:f +0:g +0:h"]);
@@ -405,7 +405,7 @@ fn a_long_rebuild_at_both_copies_ends_no_query() {
     }
     let floor = harness.write(LINKS, "+ann:x +bob:x").cut().settle().cut;
     harness.raise_floor(floor).settle();
-    COPIES.into_iter().for_each(|copy| harness.restart(copy));
+    COPIES.into_iter().for_each(|copy| harness.rebuild(copy));
     for (copy, (tenant, query)) in COPIES.into_iter().flat_map(|copy| [(copy, ("ann", query)), (copy, ("bob", other))])
     {
         let watch = harness.subscribe(copy, harness.subscription(tenant, &[query], Start::Answer));
@@ -417,7 +417,7 @@ fn a_long_rebuild_at_both_copies_ends_no_query() {
 fn restart_at_floor(harness: &mut Harness, latencies: Latencies) {
     let floor = harness.cut().settle().cut;
     harness.raise_floor(floor).settle().world.set_latencies(latencies);
-    harness.restart(COPIES[0]);
+    harness.rebuild(COPIES[0]);
 }
 
 #[test]

@@ -115,7 +115,8 @@ impl Run {
             }
             19..30 => self.watch(copy),
             30 if self.rng.usize(..3) == 0 => {
-                self.harness.restart(COPIES[copy]);
+                let restart = if self.harness.cut.0.is_multiple_of(2) { Harness::restart } else { Harness::rebuild };
+                restart(&mut self.harness, COPIES[copy]);
                 self.watches.iter_mut().for_each(|watch| watch.is_sound &= watch.evaluator != COPIES[copy].0);
             }
             31 if self.has_gaps => {

@@ -28,6 +28,13 @@ impl World {
         self.start(node);
     }
 
+    /// The same, with an empty disk.
+    pub fn restart_empty(&mut self, node: NodeId) {
+        self.kill(node);
+        self.disk(node).wipe();
+        self.start(node);
+    }
+
     /// Ends a node until [`World::start`], and drops or tears what it has not synced. Its peers take seconds to notice.
     pub fn cut_power(&mut self, node: NodeId) {
         tracing::debug!("{} loses power", self.nodes[node.0].name);
