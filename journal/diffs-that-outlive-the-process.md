@@ -8,11 +8,12 @@ was one diff. That came to 3 GB an hour at 25,000 diffs a second.
 | One log in the order of cuts, or one for each tenant | A resume wants a few queries of a tenant that may have a million |
 | A chain of blocks for each query, with skip pointers | Nothing is merged. But each diff is a random read, nothing compresses, and reclaiming trimmed diffs rewrites every pointer |
 | An embedded database | Its threads and files would be outside the simulation |
-| **Sorted runs, merged with their neighbours in time** | One pointer in memory for 2 MB. The floor removes whole files. A diff is written three or four times |
+| **Sorted runs, merged with their neighbours in time** | One pointer in memory for 512 blocks. The floor removes whole files. A diff is written three or four times |
 
 The quota `history` needs each query's size up to any cut, and a floor that rises must not read the disk for a million queries. So a query has a few *spans* in memory, and sizes within one are interpolated.
 
-Blocks first had 16 kB, and an allocation for each entry. Ten thousand watches that were seconds behind then caught up at only 12,000 diffs a second on starved cores, and by reading the code that was the cause. They now have 4 kB, and their entries share one buffer.
+Blocks first had 16 kB, and an allocation for each entry. Ten thousand watches that were seconds behind then caught up at only 12,000 diffs a second on starved cores. One change to 400,000 answers took 21 s in place of 3, 85% of it in decoding blocks.
+They now have 4 kB or 32 entries, which share one buffer.
 
 **The manifest's cut.** A cut for each tenant would spare the others when one is slow, but each would need the views at its own cut. So there is one, which all have passed. Nothing is stopped for it:
 what a tenant knew at that cut is worked out from what it knows now. That fails only for a query that has come out of a gap since, and then the next checkpoint is taken instead.

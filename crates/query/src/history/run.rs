@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::spool::{Entry, SpoolEntryId};
 
-/// A block ends with the entry that takes it to this size. It is small, as a block is read whole for any entry of it.
+/// A block ends with the entry that takes it to this size or number. It is small, as a block is read whole for any entry of it.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(4);
+const BLOCK_ENTRIES: usize = 32;
 const PAGE_BLOCKS: usize = if IS_CRAMPED { 2 } else { 512 };
 /// A long run is synced after so many bytes, so that no fsync of a log waits behind more of it.
 const SYNCED_BYTES: u64 = cutwater_runtime::mib(8) as u64;
@@ -173,7 +174,7 @@ impl RunInfo {
             block.push(((query, entry.id), (rows.len()..rows.len() + entry.bytes.len(), entry.is_continued)));
             rows.extend_from_slice(&entry.bytes);
             let is_last = entries.peek().is_none();
-            if self.bytes >= block_end || is_last {
+            if self.bytes >= block_end || block.len() == BLOCK_ENTRIES || is_last {
                 page.push(write_node(file, &mut block, std::mem::take(&mut rows).into())?);
                 block_end = self.bytes + BLOCK_BYTES;
             }
