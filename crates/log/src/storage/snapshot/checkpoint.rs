@@ -105,11 +105,11 @@ impl Checkpoint {
         Ok(snapshot)
     }
 
-    /// Makes it a snapshot, durably. The entries before it will go, so one of an earlier process is checked first, and given up if it
-    /// is damaged.
+    /// Makes it a snapshot, durably. The entries before it will go, so one of an earlier process or of the wrong size is checked first,
+    /// and given up if it is damaged.
     pub(crate) fn promote(self) -> io::Result<Option<Snapshot>> {
         let (snapshot, name) = (self.open()?, self.files.name(self.head.end.index, super::KIND));
-        match self.taken.is_none().then(|| snapshot.read(None)) {
+        match (self.taken.is_none() || snapshot.size() != self.size).then(|| snapshot.read(None)) {
             Some(Err(error)) if is_damage(&error) => return Ok(None),
             checked => drop(checked.transpose()?),
         }
