@@ -28,6 +28,20 @@ def end_during_scram(port):
         session.sendall(message(b"E", b"SFATAL\0C57P01\0Mterminating connection due to unexpected postmaster exit\0\0"))
 
 
+@pytest.mark.bug(267)
+def test_a_feed_that_restarts_while_postgres_is_down_waits_for_it():
+    with Postgres() as postgres, Cluster(network("rule(id: number)")) as cluster:
+        postgres.sql("CREATE TABLE rule (id int PRIMARY KEY)")
+        with Feed(cluster, postgres) as feed:
+            feed.await_stream()
+        postgres.stop()
+        with Feed(cluster, postgres) as feed:
+            wait_for(lambda: "cannot connect" in feed.log())
+            postgres.start()
+            postgres.sql("INSERT INTO rule VALUES (1)")
+            feed.await_rows(cluster, "rule", [(1,)])
+
+
 @pytest.mark.bug(218)
 def test_a_feed_goes_on_though_postgres_ends_while_it_checks_the_password():
     with Postgres() as postgres, Cluster(network("rule(id: number)")) as cluster:

@@ -36,7 +36,7 @@ use self::{
     progress::{Diverged, Progress},
     table::Table,
 };
-use crate::{ColumnType, Relation, Sink, SinkError};
+use crate::{ColumnType, PRODUCER, Relation, Sink, SinkError, sink::retry};
 
 /// The pause before connecting again.
 const RECONNECT_AFTER: Duration = Duration::from_millis(500);
@@ -73,6 +73,7 @@ impl Options {
 /// What one session leaves for the next.
 #[derive(Default)]
 struct Attempts {
+    /// Whether a feed of this source ever has, in any process. Until then, a failure is taken for a mistake in the options.
     has_connected: bool,
     /// Whether `--resnapshot` has yet to be done, or a snapshot for the sake of [`LargeValues`].
     is_snapshot_ordered: bool,
@@ -87,7 +88,8 @@ struct Attempts {
 /// Feeds a source until there is an error that only the operator can mend. A lost connection is none.
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let conninfo = Conninfo::parse(&options.database)?;
-    let mut attempts = Attempts { is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
+    let has_connected = retry(|| client.producer_state(source, PRODUCER))?.is_some();
+    let mut attempts = Attempts { has_connected, is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
     loop {
         // The producer is taken over only by a feed that has the slot. So a second one is a standby, and fences nobody.
         let error = match connect(&conninfo, &Relation::list(&client, source)?, options, &mut attempts) {
