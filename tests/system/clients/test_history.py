@@ -170,7 +170,8 @@ def test_the_python_client_and_the_commands_send_the_history_of_each_position():
         assert (commands(printed), commands(printed_kept)) == ({1}, {0})
         # Plain numbers: one that it has seen, and one that it has not. Then it sees the new history.
         assert [is_refused(reader.answer, "q", at_least={"a": n}) for n in (3, 3, 4)] == [True] * 3
-        assert reader.answer("q", at_least={"a": anew}).rows == {(0,), (1,), (4,)}
+        both = {"a": anew, "b": connect("source:b").producer("b").write()}
+        assert reader.answer("q", at_least=both).rows == {(0,), (1,), (4,)}
         assert not is_refused(reader.answer, "q", at_least={"a": 4})
 
 

@@ -5,10 +5,10 @@ from harness import Cluster, events
 COLUMNS = "t: symbol, a: symbol, b: symbol, n: number"
 # A tenant's first 8 streams have a large window, the next 64 take its `memory`, and the others have a tiny one.
 STREAMS = 8 + 64 + 2
-NETWORK = f"""
+NETWORK = """
 sources.s.schema = "s.dl"
-programs.p = {{ rules = "p.dl", inputs.fact = ["s.fact"] }}
-views.copy = {{ from = "p.copy", tenant_column = "t" }}
+programs.p = { rules = "p.dl", inputs.fact = ["s.fact"] }
+views.copy = { from = "p.copy", tenant_column = "t" }
 quotas.default.memory = "4MiB"
 """
 FILES = {
