@@ -152,15 +152,7 @@ impl Query {
             shared.as_ref().map_or((&plan, &[][..]), |(shared, ..)| (&shared.plan, &shared.parameters));
 
         let (mut refs, parameters) = (PathRefs::default(), &Vec::from_iter(parameters.iter().map(|it| it.relation)));
-        let inputs = Inputs::Query {
-            views: &mut QueryCatalog {
-                views,
-                refs: &mut refs,
-                is_coarse: std::env::var("COARSE").is_ok_and(|it| it == "all" || shared.is_some()),
-            },
-            of_inputs,
-            parameters,
-        };
+        let inputs = Inputs::Query { views: &mut QueryCatalog { views, refs: &mut refs }, of_inputs, parameters };
         let mut derived = match planner::compile(plan, inputs, symbols, meter) {
             Ok(derived) => derived,
             Err(limit) => {

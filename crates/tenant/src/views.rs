@@ -422,8 +422,6 @@ impl Views {
 pub(crate) struct QueryCatalog<'a> {
     pub views: &'a mut Views,
     pub refs: &'a mut PathRefs,
-    /// Whether every change of the tenant's own views is to reach it, so that it records no keys of those.
-    pub is_coarse: bool,
 }
 
 impl Catalog for QueryCatalog<'_> {
@@ -455,10 +453,6 @@ impl Catalog for QueryCatalog<'_> {
     }
 
     fn path(&mut self, table: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<PathId> {
-        let summary = self.views.store.summaries.iter().find(|summary| summary.table == table);
-        let source = Some(summary.map_or(table, |summary| summary.shape.source));
-        let is_public = self.views.caches.values().any(|cache| cache.table == source);
-        let offsets = if self.is_coarse && !is_public { &[] } else { offsets };
         self.views.acquire_path(table, offsets, Purpose::Read, self.refs, meter)
     }
 }
