@@ -11,14 +11,14 @@
 //! A tenant is also charged for the view's indexes that it uses, whoever has built them, except for a few on one column.
 //! Of those a view can have only so many, however many tenants there are.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::sync::Arc;
 
 use cutwater_engine::{
     budget::{COUNT_WORK, Limit, MAX_INDEXES, Meter, Metered, Size},
     eval::store::TableId,
     views::PathId,
 };
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
 use foldhash::{HashMap, HashSet};
 
 use crate::{
@@ -59,8 +59,8 @@ pub(crate) struct PublicCache {
     pub version: u64,
     pub size: usize,
     held: Rows,
-    /// The rows that it has gained or lost since the last verdict.
-    pub changed: HashMap<SharedRow, Sign>,
+    /// The rows that it has gained or lost since the last verdict, in order.
+    pub changed: Vec<Changes>,
     /// The view's indexes that it holds, the oldest first.
     indexes: Vec<Columns>,
     /// The hashes of the keys that are read, and of some that were: those that have been reported, and those that have
@@ -182,11 +182,12 @@ impl PublicCache {
     /// Holds some rows. Returns those that are new.
     pub fn insert(&mut self, rows: impl IntoIterator<Item = SharedRow>) -> Changes {
         let mut changes = ChangesBuilder::default();
-        for row in rows.into_iter().filter(|row| self.held.insert(row.clone())) {
-            changes.push(Sign::Insert, Row::from_bytes(&row));
-            note(&mut self.changed, row, Sign::Insert);
+        for row in rows {
+            if let (at, true) = self.held.insert_full(row) {
+                changes.push(Sign::Insert, Row::from_bytes(&self.held[at]));
+            }
         }
-        changes.finish()
+        self.note(changes.finish())
     }
 
     /// Lets go of the rows that are no longer read, and returns their deletions. If it is known which reads have ended,
@@ -230,12 +231,23 @@ impl PublicCache {
         let mut changes = ChangesBuilder::default();
         for row in rows.into_iter().filter(|row| self.held.swap_remove(row)) {
             changes.push(Sign::Delete, Row::from_bytes(&row));
-            note(&mut self.changed, row, Sign::Delete);
         }
         if self.held.capacity() > 4 * self.held.len() {
             self.held.shrink_to(2 * self.held.len());
         }
-        changes.finish()
+        self.note(changes.finish())
+    }
+
+    fn note(&mut self, changes: Changes) -> Changes {
+        self.changed.extend((!changes.is_empty()).then(|| changes.clone()));
+        changes
+    }
+
+    /// The net effect of what has been noted.
+    pub fn take_changed(&mut self) -> HashMap<SharedRow, Sign> {
+        let mut net = Tally::default();
+        self.changed.drain(..).for_each(|changes| net.add_all(&changes));
+        net.to_changes().iter().map(|(sign, row)| (row.as_bytes().into(), sign)).collect()
     }
 
     fn is_free(&self, place: usize) -> bool {
@@ -253,14 +265,6 @@ impl PublicCache {
 /// For how many of these indexes a tenant is charged.
 fn charged<'a>(indexes: impl ExactSizeIterator<Item = &'a Columns>) -> usize {
     indexes.len() - indexes.filter(|columns| columns.len() <= 1).count().min(FREE_INDEXES)
-}
-
-/// Notes the change of a row, which undoes any earlier one.
-fn note(changed: &mut HashMap<SharedRow, Sign>, row: SharedRow, sign: Sign) {
-    match changed.entry(row) {
-        Entry::Occupied(earlier) => _ = earlier.remove(),
-        Entry::Vacant(first) => _ = first.insert(sign),
-    }
 }
 
 fn is_read(row: &[u8], paths: Paths, reads: &ReadSet) -> bool {

@@ -17,6 +17,7 @@ mod group;
 mod parallel;
 mod public;
 mod query;
+mod read_keys;
 mod read_set;
 mod rebuild;
 mod routing;

@@ -94,7 +94,7 @@ impl Tenant {
     fn take_members(&mut self, waiting: &[QuerySlot], routes: &Routes) -> Vec<Member> {
         let (share, mut members) = (self.share_of_headroom(), Vec::new());
         for &slot in waiting {
-            let (query, seeds) = (self.slots[slot as usize].as_ref().expect("a waiting query"), routes.to(slot).rows());
+            let (query, seeds) = (self.slots[slot as usize].as_ref().expect("a waiting query"), routes.rows_of(slot));
             let expected = query.size + Size { rows: seeds as i64, bytes: (BYTES_PER_SEED * seeds) as i64 };
             let fits = expected.rows <= share.rows && expected.bytes <= share.bytes;
             let is_incremental = query.uncounted == Uncounted::Changes

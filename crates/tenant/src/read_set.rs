@@ -9,11 +9,11 @@
 //! costs a join that finds nothing. There is no index by query: the entries of a query that is removed or restarted
 //! stay as garbage, which every lookup skips, until there is enough of it to pay for a scan.
 
-use std::collections::{BTreeMap, hash_map::Entry};
-
 use cutwater_engine::views::{PathId, READ_BYTES, ReadChange};
 use cutwater_store::parallel::{Parallelism, parallel_map};
 use foldhash::HashMap;
+
+use crate::read_keys::{Count, Keys, SubscriberId};
 
 /// A query's place in its tenant.
 pub(crate) type QuerySlot = u32;
@@ -22,8 +22,8 @@ pub(crate) type QuerySlot = u32;
 const GARBAGE_SHARE: usize = 4;
 /// It is also collected at this many dead subscribers, which bounds what one lookup has to skip.
 const MAX_DEAD_SUBSCRIBERS: usize = 4096;
-/// A hash table shrinks once it has capacity for this many times its entries.
-const SHRINKAGE: usize = 4;
+/// For how many reads the memory is asked for ahead.
+const AHEAD: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct ReadSet {
@@ -44,26 +44,12 @@ pub(crate) struct ReadSet {
     dead_subscribers: usize,
 }
 
-/// An index in [`ReadSet::subscribers`].
-type SubscriberId = u32;
-
 /// A trigger of a query, from the query's start until it is removed or restarted.
 struct Subscriber {
     slot: QuerySlot,
     trigger: u32,
     reads: u32,
     is_live: bool,
-}
-
-/// How often a subscriber reads a key. Once it reaches its maximum it stays there, for as long as the subscriber lives.
-type Count = i32;
-
-/// The reads along one path, by the hash of their key. A hash is in at most one of the two tables.
-#[derive(Default)]
-struct Keys {
-    /// Most keys have one subscriber.
-    single: HashMap<u32, (SubscriberId, Count)>,
-    shared: HashMap<u32, BTreeMap<SubscriberId, Count>>,
 }
 
 impl ReadSet {
@@ -85,15 +71,27 @@ impl ReadSet {
     /// Each query that reads a key with this hash along a path, with the trigger to run.
     #[inline]
     pub fn readers(&self, path: PathId, hash: u32) -> impl Iterator<Item = (QuerySlot, u32)> {
-        let ids = self.paths.get(path as usize).into_iter().flat_map(move |keys| keys.subscribers(hash));
-        let subscribers = ids.map(|id| &self.subscribers[id as usize]);
-        subscribers.filter(|it| it.is_live).map(|it| (it.slot, it.trigger))
+        self.counted_readers(path, hash).map(|(slot, trigger, _)| (slot, trigger))
+    }
+
+    /// The same, with how often each reads it.
+    #[inline]
+    pub fn counted_readers(&self, path: PathId, hash: u32) -> impl Iterator<Item = (QuerySlot, u32, Count)> {
+        let reads = self.paths.get(path as usize).map_or(&[][..], |keys| keys.reads(hash));
+        let subscribers = reads.iter().map(|&(id, count)| (&self.subscribers[id as usize], count));
+        subscribers.filter(|(it, _)| it.is_live).map(|(it, count)| (it.slot, it.trigger, count))
+    }
+
+    /// Asks for the memory of a key that is about to be looked up.
+    #[inline]
+    pub fn prefetch(&self, path: PathId, hash: u32) {
+        self.paths.get(path as usize).into_iter().for_each(|keys| keys.prefetch(hash));
     }
 
     /// The hashes of the keys that are read along a path, in order.
     pub fn hashes(&self, path: PathId) -> Vec<u32> {
-        let Some(Keys { single, shared }) = self.paths.get(path as usize) else { return Vec::new() };
-        let mut hashes = Vec::from_iter(single.keys().chain(shared.keys()).copied().filter(|&it| self.has(path, it)));
+        let all = self.paths.get(path as usize).into_iter().flat_map(Keys::hashes);
+        let mut hashes = Vec::from_iter(all.filter(|&hash| self.has(path, hash)));
         hashes.sort_unstable();
         hashes
     }
@@ -132,7 +130,7 @@ impl ReadSet {
         self.paths.resize_with(self.paths.len().max(by_path.len()), Keys::default);
         let parallelism = parallelism.for_rows(by_path.iter().map(Vec::len).sum());
         let paths = self.paths.iter_mut().zip(by_path).filter(|(_, reads)| !reads.is_empty());
-        let growths = parallel_map(parallelism, paths, |(keys, reads)| keys.add_runs(&reads));
+        let growths = parallel_map(parallelism, paths, |(keys, reads)| add_runs(keys, &reads));
         for (subscriber, growth) in growths.into_iter().flatten() {
             let reads = &mut self.subscribers[subscriber as usize].reads;
             (*reads, self.live) = (reads.strict_add_signed(growth), self.live.strict_add_signed(growth as isize));
@@ -150,9 +148,10 @@ impl ReadSet {
         }
     }
 
-    /// The keys that may have lost their last reader since the last call. `None` if any key may have.
-    pub fn take_ended(&mut self) -> Option<Vec<(PathId, u32)>> {
+    /// The keys along some paths that may have lost their last reader since the last call. `None` if any key may have.
+    pub fn take_ended(&mut self, is_wanted: impl Fn(PathId) -> bool) -> Option<Vec<(PathId, u32)>> {
         let mut ended = std::mem::take(&mut self.ended);
+        ended.retain(|&(path, _)| is_wanted(path));
         ended.sort_unstable();
         ended.dedup();
         (!std::mem::take(&mut self.has_forgotten)).then_some(ended)
@@ -197,90 +196,19 @@ impl ReadSet {
     }
 }
 
-impl Keys {
-    #[inline]
-    fn subscribers(&self, hash: u32) -> impl Iterator<Item = SubscriberId> {
-        let only = self.single.get(&hash).map(|&(subscriber, _)| subscriber);
-        let several = if only.is_none() { self.shared.get(&hash) } else { None };
-        only.into_iter().chain(several.into_iter().flat_map(BTreeMap::keys).copied())
+/// Counts the searches of whole runs, and removes the reads that are over. Returns how many each subscriber has gained.
+fn add_runs(keys: &mut Keys, reads: &[(u32, SubscriberId, i32)]) -> HashMap<SubscriberId, i32> {
+    let (mut growths, mut emptied) = (HashMap::<_, i32>::default(), Vec::new());
+    for (at, &(hash, subscriber, change)) in reads.iter().enumerate() {
+        keys.prefetch(reads.get(at + AHEAD).map_or(hash, |&(later, ..)| later));
+        let (count, is_new) = keys.add(hash, subscriber, change);
+        *growths.entry(subscriber).or_default() += i32::from(is_new);
+        emptied.extend((count == 0).then_some((hash, subscriber)));
     }
-
-    /// Changes the count of a subscriber's read of a key. Returns the count, and whether that read is new.
-    #[inline]
-    fn add(&mut self, hash: u32, subscriber: SubscriberId, change: i32) -> (Count, bool) {
-        let (count, is_new) = self.find_or_insert(hash, subscriber);
-        if *count < Count::MAX {
-            *count += change;
-        }
-        (*count, is_new)
+    for (hash, subscriber) in emptied {
+        *growths.entry(subscriber).or_default() -= i32::from(keys.remove_if_unread(hash, subscriber));
     }
-
-    /// Counts the searches of whole runs, and removes the reads that are over. Returns how many each subscriber has gained.
-    fn add_runs(&mut self, reads: &[(u32, SubscriberId, i32)]) -> HashMap<SubscriberId, i32> {
-        let (mut growths, mut emptied) = (HashMap::<_, i32>::default(), Vec::new());
-        for &(hash, subscriber, change) in reads {
-            let (count, is_new) = self.add(hash, subscriber, change);
-            *growths.entry(subscriber).or_default() += i32::from(is_new);
-            emptied.extend((count == 0).then_some((hash, subscriber)));
-        }
-        for (hash, subscriber) in emptied {
-            *growths.entry(subscriber).or_default() -= i32::from(self.remove_if_unread(hash, subscriber));
-        }
-        growths
-    }
-
-    #[inline]
-    fn find_or_insert(&mut self, hash: u32, subscriber: SubscriberId) -> (&mut Count, bool) {
-        let counts = match self.single.entry(hash) {
-            Entry::Occupied(only) if only.get().0 == subscriber => return (&mut only.into_mut().1, false),
-            Entry::Occupied(only) => self.shared.entry(hash).or_insert([only.remove()].into()),
-            Entry::Vacant(vacant) => match self.shared.get_mut(&hash) {
-                Some(counts) => counts,
-                None => return (&mut vacant.insert((subscriber, 0)).1, true),
-            },
-        };
-        let is_new = !counts.contains_key(&subscriber);
-        (counts.entry(subscriber).or_default(), is_new)
-    }
-
-    /// Removes a subscriber's read of a key if its count is zero. Returns whether it did.
-    fn remove_if_unread(&mut self, hash: u32, subscriber: SubscriberId) -> bool {
-        if self.single.get(&hash) == Some(&(subscriber, 0)) {
-            self.single.remove(&hash);
-        } else if let Some(counts) = self.shared.get_mut(&hash).filter(|counts| counts.get(&subscriber) == Some(&0)) {
-            counts.remove(&subscriber);
-            if counts.len() == 1 {
-                self.single.extend(counts.pop_first().map(|only| (hash, only)));
-                self.shared.remove(&hash);
-            }
-        } else {
-            return false;
-        }
-        self.shrink();
-        true
-    }
-
-    fn retain(&mut self, keep: impl Fn(SubscriberId) -> bool) {
-        self.single.retain(|_, &mut (subscriber, _)| keep(subscriber));
-        self.shared.retain(|&hash, counts| {
-            counts.retain(|&subscriber, _| keep(subscriber));
-            if counts.len() == 1 {
-                self.single.extend(counts.pop_first().map(|only| (hash, only)));
-            }
-            !counts.is_empty()
-        });
-        self.shrink();
-    }
-
-    fn shrink(&mut self) {
-        fn shrink<T>(table: &mut HashMap<u32, T>) {
-            if table.capacity() > SHRINKAGE * (table.len() + 1) {
-                table.shrink_to(2 * table.len());
-            }
-        }
-        shrink(&mut self.single);
-        shrink(&mut self.shared);
-    }
+    growths
 }
 
 /// An item of a list, which is extended with defaults if it is too short.

@@ -20,6 +20,8 @@ use crate::{
     views::{AccessPath, Purpose, Views},
 };
 
+/// A key that is read more often than this weighs on how large a run is expected to be.
+const FEW_READS: i32 = 256;
 /// How many keys of a public view are fetched at once.
 const FETCHED_KEYS: usize = 64;
 
@@ -30,6 +32,8 @@ pub(crate) struct Routes {
     hits: Vec<Hit>,
     /// The rows of one key are together, and are listed once for all its readers.
     rows: Vec<RowId>,
+    /// In order, the queries that read a changed key very often, as a group does for its members, with how often.
+    fan_outs: Vec<(QuerySlot, usize)>,
 }
 
 impl ReadSet {
@@ -46,20 +50,22 @@ impl ReadSet {
         let parallelism = parallelism.for_rows(paths().map(|(_, path)| table(path).touched().len()).sum());
         let found =
             parallel_map(parallelism, paths(), |(id, path)| (id, self.read_changes(id, path, table(path), symbols)));
-        let Routes { mut hits, mut rows } = Routes::default();
+        let Routes { mut hits, mut rows, mut fan_outs } = Routes::default();
         for (id, (hashed, work)) in found {
             meter.spend(work)?;
             for same_key in hashed.chunk_by(|a, b| a.0 == b.0) {
                 let start = rows.len();
                 rows.extend(same_key.iter().map(|&(_, row)| row));
-                for (slot, trigger) in self.readers(id, same_key[0].0) {
+                for (slot, trigger, count) in self.counted_readers(id, same_key[0].0) {
+                    fan_outs.extend((count > FEW_READS).then_some((slot, count as usize)));
                     hits.push(Hit { query: slot, trigger, rows: (start, rows.len()) });
                     meter.spend(COUNT_WORK)?;
                 }
             }
         }
         hits.sort_unstable();
-        Ok(Routes { hits, rows })
+        fan_outs.sort_unstable();
+        Ok(Routes { hits, rows, fan_outs })
     }
 
     /// The touched rows whose key is read along a path, in the order of their hashes, and the work of finding them.
@@ -76,6 +82,7 @@ impl ReadSet {
             let keys = transpose(&borrow(&table.columns(rows, path.offsets.iter().copied())), rows.len());
             let (hashes, text_work) = path.hashes(&keys, rows.len(), symbols);
             work += rows.len() + text_work;
+            hashes.iter().for_each(|&hash| self.prefetch(id, hash));
             for (&row, hash) in rows.iter().zip(hashes) {
                 if hashed.last().is_some_and(|&(last, _)| last == hash) || self.has(id, hash) {
                     hashed.push((hash, row));
@@ -93,9 +100,15 @@ impl Routes {
         self.hits.chunk_by(|a, b| a.query == b.query).rev().map(|hits| hits[0].query).collect()
     }
 
-    /// From how many rows the joins of all queries start.
+    /// From how many rows the joins of all queries start, or to how many they are known to lead.
     pub fn rows(&self) -> usize {
-        Hits { hits: &self.hits, rows: &self.rows }.rows()
+        Hits { hits: &self.hits, rows: &self.rows }.rows() + self.fan_outs.iter().map(|(_, count)| count).sum::<usize>()
+    }
+
+    /// The same for one query.
+    pub fn rows_of(&self, slot: QuerySlot) -> usize {
+        let rest = &self.fan_outs[self.fan_outs.partition_point(|&(query, _)| query < slot)..];
+        self.to(slot).rows() + rest.iter().map_while(|&(query, count)| (query == slot).then_some(count)).sum::<usize>()
     }
 
     pub fn to(&self, slot: QuerySlot) -> Hits<'_> {
@@ -127,6 +140,7 @@ impl AllReads<'_> {
         let &KeySearch { path, keys, count, trigger, change } = search;
         let (hashes, text_work) = self.views.path(path).hashes(keys, count, symbols);
         meter.spend(COUNT_WORK * count + text_work)?;
+        hashes.iter().for_each(|&hash| self.reads.prefetch(path, hash));
         Ok(hashes.into_iter().map(move |hash| ReadChange { path, hash, trigger, change }))
     }
 

@@ -25,8 +25,9 @@ impl Tenant {
     /// proportion to those changes or to the tenant's size, whichever is less, and its work is not metered.
     pub fn advance_public(&mut self, version: u64) {
         self.assert_finished();
-        self.afford_public_indexes(version);
-        for view in self.views.shared() {
+        let behind = self.views.behind(version);
+        self.afford_public_indexes(&behind, version);
+        for view in behind {
             self.views.budget = self.ceiling(self.rebuilding).size.bytes as usize;
             let update = loop {
                 match self.afford(view, version).or_else(|_| self.swept().afford(view, version)) {
@@ -39,10 +40,10 @@ impl Tenant {
         }
     }
 
-    /// Makes sure that the indexes of the public views may grow up to a version.
-    fn afford_public_indexes(&mut self, version: u64) {
+    /// Makes sure that the indexes of some public views may grow up to a version.
+    fn afford_public_indexes(&mut self, views: &[usize], version: u64) {
         let mut sizes = Vec::new();
-        for view in self.views.shared() {
+        for &view in views {
             self.apply_removals();
             let (cache, _) = self.views.cache(view);
             if cache.index_bytes() > 0 {

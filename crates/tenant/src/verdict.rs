@@ -155,7 +155,7 @@ impl Tenant {
         }
         commit.growths.clear();
         commit.summary_growths.clear();
-        self.views.take_changed();
+        self.views.forget_changed();
         (self.grown_views, self.freed) = Default::default();
         (self.settled, self.settled_symbol_bytes, self.staged_bytes) = (self.need(), self.charged_symbol_bytes(), 0);
     }

@@ -165,9 +165,13 @@ impl Views {
         self.caches.contains_key(&view)
     }
 
-    /// The numbers of the public views.
-    pub fn shared(&self) -> Vec<usize> {
-        self.caches.keys().copied().collect()
+    /// The numbers of the public views that have changed since their caches last advanced, if they are to up to a version.
+    pub fn behind(&self, version: u64) -> Vec<usize> {
+        self.caches
+            .iter()
+            .filter(|(_, cache)| cache.reachable(version) > cache.version)
+            .map(|(&view, _)| view)
+            .collect()
     }
 
     /// The cache of a public view, and the paths into it.
@@ -204,8 +208,12 @@ impl Views {
 
     /// The rows that each cache has gained or lost since the last call.
     pub fn take_changed(&mut self) -> Vec<(usize, HashMap<SharedRow, Sign>)> {
-        let changed = self.caches.iter_mut().map(|(&view, cache)| (view, std::mem::take(&mut cache.changed)));
+        let changed = self.caches.iter_mut().map(|(&view, cache)| (view, cache.take_changed()));
         changed.filter(|(_, rows)| !rows.is_empty()).collect()
+    }
+
+    pub fn forget_changed(&mut self) {
+        self.caches.values_mut().for_each(|cache| cache.changed = Vec::new());
     }
 
     fn table_of(&self, view: usize) -> Option<TableId> {
@@ -243,7 +251,8 @@ impl Views {
 
     /// Frees the cached rows that no read matches any more, in a step of its own that no query needs to see.
     pub fn evict(&mut self, reads: &mut ReadSet, symbols: &mut Symbols, parallelism: Parallelism) {
-        let ended = reads.take_ended();
+        let ended =
+            reads.take_ended(|path| self.paths[path as usize].as_ref().is_some_and(|path| path.public.is_some()));
         if ended.as_ref().is_some_and(Vec::is_empty) {
             return;
         }

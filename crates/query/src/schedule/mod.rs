@@ -131,7 +131,7 @@ impl Tenants {
 
     /// A query, unless it has been deleted.
     pub(crate) fn query(&self, tenant: TenantId, query: QueryId) -> Option<&Query> {
-        self.get(tenant)?.queries.get(&query)
+        self.get(tenant)?.queries.get(&query).map(Box::as_ref)
     }
 
     /// The cut of a tenant that has a query.

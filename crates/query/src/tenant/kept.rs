@@ -9,7 +9,7 @@ impl Tenant {
     /// Adds its queries whose histories lead up to a cut that it has passed. Fails if one was suspended there, and has resumed since.
     pub(crate) fn keep(&self, cut: Cut, kept: &mut Kept) -> Option<()> {
         for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.since <= cut) {
-            let &Query { first_cut, since, trimmed, sealed, .. } = query;
+            let Query { first_cut, since, trimmed, sealed, .. } = **query;
             kept.queries.push(KeptQuery { id, first_cut, since, trimmed, sealed });
             self.suspensions.keep(id, cut, kept)?;
         }

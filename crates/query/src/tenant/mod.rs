@@ -71,7 +71,8 @@ pub(crate) struct Tenant {
     skip: Skip,
     /// The least size of the rows that are worth that.
     ahead_bytes: usize,
-    pub(crate) queries: BTreeMap<QueryId, Query>,
+    /// Ids rise, which leaves the nodes of a map half empty.
+    pub(crate) queries: BTreeMap<QueryId, Box<Query>>,
     /// The reads that wait for their cut: those of watches, and those of answers to be saved.
     pending_reads: Reads,
     saves: Reads,
@@ -176,7 +177,7 @@ impl Tenant {
 
     /// A query, unless it has been deleted or given up.
     pub(crate) fn live(&self, query: QueryId) -> Option<&Query> {
-        self.queries.get(&query).filter(|query| query.failure.is_none())
+        self.queries.get(&query).map(Box::as_ref).filter(|query| query.failure.is_none())
     }
 
     /// Whether any of its queries reads a view.
@@ -239,20 +240,27 @@ impl Tenant {
         assert!(self.cut < cut, "a query registered at cut {cut} for a tenant at cut {}", self.cut);
         self.queries.insert(
             query,
-            Query { registered: cut, first_cut: cut, since: cut, text: Some(text.clone()), ..Query::default() },
+            Box::new(Query {
+                registered: cut,
+                first_cut: cut,
+                since: cut,
+                text: Some(text.clone()),
+                ..Query::default()
+            }),
         );
         self.uncompiled.insert((cut, query), text);
     }
 
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
     pub(crate) fn end(&mut self, id: QueryId, failure: Option<&str>, history: &mut History) -> bool {
-        let Some(Query { registered, failure: earlier, plan_bytes, text, .. }) = self.queries.remove(&id) else {
+        let Some(Query { registered, failure: earlier, plan_bytes, text, .. }) = self.queries.remove(&id).map(|it| *it)
+        else {
             return false;
         };
         text.iter().for_each(|text| text.patience.end());
         self.plan_bytes -= plan_bytes;
         if let Some(reason) = failure {
-            self.queries.insert(id, Query { failure: Some(reason.to_owned()), ..Query::default() });
+            self.queries.insert(id, Box::new(Query { failure: Some(reason.to_owned()), ..Query::default() }));
         }
         self.uncompiled.remove(&(registered, id));
         self.unstarted.remove(&(registered, id));

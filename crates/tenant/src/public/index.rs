@@ -13,10 +13,14 @@ use std::{
 use cutwater_rows::{Row, Value};
 use cutwater_store::table::{hash::hash_from, words::split_words};
 use foldhash::HashMap;
+use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 
 use super::{PublicView, SharedRow, Turn, Versions};
 use crate::views::hash_text;
+
+/// For how many keys of a search the rows are asked for ahead.
+const PREFETCHED_KEYS: usize = 64;
 
 /// The columns of a key. The index on them lasts for as long as a reader holds this.
 pub(crate) type Columns = Arc<[usize]>;
@@ -83,9 +87,12 @@ impl PublicView {
         std::iter::from_fn(move || {
             hashes.peek()?;
             let (versions, mut turn, mut found) = (self.read(), Turn::default(), Vec::new());
+            let index = &versions.indexes[columns];
+            // These lookups do not wait for one another, and bring the rows into the cache.
+            hashes.clone().take(PREFETCHED_KEYS).for_each(|&hash| index.prefetch(hash));
             while let Some(&&hash) = hashes.peek().filter(|_| !turn.is_over()) {
                 turn.count(&[], 0);
-                for row in versions.indexes[columns].get(hash, last.take()) {
+                for row in index.get(hash, last.take()) {
                     turn.count(row, 0);
                     if !versions.flips.contains_key(row) || versions.has(version, row) {
                         found.push(row.clone());
@@ -161,6 +168,16 @@ impl Versions {
 impl Index {
     pub fn follows(&self) -> bool {
         self.follows_since.is_some()
+    }
+
+    fn prefetch(&self, hash: u32) {
+        match self.groups.get(&hash) {
+            Some(Group::One(row)) => prefetch_index(row, 0),
+            Some(Group::Many(rows)) => {
+                rows.first().into_iter().chain(rows.last()).for_each(|row| prefetch_index(row, 0))
+            }
+            None => {}
+        }
     }
 
     /// The rows with a hash, from the first or else after one.
