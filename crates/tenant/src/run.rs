@@ -50,7 +50,8 @@ impl Tenant {
     ) -> Result<Started, Interrupted> {
         let (&(id, ref new), is_group, before) = (&queries[0], common.is_some(), self.need());
         let work = if new.rebuild.is_some() { u64::MAX } else { self.step_work() };
-        let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience: &new.patience };
+        let patience = if is_group { &None } else { &new.patience };
+        let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
         let plan =

@@ -141,7 +141,8 @@ impl Tenant {
     /// Divides the queries that are to be added into batches, in the order of their first ids.
     pub(crate) fn plan_batches(&mut self) -> VecDeque<Batch> {
         let mut by_shape = IndexMap::<_, (usize, Arc<Template>), RandomState>::default();
-        for added in self.added.values().filter(|_| self.shapes.merge_at.is_none()) {
+        let may_recruit = self.shapes.merge_at.is_none() && !self.shapes.by_key.is_empty();
+        for added in self.added.values().take_while(|_| may_recruit) {
             if let Some((key, instance)) = added.shape().zip(added.rules.instance()) {
                 by_shape.entry(key).or_insert_with(|| (0, instance.template.clone())).0 += 1;
             }

@@ -51,6 +51,8 @@ const DIFF_BYTES: usize = cutwater_runtime::mib(1);
 /// A turn ends with the query that takes its commit to this much work, or with this many texts compiled.
 const TURN_WORK: u64 = 20_000_000;
 const TURN_TEXTS: usize = 256;
+/// So many texts in a row of one shape count as one.
+const KNOWN_TEXTS: usize = 32;
 /// The cost of each further turn, as a number of bytes to read.
 const TURN_BYTES: usize = cutwater_runtime::kib(256);
 /// The fixed cost of a task, and that of compiling, starting or removing a query, each as a number of bytes to read.
@@ -236,11 +238,16 @@ impl Task {
 
     /// Returns false if a commit needed more than `fuel`, or the turn is over. Applies no further cut after `enough` work.
     fn run(&mut self, fuel: u64, enough: u64) -> io::Result<bool> {
-        let texts = &mut self.input.texts;
-        for (query, text) in Vec::from_iter(texts.drain(..texts.len().min(TURN_TEXTS))) {
+        let mut left = TURN_TEXTS * KNOWN_TEXTS;
+        while let Some((query, text)) = self.input.texts.pop_front_if(|_| left >= KNOWN_TEXTS) {
+            left -= KNOWN_TEXTS;
             let limit = text.restored.map_or(self.input.plan_quota, |basis| self.engine.rebuild_bytes(basis));
             match text.compile(limit.saturating_sub(self.input.plan_bytes)) {
                 Ok(compiled) => {
+                    let last = self.output.compiled.last().map(|(_, last)| &last.instance.template);
+                    if last.is_some_and(|last| Arc::ptr_eq(last, &compiled.instance.template)) {
+                        left += KNOWN_TEXTS - 1;
+                    }
                     self.input.plan_bytes += compiled.plan_bytes;
                     self.output.compiled.push((query, compiled));
                 }
