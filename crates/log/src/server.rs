@@ -219,19 +219,22 @@ impl LogServer {
         }
         let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
         let could_lead = server_is_caught_up && !disk_is_slow && !is_recovering;
-        let suspects = self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
-        self.avoid_slow_replicas();
+        self.slow_peers.tick(io.now(), could_lead, &mut self.peers);
+        Ok(())
+    }
+
+    /// Tells the peers how it is: at each tick, and at once when its suspects or the cut log's leader have changed.
+    fn send_gossip(&mut self) {
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
         let gossip = Gossip {
             heads: others.iter().map(|replica| (replica.log, replica.last_stable)).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
             available_bytes: self.disk.space.available(),
-            suspects,
+            suspects: self.slow_peers.suspects().to_vec(),
         };
         self.observe_all(&gossip.heads);
         let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
         self.peers.gossip(gossip, is_news);
-        Ok(())
     }
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -273,6 +276,7 @@ impl LogServer {
             for &link in self.clients.keys() {
                 io.send(link, &notice);
             }
+            self.send_gossip();
         }
         self.wal.flush(io);
         self.peers.flush(io);
@@ -477,8 +481,12 @@ impl Role for LogServer {
         if ticked {
             self.tick(io)?;
         }
+        if self.slow_peers.poll(io.now(), self.next_tick, &mut self.peers) || ticked {
+            self.send_gossip();
+            self.avoid_slow_replicas();
+        }
         let known = self.cut_dispatcher.progress();
-        let mut deadline = self.next_tick;
+        let mut deadline = self.slow_peers.due();
         if self.peers.is_confirmed() {
             deadline = deadline.min(self.cut_dispatcher.poll(io, &mut self.replicas)?);
         }

@@ -46,6 +46,16 @@ impl Pings {
         is_free
     }
 
+    /// When the ping that is unanswered was due, if there is one.
+    pub fn unanswered(&self) -> Option<Instant> {
+        self.unanswered
+    }
+
+    /// A ping is sent between two ticks.
+    pub fn send(&mut self, now: Instant) {
+        self.unanswered.get_or_insert(now);
+    }
+
     /// The peer has answered.
     pub fn hear_answer(&mut self, now: Instant) {
         if let Some(since) = self.unanswered.take() {

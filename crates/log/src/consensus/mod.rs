@@ -30,6 +30,7 @@ mod recovery;
 mod roll_call;
 mod seal;
 mod slow_peers;
+mod stalls;
 mod tenure;
 mod transfer;
 

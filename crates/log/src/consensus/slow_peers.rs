@@ -4,7 +4,8 @@
 //! A leader that answers late, or stalls most of the time, keeps its lease and delays every write. It cannot judge that
 //! itself, and one follower cannot tell it from its own slowness or a bad link. So servers that share a log ping one
 //! another, and say in their gossip whom they suspect. Two replicas that both suspect the third, and not each other,
-//! *avoid* it: they elect one of themselves, as if it had died. It goes on as a follower.
+//! *avoid* it: they elect one of themselves, as if it had died. It goes on as a follower. One that has [stalled](super::stalls) is a
+//! suspect too, until it is heard again.
 //!
 //! A replica is avoided only while the other two could do without it, so this never costs a log its last working
 //! leader.
@@ -16,7 +17,10 @@ use cutwater_runtime::{
     slowness::{Penalty, Pings},
 };
 
-use super::{Envelope, Members, Peers};
+use super::{
+    Envelope, Members, Peers, TICK,
+    stalls::{Arrivals, StallTimeout},
+};
 
 /// For how long a peer stays a suspect after it was slow, the first time.
 const FIRST_PENALTY: Duration = Duration::from_secs(2);
@@ -26,13 +30,19 @@ pub(crate) struct SlowPeers {
     slack: Duration,
     /// The servers that share a log with this one.
     peers: BTreeMap<NodeId, Peer>,
-    /// As of the last tick.
+    stall_timeout: StallTimeout,
+    /// As of the last tick. A server that could not lead at once has no suspects.
+    could_lead: bool,
+    /// When it was to be polled next.
+    due: Instant,
+    /// As of the last poll.
     suspects: Vec<NodeId>,
 }
 
 struct Peer {
     /// `None` without a link.
     pings: Option<Pings>,
+    arrivals: Arrivals,
     penalty: Penalty,
     /// Whom it suspects.
     suspects: Vec<NodeId>,
@@ -40,9 +50,20 @@ struct Peer {
 
 impl SlowPeers {
     pub(crate) fn new(me: NodeId, logs: impl Iterator<Item = Members>, slack: Duration) -> Self {
-        let peer = |id| (id, Peer { pings: None, penalty: Penalty::new(FIRST_PENALTY), suspects: Vec::new() });
+        let peer = |id| {
+            (
+                id,
+                Peer {
+                    pings: None,
+                    arrivals: Arrivals::new(),
+                    penalty: Penalty::new(FIRST_PENALTY),
+                    suspects: Vec::new(),
+                },
+            )
+        };
         let peers = logs.flat_map(|members| members.other_than(me)).map(peer).collect();
-        SlowPeers { me, slack, peers, suspects: Vec::new() }
+        let stall_timeout = StallTimeout::new(slack);
+        SlowPeers { me, slack, peers, stall_timeout, could_lead: false, due: Instant::NEVER, suspects: Vec::new() }
     }
 
     /// There is a new link to a server, or none any more.
@@ -50,6 +71,13 @@ impl SlowPeers {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.pings = is_linked.then(|| Pings::new(self.slack));
             peer.suspects.clear();
+        }
+    }
+
+    /// Anything has come from a server.
+    pub(crate) fn on_frame(&mut self, now: Instant, node: NodeId) {
+        if let Some(Peer { pings: Some(pings), arrivals, .. }) = self.peers.get_mut(&node) {
+            arrivals.on_frame(now, pings.unanswered(), &mut self.stall_timeout);
         }
     }
 
@@ -65,9 +93,12 @@ impl SlowPeers {
         peer.map(|peer| peer.suspects = suspects).is_some()
     }
 
-    /// Sends the pings, and gives the suspects. A server that could not lead at once has none.
-    pub(crate) fn tick(&mut self, now: Instant, could_lead: bool, links: &mut Peers) -> Vec<NodeId> {
+    /// Sends the pings, and finds the peers that are slow.
+    pub(crate) fn tick(&mut self, now: Instant, could_lead: bool, links: &mut Peers) {
+        self.could_lead = could_lead;
+        self.stall_timeout.decay(TICK);
         for (&node, peer) in &mut self.peers {
+            peer.arrivals.tick();
             if peer.pings.as_mut().is_some_and(|pings| pings.tick(now, now)) {
                 links.send(node, &Envelope::Ping);
             }
@@ -77,9 +108,38 @@ impl SlowPeers {
             let slow = self.peers.values_mut().filter(|peer| peer.pings.as_ref().is_some_and(Pings::is_slow));
             slow.for_each(|peer| peer.penalty.impose(now));
         }
-        let suspects = self.peers.iter().filter(|(_, peer)| could_lead && peer.penalty.is_in_force(now));
-        self.suspects = suspects.map(|(&node, _)| node).collect();
-        self.suspects.clone()
+    }
+
+    /// Pings the peers whose flow has broken off, and returns whether the suspects have changed.
+    pub(crate) fn poll(&mut self, now: Instant, next_tick: Instant, links: &mut Peers) -> bool {
+        // Its own pause then makes no peer seem to have stalled.
+        self.stall_timeout.observe(now - std::mem::replace(&mut self.due, next_tick));
+        let mut suspects = Vec::new();
+        for (&node, Peer { pings, arrivals, penalty, .. }) in &mut self.peers {
+            let mut has_stalled = false;
+            if let Some(pings) = pings {
+                if pings.unanswered().is_none() && now >= arrivals.ping_due() {
+                    pings.send(now);
+                    links.send(node, &Envelope::Ping);
+                }
+                let stalls_at = pings.unanswered().map(|sent| arrivals.stalls_at(sent, &self.stall_timeout));
+                match stalls_at.unwrap_or(arrivals.ping_due()) {
+                    due if now < due => self.due = self.due.min(due),
+                    _ => has_stalled = true,
+                }
+            }
+            suspects.extend((self.could_lead && (has_stalled || penalty.is_in_force(now))).then_some(node));
+        }
+        std::mem::replace(&mut self.suspects, suspects) != self.suspects
+    }
+
+    /// When it is to be polled, which is at the next tick at the latest.
+    pub(crate) fn due(&self) -> Instant {
+        self.due
+    }
+
+    pub(crate) fn suspects(&self) -> &[NodeId] {
+        &self.suspects
     }
 
     /// The replica of a log that the other two agree to avoid, if this is one of those two.

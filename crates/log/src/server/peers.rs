@@ -24,6 +24,9 @@ impl LogServer {
         self.follow_peers()?;
         match event {
             PeerEvent::Received(envelopes) => {
+                if !envelopes.is_empty() {
+                    self.slow_peers.on_frame(io.now(), link.peer);
+                }
                 for envelope in envelopes {
                     self.on_envelope(io, link.peer, envelope)?;
                 }
@@ -141,7 +144,13 @@ impl LogServer {
                 if self.slow_peers.on_suspects(peer, std::mem::take(&mut gossip.suspects)) {
                     self.avoid_slow_replicas();
                 }
-                self.gossip.insert(peer, gossip);
+                let leads_cuts = gossip.leads_cuts;
+                if !self.gossip.insert(peer, gossip).is_some_and(|earlier| earlier.leads_cuts) && leads_cuts {
+                    // The latest heads have gone to its predecessor.
+                    for replica in self.replicas.iter().filter(|replica| replica.log != Publisher::Cuts) {
+                        self.head_notifier.push(replica.log, replica.last_stable);
+                    }
+                }
             }
             Envelope::Moved(moved) => {
                 self.peers.on_moved(io, &moved)?;

@@ -75,6 +75,67 @@ fn a_paused_leader_is_replaced_before_its_lease_is_over() {
     assert!(cluster.leader(LOG).is_some());
 }
 
+/// Lets some time pass, with a write in every 5 ms.
+fn write_for(cluster: &mut Cluster, time: Duration) {
+    for _ in 0..time.as_millis() / 5 {
+        cluster.send_write(SOURCE, 0);
+        cluster.world.run_for(SECOND / 200);
+    }
+}
+
+/// Either follower may be the one that has the leader's last entries.
+#[test]
+fn a_busy_leader_that_stops_is_replaced_within_150_ms() {
+    let faults = [World::kill, World::pause, |world: &mut World, server| world.isolate(&[server])];
+    for (fault, log) in faults.into_iter().flat_map(|fault| [(fault, LOG), (fault, Publisher::Cuts)]) {
+        for behind in 1..3 {
+            let mut cluster = calm_cluster();
+            cluster.world.run_for(10 * SECOND);
+            write_for(&mut cluster, SECOND / 4);
+            let servers = cluster.leader_first(log);
+            cluster.world.block(servers[0], servers[behind]);
+            write_for(&mut cluster, SECOND / 50);
+            fault(&mut cluster.world, servers[0]);
+            write_for(&mut cluster, Duration::from_millis(150));
+            assert!(cluster.leader(log).is_some_and(|leader| leader != servers[0]), "{log:?}, {behind}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_of_all_servers_changes_no_leader() {
+    let mut cluster = calm_cluster();
+    let before = term(&cluster, LOG);
+    for round in 0..20 {
+        cluster.world.run_for(20 * SECOND);
+        write_for(&mut cluster, SECOND / 5 + round * SECOND / 200);
+        let [leader, followers @ ..] = cluster.leader_first(LOG);
+        cluster.world.pause(leader);
+        cluster.world.run_for(SECOND / 25);
+        followers.into_iter().for_each(|server| cluster.world.pause(server));
+        cluster.world.run_for(SECOND / 5);
+        followers.into_iter().for_each(|server| cluster.world.resume(server));
+        cluster.world.run_for(SECOND / 20);
+        cluster.world.resume(leader);
+    }
+    assert_eq!(term(&cluster, LOG), before);
+}
+
+/// One of them at a time waits for a core: often for up to 50 ms, and now and then for 150.
+#[test]
+fn busy_hosts_change_no_leader() {
+    let (mut cluster, mut rng) = (calm_cluster(), fastrand::Rng::with_seed(0));
+    let before = term(&cluster, LOG);
+    for turn in 1..400 {
+        let server = cluster.servers[rng.usize(..3)];
+        cluster.world.pause(server);
+        write_for(&mut cluster, Duration::from_millis(if turn % 40 == 0 { 150 } else { rng.u64(..=50) }));
+        cluster.world.resume(server);
+        write_for(&mut cluster, SECOND / 20);
+    }
+    assert_eq!(term(&cluster, LOG), before);
+}
+
 #[test]
 fn a_slow_follower_or_a_slow_network_changes_no_leader() {
     for slow in [&[1][..], &[2], &[1, 2], &[0, 1, 2]] {

@@ -84,6 +84,7 @@ impl Group {
     pub(crate) fn tick(&mut self, conditions: Conditions, peers: &mut Peers) {
         let Conditions { is_electable, server_is_caught_up, disk_is_slow, disk_has_stalled } = conditions;
         self.is_electable = is_electable && !self.is_recovering();
+        self.early_pre_vote = None;
         if self.is_recovering() {
             self.broadcast(peers, &PeerMessage::RecoveryRequest);
         }
@@ -154,13 +155,27 @@ impl Group {
     }
 
     /// Starts to replace the leader. Its first successor campaigns now, and again at the next tick in case the other
-    /// follower had yet to notice. The second campaigns `STAGGER_TICKS` after that, unless it has voted by then.
+    /// follower is that late to notice. The second campaigns `STAGGER_TICKS` after that, unless it has voted by then.
     fn replace_leader(&mut self) {
         let first = Members::IDS.into_iter().find(|&id| id != self.raft.leader_id) == Some(self.raft.id);
         let ticks = 1 + if first { 0 } else { STAGGER_TICKS + self.slack_ticks };
         let soon = self.raft.election_timeout().max(self.raft.randomized_election_timeout() - ticks);
         self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
         if first && self.is_electable {
+            self.step(self.local(MessageType::MsgHup));
+        } else if let Some(request) = self.early_pre_vote.take() {
+            self.on_pre_vote(request);
+        }
+    }
+
+    /// At a follower, takes a request for a pre-vote. Its lease may be about to be cut short, so one that comes within that is kept.
+    /// After the lease it campaigns at once if the other's log is too short to win.
+    pub(super) fn on_pre_vote(&mut self, request: Message) {
+        let is_early = self.raft.election_elapsed < self.raft.election_timeout();
+        self.early_pre_vote = is_early.then(|| request.clone());
+        let is_behind = !self.raft.raft_log.is_up_to_date(request.index, request.log_term);
+        self.step(request);
+        if is_behind && !is_early && self.is_electable {
             self.step(self.local(MessageType::MsgHup));
         }
     }

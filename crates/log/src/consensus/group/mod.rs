@@ -87,6 +87,8 @@ pub(crate) struct Group {
     preference: Preference,
     /// The replica that is too slow to lead.
     avoided: Option<u64>,
+    /// The other follower's request for a pre-vote, if that has come since the last tick and within the lease.
+    early_pre_vote: Option<Message>,
     handover: Option<Handover>,
     probe: Probe,
     ticks_kept_up: u32,
@@ -156,6 +158,7 @@ impl Group {
             leader_commit: 0,
             preference: Preference::new(Members::FIRST),
             avoided: None,
+            early_pre_vote: None,
             handover: None,
             probe: Probe::Done,
             ticks_kept_up: 0,
@@ -255,6 +258,7 @@ impl Group {
         let Some(peer) = self.members.id(node) else { return Ok(()) };
         self.raft.msgs.retain(|message| message.to != peer);
         self.held_messages.retain(|(_, message)| message.to != peer);
+        self.early_pre_vote = None;
         let mut progress = Progress::new(self.raft.raft_log.last_index() + 1, APPENDS_IN_FLIGHT);
         progress.recent_active = true;
         *self.raft.mut_prs().get_mut(peer).expect("a member") = progress;
@@ -373,6 +377,10 @@ impl Group {
         let current = message.term >= self.raft.term;
         match message.msg_type {
             MessageType::MsgTimeoutNow if !self.is_electable => return Ok(()),
+            MessageType::MsgRequestPreVote if self.is_following() => {
+                self.on_pre_vote(message);
+                return Ok(());
+            }
             MessageType::MsgAppend if current => self.leader_commit = message.commit,
             MessageType::MsgSnapshot if current => {
                 let index = offered_index(&message);
