@@ -56,6 +56,8 @@ pub enum Request {
     Credit(WatchId, usize),
     /// Ends a watch. Replies that are under way still arrive.
     Cancel(WatchId),
+    /// Asks for a [`Reply::Probed`] at once.
+    Probe,
 }
 
 /// What to watch, and from where.
@@ -115,6 +117,8 @@ pub enum Reply {
     Ended(WatchId, EndReason),
     /// How far all watches have come that were accepted before this, and had not ended.
     Watermark(Watermark),
+    /// The epoch and the `tenants` that a heartbeat would have.
+    Probed(Option<(Epoch, Cut)>),
 }
 
 /// For each watch of a link, a cut at which its queries have answers, and up to which all its events have been sent. Or else

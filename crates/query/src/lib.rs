@@ -47,7 +47,7 @@ use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut,
     report::{Progress, Report},
-    watch::{HEARTBEAT, Heartbeat},
+    watch::{HEARTBEAT, Heartbeat, Reply},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral, is_damage};
 use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
@@ -299,6 +299,10 @@ impl QueryEvaluator {
         if let Some(origin) = self.inputs.origin() {
             deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants));
             deadline = deadline.min(self.watches.poll(io, origin, self.inputs.lineage(), &mut self.tenants)?);
+        }
+        for link in std::mem::take(&mut self.watches.probes) {
+            let Heartbeat { epoch, tenants, .. } = self.heartbeat(io.now());
+            io.send_positional(link, &vec![Reply::Probed(epoch.zip(Some(tenants)))]);
         }
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + HEARTBEAT;

@@ -5,13 +5,20 @@
 //! for one that is demonstrably better: one that sends heartbeats while it is silent, or that had cuts which it still lacks a
 //! while later. The way back is stricter: a copy that has restarted has its streams long before its largest tenants
 //! have been through them, so watches go back only once those are as far as at the copy that they are at.
+//!
+//! Heartbeats alone take half a second to show that a copy is paused or cut off. So once one is overdue while cuts come, the
+//! copies are *probed*. The one in use has *stalled* if it does not answer, and another has finished a cut that was taken since.
 
 use std::time::Duration;
 
-use cutwater_protocol::watch::{HEARTBEAT, Heartbeat};
+use cutwater_protocol::{
+    Cut, Epoch,
+    watch::{HEARTBEAT, Heartbeat},
+};
 use cutwater_runtime::{
     Instant,
     failover::{Lead, Outcome},
+    slowness::Penalty,
 };
 
 /// A copy is silent once another has been heard this much later than it.
@@ -20,6 +27,16 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 const LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many of its own heartbeats later than at another copy a cut may come.
 const GRACE_BEATS: usize = 4;
+/// The copies are probed once a heartbeat is this late, and nothing else has come for `QUIET`.
+const OVERDUE: Duration = Duration::from_millis(15);
+const QUIET: Duration = Duration::from_millis(70);
+/// The time between two probes.
+const PROBE_INTERVAL: Duration = Duration::from_millis(25);
+/// For how long a copy that has stalled is avoided, the first time.
+const FIRST_PENALTY: Duration = Duration::from_secs(1);
+
+/// A cut in its history.
+pub(crate) type Progress = Option<(Epoch, Cut)>;
 
 /// What a gateway has heard from the copies of one evaluator, which it numbers from 0.
 #[derive(Debug)]
@@ -29,6 +46,27 @@ pub(crate) struct CopySelector {
     /// `SILENCE_TIMEOUT` and `GRACE_BEATS`, each with the layout's slack.
     silence_timeout: Duration,
     grace_beats: usize,
+    slack: Duration,
+    quiet: Quiet,
+    /// The copy that has stalled, until its penalty is over.
+    stalled: Option<usize>,
+    penalty: Penalty,
+}
+
+/// The time since anything came from the best copy.
+#[derive(Debug)]
+struct Quiet {
+    since: Instant,
+    /// The gateway's latest cut then.
+    cut: Progress,
+    probes: usize,
+    next_probe: Instant,
+}
+
+impl Quiet {
+    fn new(since: Instant, cut: Progress) -> Self {
+        Quiet { since, cut, probes: 0, next_probe: since + QUIET }
+    }
 }
 
 #[derive(Debug)]
@@ -48,6 +86,40 @@ impl CopySelector {
             best: 0,
             silence_timeout: SILENCE_TIMEOUT + slack,
             grace_beats: GRACE_BEATS + slack.div_duration_f32(HEARTBEAT).ceil() as usize,
+            slack,
+            quiet: Quiet::new(Instant::NEVER, None),
+            stalled: None,
+            penalty: Penalty::new(FIRST_PENALTY),
+        }
+    }
+
+    /// Any message has come, while this was the gateway's `latest` cut.
+    pub(crate) fn hear(&mut self, copy: usize, now: Instant, latest: Progress) {
+        if copy == self.best {
+            self.quiet = Quiet::new(now, latest);
+        }
+    }
+
+    /// When all copies are to be probed, unless the best is heard by then.
+    pub(crate) fn probe_due(&self, latest: Progress) -> Instant {
+        let Some(best) = self.copies[self.best].as_ref().filter(|_| latest > self.quiet.cut) else {
+            return Instant::NEVER;
+        };
+        let due = (best.received + HEARTBEAT + OVERDUE).max(self.quiet.next_probe) + self.slack;
+        if due - self.quiet.since < self.silence_timeout { due } else { Instant::NEVER }
+    }
+
+    /// They have been.
+    pub(crate) fn on_probe(&mut self, now: Instant) {
+        (self.quiet.probes, self.quiet.next_probe) = (self.quiet.probes + 1, now + PROBE_INTERVAL);
+    }
+
+    /// A copy has answered a probe. Only by the second has the best had its time, whatever pauses the gateway has had.
+    pub(crate) fn on_reached(&mut self, copy: usize, now: Instant, reached: Progress) {
+        if copy != self.best && self.quiet.probes > 1 && reached > self.quiet.cut {
+            self.stalled = Some(self.best);
+            self.penalty.impose(now);
+            self.choose();
         }
     }
 
@@ -60,6 +132,7 @@ impl CopySelector {
         if heartbeats.leads.len() > self.grace_beats + 1 {
             heartbeats.leads.remove(0);
         }
+        self.stalled.take_if(|_| !self.penalty.is_in_force(now));
         self.choose();
     }
 
@@ -94,9 +167,12 @@ impl CopySelector {
         let rank = |&copy: &usize| {
             let streams = self.lag(copy, Heartbeat::trails);
             let tenants = self.lag(copy, |own, other| usize::from(copy != self.best && own.tenants < other.tenants));
-            (self.is_silent(copy), streams, tenants, copy)
+            (self.is_silent(copy), streams, self.stalled == Some(copy), tenants, copy)
         };
-        self.best = (0..self.copies.len()).min_by_key(rank).expect("a copy");
+        let best = (0..self.copies.len()).min_by_key(rank).expect("a copy");
+        if std::mem::replace(&mut self.best, best) != best {
+            self.quiet = Quiet::new(Instant::NEVER, None);
+        }
     }
 
     /// By how much a copy `trails` where any was a while ago.
@@ -115,8 +191,6 @@ impl CopySelector {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::{Cut, Epoch};
-
     use super::*;
 
     /// The best copy, after each copy has told of these two streams at each of ten beats.
@@ -161,6 +235,31 @@ mod tests {
         copies.disconnect(0);
         assert_eq!(best_after(&mut copies, true), 1);
         assert_eq!(best_after(&mut copies, false), 0);
+    }
+
+    /// After how many milliseconds the first copy is left once it stands still, given the cut that the other has reached by then.
+    /// There is a cut in each millisecond.
+    fn left_after(reached: impl Fn(u64) -> u64) -> u64 {
+        let (mut copies, epoch) = (CopySelector::new(2, Duration::ZERO), Epoch { began: 1, nonce: 1 });
+        let is_left = |&time: &u64| {
+            let (now, latest) = (Instant::START + Duration::from_millis(time), Some((epoch, Cut(time))));
+            for copy in (0..2).filter(|&copy| time % 100 == 0 && (copy == 1 || time == 0)) {
+                copies.receive(copy, now, Heartbeat::default());
+                copies.hear(copy, now, latest);
+            }
+            if now >= copies.probe_due(latest) {
+                copies.on_probe(now);
+                copies.on_reached(1, now, Some((epoch, Cut(reached(time)))));
+            }
+            copies.best() == 1
+        };
+        (0..).find(is_left).unwrap()
+    }
+
+    #[test]
+    fn a_copy_that_stands_still_is_left_early_only_for_one_that_has_gone_on() {
+        assert!(left_after(|time| time) <= 150);
+        assert!(left_after(|_| 0) > 400);
     }
 
     #[test]

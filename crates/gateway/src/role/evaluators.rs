@@ -13,7 +13,10 @@ use cutwater_runtime::{Instant, Io, Link, NodeId, ReconnectingLink, Service};
 use cutwater_topology::{Layout, NodeKind, Shard};
 use foldhash::HashMap;
 
-use super::{RequestId, copy_selector::CopySelector};
+use super::{
+    RequestId,
+    copy_selector::{CopySelector, Progress},
+};
 
 /// Where a watch is subscribed.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +64,8 @@ pub(super) struct Evaluators {
     next_id: u64,
     /// How many have come, of all copies.
     pub(super) watermarks: u64,
+    /// The gateway's latest cut, as of the last poll.
+    latest: Progress,
 }
 
 struct Evaluator {
@@ -94,8 +99,14 @@ impl CopyLink {
 
 impl Evaluators {
     pub(super) fn new(layout: &Layout) -> Self {
-        let mut evaluators =
-            Evaluators { shards: 0, evaluators: BTreeMap::new(), nodes: BTreeMap::new(), next_id: 0, watermarks: 0 };
+        let mut evaluators = Evaluators {
+            shards: 0,
+            evaluators: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            next_id: 0,
+            watermarks: 0,
+            latest: None,
+        };
         evaluators.add(layout);
         evaluators
     }
@@ -202,7 +213,12 @@ impl Evaluators {
             copy.watches.clear();
             return Some(EvaluatorEvent::Failovers(lost));
         };
+        evaluator.selector.hear(index, io.now(), self.latest);
         match reply {
+            Reply::Probed(reached) => {
+                evaluator.selector.on_reached(index, io.now(), reached);
+                Some(EvaluatorEvent::Failovers(evaluator.failovers()))
+            }
             Reply::Watermark(watermark) => {
                 self.watermarks += 1;
                 copy.watermark = (self.watermarks, watermark);
@@ -219,9 +235,20 @@ impl Evaluators {
         }
     }
 
-    /// Keeps the links open.
-    pub(super) fn poll(&mut self, io: &mut dyn Io) -> Instant {
+    /// Keeps the links open, and probes the copies of an evaluator that may have stalled.
+    pub(super) fn poll(&mut self, io: &mut dyn Io, latest: Progress) -> Instant {
+        self.latest = latest;
         let mut next = Instant::NEVER;
+        for Evaluator { copies, selector, .. } in self.evaluators.values_mut() {
+            if copies[selector.best()].watches.is_empty() {
+                continue;
+            }
+            if io.now() >= selector.probe_due(latest) {
+                selector.on_probe(io.now());
+                copies.iter().filter_map(|copy| copy.connection.link()).for_each(|link| io.send(link, &Request::Probe));
+            }
+            next = next.min(selector.probe_due(latest));
+        }
         for CopyLink { connection, .. } in self.evaluators.values_mut().flat_map(|evaluator| &mut evaluator.copies) {
             if let Some(link) = connection.dial(io) {
                 io.send(link, &Request::Hello);

@@ -517,7 +517,9 @@ impl WatchState {
                 watch::Reply::Accepted(..) => self.open(context.shared),
                 watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked()),
                 watch::Reply::Ended(_, ending) => self.on_ended(context, ending)?,
-                watch::Reply::Heartbeat(_) | watch::Reply::Watermark(_) => unreachable!("that is for no single watch"),
+                watch::Reply::Heartbeat(_) | watch::Reply::Watermark(_) | watch::Reply::Probed(_) => {
+                    unreachable!("that is for no single watch")
+                }
             }
         }
         Ok(None)

@@ -169,7 +169,8 @@ impl Watches {
             }
         }
         let next = self.progress.next(self.watches.len()).min(self.deadlines.first().unwrap_or(Instant::NEVER));
-        self.evaluators.poll(io).min(next)
+        let latest = shared.cuts.follower.epoch().zip(shared.cuts.follower.latest());
+        self.evaluators.poll(io, latest).min(next)
     }
 
     /// Has a watch go as far as it can, if it still exists.

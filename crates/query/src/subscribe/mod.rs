@@ -50,6 +50,8 @@ const EFFORT_PER_POLL: usize = 4 * QUERIES_PER_POLL;
 
 #[derive(Default)]
 pub(crate) struct Watches {
+    /// The links on which a probe has yet to be answered.
+    pub(crate) probes: Vec<Link>,
     /// By the serials of their links.
     gateways: BTreeMap<u64, GatewayLink>,
     /// The subscriptions that have not been validated, with the cut of the registry that each waits for.
@@ -90,6 +92,7 @@ impl Watches {
         let key = |id| WatchKey { link: link.serial, id };
         match decode(&message)? {
             Request::Hello => {}
+            Request::Probe => self.probes.push(link),
             Request::Subscribe(id, subscription) => self.defer(key(id), subscription.known, subscription),
             Request::Cancel(id) => self.remove(key(id), tenants),
             Request::Credit(id, bytes) => {
