@@ -19,6 +19,8 @@ mod cut_recorder;
 mod edges;
 #[cfg(test)]
 mod explanations;
+#[cfg(test)]
+mod failover;
 mod failures;
 #[cfg(test)]
 mod forks;

@@ -1,0 +1,115 @@
+//! For how long a write waits for its diff while a node or a zone fails, with a write in every few milliseconds.
+
+use std::{cell::RefCell, time::Duration};
+
+use cutwater_gateway::{Reply, Request, WatchStart};
+use cutwater_protocol::log::{IdempotencyKey, Transaction};
+use cutwater_rows::Sign;
+use cutwater_runtime::{NodeId, simulated::World};
+use cutwater_topology::{Host, Placement, SourceId};
+
+use crate::{
+    cluster::{Cluster, alongside},
+    random_network::{COLUMNS, Program, RandomNetwork, View},
+    failures::symbol,
+    restarts::{ask, rows, watch},
+    transport::Exchange,
+    writer::encode,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const WRITE_INTERVAL: Duration = Duration::from_millis(5);
+/// As many programs as the reference network has in a row.
+const DEPTH: usize = 6;
+
+/// Three zones of two hosts.
+fn start(seed: u64) -> Cluster {
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+    let program = |from| Program { rules: rules.clone(), workers: 1, inputs: vec![vec![(from, 0)]], runs_away: false };
+    let (programs, views) = ((0..DEPTH).map(program).collect(), vec![View { from: vec![(DEPTH, 0)], public: true }]);
+    let host = |index| Host { zone: Some(format!("z{}", index % 3)), ..crate::hosts::host(index) };
+    let placement =
+        Placement { hosts: (0..6).map(host).collect(), shards: Some(1), gateways: Some(3), ..Placement::default() };
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    Cluster::new(World::new(seed), spec, &placement, 600 * SECOND)
+}
+
+/// The longest wait of a client of this gateway, in the two seconds after a fault.
+fn longest_wait(cluster: &Cluster, gateway: NodeId, fault: impl FnOnce(&mut World)) -> Duration {
+    let (unseen, mut longest) = (RefCell::new(Vec::new()), Duration::ZERO);
+    let write_for = async |time| {
+        let end = cluster.now() + time;
+        while cluster.now() < end {
+            let name = format!("{:?}", cluster.now());
+            let row = Vec::from(["t", "a", &name].map(symbol));
+            let inserts = encode(Sign::Insert, &[(0, row.clone())], [0, 1]);
+            let idempotency_key = Some(IdempotencyKey { producer: name, seq: 1 });
+            let batch = Transaction { idempotency_key, inserts, ..Transaction::default() }.into();
+            Exchange::at(cluster, gateway, Request::Write { source: SourceId(0), batch });
+            unseen.borrow_mut().push((row, cluster.now()));
+            cluster.sleep(WRITE_INTERVAL).await;
+        }
+    };
+    cluster.block_on(async {
+        let text = format!(".decl q{COLUMNS} .output q q(t, a, b) :- v0(t, a, b).");
+        ask(cluster, Request::register(&cluster.network, "t".into(), "q".into(), text).unwrap()).await;
+        cluster.sleep(20 * SECOND).await;
+        let stream = Exchange::at(cluster, gateway, watch("t", WatchStart::Snapshot { at_least: Vec::new() }));
+        let story = async {
+            write_for(SECOND).await;
+            fault(&mut cluster.world());
+            write_for(2 * SECOND).await;
+            let all_seen = || unseen.borrow().is_empty().then_some(());
+            cluster.wait(cluster.now() + 5 * SECOND, all_seen).await.expect("every write has its diff");
+        };
+        let read = async {
+            loop {
+                let Some(Reply::Piece(_, piece)) = stream.next(Duration::MAX).await else { continue };
+                stream.credit(piece.weight());
+                for (_, seen) in rows(vec![piece]) {
+                    for (_, sent) in unseen.borrow_mut().extract_if(.., |(row, _)| *row == seen) {
+                        longest = longest.max(cluster.now() - sent);
+                    }
+                }
+            }
+        };
+        alongside(story, read).await;
+    });
+    longest
+}
+
+#[track_caller]
+fn assert_within(limit: Duration, waits: Vec<(String, Duration)>) {
+    println!("{waits:.0?}");
+    assert!(waits.iter().all(|&(_, wait)| wait <= limit));
+}
+
+fn each_node(fault: fn(&mut World, NodeId)) -> Vec<(String, Duration)> {
+    let wait = |node: NodeId| {
+        let cluster = &start(node.0 as u64);
+        let gateway = cluster.gateways().into_iter().find(|&gateway| gateway != node).unwrap();
+        (cluster.node(node).name, longest_wait(cluster, gateway, |world| fault(world, node)))
+    };
+    start(0).nodes().into_iter().map(wait).collect()
+}
+
+#[test]
+fn no_diff_takes_over_250_ms_when_a_node_is_killed() {
+    assert_within(SECOND / 4, each_node(World::kill));
+}
+
+#[test]
+fn no_diff_takes_over_250_ms_when_a_node_is_paused() {
+    assert_within(SECOND / 4, each_node(World::pause));
+}
+
+#[test]
+fn no_diff_takes_over_500_ms_when_a_zone_is_cut_off() {
+    let wait = |index| {
+        let (cluster, zone) = (&start(index), format!("z{}", index % 3));
+        let inside = Vec::from_iter(cluster.nodes().into_iter().filter(|&it| cluster.node(it).zone.as_ref() == Some(&zone)));
+        let gateway = cluster.gateways().into_iter().find(|gateway| !inside.contains(gateway)).unwrap();
+        (zone, longest_wait(cluster, gateway, |world| world.isolate(&inside)))
+    };
+    assert_within(SECOND / 2, (0..6).map(wait).collect());
+}
