@@ -4,7 +4,7 @@
 //! A leader that answers late, or stalls most of the time, keeps its lease and delays every write. It cannot judge that
 //! itself, and one follower cannot tell it from its own slowness or a bad link. So servers that share a log ping one
 //! another, and say in their gossip whom they suspect. Two replicas that both suspect the third, and not each other,
-//! *avoid* it: they elect one of themselves, as if it had died. It goes on as a follower. One that has [stalled](super::stalls) is a
+//! *avoid* it: they elect one of themselves, as if it had died. It goes on as a follower. One that has [stalled](super::stalls), or has no link, is a
 //! suspect too, until it is heard again.
 //!
 //! A replica is avoided only while the other two could do without it, so this never costs a log its last working
@@ -116,7 +116,7 @@ impl SlowPeers {
         self.stall_timeout.observe(now - std::mem::replace(&mut self.due, next_tick));
         let mut suspects = Vec::new();
         for (&node, Peer { pings, arrivals, penalty, .. }) in &mut self.peers {
-            let mut has_stalled = false;
+            let mut has_stalled = pings.is_none();
             if let Some(pings) = pings {
                 if pings.unanswered().is_none() && now >= arrivals.ping_due() {
                     pings.send(now);

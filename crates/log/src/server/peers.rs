@@ -17,7 +17,8 @@ const HEARTBEAT_BYTES: usize = 128;
 
 impl LogServer {
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        if self.peers.needs_logs(link) {
+        // A link that has closed is dialed again at once, and the testimony in that hello is the one that counts.
+        if self.peers.needs_logs(link) || matches!(event, Event::Closed) {
             self.take_stock()?;
         }
         let event = self.peers.handle(io, link, event)?;
