@@ -10,8 +10,8 @@ use cutwater_topology::{Host, Placement, SourceId};
 
 use crate::{
     cluster::{Cluster, alongside},
-    random_network::{COLUMNS, Program, RandomNetwork, View},
     failures::symbol,
+    random_network::{COLUMNS, Program, RandomNetwork, View},
     restarts::{ask, rows, watch},
     transport::Exchange,
     writer::encode,
@@ -31,7 +31,11 @@ fn start(seed: u64) -> Cluster {
     let placement =
         Placement { hosts: (0..6).map(host).collect(), shards: Some(1), gateways: Some(3), ..Placement::default() };
     let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
-    Cluster::new(World::new(seed), spec, &placement, 600 * SECOND)
+    let cluster = Cluster::new(World::new(seed), spec, &placement, 600 * SECOND);
+    // With small steps a standby would take a few rows for a storm, and defer them.
+    cluster.program_mode.set(Some(false));
+    cluster.nodes().into_iter().for_each(|node| cluster.world().restart(node));
+    cluster
 }
 
 /// The longest wait of a client of this gateway, in the two seconds after a fault.
@@ -107,7 +111,8 @@ fn no_diff_takes_over_250_ms_when_a_node_is_paused() {
 fn no_diff_takes_over_500_ms_when_a_zone_is_cut_off() {
     let wait = |index| {
         let (cluster, zone) = (&start(index), format!("z{}", index % 3));
-        let inside = Vec::from_iter(cluster.nodes().into_iter().filter(|&it| cluster.node(it).zone.as_ref() == Some(&zone)));
+        let inside =
+            Vec::from_iter(cluster.nodes().into_iter().filter(|&it| cluster.node(it).zone.as_ref() == Some(&zone)));
         let gateway = cluster.gateways().into_iter().find(|gateway| !inside.contains(gateway)).unwrap();
         (zone, longest_wait(cluster, gateway, |world| world.isolate(&inside)))
     };

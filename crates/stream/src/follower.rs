@@ -10,6 +10,10 @@
 //! thousands of links, so that is common, and the follower then uses shorter timeouts. When cuts have lately been far
 //! apart, as in an idle or a crowded cluster, a like pause is no silence. Probes would otherwise outnumber the cuts.
 //!
+//! After a flow the copy being read is probed too. One that answers only waits for its own inputs. One that does not is
+//! *unresponsive*: the others are probed often, and it has had its grace by the time one of them is ahead. So when a zone is
+//! lost, the timeouts of all hops run side by side, and not one after another.
+//!
 //! A copy that is always a little late is left too, once it has been late several times in a row. The follower returns
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
@@ -39,6 +43,8 @@ const SHORT_TIMEOUT: Timeout = Timeout { silence: Duration::from_millis(70), gra
 /// The short timeouts apply for this long after a cut that came within their silence of the one before. That gives a
 /// standby, which is a batch behind, the time to get ahead.
 const SHORT_TIMEOUT_LASTS: Duration = Duration::from_millis(300);
+/// For this long after a flow, a copy has only the short grace to answer a probe.
+const RESPONSE_EXPECTED: Duration = Duration::from_millis(800);
 /// A silence is at least twice the mean interval between cuts, but never need be longer than this. An idle cluster's cuts come sooner.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 /// The latest interval is one part in so many of that mean, as in TCP's smoothed round trip (RFC 6298).
@@ -101,6 +107,7 @@ pub(crate) struct Follower {
     /// The moving average of the time between two cuts.
     mean_interval: Duration,
     short_timeout_until: Instant,
+    response_expected_until: Instant,
     probed: Instant,
     /// The reader's frontier at the last probe, and at the one before. By the time of an answer it is often further.
     frontiers_at_probes: [Frontier; 2],
@@ -164,6 +171,7 @@ impl Follower {
             last_cut: Instant::START,
             mean_interval: Duration::ZERO,
             short_timeout_until: Instant::START,
+            response_expected_until: Instant::START,
             probed: Instant::START,
             frontiers_at_probes: [None; 2],
             candidate: None,
@@ -221,6 +229,8 @@ impl Follower {
         self.disconnects = 0;
         let flows = !mid_cut && !self.standby && now - self.last_cut < SHORT_TIMEOUT.silence;
         self.short_timeout_until = if flows { now + SHORT_TIMEOUT_LASTS } else { Instant::START };
+        let batches_flow = !mid_cut && self.standby && now - self.last_cut < NORMAL_TIMEOUT.silence;
+        self.response_expected_until = if flows || batches_flow { now + RESPONSE_EXPECTED } else { Instant::START };
         if !mid_cut {
             let interval = (now - std::mem::replace(&mut self.last_cut, now)).min(LONGEST_SILENCE);
             self.mean_interval = (self.mean_interval * (INTERVAL_PARTS - 1) + interval) / INTERVAL_PARTS;
@@ -272,17 +282,20 @@ impl Follower {
         if copy == 0 && is_overtaken && probed.is_some_and(|probed| now - probed > LATE + self.slack + wait) {
             self.penalty.impose(now);
         }
+        // By the time of the probe, and not of its answer, which the reader's own pause may have delayed.
+        let has_had_grace = self.failovers_at(frontier) == 0 && probed >= Some(self.unresponsive_at(now));
         if copy == 0 && keeps_up && self.mid_cut.is_none() && !self.penalty.is_in_force(now) {
             // Back to the preferred copy: the deadline is now, and no copy can reach that cut.
             let lead = Lead { progress: (epoch, Cut(u64::MAX)), deadline: now };
             self.candidate = Some(Candidate { copy, lead, due: now });
-        } else if Some((epoch, upper)) > frontier && self.candidate.is_none() {
+        } else if Some((epoch, upper)) > frontier && (self.candidate.is_none() || has_had_grace) {
             let timeout = if self.is_mid_cut_or_silent() { self.timeout(now) } else { NORMAL_TIMEOUT };
             let grace = if self.late_rounds >= LATE_ROUNDS { timeout.grace.min(LATE) } else { timeout.grace };
             let grace = (grace + self.slack) * (1 << self.failovers_at(frontier).min(GRACE_DOUBLINGS));
             let wait = if self.route.is_muted() { wait + HEARTBEAT } else { wait };
             let due = now + LATE + self.slack + wait;
-            let lead = Lead { progress: (epoch, upper), deadline: now + grace + wait };
+            let deadline = if has_had_grace { now } else { now + grace + wait };
+            let lead = Lead { progress: (epoch, upper), deadline };
             self.candidate = Some(Candidate { copy, lead, due });
         }
     }
@@ -377,11 +390,15 @@ impl Follower {
             return if self.route.is_muted() { self.end_of_silence() } else { Instant::NEVER };
         }
         let interval = if self.current == 0 && !self.is_late { PROBE_INTERVAL } else { SHORT_PROBE_INTERVAL };
-        if now >= self.end_of_silence().min(self.probed + interval) {
+        let is_unprobed = self.copies[self.current].probed.is_none();
+        if now >= self.end_of_silence() && now < self.response_expected_until && is_unprobed {
+            self.probe(io, self.current);
+        }
+        if now >= self.next_probe(now).min(self.probed + interval) {
             self.probe_other_copies(io, frontier);
         }
         // Only silence needs a timer. The periodic probes can wait until a frame wakes the reader.
-        self.end_of_silence().min(self.candidate.as_ref().map_or(Instant::NEVER, |candidate| candidate.lead.deadline))
+        self.next_probe(now).min(self.candidate.as_ref().map_or(Instant::NEVER, |candidate| candidate.lead.deadline))
     }
 
     /// Begins the survey, or ends it if that is due.
@@ -405,6 +422,16 @@ impl Follower {
     fn end_of_silence(&self) -> Instant {
         let since = self.last_frame.max(self.probed);
         since + self.timeout(since).silence + self.slack
+    }
+
+    /// From when the copy being read is unresponsive, unless it answers its probe.
+    fn unresponsive_at(&self, now: Instant) -> Instant {
+        let probed = self.copies[self.current].probed.filter(|_| now < self.response_expected_until);
+        probed.map_or(Instant::NEVER, |probed| probed.max(self.last_frame) + SHORT_TIMEOUT.grace + self.slack)
+    }
+
+    fn next_probe(&self, now: Instant) -> Instant {
+        self.end_of_silence().min(self.unresponsive_at(now).max(self.probed + SHORT_TIMEOUT.grace + self.slack))
     }
 
     fn timeout(&self, at: Instant) -> Timeout {
