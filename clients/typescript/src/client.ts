@@ -170,6 +170,7 @@ export class Client {
       try {
         for await (const { event, id, data } of readEvents(stream)) {
           options.signal?.throwIfAborted();
+          this.#gateways.noteEvent();
           if (event === "snapshot" || event === "diff" || event === "progress") {
             const read = this.#gateways.sightings.note(readEvent(event, id, data, names));
             if (event !== "progress") lastChange = read.cursor;

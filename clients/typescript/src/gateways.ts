@@ -18,8 +18,10 @@ const SLOW_BODY_BYTES_PER_MS = 16;
 const LONGEST_BODY_MS = 120_000;
 /** A live stream carries something at least every 5 s. */
 const SILENCE_TIMEOUT_MS = 7000;
-/** Pauses are random, so that the clients of a gateway that has died do not all come to the next at once. */
+/** Pauses are random, so that the clients do not all come back at once after an outage. */
 export const MAX_PAUSE_MS = 250;
+/** A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause. */
+const STEADY_STREAM_MS = 1000;
 /** The refusals that the registry itself gives, knowing of all attempts that have taken effect. */
 const VERDICTS = ["cursor_gone", "query_conflict", "too_many_queries", "unknown_query"];
 
@@ -131,6 +133,7 @@ export class Gateways {
   /** The body of a good response, as it comes. If that ends or breaks off, the gateway has failed. */
   async *stream(call: Call): AsyncGenerator<string, void> {
     const [response, attempt, gateway] = await this.#retry(call, async (...opened) => opened);
+    const began = performance.now();
     try {
       yield* attempt.pieces(response, SILENCE_TIMEOUT_MS);
     } catch {
@@ -139,7 +142,11 @@ export class Gateways {
       attempt.abort();
     }
     this.#health.noteFailure(gateway);
-    await pause();
+    if (performance.now() - began < STEADY_STREAM_MS) await pause();
+  }
+
+  noteEvent(): void {
+    this.#health.noteArrival();
   }
 
   /** Makes at least as many attempts as it knows gateways. `accept` takes over the attempt that succeeds. */
@@ -159,6 +166,7 @@ export class Gateways {
         const response = await this.#request(url, call, headers, attempt);
         location = response.headers.get("location") ?? "";
         if (!response.ok) throw await failure(response, attempt);
+        this.#health.noteArrival();
         void this.#health.learn(gateway, authorization);
         return await accept(response, attempt, gateway);
       } catch (error) {

@@ -12,6 +12,9 @@
  */
 
 const CHECK_INTERVAL_MS = 250;
+const BUSY_CHECK_INTERVAL_MS = 80;
+/** A client is busy while two answers or events have come within this time. Others would then soon be held up. */
+const BUSY_WINDOW_MS = 800;
 const IDLE_CHECK_INTERVAL_MS = 2000;
 /** By how much an answer must be late, and another gateway's ahead of it. */
 const MARGIN_MS = 40;
@@ -45,6 +48,8 @@ export class Health {
   readonly #fetch: typeof fetch;
   #current: Gateway;
   readonly #authorize: () => Promise<string>;
+  /** When the last two answers or events came, the earlier first. */
+  #arrivals: [number, number] = [-Infinity, -Infinity];
   #isMonitoring = false;
   #isClosed = false;
   /** Whether the cluster has ever listed a gateway by the name that the client reaches it under. */
@@ -85,6 +90,10 @@ export class Health {
   close(): void {
     this.#isClosed = true;
     for (const gateway of this.#gateways) gateway.attempts.forEach((attempt) => attempt.abort());
+  }
+
+  noteArrival(): void {
+    this.#arrivals = [this.#arrivals[1], performance.now()];
   }
 
   /** Turns from a gateway to one in the zone where a failure is longest ago. */
@@ -136,7 +145,7 @@ export class Health {
     const isInUse = (gateway: Gateway) => gateway.attempts.size > 0;
     this.#isMonitoring = true;
     while (this.#gateways.some(isInUse)) {
-      await sleep(CHECK_INTERVAL_MS);
+      await sleep(performance.now() - this.#arrivals[0] < BUSY_WINDOW_MS ? BUSY_CHECK_INTERVAL_MS : CHECK_INTERVAL_MS);
       // The current one is checked even if it has answered meanwhile, as it may have news of the others.
       const checked = this.#gateways.filter((gateway) => isInUse(gateway) || gateway === this.#current);
       if (this.count > 1) await Promise.all(checked.map((gateway) => this.#check(gateway)));

@@ -30,6 +30,9 @@ use crate::{Credential, Error, TOKEN_TTL};
 
 /// The time between two health checks.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The same while it is busy: while two answers or events have come within `BUSY_WINDOW`. Others would then soon be held up.
+const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(80);
+const BUSY_WINDOW: Duration = Duration::from_millis(800);
 /// The same while the client is idle.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// By how much an answer must be late, and another gateway's ahead of it.
@@ -66,6 +69,8 @@ struct List {
     is_direct: bool,
     /// Whether a request has gone well since the list was last asked for.
     has_succeeded: bool,
+    /// When the last two answers or events came, the earlier first.
+    arrivals: [Option<Instant>; 2],
     /// When the list came, and how many moves of gateways it has.
     learned: Option<(Instant, u64)>,
     /// How many the current gateway has told of since the list was last asked for.
@@ -119,8 +124,16 @@ impl Gateways {
     pub(crate) fn new(urls: Vec<Url>, credential: Credential, http: reqwest::Client) -> Gateways {
         let gateways = Vec::from_iter(urls.into_iter().map(Gateway::new));
         let named = gateways.len();
-        let list =
-            List { gateways, current: 0, is_direct: false, has_succeeded: false, learned: None, moves: 0, moved: None };
+        let list = List {
+            gateways,
+            current: 0,
+            is_direct: false,
+            has_succeeded: false,
+            arrivals: [None; 2],
+            learned: None,
+            moves: 0,
+            moved: None,
+        };
         Gateways { named, list: Mutex::new(list), credential, http }
     }
 
@@ -133,6 +146,13 @@ impl Gateways {
 
     pub(crate) fn note_success(&self) {
         self.lock().has_succeeded = true;
+        self.note_arrival();
+    }
+
+    /// An answer or an event has come.
+    pub(crate) fn note_arrival(&self) {
+        let mut list = self.lock();
+        list.arrivals = [list.arrivals[1], Some(Instant::now())];
     }
 
     /// Turns from a gateway that has failed to one in the zone where a failure is longest ago.
@@ -161,7 +181,8 @@ impl Gateways {
     pub(crate) async fn monitor(self: Arc<Self>) {
         let mut checked = Instant::now();
         loop {
-            sleep(CHECK_INTERVAL).await;
+            let is_busy = self.lock().arrivals[0].is_some_and(|at| at.elapsed() < BUSY_WINDOW);
+            sleep(if is_busy { BUSY_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
             let count = self.lock().gateways.len();
             for index in 0..count {
                 if count > 1 && self.lock().is_in_use(index) {

@@ -10,6 +10,7 @@ use std::{
     io,
     io::{BufRead, BufReader, Read},
     thread,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -25,6 +26,9 @@ use crate::{
 const TRANSIENT: [ErrorCode; 2] = [ErrorCode::Unavailable, ErrorCode::TokenExpired];
 /// The value of `after` that stands for the acknowledged cursor.
 const ACKED: &str = "acked";
+
+/// A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause.
+const STEADY_STREAM: Duration = Duration::from_secs(1);
 
 /// Where a watch begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +59,7 @@ struct Body<'a> {
     attempt: Attempt,
     response: Response,
     unread: Bytes,
+    opened: Instant,
 }
 
 impl<'a> Watch<'a> {
@@ -87,11 +92,15 @@ impl<'a> Watch<'a> {
             };
             if let Some(event) = read_event(&mut stream)? {
                 self.stream = Some(stream);
+                self.client.gateways.note_arrival();
                 return Ok(event);
             }
-            self.client.gateways.note_failure(&stream.into_inner().attempt);
+            let Body { attempt, opened, .. } = stream.into_inner();
+            self.client.gateways.note_failure(&attempt);
             self.has_lost_stream = true;
-            thread::sleep(RETRY_INTERVAL);
+            if opened.elapsed() < STEADY_STREAM {
+                thread::sleep(RETRY_INTERVAL);
+            }
         }
     }
 
@@ -117,7 +126,7 @@ impl<'a> Watch<'a> {
             client.sightings.note_failure(at_least, error);
         }
         let (attempt, response) = opened?;
-        Ok(Body { client, attempt, response, unread: Bytes::new() })
+        Ok(Body { client, attempt, response, unread: Bytes::new(), opened: Instant::now() })
     }
 }
 

@@ -172,6 +172,7 @@ class Client:
             with self._gateways.sightings.checking(at_least or {}), opening as stream:
                 resumes = True
                 for sent in _whole_events(stream):
+                    self._gateways.note_event()
                     event = self._noted(read_event(sent.event, sent.id, sent.json(), queries))
                     start = {"after": event.cursor}
                     if event.kind == "progress":

@@ -28,7 +28,9 @@ CONNECT_WITHIN = 2.0
 ANSWER_WITHIN = 35.0
 """A gateway may wait 30 s for positions before it answers."""
 LONGEST_PAUSE = 0.25
-"""Pauses are random, so that the clients of a gateway that has died do not all come to the next at once."""
+"""Pauses are random, so that the clients do not all come back at once after an outage."""
+STEADY_STREAM = 1.0
+"""A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause."""
 VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query"}
 """The refusals that the registry itself gives, knowing of all attempts that have taken effect."""
 TOO_LONG = {
@@ -111,13 +113,18 @@ class Gateways:
         within = ANSWER_WITHIN if waits else silence
         gateway, response = self._persist("GET", path, True, within, parts, Doubt(), self.patience, resumes)
         response.request.extensions["timeout"]["read"] = silence
+        opened = time.monotonic()
         try:
             with closing(response):
                 yield response
         finally:
             self._health.release(gateway)
         self._health.note_failure(gateway)
-        pause()
+        if time.monotonic() - opened < STEADY_STREAM:
+            pause()
+
+    def note_event(self) -> None:
+        self._health.note_arrival()
 
     def _persist(
         self,

@@ -26,6 +26,9 @@ from weakref import WeakSet, ref
 import httpx
 
 CHECK_INTERVAL = 0.25
+BUSY_CHECK_INTERVAL = 0.08
+BUSY_WINDOW = 0.8
+"""A client is busy while two answers or events have come within this time. Others would then soon be held up."""
 IDLE_CHECK_INTERVAL = 2.0
 MARGIN = 0.04
 """By how much an answer must be late, and another gateway's ahead of it."""
@@ -71,6 +74,8 @@ class Health:
         self._token = token
         self._used = time.monotonic()
         """When something last waited for a gateway, or an idle check was made."""
+        self._arrivals = -math.inf, -math.inf
+        """When the last two answers or events came, the earlier first."""
         self._is_direct: bool = False
         """Whether the cluster has ever listed a gateway by the name that the client reaches it under."""
         self._authorization: str | None = None
@@ -111,6 +116,10 @@ class Health:
 
     def note_success(self, authorization: str) -> None:
         self._authorization, self._has_succeeded = authorization, True
+        self.note_arrival()
+
+    def note_arrival(self) -> None:
+        self._arrivals = self._arrivals[1], time.monotonic()
 
     def note_failure(self, gateway: Gateway) -> None:
         """Turns from it to one in the zone where a failure is longest ago."""
@@ -231,5 +240,6 @@ class Health:
 def _monitor(weak: ref[Health]) -> None:
     """The thread that checks. It ends once its client is closed or forgotten."""
     while (health := weak()) and health._tick():
+        is_busy = time.monotonic() - health._arrivals[0] < BUSY_WINDOW
         del health
-        time.sleep(CHECK_INTERVAL)
+        time.sleep(BUSY_CHECK_INTERVAL if is_busy else CHECK_INTERVAL)
