@@ -14,7 +14,7 @@ use raft::{
     prelude::{Message, MessageType},
 };
 
-use super::{Group, STAGGER_TICKS};
+use super::{Group, LEASE_TICKS, STAGGER_TICKS};
 use crate::consensus::{Members, PeerMessage, Peers};
 
 /// After elections that failed, at most this many ticks go by for each that counts, if two replicas are ready to vote.
@@ -84,7 +84,8 @@ impl Group {
     pub(crate) fn tick(&mut self, conditions: Conditions, peers: &mut Peers) {
         let Conditions { is_electable, server_is_caught_up, disk_is_slow, disk_has_stalled } = conditions;
         self.is_electable = is_electable && !self.is_recovering();
-        self.early_pre_vote = None;
+        self.early_pre_vote.iter_mut().for_each(|(_, age)| *age += 1);
+        self.early_pre_vote.take_if(|(_, age)| *age > LEASE_TICKS);
         if self.is_recovering() {
             self.broadcast(peers, &PeerMessage::RecoveryRequest);
         }
@@ -163,7 +164,7 @@ impl Group {
         self.raft.election_elapsed = self.raft.election_elapsed.max(soon);
         if first && self.is_electable {
             self.step(self.local(MessageType::MsgHup));
-        } else if let Some(request) = self.early_pre_vote.take() {
+        } else if let Some((request, _)) = self.early_pre_vote.take() {
             self.on_pre_vote(request);
         }
     }
@@ -172,7 +173,7 @@ impl Group {
     /// After the lease it campaigns at once if the other's log is too short to win.
     pub(super) fn on_pre_vote(&mut self, request: Message) {
         let is_early = self.raft.election_elapsed < self.raft.election_timeout();
-        self.early_pre_vote = is_early.then(|| request.clone());
+        self.early_pre_vote = is_early.then(|| (request.clone(), 0));
         let is_behind = !self.raft.raft_log.is_up_to_date(request.index, request.log_term);
         self.step(request);
         if is_behind && !is_early && self.is_electable {

@@ -87,8 +87,8 @@ pub(crate) struct Group {
     preference: Preference,
     /// The replica that is too slow to lead.
     avoided: Option<u64>,
-    /// The other follower's request for a pre-vote, if that has come since the last tick and within the lease.
-    early_pre_vote: Option<Message>,
+    /// The other follower's request for a pre-vote, if that has come within the lease, and how many ticks ago.
+    early_pre_vote: Option<(Message, usize)>,
     handover: Option<Handover>,
     probe: Probe,
     ticks_kept_up: u32,
