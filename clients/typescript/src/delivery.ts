@@ -32,6 +32,8 @@ export interface Writer {
   offset: number | undefined;
   /** Another producer of that name may take the same `seq`. This keeps an equal write from passing for a retry. */
   readonly instance: string | undefined;
+  /** The id of its pipeline. */
+  readonly pipeline: string;
 }
 
 type Written = Pick<LatestWrite, "position" | "history">;
@@ -44,7 +46,7 @@ export class Delivery {
   readonly #source: string;
   readonly #name: string;
   readonly #writer: Writer;
-  readonly #number: number;
+  readonly batch: Batch;
   /** What the next attempt has. */
   #transactions: readonly Encoded[];
   readonly #doubt = { attempts: 0 };
@@ -52,19 +54,36 @@ export class Delivery {
   #doubted = 0;
   /** One that has been sent, and the refusal that it will make final. */
   #fence: [Encoded, Refused] | undefined;
+  /** Whether the batch goes with the id of a pipeline. A fence does not, and so keeps out the batches behind it too. */
+  #isPipelined = false;
+  /** The answer to an attempt that was made ahead. */
+  #firstAnswer: Promise<string> | undefined;
 
   constructor(gateways: Gateways, source: string, writer: Writer, batch: Batch) {
     this.#gateways = gateways;
     this.#source = source;
     this.#name = writer.name;
     this.#writer = writer;
-    this.#number = batch.number;
+    this.batch = batch;
     this.#transactions = batch.transactions;
   }
 
   /** That of its first transaction. */
   get #seq(): number {
-    return (this.#writer.offset ?? 0) + this.#number;
+    return (this.#writer.offset ?? 0) + this.batch.number;
+  }
+
+  /** Makes the first attempt while so many batches before it are in flight. It may fail for their sake. */
+  async attemptAhead(unanswered: number): Promise<boolean> {
+    this.#isPipelined = true;
+    const answer = this.#send(this.#transactions, true, unanswered);
+    const hasSucceeded = await answer.then(
+      () => true,
+      () => false,
+    );
+    if (hasSucceeded || unanswered === 0) this.#firstAnswer = answer;
+    if (this.#doubt.attempts > 0) this.#doubted = this.#transactions.length;
+    return hasSucceeded;
   }
 
   /** The outcomes of some transactions from the front of the batch. If it rejects, call it again. */
@@ -87,7 +106,7 @@ export class Delivery {
     const batch = this.#transactions;
     const refused = this.#writer.offset === undefined && (await this.#continueAfterLatest());
     if (refused) return batch.map(() => refused);
-    let rewound = this.#isConsecutive() ? undefined : await this.#rewound();
+    let rewound = this.isConsecutive() ? undefined : await this.#rewound();
     const answer = rewound ?? (await this.#post(batch));
     if (typeof answer === "number") return positions(batch.length, answer);
     if (answer.code === "seq_conflict") rewound ??= await this.#rewound();
@@ -124,13 +143,15 @@ export class Delivery {
       const danger = `${this.#name} has left a transaction in parts unfinished, and this write would publish half of it`;
       return conflict(`${danger}; to end it, give the seq of latestWrite`);
     }
-    this.#writer.offset = latest.seq + 1 - this.#number;
+    this.#writer.offset = latest.seq + 1 - this.batch.number;
     this.#writer.written = latest.seq;
     return undefined;
   }
 
-  #isConsecutive(): boolean {
-    return this.#writer.written > 0 && this.#writer.written === this.#seq - 1;
+  /** Whether it comes next after the latest that is written. */
+  isConsecutive(): boolean {
+    const { offset, written } = this.#writer;
+    return offset !== undefined && written > 0 && written === this.#seq - 1;
   }
 
   /** The refusal of all further writes, if the log has lost some that were acknowledged. */
@@ -170,15 +191,23 @@ export class Delivery {
     return Array.from({ length: this.#doubted }, (_, index) => new InDoubt(message(index)));
   }
 
+  /** The producer's latest write, but none that was sent behind the batch. */
   async #latest(): Promise<LatestWrite> {
-    const latest = await latestWrite(this.#gateways, this.#source, this.#name, { timeoutMs: 0 });
-    return latest ?? { seq: 0, position: 0, history: "", checkpoint: null };
+    const latest: (LatestWrite & { earlier?: (Written & { seq: number })[] }) | undefined = await latestWrite(
+      this.#gateways,
+      this.#source,
+      this.#name,
+      { timeoutMs: 0 },
+    );
+    const own = latest?.earlier?.find(({ seq }) => this.#isPipelined && seq >= this.#seq);
+    return latest ? { ...latest, ...own } : { seq: 0, position: 0, history: "", checkpoint: null };
   }
 
-  async #post(batch: readonly Encoded[]): Promise<number | Refused> {
+  #send(batch: readonly Encoded[], isConsecutive: boolean, unanswered: number): Promise<string> {
     const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
-    const [{ name, instance }, consecutive] = [this.#writer, this.#isConsecutive() || undefined];
-    const key = JSON.stringify({ producer: name, seq: this.#seq, instance, consecutive }).slice(1, -1);
+    const [{ name, instance }, consecutive] = [this.#writer, isConsecutive || undefined];
+    const pipeline = this.#isPipelined && !this.#fence ? { id: this.#writer.pipeline, unanswered } : undefined;
+    const key = JSON.stringify({ producer: name, seq: this.#seq, instance, consecutive, pipeline }).slice(1, -1);
     const header = `${key},${first.follows},"checkpoint":${last.checkpoint}`;
     const [endpoint, changes] =
       first === last
@@ -186,8 +215,14 @@ export class Delivery {
         : ["batches", `"transactions":[${batch.map((each) => `{${each.changes}}`).join()}]`];
     const body = { type: "application/json", text: `{${header},${changes}}` };
     const path = `sources/${segment(this.#source)}/${endpoint}`;
+    return this.#gateways.send({ method: "POST", path, body, timeoutMs: 0, doubt: this.#doubt });
+  }
+
+  async #post(batch: readonly Encoded[]): Promise<number | Refused> {
+    const [first, firstAnswer] = [batch[0] as Encoded, this.#firstAnswer];
+    this.#firstAnswer = undefined;
     try {
-      const answer = await this.#gateways.send({ method: "POST", path, body, timeoutMs: 0, doubt: this.#doubt });
+      const answer = await (firstAnswer ?? this.#send(batch, this.isConsecutive(), 0));
       this.#doubt.attempts++;
       const { position } = this.#gateways.sightings.note(JSON.parse(answer) as Written, batch.length);
       this.#writer.written = this.#seq + batch.length - 1;

@@ -1,7 +1,7 @@
 /**
  * Writing to a source: in order, exactly once, and in batches that form by themselves.
  *
- * A producer has one batch in flight, and the next is whatever has come up meanwhile. It keeps trying through any
+ * A producer has a few batches in flight, and the next is whatever has come up meanwhile. It keeps trying through any
  * outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
  *
  * Every call is a new transaction, and only the sender retries one. A caller who repeated a `write` would have it written
@@ -12,6 +12,7 @@ import { Delivery, type Outcome, type Writer } from "./delivery.js";
 import { Aborted, InDoubt, Refused, Unavailable, Unresolved } from "./errors.js";
 import { type Gateways, MAX_PAUSE_MS } from "./gateways.js";
 import { unref } from "./health.js";
+import { Pipeline } from "./pipeline.js";
 import { encode, type Encoded, type Transaction } from "./transaction.js";
 
 /** A batch is no larger, unless it is one transaction. Here and below, a character counts as a byte. */
@@ -68,6 +69,7 @@ export class Producer {
   readonly #unfinished: Set<() => Promise<void>>;
   /** How many transactions it has queued. */
   #count = 0;
+  readonly #bufferBytes: number;
   #freeBytes: number;
   /** All that are queued and have no outcome yet. Their numbers are consecutive. */
   readonly #queue: Entry[] = [];
@@ -75,6 +77,8 @@ export class Producer {
   readonly #blocked: (Waiter<void> & { entry: Entry })[] = [];
   /** That of the batch at the front of the queue, once it has been attempted. */
   #delivery: Delivery | undefined;
+  /** The batches behind that which have been sent. */
+  readonly #pipeline = new Pipeline();
   /** Those whose `write` has ended without their outcome, until a caller has that. */
   readonly #unresolved = new Set<Entry>();
   #isSending = false;
@@ -98,11 +102,11 @@ export class Producer {
     const isOnlyWriter = options.name === undefined;
     const offset = options.seq ?? (isOnlyWriter ? 0 : undefined);
     const instance = offset === undefined ? randomText() : undefined;
-    this.#writer = { name: this.name, isOnlyWriter, written, offset, instance };
+    this.#writer = { name: this.name, isOnlyWriter, written, offset, instance, pipeline: randomText() };
     this.#gateways = gateways;
     this.#unfinished = unfinished;
     this.#source = source;
-    this.#freeBytes = options.bufferBytes ?? DEFAULT_BUFFER_BYTES;
+    this.#freeBytes = this.#bufferBytes = options.bufferBytes ?? DEFAULT_BUFFER_BYTES;
   }
 
   /** That of the latest transaction that it has queued. A name without a `seq` has it from its first write on. */
@@ -214,6 +218,7 @@ export class Producer {
       count++;
     }
     this.#blocked.splice(0, count);
+    this.#pipeline.wake();
   }
 
   /** Gives a caller the outcome. */
@@ -252,9 +257,14 @@ export class Producer {
   /** The sender. It ends when nothing is queued, or to start again after a pause. */
   async #run(): Promise<void> {
     while (this.#queue.length > 0) {
+      const next = this.#delivery ?? this.#nextDelivery();
+      if (typeof next === "number") {
+        await this.#pipeline.wait(next);
+        continue;
+      }
       const attempted = performance.now();
       try {
-        const outcomes = await (this.#delivery ??= this.#nextDelivery()).attempt();
+        const outcomes = await (this.#delivery = next).attempt();
         this.#delivery = this.#outageSince = undefined;
         this.#settleFront(outcomes);
       } catch (error) {
@@ -265,16 +275,42 @@ export class Producer {
     this.#isSending = false;
   }
 
-  #nextDelivery(): Delivery {
+  /** The batch at the front of the queue, if it is to be seen through. If not, it sends others ahead, and gives a wait. */
+  #nextDelivery(): Delivery | number {
+    const front = this.#count + 1 - this.#queue.length;
+    for (;;) {
+      const ahead = this.#pipeline.numbers;
+      if (ahead && ahead.start > front) return this.#deliveryOf(this.#batch(0, ahead.start - front));
+      const ended = this.#pipeline.pop();
+      if (ended) return ended;
+      const start = ahead ? ahead.end - front : 0;
+      if (start === this.#queue.length) return Infinity;
+      const delayMs = this.#pipeline.delayMs(this.#bufferBytes - this.#freeBytes - this.#pipeline.bytes >= BATCH_BYTES);
+      if (delayMs > 0) return delayMs;
+      const batch = this.#batch(start, this.#queue.length);
+      const delivery = this.#deliveryOf(batch);
+      // The producer goes on after the refusal of a `write`, so nothing can be sent behind one.
+      if (!(ahead || delivery.isConsecutive()) || !batch.every((entry) => entry.stopsProducer)) {
+        return ahead ? Infinity : delivery;
+      }
+      const bytes = batch.reduce((sum, entry) => sum + size(entry), 0);
+      this.#pipeline.send(delivery, bytes);
+    }
+  }
+
+  /** As many as can go together, from the front of a slice of the queue. */
+  #batch(start: number, stop: number): Entry[] {
     let bytes = 0;
-    const end = this.#queue.findIndex((entry, index, [first]) => {
+    const entries = this.#queue.slice(start, stop);
+    const end = entries.findIndex((entry, index, [first]) => {
       bytes += entry.changes.length;
       return index > 0 && (bytes > BATCH_BYTES || entry.follows !== first?.follows);
     });
-    const batch = {
-      number: this.#count + 1 - this.#queue.length,
-      transactions: this.#queue.slice(0, end < 0 ? undefined : end),
-    };
+    return end < 0 ? entries : entries.slice(0, end);
+  }
+
+  #deliveryOf(transactions: Entry[]): Delivery {
+    const batch = { number: (transactions[0] as Entry).number, transactions };
     return new Delivery(this.#gateways, this.#source, this.#writer, batch);
   }
 
@@ -312,7 +348,10 @@ export class Producer {
     }
     if (this.#failure) {
       const aborted = new Aborted(this.#failure);
-      for (const entry of this.#queue.splice(0)) settle(entry, aborted);
+      // What was sent ahead can have been written only behind the transaction that has failed.
+      const doubted = this.#failure instanceof InDoubt ? (this.#pipeline.numbers?.end ?? 0) : 0;
+      const doubt = new InDoubt(`it was sent behind a transaction that is in doubt: ${this.#failure.message}`);
+      for (const entry of this.#queue.splice(0)) settle(entry, entry.number < doubted ? doubt : aborted);
     }
     this.#noteIfFinished();
     this.#admit();

@@ -21,5 +21,7 @@ pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQue
 pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query};
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};
-pub use sources::{Batch, BatchWritten, Changes, Logged, ProducerState, Transaction, WriteHeader, Written};
+pub use sources::{
+    Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
+};
 pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint};

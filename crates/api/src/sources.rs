@@ -11,7 +11,7 @@ use crate::{Positions, Row, row::schema};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Transaction {
-    /// Who sends it. A producer has one write in flight.
+    /// Who sends it. A producer has one write in flight, unless it has a `pipeline`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub producer: Option<String>,
     /// Rises with each transaction of the producer.
@@ -30,6 +30,9 @@ pub struct Transaction {
     /// Tells apart the writers that share a producer's name: a write is no retry of one with another `instance`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub instance: Option<String>,
+    /// Lets it be sent before the producer's earlier writes have been answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pipeline: Option<Pipelined>,
     /// Is kept until the producer's next write.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<String>,
@@ -47,6 +50,22 @@ pub struct Transaction {
     #[serde(deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, Vec<schema::Row>>)]
     pub insert: BTreeMap<String, Vec<Row>>,
+}
+
+/// A write's place among the several that its producer has in flight.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Pipelined {
+    /// A random string, the same for all these writes.
+    pub id: String,
+    /// How many requests before this one have yet to be answered. If any have, it applies only directly after a write with this `id`.
+    #[schema(maximum = 15)]
+    pub unanswered: u8,
+}
+
+impl Pipelined {
+    /// The most that `unanswered` may be.
+    pub const MAX_UNANSWERED: u8 = 15;
 }
 
 /// Refuses an object that has a name twice, as a gateway does. A plain map would keep only the last.
@@ -77,7 +96,7 @@ fn each_name_once<'de, D: Deserializer<'de>, T: Deserialize<'de>>(object: D) -> 
 /// What is said of a write as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WriteHeader {
-    /// Who sends it. A producer has one write in flight.
+    /// Who sends it. A producer has one write in flight, unless it has a `pipeline`.
     pub producer: Option<String>,
     /// That of the first transaction, beyond any that the producer has used. Its latest write, sent again, writes nothing.
     pub seq: Option<u64>,
@@ -119,6 +138,9 @@ pub struct Batch {
     /// Tells apart the writers that share a producer's name: a write is no retry of one with another `instance`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub instance: Option<String>,
+    /// Lets it be sent before the producer's earlier writes have been answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pipeline: Option<Pipelined>,
     /// In order.
     #[schema(min_items = 1)]
     pub transactions: Vec<Changes>,
@@ -161,6 +183,17 @@ pub struct BatchWritten {
     pub history: String,
 }
 
+/// A write that was unanswered when its producer's latest was sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierWrite {
+    /// That of its last transaction.
+    pub seq: u64,
+    /// The position of that transaction.
+    pub position: u64,
+    /// That of the position.
+    pub history: String,
+}
+
 /// Where a producer left off.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[schema(as = Producer)]
@@ -173,6 +206,9 @@ pub struct ProducerState {
     #[serde(default)]
     #[schema(required)]
     pub history: String,
+    /// The writes that its latest counted as `unanswered`, in order. It is left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<EarlierWrite>,
     /// What came with its latest write, if anything did.
     pub checkpoint: Option<String>,
     /// Whether that write was `continued`, so that the producer holds the source. It is left out if not.

@@ -8,11 +8,13 @@
 //! directly follows that write it is `consecutive`, and otherwise the producer's latest `seq` is read first.
 
 use bytes::Bytes;
-use cutwater_api::{ErrorCode, ProducerState, StreamError, Written};
+use cutwater_api::{EarlierWrite, ErrorCode, Pipelined, ProducerState, StreamError, Written};
 use reqwest::{Method, header::CONTENT_TYPE};
 use serde::Serialize;
 
-use crate::{Client, Error, Positions, Problem, RESPONSE_TIMEOUT, Trail, Transaction, history::Sightings, parse};
+use crate::{
+    Client, Error, FirstAttempt, Positions, Problem, RESPONSE_TIMEOUT, Trail, Transaction, history::Sightings, parse,
+};
 
 /// A transaction, ready to join a batch.
 pub(crate) struct Encoded {
@@ -33,6 +35,8 @@ struct Header {
     history: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     instance: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pipeline: Option<Pipelined>,
     checkpoint: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     continued: bool,
@@ -43,11 +47,11 @@ impl Encoded {
     pub(crate) fn new(transaction: Transaction, sightings: &Sightings) -> Encoded {
         let Transaction { producer, seq, consecutive, follows, history, instance, checkpoint, continued, .. } =
             transaction;
-        let Transaction { clear, delete, insert, .. } = transaction;
+        let Transaction { pipeline, clear, delete, insert, .. } = transaction;
         let clear = if clear.is_empty() { Vec::new() } else { [&b"\"clear\":"[..], &to_json(&clear), b","].concat() };
         let changes = [&clear, &b"\"delete\":"[..], &to_json(&delete), b",\"insert\":", &to_json(&insert)].concat();
         let history = history.or_else(|| sightings.history_of(&follows));
-        let header = Header { producer, seq, consecutive, follows, history, instance, checkpoint, continued };
+        let header = Header { producer, seq, consecutive, follows, history, instance, pipeline, checkpoint, continued };
         Encoded { header, changes }
     }
 
@@ -74,7 +78,7 @@ impl Encoded {
         self.header.continued
     }
 
-    fn has_own_idempotency_key(&self) -> bool {
+    pub(crate) fn has_own_idempotency_key(&self) -> bool {
         self.header.producer.is_some() || self.header.seq.is_some()
     }
 }
@@ -109,13 +113,32 @@ pub(crate) struct Progress {
     pub(crate) trail: Trail,
     /// A fence that is in doubt itself, and the refusal that it will make final.
     fence: Option<(Encoded, Box<Problem>)>,
+    /// Its place in a pipeline. A fence has none, and so keeps out the writes behind it too.
+    pub(crate) place: Option<Pipelined>,
+    /// The answer to an attempt that was made ahead.
+    answer: Option<Written>,
 }
 
 impl Progress {
     /// That of a batch which has not been attempted.
     pub(crate) fn new(client: &Client, batch: &[&Encoded], after: Option<Acknowledged>) -> Progress {
         let seq = (!batch[0].has_own_idempotency_key()).then(|| client.reserve_seqs(batch.len()));
-        Progress { seq, next_of_name: None, after, most: batch.len(), trail: Trail::default(), fence: None }
+        Progress {
+            seq,
+            next_of_name: None,
+            after,
+            most: batch.len(),
+            trail: Trail::default(),
+            fence: None,
+            place: None,
+            answer: None,
+        }
+    }
+
+    /// Goes on from an attempt that was made ahead, now that all before it have been answered.
+    pub(crate) fn resume(&mut self, FirstAttempt { outcome, trail, .. }: FirstAttempt) {
+        (self.answer, self.trail) = (outcome.ok(), trail);
+        self.place.iter_mut().for_each(|place| place.unanswered = 0);
     }
 }
 
@@ -204,6 +227,7 @@ impl<'a> Delivery<'a> {
         }
         let Some(ProducerState { checkpoint, continued, .. }) = latest else { return Err(Error::Refused(refusal)) };
         let fence = Transaction { checkpoint, continued, ..Transaction::default() };
+        self.progress.place = None;
         self.progress.fence = Some((Encoded::new(fence, &self.client.sightings), refusal));
         Ok(None)
     }
@@ -281,9 +305,14 @@ impl<'a> Delivery<'a> {
             Err(Error::Refused(why)) => return Err(self.in_doubt(first, &why)),
             state => state?.unwrap_or_default(),
         };
-        let beyond = self.progress.seq.and_then(|seq| state.seq.checked_sub(seq));
-        self.client.sightings.note(&state.history, beyond.unwrap_or(0) + 1);
-        let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last: state.position });
+        // Later batches may have been written behind it.
+        let (seq, last, history) = match state.earlier.iter().find(|write| Some(write.seq) >= self.progress.seq) {
+            Some(EarlierWrite { seq, position, history }) => (*seq, *position, history),
+            None => (state.seq, state.position, &state.history),
+        };
+        let beyond = self.progress.seq.and_then(|first| seq.checked_sub(first));
+        self.client.sightings.note(history, beyond.unwrap_or(0) + 1);
+        let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last });
         Ok((state, delivered))
     }
 
@@ -301,7 +330,12 @@ impl<'a> Delivery<'a> {
         header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
         header.consecutive |= self.is_consecutive(batch[0]);
         match self.progress.seq {
-            Some(seq) => Header { producer: Some(self.client.producer.clone()), seq: Some(seq), ..header },
+            Some(seq) => Header {
+                producer: Some(self.client.producer.clone()),
+                seq: Some(seq),
+                pipeline: self.progress.place.clone(),
+                ..header
+            },
             // Another writer of that name may take the same `seq`, and its equal write is no retry of this one.
             None if self.progress.next_of_name.is_some() => {
                 Header { seq: self.progress.next_of_name, instance: Some(self.client.producer.clone()), ..header }
@@ -310,22 +344,30 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// Gives the position of the last.
-    fn post(&mut self, batch: &[&Encoded]) -> Result<u64, Error> {
+    /// The last segment of the path to which a batch is posted, and its body.
+    pub(crate) fn request(&self, batch: &[&Encoded]) -> (&'static str, Bytes) {
         let (endpoint, open, close) =
             if batch.len() == 1 { ("transactions", ",", "}") } else { ("batches", ",\"transactions\":[{", "}]}") };
         let changes = Vec::from_iter(batch.iter().map(|transaction| &transaction.changes[..])).join(&b"},{"[..]);
         let header = to_json(&self.header(batch));
-        let body = Bytes::from([&header[..header.len() - 1], open.as_bytes(), &changes, close.as_bytes()].concat());
+        (endpoint, [&header[..header.len() - 1], open.as_bytes(), &changes, close.as_bytes()].concat().into())
+    }
+
+    /// Gives the position of the last.
+    fn post(&mut self, batch: &[&Encoded]) -> Result<u64, Error> {
+        let Written { position, history } = self.progress.answer.take().map_or_else(|| self.call(batch), Ok)?;
+        self.client.sightings.note(&history, batch.len() as u64);
+        Ok(position)
+    }
+
+    fn call(&mut self, batch: &[&Encoded]) -> Result<Written, Error> {
+        let (endpoint, body) = self.request(batch);
         let path = ["sources", self.source, endpoint];
         let answer =
             self.client.call_within(RESPONSE_TIMEOUT, Method::POST, &path, &mut self.progress.trail, |request| {
                 request.header(CONTENT_TYPE, "application/json").body(body.clone())
             });
-        let answer = answer.inspect_err(|error| self.client.sightings.note_failure(&batch[0].header.follows, error))?;
-        let Written { position, history } = parse(answer)?;
-        self.client.sightings.note(&history, batch.len() as u64);
-        Ok(position)
+        parse(answer.inspect_err(|error| self.client.sightings.note_failure(&batch[0].header.follows, error))?)
     }
 }
 

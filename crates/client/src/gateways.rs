@@ -169,8 +169,17 @@ impl Gateways {
         }
     }
 
+    /// Turns from a gateway that has not served a request. Returns whether that is to the `location` of its redirect.
+    pub(crate) fn turn_from(&self, attempt: &Attempt, location: Option<&Url>) -> bool {
+        let is_redirected = location.is_some_and(|location| self.follow(location));
+        if !is_redirected {
+            self.note_failure(attempt);
+        }
+        is_redirected
+    }
+
     /// Turns to the gateway of a redirect, if it is a known one. No other may have the token.
-    pub(crate) fn follow(&self, location: &Url) -> bool {
+    fn follow(&self, location: &Url) -> bool {
         let mut list = self.lock();
         let known =
             list.gateways.iter().position(|gateway| !gateway.is_gone && gateway.url.origin() == location.origin());

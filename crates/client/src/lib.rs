@@ -7,6 +7,7 @@
 mod delivery;
 mod gateways;
 mod history;
+mod pipeline;
 mod producer;
 mod queries;
 mod revisions;
@@ -31,7 +32,9 @@ pub use cutwater_api::{
     Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
     RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Why,
 };
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy};
+use reqwest::{
+    Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,
+};
 use serde::de::DeserializeOwned;
 use tokio::{runtime, runtime::Runtime, time::timeout};
 
@@ -41,6 +44,7 @@ use self::{
     writes::Writes,
 };
 pub use self::{
+    pipeline::{FirstAttempt, PIPELINE_DEPTH, Pipeline},
     producer::{Producer, Receipt},
     watch::{Start, Watch},
 };
@@ -121,7 +125,7 @@ impl Credential {
 }
 
 /// What the attempts at one request have left behind.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Trail {
     /// Where the last was redirected to.
     location: Option<Url>,
@@ -413,16 +417,13 @@ impl Client {
             let url = redirected.unwrap_or_else(|| below(&below(&attempt.url, &["v1"]), path));
             let (request, sent) = (request(url), Instant::now());
             let upload_time = upload_time(&request);
-            let head = attempt.wait(within + uploading, self.send(&attempt, request, trail));
+            let request = self.authorize(&attempt, request, trail)?;
+            let head = attempt.wait(within + uploading, execute(&self.http, &self.gateways, &attempt, request, trail));
             let error = match self.runtime.block_on(async { read(&attempt, head.await??).await }) {
                 Err(error @ Error::Unavailable { .. }) => error,
                 outcome => return outcome.map(|answer| (attempt, answer)),
             };
-            let is_redirected = trail.location.as_ref().is_some_and(|location| self.gateways.follow(location));
-            let has_better = is_redirected || attempt.is_left();
-            if !is_redirected {
-                self.gateways.note_failure(&attempt);
-            }
+            let has_better = self.gateways.turn_from(&attempt, trail.location.as_ref()) || attempt.is_left();
             // A silent connection cannot be told from a slow one. So a large body gets its time only at the second attempt.
             if sent.elapsed() >= within && uploading < upload_time {
                 uploading = upload_time;
@@ -451,8 +452,8 @@ impl Client {
         parameters
     }
 
-    /// Sends a request once. It is in doubt unless it found no gateway, or was redirected or refused.
-    async fn send(&self, attempt: &Attempt, request: RequestBuilder, trail: &mut Trail) -> Result<Response, Error> {
+    /// Completes a request with its token.
+    fn authorize(&self, attempt: &Attempt, request: RequestBuilder, trail: &Trail) -> Result<Request, Error> {
         let token = self.credential.token(trail.token_ttl.unwrap_or(TOKEN_TTL))?;
         let failed = |error| explain(attempt, &error);
         let request = self.expected_subject.iter().fold(request, |request, it| request.header(EXPECTED_SUBJECT, it));
@@ -461,29 +462,40 @@ impl Client {
             let why = "a request's target may be 64 KiB; divide a watch of so many names among several";
             return Err(Error::Unusable(why.to_owned()));
         }
-        trail.in_doubt += 1;
-        let response = self.http.execute(request).await;
-        let response =
-            response.inspect_err(|error| trail.in_doubt -= usize::from(error.is_connect())).map_err(failed)?;
-        let status = response.status();
-        if status.is_success() {
-            self.gateways.note_success();
-            return Ok(response);
-        }
-        if status == StatusCode::TEMPORARY_REDIRECT {
-            trail.in_doubt -= 1;
-            trail.location = response.headers().get(LOCATION).and_then(|value| value.to_str().ok()?.parse().ok());
-            return Err(attempt.unavailable("it is slow, or far from here".to_owned()));
-        }
-        let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
-        let is_crowded = trail.is_resuming && status == StatusCode::TOO_MANY_REQUESTS;
-        if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
-            return Err(attempt.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
-        }
-        trail.in_doubt -= 1;
-        let foreign = |_| Error::Malformed(format!("{} answers {status}, as a proxy may", attempt.url));
-        Err(Error::Refused(Box::new(problem.map_err(foreign)?)))
+        Ok(request)
     }
+}
+
+/// Sends a request once. It is in doubt unless it found no gateway, or was redirected or refused.
+async fn execute(
+    http: &reqwest::Client,
+    gateways: &Gateways,
+    attempt: &Attempt,
+    request: Request,
+    trail: &mut Trail,
+) -> Result<Response, Error> {
+    let failed = |error| explain(attempt, &error);
+    trail.in_doubt += 1;
+    let response = http.execute(request).await;
+    let response = response.inspect_err(|error| trail.in_doubt -= usize::from(error.is_connect())).map_err(failed)?;
+    let status = response.status();
+    if status.is_success() {
+        gateways.note_success();
+        return Ok(response);
+    }
+    if status == StatusCode::TEMPORARY_REDIRECT {
+        trail.in_doubt -= 1;
+        trail.location = response.headers().get(LOCATION).and_then(|value| value.to_str().ok()?.parse().ok());
+        return Err(attempt.unavailable("it is slow, or far from here".to_owned()));
+    }
+    let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
+    let is_crowded = trail.is_resuming && status == StatusCode::TOO_MANY_REQUESTS;
+    if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
+        return Err(attempt.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
+    }
+    trail.in_doubt -= 1;
+    let foreign = |_| Error::Malformed(format!("{} answers {status}, as a proxy may", attempt.url));
+    Err(Error::Refused(Box::new(problem.map_err(foreign)?)))
 }
 
 /// Tells a failure that another attempt may not have from one that only the user can put right.

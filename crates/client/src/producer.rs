@@ -1,6 +1,6 @@
 //! An idempotent producer, like Kafka's: writes to a source in order, exactly once, and batches automatically.
 //!
-//! A producer's thread has one batch in flight, and the next is whatever has come up meanwhile. It keeps trying through
+//! A producer's thread has a [few](crate::Pipeline) batches in flight, and the next is whatever has come up meanwhile. It keeps trying through
 //! any outage, until the producer is dropped. Those who wait hear of the outage each time that the client's timeout is over.
 //!
 //! Any other failure stops the producer, as a later transaction may depend on an earlier one. So the log always has a
@@ -12,10 +12,11 @@ use std::{
     sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
     thread,
     thread::JoinHandle,
+    time::Duration,
 };
 
 use crate::{
-    Client, Credential, Error, ErrorCode, RETRY_INTERVAL, Transaction,
+    Client, Credential, Error, ErrorCode, FirstAttempt, Pipeline, RESPONSE_TIMEOUT, RETRY_INTERVAL, Transaction,
     delivery::{Acknowledged, Delivered, Delivery, Encoded, Progress},
     history::Sightings,
 };
@@ -61,7 +62,9 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     waiting: VecDeque<Pending>,
-    /// The weight of those, and of the batch in flight.
+    /// The weight of those.
+    waiting_bytes: usize,
+    /// The same with the batches in flight.
     bytes: usize,
     is_closed: bool,
     has_failed: bool,
@@ -72,10 +75,24 @@ struct Pending {
     receipt: Receipt,
 }
 
+struct Batch {
+    transactions: Vec<Pending>,
+    progress: Progress,
+}
+
+/// What a producer's thread does next.
+enum Task {
+    /// Make a batch's first attempt, and not wait for it.
+    SendAhead(Batch),
+    /// See a batch through, after such an attempt or from its start.
+    Finish(Batch, Option<Box<FirstAttempt>>),
+}
+
 impl Producer {
     pub(crate) fn start(client: Client, source: String) -> Producer {
         let (shared, sightings) = (Arc::<Shared>::default(), client.sightings.clone());
-        let sender = Sender { shared: shared.clone(), client, source };
+        let pipeline = Pipeline::new(client.producer.clone());
+        let sender = Sender { shared: shared.clone(), client, source, pipeline, after: None };
         Producer { shared, sightings, buffer_bytes: BUFFER_BYTES, sender: Some(thread::spawn(move || sender.run())) }
     }
 
@@ -100,9 +117,13 @@ impl Producer {
         if queue.has_failed {
             receipt.complete(Err(Error::Aborted));
         } else {
+            let was_full = queue.has_full_batch();
             queue.bytes += pending.weight();
+            queue.waiting_bytes += pending.weight();
             queue.waiting.push_back(pending);
-            self.shared.has_work.notify_one();
+            if queue.waiting.len() == 1 || queue.has_full_batch() != was_full {
+                self.shared.has_work.notify_one();
+            }
         }
         receipt
     }
@@ -166,6 +187,28 @@ impl Shared {
     }
 }
 
+impl Queue {
+    fn has_full_batch(&self) -> bool {
+        self.waiting_bytes >= BATCH_BYTES
+    }
+
+    /// Takes the first transaction that waits, and as many with it as can go.
+    fn take_batch(&mut self) -> Vec<Pending> {
+        let first = &self.waiting[0].transaction;
+        let mut size = first.bytes();
+        let joins = |next: &&Pending| {
+            size += next.transaction.bytes();
+            size <= BATCH_BYTES && first.can_share_a_batch(&next.transaction)
+        };
+        let count = 1 + self.waiting.iter().skip(1).take_while(joins).count();
+        self.waiting.drain(..count).inspect(|pending| self.waiting_bytes -= pending.weight()).collect()
+    }
+}
+
+fn encoded(batch: &[Pending]) -> Vec<&Encoded> {
+    batch.iter().map(|pending| &pending.transaction).collect()
+}
+
 impl Pending {
     fn weight(&self) -> usize {
         TRANSACTION_BYTES + self.transaction.bytes()
@@ -177,39 +220,87 @@ struct Sender {
     shared: Arc<Shared>,
     client: Client,
     source: String,
+    pipeline: Pipeline<Batch>,
+    /// The latest write that has been acknowledged.
+    after: Option<Acknowledged>,
 }
 
 impl Sender {
-    fn run(self) -> Result<(), Error> {
-        let mut after = None;
-        while let Some(batch) = self.next_batch() {
-            let outcome = self.write(&batch, after.clone()).map(|latest| after = latest);
-            let mut queue = self.shared.lock();
-            queue.bytes -= batch.iter().map(Pending::weight).sum::<usize>();
-            if outcome.is_err() {
-                let unsent = batch.iter().chain(&queue.waiting).filter(|pending| !pending.receipt.is_done());
-                unsent.for_each(|pending| pending.receipt.complete(Err(Error::Aborted)));
-                *queue = Queue { has_failed: true, ..Queue::default() };
-                self.shared.news.publish(None);
+    fn run(mut self) -> Result<(), Error> {
+        while let Some(task) = self.next_task() {
+            match task {
+                Task::SendAhead(batch) => self.send_ahead(batch),
+                Task::Finish(batch, first_attempt) => self.finish(batch, first_attempt)?,
             }
-            self.shared.has_room.notify_all();
-            outcome?;
         }
         Ok(())
     }
 
-    /// Waits for a transaction, and takes as many with it as can go. `None` once no more will come.
-    fn next_batch(&self) -> Option<Vec<Pending>> {
-        let is_idle = |queue: &mut Queue| queue.waiting.is_empty() && !queue.is_closed;
-        let mut queue = self.shared.has_work.wait_while(self.shared.lock(), is_idle).expect(UNPOISONED);
-        let first = &queue.waiting.front()?.transaction;
-        let mut size = first.bytes();
-        let joins = |next: &&Pending| {
-            size += next.transaction.bytes();
-            size <= BATCH_BYTES && first.can_share_a_batch(&next.transaction)
-        };
-        let count = 1 + queue.waiting.iter().skip(1).take_while(joins).count();
-        Some(queue.waiting.drain(..count).collect())
+    /// Waits for something to do. `None` once nothing more will come.
+    fn next_task(&mut self) -> Option<Task> {
+        let mut queue = self.shared.lock();
+        loop {
+            if let Some((batch, first_attempt)) = self.pipeline.pop(&self.client) {
+                return Some(Task::Finish(batch, Some(first_attempt.into())));
+            }
+            let mut delay = Duration::MAX;
+            if let Some(next) = queue.waiting.front() {
+                let latest = Some((self.client.producer.clone(), self.client.seq.get()));
+                let follows_on = !self.pipeline.is_empty() || self.after == latest;
+                if follows_on && !next.transaction.has_own_idempotency_key() {
+                    delay = self.pipeline.delay(queue.has_full_batch());
+                    if delay.is_zero() {
+                        return Some(Task::SendAhead(self.number(queue.take_batch(), latest)));
+                    }
+                } else if self.pipeline.is_empty() {
+                    return Some(Task::Finish(self.number(queue.take_batch(), self.after.clone()), None));
+                }
+            } else if queue.is_closed && self.pipeline.is_empty() {
+                return None;
+            }
+            queue = self.shared.has_work.wait_timeout(queue, delay).expect(UNPOISONED).0;
+        }
+    }
+
+    fn number(&self, transactions: Vec<Pending>, after: Option<Acknowledged>) -> Batch {
+        Batch { progress: Progress::new(&self.client, &encoded(&transactions), after), transactions }
+    }
+
+    fn send_ahead(&mut self, Batch { transactions, mut progress }: Batch) {
+        progress.place = Some(self.pipeline.place());
+        let (delivery, shared) = (Delivery::new(&self.client, &self.source, progress), self.shared.clone());
+        let (endpoint, body) = delivery.request(&encoded(&transactions));
+        let batch = Batch { transactions, progress: delivery.progress };
+        self.pipeline.post(&self.client, &["v1", "sources", &self.source, endpoint], (batch, body), move || {
+            let _queue = shared.lock();
+            shared.has_work.notify_one();
+        });
+    }
+
+    fn finish(&mut self, mut batch: Batch, first_attempt: Option<Box<FirstAttempt>>) -> Result<(), Error> {
+        if let Some(attempt) = first_attempt {
+            if let Err(outage @ Error::Unavailable { .. }) = &attempt.outcome
+                && attempt.took >= self.client.timeout.max(RESPONSE_TIMEOUT)
+            {
+                self.shared.news.publish(Some(outage.clone()));
+            }
+            batch.progress.resume(*attempt);
+        }
+        let outcome = self.write(&batch.transactions, batch.progress).map(|latest| self.after = latest);
+        let mut queue = self.shared.lock();
+        queue.bytes -= batch.transactions.iter().map(Pending::weight).sum::<usize>();
+        if let Err(error) = &outcome {
+            // What was sent ahead can have been written only behind this batch.
+            let fate = if let Error::InDoubt(_) = error { error } else { &Error::Aborted };
+            let ahead = self.pipeline.drain().flat_map(|batch| batch.transactions);
+            ahead.for_each(|pending| pending.receipt.complete(Err(fate.clone())));
+            let unsent = batch.transactions.iter().chain(&queue.waiting).filter(|pending| !pending.receipt.is_done());
+            unsent.for_each(|pending| pending.receipt.complete(Err(Error::Aborted)));
+            *queue = Queue { has_failed: true, ..Queue::default() };
+            self.shared.news.publish(None);
+        }
+        self.shared.has_room.notify_all();
+        outcome
     }
 
     /// An expired token or a full gateway is no verdict on a transaction.
@@ -226,10 +317,9 @@ impl Sender {
         }
     }
 
-    /// Writes a batch, or as much of it as precedes a bad transaction, after an earlier write. Gives the latest.
-    fn write(&self, batch: &[Pending], after: Option<Acknowledged>) -> Result<Option<Acknowledged>, Error> {
-        let transactions = Vec::from_iter(batch.iter().map(|pending| &pending.transaction));
-        let progress = Progress::new(&self.client, &transactions, after);
+    /// Writes a batch, or as much of it as precedes a bad transaction. Gives the latest write.
+    fn write(&self, batch: &[Pending], progress: Progress) -> Result<Option<Acknowledged>, Error> {
+        let transactions = encoded(batch);
         let (mut delivery, mut done) = (Delivery::new(&self.client, &self.source, progress), 0);
         while let rest @ [first, ..] = &batch[done..] {
             let is_last_try = self.shared.lock().is_closed;

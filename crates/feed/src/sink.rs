@@ -1,6 +1,6 @@
 //! The sink: writes upstream transactions of any size to a source, each whole, with a checkpoint.
 //!
-//! A thread has one write in flight, and the next is the net effect of all that was committed meanwhile. A transaction
+//! A thread has a [few](Pipeline) writes in flight, and the next is the net effect of all that was committed meanwhile. A transaction
 //! that outgrows one write goes in `continued` parts, which carry the checkpoint from *before* it. A feed that resumes
 //! there sends the transaction again from its start, over the parts that arrived, and only then do cuts move on.
 //!
@@ -20,7 +20,7 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::{ProducerState, Transaction};
-use cutwater_client::{Client, Error, ErrorCode, Row};
+use cutwater_client::{Client, Error, ErrorCode, PIPELINE_DEPTH, Pipeline, Row};
 
 use crate::{PRODUCER, Relation, changeset::Changeset, hold};
 
@@ -31,10 +31,10 @@ pub(crate) const CHECKPOINT_BYTES: usize = 4096;
 /// What comes between a part's checkpoint and its mark, and the size of both that and the mark.
 const BEFORE_MARK: &str = " #";
 pub(crate) const MARK_BYTES: usize = BEFORE_MARK.len() + 16;
-/// The caller blocks while so many writes wait behind the one in flight.
+/// The caller blocks while so many writes wait behind those in flight.
 const QUEUED_WRITES: usize = 2;
-/// How often a new sink tries to take the producer over. A write of its dead predecessor may still be on its way.
-const TAKEOVER_ATTEMPTS: usize = 3;
+/// How often a new sink tries to take the producer over. Writes of its dead predecessor may still be on their way.
+const TAKEOVER_ATTEMPTS: usize = PIPELINE_DEPTH + 2;
 /// How often an idle sink asks whether the source still has its last write.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// After a longer silence the log may have been put back, and another sink have come to the same `seq`. So a sink looks first.
@@ -102,6 +102,8 @@ struct Queue {
 /// What a sink's thread does next.
 enum Task {
     Write(Write),
+    /// The first attempt at the earliest write in flight has ended, with its position if it has succeeded.
+    Finish(Box<Encoded>, Option<u64>),
     /// There has long been no write, which would show that the log was put back.
     Check,
     Stop,
@@ -111,6 +113,16 @@ struct Write {
     changes: Changeset,
     checkpoint: Option<String>,
     continued: bool,
+}
+
+/// A write that has its `seq`.
+struct Encoded {
+    json: Bytes,
+    encoded: Instant,
+    /// The producer's after it, but for the position.
+    state: ProducerState,
+    /// Its checkpoint, without a mark.
+    checkpoint: Option<String>,
 }
 
 impl Sink {
@@ -309,17 +321,24 @@ impl Shared {
         verdict.map_err(|why| SinkError::Vetoed(format!("{why:#}")))
     }
 
-    fn next_task(&self) -> Task {
-        let Some(mut queue) = self.wait_for(CHECK_EVERY, |queue| queue.is_closed || !queue.waiting.is_empty()) else {
-            return Task::Check;
-        };
-        if queue.is_closed || queue.failure.is_some() {
-            return Task::Stop;
+    fn next_task(&self, client: &Client, pipeline: &mut Pipeline<Encoded>) -> Task {
+        let (mut queue, began) = (self.queue.lock().expect(UNPOISONED), Instant::now());
+        loop {
+            if queue.is_closed || queue.failure.is_some() {
+                return Task::Stop;
+            }
+            if let Some((write, attempt)) = pipeline.pop(client) {
+                return Task::Finish(write.into(), attempt.outcome.ok().map(|written| written.position));
+            }
+            let delay = queue.waiting.front().map(|next| pipeline.delay(next.changes.bytes() >= WRITE_BYTES / 2));
+            if let Some(write) = queue.waiting.pop_front_if(|_| delay == Some(Duration::ZERO)) {
+                queue.is_writing = true;
+                self.changed.notify_all();
+                return Task::Write(write);
+            }
+            let Some(left) = CHECK_EVERY.checked_sub(began.elapsed()) else { return Task::Check };
+            queue = self.changed.wait_timeout(queue, delay.map_or(left, |delay| delay.min(left))).expect(UNPOISONED).0;
         }
-        let write = queue.waiting.pop_front().expect("it was waited for");
-        queue.is_writing = true;
-        self.changed.notify_all();
-        Task::Write(write)
     }
 }
 
@@ -329,6 +348,7 @@ struct Writer {
     source: String,
     producer: String,
     mark: u64,
+    pipeline: Pipeline<Encoded>,
     /// Its latest write, and when the source was last known to have that.
     latest: ProducerState,
     confirmed: Instant,
@@ -339,7 +359,9 @@ impl Writer {
         // It repeats its requests itself, as it may have to look at the log between two attempts.
         let client = client.with_timeout(Duration::ZERO);
         let (latest, confirmed) = (ProducerState::default(), Instant::now());
-        Writer { client, source: source.into(), producer: producer.into(), mark: fastrand::u64(..), latest, confirmed }
+        let mark = fastrand::u64(..);
+        let pipeline = Pipeline::new(format!("{mark:016x}"));
+        Writer { client, source: source.into(), producer: producer.into(), mark, pipeline, latest, confirmed }
     }
 
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
@@ -347,7 +369,8 @@ impl Writer {
         for _ in 0..TAKEOVER_ATTEMPTS {
             (self.latest, self.confirmed) = (retry(|| self.state())?, Instant::now());
             let (checkpoint, continued) = (unmarked_checkpoint(&self.latest), self.latest.continued);
-            match self.write(Write { changes: Changeset::default(), checkpoint: checkpoint.clone(), continued }) {
+            let empty = Write { changes: Changeset::default(), checkpoint: checkpoint.clone(), continued };
+            match self.finish(&self.encode(empty), None) {
                 Err(SinkError::Fenced(_) | SinkError::Rewound) => {}
                 written => return written.map(|_| ProducerState { checkpoint, ..self.latest.clone() }),
             }
@@ -355,47 +378,71 @@ impl Writer {
         Err(SinkError::Fenced(self.producer.clone()))
     }
 
-    fn run(mut self, shared: &Shared) -> Client {
+    fn run(mut self, shared: &Arc<Shared>) -> Client {
         if let Err(failure) = self.serve(shared) {
             shared.update(|queue| queue.failure = Some(failure));
         }
         self.client
     }
 
-    fn serve(&mut self, shared: &Shared) -> Result<(), SinkError> {
+    fn serve(&mut self, shared: &Arc<Shared>) -> Result<(), SinkError> {
         loop {
-            let write = match shared.next_task() {
-                Task::Write(write) => write,
-                Task::Check if self.is_rewound().unwrap_or(false) => return Err(SinkError::Rewound),
-                Task::Check => {
+            match shared.next_task(&self.client, &mut self.pipeline) {
+                Task::Write(write) => {
                     shared.ask_guard()?;
-                    continue;
+                    self.send_ahead(write, shared.clone())?;
                 }
+                Task::Finish(write, position) => {
+                    let (position, is_writing) = (self.finish(&write, position)?, !self.pipeline.is_empty());
+                    shared.update(|it| {
+                        (it.position, it.checkpoint, it.is_writing) = (position, write.checkpoint, is_writing)
+                    });
+                }
+                Task::Check if !self.pipeline.is_empty() => {}
+                Task::Check if self.is_rewound().unwrap_or(false) => return Err(SinkError::Rewound),
+                Task::Check => shared.ask_guard()?,
                 Task::Stop => return Ok(()),
-            };
-            shared.ask_guard()?;
-            let checkpoint = write.checkpoint.clone();
-            let position = self.write(write)?;
-            shared.update(|queue| (queue.position, queue.checkpoint, queue.is_writing) = (position, checkpoint, false));
+            }
         }
     }
 
-    fn write(&mut self, Write { changes, mut checkpoint, continued }: Write) -> Result<u64, SinkError> {
-        let unmarked = checkpoint.as_deref().unwrap_or_default();
-        if continued && unmarked.len() + MARK_BYTES <= CHECKPOINT_BYTES {
-            checkpoint = Some(format!("{unmarked}{BEFORE_MARK}{:016x}", self.mark));
-        }
-        let json = Bytes::from(changes.encode(Transaction {
+    /// Numbers a write after those in flight.
+    fn encode(&self, Write { changes, checkpoint, continued }: Write) -> Encoded {
+        let (place, unmarked) = (self.pipeline.place(), checkpoint.as_deref().unwrap_or_default());
+        let has_mark = continued && unmarked.len() + MARK_BYTES <= CHECKPOINT_BYTES;
+        let marked = has_mark.then(|| format!("{unmarked}{BEFORE_MARK}{:016x}", self.mark)).or(checkpoint.clone());
+        let seq = self.latest.seq + 1 + u64::from(place.unanswered);
+        let json = changes.encode(Transaction {
             producer: Some(self.producer.clone()),
-            seq: Some(self.latest.seq + 1),
+            seq: Some(seq),
             consecutive: true,
-            checkpoint: checkpoint.clone(),
+            pipeline: Some(place),
+            checkpoint: marked.clone(),
             continued,
             ..Transaction::default()
-        }));
-        if let Some(position) = retry(|| self.attempt(&json))? {
-            self.latest =
-                ProducerState { seq: self.latest.seq + 1, position, checkpoint, continued, ..Default::default() };
+        });
+        let state = ProducerState { seq, checkpoint: marked, continued, ..Default::default() };
+        Encoded { json: json.into(), encoded: Instant::now(), state, checkpoint }
+    }
+
+    fn send_ahead(&mut self, write: Write, shared: Arc<Shared>) -> Result<(), SinkError> {
+        let write = self.encode(write);
+        // One that has a predecessor in flight applies only directly after that.
+        if self.pipeline.is_empty() && self.confirmed.elapsed() >= TRUSTED_FOR && retry(|| self.is_rewound())? {
+            return Err(SinkError::Rewound);
+        }
+        let json = write.json.clone();
+        self.pipeline.send(&self.client, &self.source, (write, json), move || shared.update(|_| ()));
+        Ok(())
+    }
+
+    /// Sees the earliest write through, unless its first attempt has given its `position`.
+    fn finish(&mut self, write: &Encoded, position: Option<u64>) -> Result<u64, SinkError> {
+        if position.is_some() {
+            self.confirmed = write.encoded;
+        }
+        if let Some(position) = position.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))? {
+            self.latest = ProducerState { position, ..write.state.clone() };
             return Ok(position);
         }
         let is_rewound = retry(|| self.state())?.seq <= self.latest.seq;
@@ -426,7 +473,7 @@ impl Writer {
     fn state(&self) -> Result<ProducerState, Error> {
         let state = self.client.producer_state(&self.source, &self.producer)?.unwrap_or_default();
         // It is compared with what a write has left, of which only the position is known.
-        Ok(ProducerState { history: String::new(), ..state })
+        Ok(ProducerState { history: String::new(), earlier: Vec::new(), ..state })
     }
 }
 

@@ -148,6 +148,7 @@ impl Writer<'_> {
             }
             4 => {
                 self.confirm(LatestWrite {
+                    earlier: Vec::new(),
                     seq: seq + count - 1,
                     position,
                     mark,

@@ -11,9 +11,11 @@ Nothing is written on a log that has lost what was acknowledged, as by a restore
 import json
 import uuid
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set, Sized
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
+
+import httpx
 
 from .documents import LatestWrite, Position, Positions
 from .errors import Error, InDoubt, Refused, Unavailable
@@ -21,6 +23,8 @@ from .gateways import Doubt, Gateways, segment
 
 Rows = Mapping[str, Collection[Sequence[str | int]]]
 """Rows by the name of their relation."""
+TRANSACTION_BYTES = 256
+"""What a waiting transaction counts for, beyond its JSON."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,10 @@ class Transaction:
     outcome: Position | Error | None = None
 
     @property
+    def weight(self) -> int:
+        return TRANSACTION_BYTES + len(self.changes)
+
+    @property
     def terms(self) -> object:
         """What it must have in common with the rest of its batch."""
         return self.follows, self.history, self.continued
@@ -65,6 +73,17 @@ class Transaction:
                 "continued": self.continued,
             }
         )
+
+
+@dataclass(eq=False)
+class FirstAttempt:
+    """One that is made ahead, in a pipeline."""
+
+    batch: list[Transaction]
+    unanswered: int
+    """How many batches were in flight before it."""
+    doubt: Doubt = field(default_factory=Doubt)
+    outcome: httpx.Response | Exception | None = None
 
 
 class Delivery:
@@ -87,6 +106,32 @@ class Delivery:
         """One that has been sent, and the refusal that it will make final."""
         self._written = origin.written
         """The latest `seq` that it has seen written."""
+        self._pipeline = uuid.uuid4().hex
+        self._is_pipelined = False
+        """Whether the batch goes with that id. A fence does not, and so keeps out the batches behind it too."""
+        self._first_outcome: httpx.Response | Exception | None = None
+
+    def is_under_way(self) -> bool:
+        return bool(self._batch)
+
+    def directly_follows(self, transaction: Transaction) -> bool:
+        """Whether it comes next after the latest that is written."""
+        return self.offset is not None and 0 < self._written == self.offset + transaction.number - 1
+
+    def attempt_ahead(self, attempt: FirstAttempt) -> httpx.Response | Exception:
+        """It may be called on any thread."""
+        members = {"consecutive": True, "pipeline": {"id": self._pipeline, "unanswered": attempt.unanswered}}
+        try:
+            return self._send(attempt.batch, (self.offset or 0) + attempt.batch[0].number, members, attempt.doubt)
+        except Exception as error:
+            return error
+
+    def resume(self, attempt: FirstAttempt) -> None:
+        """Has the next call of `attempt` go on from this one. Its failure may be due to those that were before it."""
+        self._batch, self._doubt, self._is_pipelined = attempt.batch, attempt.doubt, True
+        self._doubted = len(attempt.batch) if attempt.doubt.attempts else 0
+        counts = not attempt.unanswered or isinstance(attempt.outcome, httpx.Response)
+        self._first_outcome = attempt.outcome if counts else None
 
     def attempt(self, front: list[Transaction]) -> Sequence[Position | Error]:
         """The outcomes of some transactions from the front of the queue. If it raises, call it again."""
@@ -98,6 +143,7 @@ class Delivery:
         except Refused as refusal:
             outcomes = self._without_verdict(refusal)
         self._batch, self._doubt, self._doubted, self._fence = [], Doubt(), 0, None
+        self._is_pipelined = False
         return outcomes
 
     @property
@@ -158,7 +204,7 @@ class Delivery:
         return None
 
     def _is_consecutive(self) -> bool:
-        return 0 < self._written == self._seq - 1
+        return self.directly_follows(self._batch[0])
 
     def _rewound(self) -> Refused | None:
         """The refusal of all further writes, if the log has lost some that were acknowledged."""
@@ -198,44 +244,57 @@ class Delivery:
         return self._give_up(f"the cluster does not say: {refusal}")
 
     def _latest(self) -> LatestWrite:
-        return latest_write(self._gateways, self._source, self.name, patience=0) or LatestWrite(
-            0, Position.of(0, ""), None
-        )
+        """The producer's latest write, but none that was sent behind the batch."""
+        reaching = self._seq if self._is_pipelined else None
+        latest = latest_write(self._gateways, self._source, self.name, reaching, patience=0)
+        return latest or LatestWrite(0, Position.of(0, ""), None)
 
     def _post(self, batch: list[Transaction]) -> Position:
-        first, last = batch[0], batch[-1]
-        header = {"producer": self.name, "seq": self._seq, "follows": first.follows, "checkpoint": last.checkpoint}
-        if first.history:
-            header["history"] = first.history
-        if self._instance:
-            header["instance"] = self._instance
-        if last.continued:
-            header["continued"] = True
-        if self._is_consecutive():
-            header["consecutive"] = True
-        if first is last:
-            endpoint, changes = "transactions", first.changes
-        else:
-            endpoint, changes = "batches", b'"transactions":[{%b}]' % b"},{".join(each.changes for each in batch)
-        body, headers = b"{%b,%b}" % (_members(header), changes), {"Content-Type": "application/json"}
-        path = f"sources/{segment(self._source)}/{endpoint}"
+        members: dict[str, object] = {"consecutive": True} if self._is_consecutive() else {}
+        if self._is_pipelined and not self._fence:
+            members["pipeline"] = {"id": self._pipeline, "unanswered": 0}
+        sent, self._first_outcome = self._first_outcome, None
+        if isinstance(sent, Exception):
+            raise sent
         try:
-            with self._gateways.sightings.checking(first.follows):
-                sent = self._gateways.send("POST", path, doubt=self._doubt, patience=0, content=body, headers=headers)
+            sent = sent or self._send(batch, self._seq, members, self._doubt)
         finally:
             if self._doubt.attempts:
                 self._doubted = max(self._doubted, len(batch))
         position, self._written = _read_position(self._gateways, sent.json()), self._seq + len(batch) - 1
         return position
 
+    def _send(self, batch: list[Transaction], seq: int, members: Mapping[str, object], doubt: Doubt) -> httpx.Response:
+        first, last = batch[0], batch[-1]
+        header = {"producer": self.name, "seq": seq, "follows": first.follows, "checkpoint": last.checkpoint, **members}
+        if first.history:
+            header["history"] = first.history
+        if self._instance:
+            header["instance"] = self._instance
+        if last.continued:
+            header["continued"] = True
+        if first is last:
+            endpoint, changes = "transactions", first.changes
+        else:
+            endpoint, changes = "batches", b'"transactions":[{%b}]' % b"},{".join(each.changes for each in batch)
+        body, headers = b"{%b,%b}" % (_members(header), changes), {"Content-Type": "application/json"}
+        path = f"sources/{segment(self._source)}/{endpoint}"
+        with self._gateways.sightings.checking(first.follows):
+            return self._gateways.send("POST", path, doubt=doubt, patience=0, content=body, headers=headers)
 
-def latest_write(gateways: Gateways, source: str, producer: str, **options: Any) -> LatestWrite | None:
+
+def latest_write(
+    gateways: Gateways, source: str, producer: str, reaching: int | None = None, **options: Any
+) -> LatestWrite | None:
+    """With `reaching`, the `seq` and the position are those of the earliest write that is known to reach that `seq`."""
     try:
         latest = gateways.send("GET", f"sources/{segment(source)}/producers/{segment(producer)}", **options).json()
     except Refused as refusal:
         if refusal.code != "unknown_producer":
             raise
         return None
+    if reaching:
+        latest |= next((write for write in latest.get("earlier", ()) if write["seq"] >= reaching), {})
     position = _read_position(gateways, latest)
     return LatestWrite(latest["seq"], position, latest["checkpoint"], latest.get("continued", False))
 

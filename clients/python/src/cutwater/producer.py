@@ -1,7 +1,7 @@
 """Writing to a source: in order, exactly once, and in batches that form by themselves.
 
-A producer has one batch in flight, and the next is whatever has come up meanwhile. Its thread keeps trying through any
-outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
+A producer has a few batches in flight, and the next is whatever has come up meanwhile. Its thread keeps trying through
+any outage, for as long as something is queued. Whoever waits for it hears of an outage that has lasted the timeout.
 
 Every call is a new transaction, and only that thread retries one. A caller who repeated a `write` would have it written
 twice, so the producer takes no more while the outcome of one is unheard.
@@ -13,18 +13,18 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import islice
 
 from .delivery import Delivery, Origin, Rows, Transaction, encode
 from .documents import Position, Positions
 from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .gateways import AFTER_FORK, Gateways, pause
+from .pipeline import Pipeline
 
 BATCH_BYTES = 4 << 20
 """A batch is no larger, unless it is one transaction."""
 BUFFER_BYTES = 32 << 20
 """By default, callers block while so much has yet to be acknowledged."""
-TRANSACTION_BYTES = 256
-"""What a waiting transaction counts for, beyond its JSON."""
 
 
 @dataclass(frozen=True)
@@ -77,6 +77,7 @@ class Producer:
         self._count = 0
         """How many transactions it has queued."""
         self._condition = threading.Condition()
+        self._pipeline = Pipeline(self._delivery, self._condition)
         self._queue: deque[Transaction] = deque()
         """All that have no outcome yet. Their numbers are consecutive."""
         self._room = self._buffer_bytes
@@ -108,6 +109,11 @@ class Producer:
                     origin = Origin(self._origin.source, self._origin.name)
                     self._begin(origin, self._failure or (forked if is_bound else None))
         return self._condition
+
+    @property
+    def _unsent(self) -> int:
+        """The weight of what is queued, and not in the pipeline."""
+        return self._buffer_bytes - self._room - self._pipeline.weight
 
     def __enter__(self) -> "Producer":
         return self
@@ -208,7 +214,7 @@ class Producer:
         return Transaction(changes, follows, history, checkpoint, continued)
 
     def _enqueue(self, transaction: Transaction, began: float) -> None:
-        size = TRANSACTION_BYTES + len(transaction.changes)
+        size = transaction.weight
         with self._changed:
             self._wait(lambda: size <= self._room or not self._queue or bool(self._unresolved), began)
             if self._failure:
@@ -220,6 +226,8 @@ class Producer:
                 raise Unresolved(Receipt(self, self._unresolved[0]))
             self._count = transaction.number = self._count + 1
             self._is_between_parts = transaction.continued
+            if self._pipeline.attempts and (not self._unsent or self._unsent < BATCH_BYTES <= self._unsent + size):
+                self._changed.notify_all()
             self._room -= size
             self._queue.append(transaction)
             self._unfinished.add(self)
@@ -258,11 +266,18 @@ class Producer:
         for outcome in outcomes:
             transaction = self._queue.popleft()
             transaction.outcome = outcome
-            self._room += TRANSACTION_BYTES + len(transaction.changes)
+            self._room += transaction.weight
             if isinstance(outcome, InDoubt) or (isinstance(outcome, Refused) and transaction.stops_producer):
                 self._failure = self._failure or outcome
+        # What was sent ahead can have been written only behind the transaction that has failed.
+        ahead = self._pipeline.attempts
+        doubted = ahead[-1].batch[-1].number if ahead and isinstance(self._failure, InDoubt) else 0
         while self._failure and self._queue:
-            self._queue.popleft().outcome = Aborted(self._failure)
+            transaction = self._queue.popleft()
+            if transaction.number <= doubted:
+                transaction.outcome = InDoubt(f"it was sent behind a transaction that is in doubt: {self._failure}")
+            else:
+                transaction.outcome = Aborted(self._failure)
         self._note_if_finished()
         self._changed.notify_all()
 
@@ -295,13 +310,35 @@ class Producer:
                 ) from error
 
     def _next_batch(self) -> list[Transaction]:
+        """The one at the front of the queue, once it is to be seen through. Meanwhile it sends others ahead."""
         with self._changed:
-            self._is_sending = bool(self._queue)
-            batch: list[Transaction] = []
-            size = 0
-            for transaction in self._queue:
-                size += len(transaction.changes)
-                if batch and (size > BATCH_BYTES or transaction.terms != batch[0].terms):
-                    break
-                batch.append(transaction)
-            return batch
+            ahead = self._pipeline.attempts
+            while self._queue:
+                if self._delivery.is_under_way() or (ahead and ahead[0].batch[0] is not self._queue[0]):
+                    return self._batch(0, ahead[0].batch[0].number - self._queue[0].number if ahead else None)
+                if attempt := self._pipeline.pop():
+                    self._delivery.resume(attempt)
+                    return attempt.batch
+                delay = self._pipeline.delay(self._unsent >= BATCH_BYTES) if self._unsent else None
+                if delay == 0:
+                    batch = self._batch(sum(len(attempt.batch) for attempt in ahead), None)
+                    # The producer goes on after the refusal of a `write`, so nothing can be sent behind one.
+                    follows_on = ahead or self._delivery.directly_follows(batch[0])
+                    if follows_on and all(each.stops_producer for each in batch) and self._pipeline.send(batch):
+                        continue
+                    if not ahead:
+                        return batch
+                self._changed.wait(delay or None)
+            self._is_sending = False
+            return []
+
+    def _batch(self, start: int, stop: int | None) -> list[Transaction]:
+        """As many as can go together, from the front of a slice of the queue."""
+        batch: list[Transaction] = []
+        size = 0
+        for transaction in islice(self._queue, start, stop):
+            size += len(transaction.changes)
+            if batch and (size > BATCH_BYTES or transaction.terms != batch[0].terms):
+                break
+            batch.append(transaction)
+        return batch

@@ -57,6 +57,7 @@ mod tests {
             |source: usize| Vec::from_iter(graph[source].iter().map(|&(id, at)| (SourceId(id), Position(at))));
         let call = |request| {
             let latest = LatestWrite {
+                earlier: Vec::new(),
                 seq: 1,
                 position: Position(2),
                 mark: Default::default(),

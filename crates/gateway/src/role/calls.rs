@@ -104,6 +104,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
                 log::Overload::Lag => "evaluation_lag",
                 log::Overload::Held => "held_by",
                 log::Overload::Undeclared => "declared_relations",
+                log::Overload::OutOfTurn => "pipeline",
                 log::Overload::Halted => return Refusal::new(ErrorCode::Unavailable, why.to_string()),
             };
             Refusal::at_limit(ErrorCode::Unavailable, limit, format!("{why}; send the request again later"))

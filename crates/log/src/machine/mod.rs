@@ -5,6 +5,7 @@
 
 mod effects;
 mod marks;
+mod pipelines;
 pub(crate) mod positional;
 mod relations;
 pub(crate) mod slices;

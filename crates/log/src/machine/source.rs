@@ -27,11 +27,11 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use super::{Effects, Head, marks, marks::Marks, relations};
+use super::{Effects, Head, marks, marks::Marks, pipelines::Pipelines, relations};
 use crate::{heap::Heap, storage::unreadable};
 
 /// About what a producer takes of a snapshot, less its checkpoint.
-const PRODUCER_BYTES: u64 = 40;
+pub(super) const PRODUCER_BYTES: u64 = 40;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Source {
@@ -47,6 +47,8 @@ pub(crate) struct Source {
     pub(super) holders: Holders,
     /// What the indexes stand for. It is empty until the first declaration.
     pub(super) table: Arc<RelationTable>,
+    #[serde(default, skip_serializing_if = "Pipelines::is_empty")]
+    pub(super) pipelines: Pipelines,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -83,7 +85,7 @@ impl Holders {
 
 pub(super) type Producers = IndexMap<ProducerKey, LastWrite, RandomState>;
 /// A hash of a producer's name, so that each takes the same few bytes.
-type ProducerKey = u128;
+pub(super) type ProducerKey = u128;
 
 /// The `seq` and the position are those of the batch's last transaction. There may be millions, so they are stored without names.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -142,6 +144,7 @@ impl Source {
             let may_reuse_seq = batch.is_release && self.holders.names.contains(&idempotency_key.producer);
             let is_used = |last: &&LastWrite| idempotency_key.seq <= last.seq && !may_reuse_seq;
             if let Some(last) = self.producers.get(&producer).filter(is_used) {
+                let last = self.pipelines.earlier(producer).iter().find(|it| it.seq == write.seq).unwrap_or(last);
                 let is_retry = write.seq == last.seq && write.digest == last.digest;
                 return Ok(if is_retry {
                     Reply::Written(last.position, self.marks.of(last.position))
@@ -149,10 +152,12 @@ impl Source {
                     Reply::Conflict
                 });
             }
-            if batch.is_consecutive && idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq)) {
+            let skips = idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq));
+            if batch.is_consecutive && skips || !self.pipelines.admit(producer, batch.pipelined, !skips) {
                 return Ok(Reply::Conflict);
             }
-            self.producers.insert(producer, write);
+            let previous = self.producers.insert(producer, write);
+            self.pipelines.on_write(producer, batch.pipelined, previous);
             self.checkpoints.set(producer, batch.header.checkpoint.clone());
             self.holders.on_write(&idempotency_key.producer, batch.header.continued);
         }
@@ -215,6 +220,7 @@ impl Source {
             marks: self.marks.clone(),
             holders: self.holders.clone(),
             table: self.table.clone(),
+            pipelines: self.pipelines.clone(),
         }
     }
 
@@ -222,7 +228,9 @@ impl Source {
         let (continued, producer) = (self.holders.names.contains(producer), xxh3_128(producer.as_bytes()));
         let &LastWrite { seq, position, .. } = self.producers.get(&producer)?;
         let checkpoint = self.checkpoints.texts.get(&producer).cloned();
-        Some(LatestWrite { seq, position, mark: self.marks.of(position), checkpoint, continued })
+        let describe = |write: &LastWrite| (write.seq, write.position, self.marks.of(write.position));
+        let earlier = self.pipelines.earlier(producer).iter().map(describe).collect();
+        Some(LatestWrite { seq, position, mark: self.marks.of(position), earlier, checkpoint, continued })
     }
 
     /// The mark under which a position was written.

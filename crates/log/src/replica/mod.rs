@@ -22,6 +22,7 @@ mod positions;
 mod replay;
 mod requests;
 mod reserve;
+mod turns;
 
 use std::io;
 
@@ -199,13 +200,17 @@ impl Replica {
     pub(crate) fn accept(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request, latest: Option<&CutVector>) {
         match request {
             Request::Write { batch, .. } => {
-                let table = batch.table();
+                let (table, turn) = (batch.table(), turns::Turn::of(&batch));
+                let is_pipelined = turn.is_some();
                 let (mut header, entry) = batch.into_parts();
                 // Any cut that has this write has all before it in its own source, so it need not wait for those.
                 header.follows.retain(|&(id, at)| self.log != Publisher::Source(id) || at > self.head().position);
                 self.holds.note_follows(&header);
                 if self.requests.admit(io, reply_to, entry.len(), self.holds.holder_of(&header).is_some()) {
-                    self.requests.write(io, reply_to, entry, Needs { follows: header.follows, table }, latest);
+                    self.requests.write(io, reply_to, entry, Needs { follows: header.follows, table, turn }, latest);
+                }
+                if is_pipelined {
+                    self.check_follows(io, latest);
                 }
             }
             Request::Change(command) => self.requests.command(io, reply_to, encode_entry(&command)),
@@ -217,8 +222,11 @@ impl Replica {
         }
     }
 
-    /// Looks again at the writes that wait for the positions that they follow, or for their relations.
+    /// Looks again at the writes that wait for the positions that they follow, for their relations or for their turns.
     pub(crate) fn check_follows(&mut self, io: &mut dyn Io, latest: Option<&CutVector>) {
+        if let ApplierSlot::Local(applier) = &self.applier {
+            self.requests.review_turns(&applier.state.machine);
+        }
         self.requests.check_follows(io, latest);
     }
 

@@ -1,6 +1,6 @@
 //! The requests that a leader has accepted and not yet answered.
 //!
-//! A write waits for the positions that it follows and for its relations to be declared, is proposed, and is answered when its entry is applied. A read is
+//! A write waits for the positions that it follows, for its relations to be declared and for its [turn](super::turns). It is proposed, and is answered when its entry is applied. A read is
 //! linearizable by ReadIndex (Ongaro's dissertation, §6.4): it waits until a majority has confirmed that this replica
 //! still leads, and all that was then committed has been applied. A request is refused with [`Notice::Deposed`] only
 //! when it is certain never to take effect.
@@ -19,17 +19,20 @@ use cutwater_protocol::{
 use cutwater_runtime::{Instant, Io, Link};
 use cutwater_topology::{SourceId, TableDigest};
 
-use super::declared::Declared;
+use super::{
+    declared::Declared,
+    turns::{Turn, Turns},
+};
 use crate::{
     consensus::{ConfirmedRead, Group},
-    machine::{mark_entry, slices, slices::SLICE_BYTES},
+    machine::{StateMachine, mark_entry, slices, slices::SLICE_BYTES},
 };
 
 /// A log refuses requests while it has this many bytes of them unanswered.
 const IN_FLIGHT_BYTES: usize = cutwater_runtime::mib(128);
 /// What a request counts for beyond its entry.
 const REQUEST_BYTES: usize = 512;
-/// How long a write waits for its relations to be declared. That is less than its gateway waits.
+/// How long a write waits for its relations to be declared, or for its turn. That is less than its gateway waits.
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// No slice is proposed while so many entries are uncommitted. That is the most that another log's entry waits behind.
 const SLICES_IN_FLIGHT: u64 = 16;
@@ -59,7 +62,9 @@ pub(super) struct Requests {
     /// Whether it has proposed a mark in that term.
     is_marked: bool,
     bytes: usize,
+    /// Those of a pipeline are in its order.
     waiting: Vec<WaitingWrite>,
+    turns: Turns,
     queued: Vec<(ReplyTo, Bytes)>,
     /// How many slices of the first of those have been proposed.
     sliced: usize,
@@ -83,6 +88,7 @@ struct WaitingWrite {
 pub(super) struct Needs {
     pub(super) follows: Vec<(SourceId, Position)>,
     pub(super) table: TableDigest,
+    pub(super) turn: Option<Turn>,
 }
 
 impl Needs {
@@ -112,12 +118,28 @@ impl Requests {
         needs: Needs,
         latest: Option<&CutVector>,
     ) {
-        if needs.are_met(&self.declared, latest) {
-            self.queued.push((reply_to, entry));
+        let timeout = if needs.follows.is_empty() { DECLARATION_TIMEOUT } else { FOLLOWS_TIMEOUT };
+        let write = WaitingWrite { reply_to, entry, needs, deadline: io.now() + timeout };
+        if self.is_ready(&write, latest) {
+            self.queue(io.now(), write);
         } else {
-            let timeout = if needs.follows.is_empty() { DECLARATION_TIMEOUT } else { FOLLOWS_TIMEOUT };
-            self.waiting.push(WaitingWrite { reply_to, entry, needs, deadline: io.now() + timeout });
+            let place = |write: &WaitingWrite| write.needs.turn.as_ref().map(|turn| turn.last);
+            self.waiting.insert(self.waiting.partition_point(|other| place(other) <= place(&write)), write);
         }
+    }
+
+    fn is_ready(&self, WaitingWrite { needs, .. }: &WaitingWrite, latest: Option<&CutVector>) -> bool {
+        needs.are_met(&self.declared, latest) && needs.turn.as_ref().is_none_or(|turn| self.turns.has_come(turn))
+    }
+
+    fn queue(&mut self, now: Instant, write: WaitingWrite) {
+        write.needs.turn.into_iter().for_each(|turn| self.turns.on_queued(now, turn));
+        self.queued.push((write.reply_to, write.entry));
+    }
+
+    /// Has the writes that wait for their turns look at what has been applied.
+    pub(super) fn review_turns(&mut self, machine: &StateMachine) {
+        self.waiting.iter_mut().filter_map(|write| write.needs.turn.as_mut()).for_each(|turn| turn.review(machine));
     }
 
     /// Takes an entry that needs nothing.
@@ -140,15 +162,20 @@ impl Requests {
 
     /// Queues the writes that have what they need, and refuses those that have waited too long.
     pub(super) fn check_follows(&mut self, io: &mut dyn Io, latest: Option<&CutVector>) {
+        self.turns.expire(io.now());
         for write in std::mem::take(&mut self.waiting) {
-            if write.needs.are_met(&self.declared, latest) {
-                self.queued.push((write.reply_to, write.entry));
+            if self.is_ready(&write, latest) {
+                self.queue(io.now(), write);
             } else if io.now() >= write.deadline {
                 self.bytes -= REQUEST_BYTES + write.entry.len();
-                let is_declared = self.declared.has(write.needs.table);
-                write
-                    .reply_to
-                    .reply(io, if is_declared { Reply::TimedOut } else { Reply::Overloaded(Overload::Undeclared) });
+                let reply = if write.needs.are_met(&self.declared, latest) {
+                    Reply::Overloaded(Overload::OutOfTurn)
+                } else if self.declared.has(write.needs.table) {
+                    Reply::TimedOut
+                } else {
+                    Reply::Overloaded(Overload::Undeclared)
+                };
+                write.reply_to.reply(io, reply);
             } else {
                 self.waiting.push(write);
             }
@@ -245,6 +272,6 @@ impl Requests {
             reply_to.refuse_as_deposed(io);
         }
         self.confirmed.clear();
-        self.sliced = 0;
+        (self.sliced, self.turns) = Default::default();
     }
 }

@@ -136,6 +136,7 @@ fn a_checkpoint_is_kept_until_its_producers_next_write() {
     let left_off = |seq, position, checkpoint: Option<&str>| {
         let checkpoint = checkpoint.map(String::from);
         Reply::LatestWrite(Some(LatestWrite {
+            earlier: Vec::new(),
             seq,
             position: Position(position),
             mark: cutwater_protocol::Mark::NONE,

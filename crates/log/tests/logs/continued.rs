@@ -58,6 +58,7 @@ fn a_source_is_held_until_every_producer_has_ended_its_transaction() {
     let held = reports.flat_map(|report| report.sources).filter(|(_, source)| !source.holders.is_empty());
     assert_eq!(Vec::from_iter(held.map(|(id, source)| (id, source.holders))), [(SOURCE, vec!["b".to_owned()])]);
     let latest = LatestWrite {
+        earlier: Vec::new(),
         seq: 1,
         position: Position(4),
         mark: cutwater_protocol::Mark::NONE,

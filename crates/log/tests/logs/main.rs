@@ -19,6 +19,7 @@ mod history;
 mod identity;
 mod moves;
 mod parking;
+mod pipelines;
 mod random;
 mod recover;
 mod recovery;

@@ -50,6 +50,15 @@ pub struct Header {
     pub continued: bool,
 }
 
+/// A batch's place among the several that its producer has in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pipelined {
+    /// A digest of the pipeline's id.
+    pub id: u64,
+    /// How many of the writes before it may yet be sent again. If any may, it applies only directly after one of its pipeline.
+    pub unanswered: u8,
+}
+
 /// A member of a [`Preamble`], as it is stored. New ones go at the end.
 #[derive(Serialize, Deserialize)]
 enum Attribute {
@@ -65,6 +74,8 @@ enum Attribute {
     Releases,
     /// From format 10 on.
     Instance(NonZeroU64),
+    /// From format 10 on.
+    Pipelined(Pipelined),
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -89,6 +100,8 @@ pub struct Preamble {
     pub is_release: bool,
     /// A digest of the writer that has sent it, of those that share a producer's name. It is no retry of another's. This is not read back.
     pub instance: Option<NonZeroU64>,
+    /// Its place in a pipeline. This is not read back, and a retry may have another.
+    pub pipelined: Option<Pipelined>,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -121,6 +134,7 @@ impl Preamble {
                 Attribute::Consecutive => preamble.is_consecutive = true,
                 Attribute::Releases => preamble.is_release = true,
                 Attribute::Instance(instance) => preamble.instance = Some(instance),
+                Attribute::Pipelined(place) => preamble.pipelined = Some(place),
             }
         }
         preamble
@@ -128,7 +142,7 @@ impl Preamble {
 
     /// All of an entry that comes before the ends.
     fn encode(self) -> Vec<u8> {
-        let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, ends: _ } = self;
+        let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, pipelined, ends: _ } = self;
         let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         let attributes = [
@@ -141,6 +155,7 @@ impl Preamble {
             is_consecutive.then_some(Attribute::Consecutive),
             is_release.then_some(Attribute::Releases),
             instance.map(Attribute::Instance),
+            pipelined.map(Attribute::Pipelined),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -240,6 +255,11 @@ impl Batch {
         self.preamble.is_consecutive
     }
 
+    /// Its place in a pipeline, if it has one.
+    pub fn pipelined(&self) -> Option<Pipelined> {
+        self.preamble.pipelined
+    }
+
     /// The same batch without that precondition, which formats before 7 cannot hold.
     pub fn without_precondition(self) -> Batch {
         self.with_preamble(Preamble { is_consecutive: false, ..self.preamble.clone() })
@@ -321,6 +341,7 @@ pub struct BatchBuilder {
     keys: BTreeMap<usize, Vec<usize>>,
     is_consecutive: bool,
     instance: Option<NonZeroU64>,
+    pipelined: Option<Pipelined>,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
     lists: Vec<List>,
     rows: Packer,
@@ -358,6 +379,11 @@ impl BatchBuilder {
     /// Says which of the writers that share the producer's name sends the batch.
     pub fn set_instance(&mut self, instance: NonZeroU64) {
         self.instance = Some(instance);
+    }
+
+    /// Gives the batch a place in a pipeline.
+    pub fn set_pipelined(&mut self, place: Pipelined) {
+        self.pipelined = Some(place);
     }
 
     /// Whether the open transaction has such a list.
@@ -409,8 +435,10 @@ impl BatchBuilder {
     pub fn finish(self, header: Header) -> Batch {
         assert!(self.count() > 0, "a batch has a transaction");
         let (count, clears, is_consecutive) = (self.count(), self.clears.into(), self.is_consecutive);
-        let (keys, instance) = (self.keys, self.instance);
-        let front = Preamble { header, count, clears, keys, is_consecutive, instance, ..Preamble::default() }.encode();
+        let (keys, instance, pipelined) = (self.keys, self.instance, self.pipelined);
+        let front =
+            Preamble { header, count, clears, keys, is_consecutive, instance, pipelined, ..Preamble::default() }
+                .encode();
         drop(self.rows);
         Batch::decode([front, self.ends, self.transactions].concat().into()).expect("what was just encoded")
     }

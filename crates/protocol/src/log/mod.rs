@@ -227,6 +227,8 @@ pub struct LatestWrite {
     pub position: Position,
     /// The mark under which it was written.
     pub mark: Mark,
+    /// The same three of the writes that were unanswered when it was sent, in order.
+    pub earlier: Vec<(u64, Position, Mark)>,
     /// What came with it.
     pub checkpoint: Option<String>,
     /// Whether it was `continued`, so that the producer holds its source.
@@ -573,6 +575,8 @@ pub enum Overload {
     Undeclared,
     /// History has gone back, or may have, so the cluster changes nothing.
     Halted,
+    /// The write before this one in its pipeline has not come.
+    OutOfTurn,
 }
 
 impl std::fmt::Display for Overload {
@@ -583,6 +587,7 @@ impl std::fmt::Display for Overload {
             Overload::Lag => "writes come faster than they can be evaluated",
             Overload::Halted => "the log servers wait for their operator, and `cutwater status` says why",
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
+            Overload::OutOfTurn => "the write before this one in its `pipeline` has not come",
             Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })
     }

@@ -5,13 +5,13 @@
 
 use std::{collections::HashSet, fmt, num::NonZeroU64};
 
-use cutwater_api::ErrorCode;
+use cutwater_api::{ErrorCode, Pipelined};
 use cutwater_datalog::plan::{Column, Relation};
 use cutwater_protocol::{
     Position,
     log::{
         IdempotencyKey,
-        batch::{Batch, BatchBuilder, Change, Header},
+        batch::{self, Batch, BatchBuilder, Change, Header},
     },
 };
 use cutwater_rows::{Row, Sign, Type, Value, packed::Packer};
@@ -116,6 +116,7 @@ enum Member {
     Follows,
     History,
     Instance,
+    Pipeline,
     Transactions,
     Clear,
     Delete,
@@ -157,11 +158,13 @@ impl<'de> Visitor<'de> for Body<'_> {
         let Body { network, body_kind, mut output } = self;
         let (mut header, mut producer, mut seq, mut seen) = (Header::default(), None, None, SeenMembers::default());
         let (mut is_consecutive, mut history, mut instance) = (false, None::<String>, None::<String>);
+        let mut pipeline = None;
         while let Some(member) = seen.next(&mut members)? {
             match (member, body_kind) {
                 (Member::Producer, _) => producer = members.next_value()?,
                 (Member::History, _) => history = members.next_value()?,
                 (Member::Instance, _) => instance = members.next_value()?,
+                (Member::Pipeline, _) => pipeline = members.next_value()?,
                 (Member::Seq, _) => seq = members.next_value()?,
                 (Member::Checkpoint, _) => header.checkpoint = members.next_value()?,
                 (Member::Continued, _) => header.continued = members.next_value::<Option<_>>()?.unwrap_or_default(),
@@ -199,8 +202,16 @@ impl<'de> Visitor<'de> for Body<'_> {
             if header.idempotency_key.is_none() {
                 return Err(Error::custom("an `instance` is one of a `producer`, and there is none"));
             }
-            let digest = u64::from_le_bytes(*Sha256::digest(instance).first_chunk().expect("a digest is longer"));
-            output.batch.set_instance(NonZeroU64::MIN | digest);
+            output.batch.set_instance(NonZeroU64::MIN | digest(&instance));
+        }
+        if let Some(Pipelined { id, unanswered }) = pipeline {
+            if header.idempotency_key.is_none() {
+                return Err(Error::custom("a `pipeline` is one of a `producer`, and there is none"));
+            }
+            if unanswered > Pipelined::MAX_UNANSWERED {
+                return Err(Error::custom(format!("at most {} writes may be `unanswered`", Pipelined::MAX_UNANSWERED)));
+            }
+            output.batch.set_pipelined(batch::Pipelined { id: digest(&id), unanswered });
         }
         if history.as_ref().is_some_and(|history| history.len() > HISTORY_BYTES) {
             return Err(Error::custom(format!("a `history` may be {HISTORY_BYTES} bytes")));
@@ -208,6 +219,10 @@ impl<'de> Visitor<'de> for Body<'_> {
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
         Ok(Write { batch: output.batch.finish(header), history })
     }
+}
+
+fn digest(text: &str) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(text).first_chunk().expect("a digest is longer"))
 }
 
 /// Whether a batch of so many transactions may have this header.

@@ -8,7 +8,7 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use cutwater_api::{BatchWritten, ErrorCode, ProducerState, Subject, Written, status::Relation};
+use cutwater_api::{BatchWritten, EarlierWrite, ErrorCode, ProducerState, Subject, Written, status::Relation};
 use cutwater_protocol::{
     Position,
     log::{
@@ -188,9 +188,12 @@ pub(super) async fn read_producer(
 ) -> Result<Json<ProducerState>, HttpError> {
     let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
     match app.role.call(Request::LatestWrite { source, producer: producer.clone() }).await {
-        Reply::LatestWrite(Some(LatestWrite { seq, position, mark, checkpoint, continued })) => {
-            let history = history::of(&app, source, position, mark);
-            Ok(Json(ProducerState { seq, position: position.0, history, checkpoint, continued }))
+        Reply::LatestWrite(Some(LatestWrite { seq, position, mark, earlier, checkpoint, continued })) => {
+            let history = |position, mark| history::of(&app, source, position, mark);
+            let describe =
+                |(seq, at, mark): (_, Position, _)| EarlierWrite { seq, position: at.0, history: history(at, mark) };
+            let (earlier, history) = (earlier.into_iter().map(describe).collect(), history(position, mark));
+            Ok(Json(ProducerState { seq, position: position.0, history, earlier, checkpoint, continued }))
         }
         Reply::LatestWrite(None) => {
             Err(Refusal::new(ErrorCode::UnknownProducer, format!("`{producer}` has not written to `{name}`")).into())
