@@ -9,15 +9,13 @@ use std::collections::BTreeMap;
 use cutwater_protocol::log::batch::Pipelined;
 use serde::{Deserialize, Serialize};
 
-use super::source::{LastWrite, PRODUCER_BYTES, ProducerKey};
+use super::source::{LastWrite, ProducerKey};
 
 /// Those of the producers whose latest write was in one.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Pipelines {
     /// The id of each, and the writes before the latest that were unanswered.
     by_producer: BTreeMap<ProducerKey, (u64, Vec<LastWrite>)>,
-    /// How many such writes there are.
-    writes: usize,
 }
 
 impl Pipelines {
@@ -30,11 +28,9 @@ impl Pipelines {
     /// A write has taken the place of its producer's `previous` one.
     pub(super) fn on_write(&mut self, producer: ProducerKey, place: Option<Pipelined>, previous: Option<LastWrite>) {
         let (_, mut earlier) = self.by_producer.remove(&producer).unwrap_or_default();
-        self.writes -= earlier.len();
         if let Some(Pipelined { id, unanswered }) = place {
             earlier.extend(previous);
             earlier.drain(..earlier.len().saturating_sub(unanswered.into()));
-            self.writes += earlier.len();
             self.by_producer.insert(producer, (id, earlier));
         }
     }
@@ -46,10 +42,5 @@ impl Pipelines {
 
     pub(super) fn is_empty(&self) -> bool {
         self.by_producer.is_empty()
-    }
-
-    /// About what they take of a snapshot.
-    pub(super) fn bytes(&self) -> u64 {
-        PRODUCER_BYTES * (self.by_producer.len() + self.writes) as u64
     }
 }

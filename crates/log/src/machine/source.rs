@@ -31,7 +31,7 @@ use super::{Effects, Head, marks, marks::Marks, pipelines::Pipelines, relations}
 use crate::{heap::Heap, storage::unreadable};
 
 /// About what a producer takes of a snapshot, less its checkpoint.
-pub(super) const PRODUCER_BYTES: u64 = 40;
+const PRODUCER_BYTES: u64 = 40;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Source {
