@@ -17,9 +17,10 @@ mod apply;
 mod forks;
 mod lag;
 mod pool;
+mod upkeep;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     io,
     sync::Arc,
     time::Duration,
@@ -32,10 +33,9 @@ use cutwater_topology::{Catalog, Limits, QuotaTable, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
-use self::{forks::Forks, pool::WorkerPool};
+use self::{forks::Forks, pool::WorkerPool, upkeep::Upkeep};
 use crate::{
     backlog::{Backlog, Upstream},
-    earliest,
     events::{ReadRequest, Requester, SavedAnswer, TenantEvent},
     history::{History, Kept},
     revisions::Revisions,
@@ -44,7 +44,7 @@ use crate::{
     tenant_id::TenantId,
 };
 
-pub(crate) use self::lag::LagLimit;
+pub(crate) use self::{lag::LagLimit, upkeep::Counts};
 
 /// How many tenants are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;
@@ -77,15 +77,7 @@ pub(crate) struct Tenants {
     pool: WorkerPool,
     /// Samples of the registry's cut, and the one that is `IN_STEP` old.
     registry_samples: (LagLimit, Cut),
-    /// The count of undefined expressions of tenants that have been removed.
-    undefined: u64,
-}
-
-/// What the evaluator reports of its tenants.
-pub(crate) struct Stats {
-    /// The cut and the name of the slowest tenant, if there is any.
-    pub(crate) slowest: Option<(Cut, Arc<str>)>,
-    pub(crate) counters: Vec<(&'static str, u64)>,
+    upkeep: Upkeep,
 }
 
 impl Tenants {
@@ -110,7 +102,7 @@ impl Tenants {
             waiting: BTreeSet::new(),
             throttled: BTreeSet::new(),
             registry_samples: (LagLimit::new(IN_STEP), Cut(0)),
-            undefined: 0,
+            upkeep: Upkeep::default(),
         }
     }
 
@@ -152,7 +144,7 @@ impl Tenants {
     pub(crate) fn cut_of_all_queries(&mut self, id: TenantId) -> Option<Cut> {
         let tenant = self.tenants.get_mut(&id)?;
         tenant.catch_up(&self.backlog);
-        (tenant.suspensions.len() == 0 && !self.forks.all.contains_key(&id.fork())).then_some(tenant.cut)
+        (!tenant.has_gaps() && !self.forks.all.contains_key(&id.fork())).then_some(tenant.cut)
     }
 
     /// The tenants and forks that have work to do or wait for some, perhaps twice. All others have come as far as the slowest stream.
@@ -270,35 +262,11 @@ impl Tenants {
         self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id) || self.pool.is_rebuilding(id)
     }
 
-    /// Drops the history up to the floor. `unsent` gives, by query, the earliest cut after which a watch needs the diffs.
-    pub(crate) fn raise_floor(&mut self, floor: Cut, unsent: impl FnOnce() -> BTreeMap<QueryId, Cut>) {
-        if floor > std::mem::replace(&mut self.history.floor, floor) {
-            let unsent = unsent();
-            self.tenants.values_mut().for_each(|tenant| tenant.raise_floor(&unsent, &mut self.history));
-        }
-        self.history.review_reserve(|| self.backlog.slowest().0);
-    }
-
     /// Drops some queries' diffs up to these cuts, ahead of the floor. The registry has sealed those.
     pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)]) {
         if let Some(tenant) = self.tenants.get_mut(&id) {
             cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, &mut self.history));
         }
-    }
-
-    /// Has gap answers saved and dropped. Returns the cut at which the floor must wait for one, if any.
-    pub(crate) fn review_gap_answers(&mut self) -> io::Result<Option<Cut>> {
-        let mut first = None;
-        for tenant in self.tenants.values_mut() {
-            first = earliest(first, tenant.review_gap_answers(self.backlog.registry, &self.history, &mut self.events)?);
-        }
-        Ok(first)
-    }
-
-    /// The first cut whose gap answers wait for room, unless any others are being saved.
-    pub(crate) fn hold_for_room(&self) -> Option<Cut> {
-        let all = || self.tenants.values().map(|tenant| &tenant.gap_answers);
-        all().filter_map(|it| it.first_without_room()).min().filter(|_| all().all(|it| it.due.is_empty()))
     }
 
     /// Goes on with the round, or begins the next. Returns by when to look for finished tasks.
@@ -332,51 +300,6 @@ impl Tenants {
         self.tenants.values().try_for_each(|tenant| tenant.keep(cut, &mut kept)).map(|()| kept)
     }
 
-    /// Lets the spools age, and holds each tenant's history to its quota. This is due once a second.
-    pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        self.backlog.spool.age();
-        // What is kept for slow readers, and for those that wait for a gap to end, must not hold anybody else back.
-        if self.history.lacks_room()? {
-            self.tenants.values_mut().for_each(|tenant| tenant.make_room(&mut self.history));
-        }
-        for tenant in self.tenants.values().filter(|tenant| self.history.diffs.size() as u64 > tenant.quotas.history) {
-            let cuts = tenant.excess_history(&self.history);
-            self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant.id, cuts)));
-        }
-        self.history.maintain(io)
-    }
-
-    /// Gathers the statistics, and compacts each public view by its readers. Once a second is enough.
-    pub(crate) fn stats(&mut self, io: &mut dyn Io) -> Stats {
-        let mut passed = self.backlog.registry;
-        for tenant in self.tenants.values_mut().chain(self.forks.all.values_mut().map(|fork| &mut fork.tenant)) {
-            let pending = tenant.catch_up(&self.backlog).pending;
-            passed = passed.min(tenant.cut).min(pending.map_or(passed, Cut::previous));
-        }
-        self.passed = passed.min(self.backlog.slowest().0.unwrap_or_default());
-        let with_forks = || self.tenants.values().chain(self.forks.tenants());
-        self.backlog.compact(io, self.passed, |view| with_forks().flat_map(|tenant| tenant.needs(view)).collect());
-        self.revisions.forget_before(self.passed.min(self.history.floor));
-        let sum = |count: fn(&Tenant) -> u64| self.tenants.values().map(count).sum::<u64>();
-        let counters = vec![
-            ("tenants", self.tenants.len() as u64),
-            ("busy_tenants", self.pool.tenants().count() as u64),
-            ("queued_tenants", self.pool.waiting() as u64),
-            ("forked_tenants", self.forks.all.len() as u64),
-            ("forks_total", self.forks.made),
-            ("history_bytes", self.history.diffs.size() as u64),
-            ("history_is_full", self.history.is_full().into()),
-            ("queries", sum(|tenant| tenant.queries.len() as u64)),
-            ("suspended_queries", sum(|tenant| tenant.suspensions.len() as u64)),
-            ("view_rows", sum(|tenant| tenant.usage.view_rows)),
-            ("public_rows", self.backlog.public_views.values().map(|public| public.rows.held() as u64).sum()),
-            ("derived_rows", sum(|tenant| tenant.usage.rows)),
-            ("undefined_expressions_total", self.undefined + sum(|tenant| tenant.usage.undefined)),
-        ];
-        let slowest = self.tenants.values().min_by_key(|tenant| tenant.cut);
-        Stats { slowest: slowest.map(|tenant| (tenant.cut, tenant.name.clone())), counters }
-    }
-
     fn step(&mut self, id: TenantId) -> io::Result<()> {
         if id.is_fork() {
             self.prepare_fork(id.parent());
@@ -390,6 +313,9 @@ impl Tenants {
             return Ok(());
         }
         tenant.follow_quotas(&self.revisions, self.former_quotas.as_ref(), &self.backlog);
+        if !id.is_fork() {
+            self.upkeep.note(tenant);
+        }
         if tenant.owes_an_answer()
             && let Some(task) = self.pool.withdraw(id)
         {
@@ -415,7 +341,7 @@ impl Tenants {
                 }
             }
             Step::Remove => {
-                self.undefined += tenant.usage.undefined;
+                self.upkeep.forget(tenant);
                 self.ids.remove(tenant.name.as_bytes());
                 self.tenants.swap_remove(&id);
             }
@@ -427,6 +353,7 @@ impl Tenants {
         let (id, forked) = (task.tenant, task.output.fork.take());
         let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");
         let (before, earlier_events) = (self.history.diffs.resident(), self.events.len());
+        let size = self.history.diffs.size();
         let has_compiled = !task.output.compiled.is_empty();
         tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
         if has_compiled {
@@ -438,6 +365,9 @@ impl Tenants {
             self.route_reads(id);
         }
         self.reconcile_fork(id, earlier_events);
+        if let Some(owner) = self.tenants.get_mut(&id.parent()) {
+            owner.history_bound = owner.history_bound.saturating_add(self.history.diffs.size().saturating_sub(size));
+        }
         if self.history.diffs.resident() > before + SPILL_BYTES && self.history.should_spill() {
             self.throttled.insert(id);
         }

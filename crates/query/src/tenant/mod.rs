@@ -40,6 +40,7 @@ use crate::{
     events::{ReadRequest, Requester},
     history::History,
     revisions::Revisions,
+    schedule::Counts,
     tenant_id::TenantId,
 };
 
@@ -63,6 +64,10 @@ pub(crate) struct Tenant {
     state: State,
     /// As of the last task.
     pub(crate) usage: Usage,
+    /// What it counts for in the evaluator's totals.
+    pub(crate) counted: Counts,
+    /// Its history takes no more than this.
+    pub(crate) history_bound: usize,
     /// The answers are those at this cut, and the history is complete up to it.
     pub(crate) cut: Cut,
     /// The next cut, if some of its rows have been staged in the engine ahead of the others, and their size.
@@ -138,6 +143,8 @@ impl Tenant {
             quotas_of: None,
             state: State::Idle(engine),
             usage: Usage::default(),
+            counted: Counts::default(),
+            history_bound: usize::MAX,
             cut: Cut(0),
             staged_ahead: None,
             staged_bytes: 0,

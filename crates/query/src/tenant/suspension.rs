@@ -102,6 +102,11 @@ impl Suspensions {
 }
 
 impl Tenant {
+    /// Whether any of its queries has a gap, or the registry may have a gap answer.
+    pub(crate) fn has_gaps(&self) -> bool {
+        !self.suspensions.gaps.is_empty() || self.gap_answers.are_saved
+    }
+
     /// The next cut at which a query may have to be suspended or resumed.
     pub(super) fn next_switch(&self, backlog: &Backlog) -> Option<Cut> {
         let mut next = None;
