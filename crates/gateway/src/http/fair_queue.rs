@@ -13,29 +13,44 @@ use foldhash::HashMap;
 /// The weight that a tenant is served in a round: one large piece, or some dozens of small events.
 const QUANTUM: usize = 32 << 10;
 
-pub(crate) struct FairQueue<T>(HashMap<u64, VecDeque<(usize, T)>>);
+pub(crate) struct FairQueue<T> {
+    /// What the next round serves, in order. As a rule that is all, and no tenant needs a queue.
+    ready: Vec<T>,
+    /// The weight of those, by tenant.
+    weights: HashMap<u64, usize>,
+    /// What is beyond a tenant's quantum.
+    backlogs: HashMap<u64, VecDeque<(usize, T)>>,
+}
 
 impl<T> FairQueue<T> {
     pub(crate) fn new() -> Self {
-        FairQueue(HashMap::default())
+        FairQueue { ready: Vec::new(), weights: HashMap::default(), backlogs: HashMap::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.ready.is_empty()
     }
 
     /// Tenants are known by their hashes.
     pub(crate) fn push(&mut self, tenant: u64, weight: usize, item: T) {
-        self.0.entry(tenant).or_default().push_back((weight, item));
+        let taken = self.weights.entry(tenant).or_default();
+        if *taken < QUANTUM {
+            *taken += weight;
+            self.ready.push(item);
+        } else {
+            self.backlogs.entry(tenant).or_default().push_back((weight, item));
+        }
     }
 
     /// One round: serves every tenant a quantum.
-    pub(crate) fn serve(&mut self, mut serve: impl FnMut(T)) {
-        self.0.retain(|_, items| {
-            let mut served = 0;
-            while let Some((weight, item)) = items.pop_front_if(|_| served < QUANTUM) {
-                served += weight;
-                serve(item);
+    pub(crate) fn serve(&mut self, serve: impl FnMut(T)) {
+        self.ready.drain(..).for_each(serve);
+        self.weights.clear();
+        self.backlogs.retain(|&tenant, items| {
+            let taken = self.weights.entry(tenant).or_default();
+            while let Some((weight, item)) = items.pop_front_if(|_| *taken < QUANTUM) {
+                *taken += weight;
+                self.ready.push(item);
             }
             !items.is_empty()
         });

@@ -24,6 +24,7 @@ use foldhash::HashMap;
 
 use self::{
     link::GatewayLink,
+    next_diffs::NextDiff,
     subscribers::Subscribers,
     watch::{Admission, Next},
 };
@@ -120,7 +121,7 @@ impl Watches {
 
     /// A query has a diff at a cut.
     pub(crate) fn note_diff(&mut self, query: QueryId, cut: Cut) {
-        self.notify(query, |watch, index| watch.note_diff(index, cut));
+        self.notify(query, |watch, index| watch.note_diff(NextDiff { cut, index, query }));
     }
 
     /// A query's history has changed in another way.

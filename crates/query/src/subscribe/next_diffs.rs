@@ -1,40 +1,60 @@
 //! Merges the histories of a watch's queries by cut, with a heap. So an event costs only the queries that have changed.
+//!
+//! As a rule a watch has one diff to send. That is kept inline, since a cache miss costs more than all the rest.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, QueryId};
+use smallvec::{SmallVec, smallvec};
 
-/// For each query that has diffs to send, the cut of the first. A query is an index into the watch's.
+/// The first diff that a query has to send.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct NextDiff {
+    pub(super) cut: Cut,
+    /// An index into the watch's queries.
+    pub(super) index: u32,
+    pub(super) query: QueryId,
+}
+
 pub(super) struct NextDiffs {
-    heap: BinaryHeap<Reverse<(Cut, u32)>>,
-    is_in_heap: Box<[bool]>,
+    first: Option<NextDiff>,
+    others: BinaryHeap<Reverse<NextDiff>>,
+    /// By index, whether a query is among them.
+    has_diff: SmallVec<[bool; 16]>,
 }
 
 impl NextDiffs {
     pub(super) fn new(queries: usize) -> Self {
-        NextDiffs { heap: BinaryHeap::new(), is_in_heap: vec![false; queries].into() }
+        NextDiffs { first: None, others: BinaryHeap::new(), has_diff: smallvec![false; queries] }
     }
 
-    pub(super) fn contains(&self, query: u32) -> bool {
-        self.is_in_heap[query as usize]
+    pub(super) fn contains(&self, index: u32) -> bool {
+        self.has_diff[index as usize]
     }
 
     /// Notes a diff, unless its query has an earlier one.
-    pub(super) fn push(&mut self, query: u32, cut: Cut) {
-        if !std::mem::replace(&mut self.is_in_heap[query as usize], true) {
-            self.heap.push(Reverse((cut, query)));
+    pub(super) fn push(&mut self, diff: NextDiff) {
+        if !std::mem::replace(&mut self.has_diff[diff.index as usize], true) {
+            self.others.extend(self.first.map(|first| Reverse(first.max(diff))));
+            self.first = Some(self.first.map_or(diff, |first| first.min(diff)));
         }
     }
 
-    /// The earliest cut, and the first query that has a diff there.
-    pub(super) fn first(&self) -> Option<(Cut, u32)> {
-        self.heap.peek().map(|first| first.0)
+    /// The earliest cut.
+    pub(super) fn cut(&self) -> Option<Cut> {
+        self.first.map(|first| first.cut)
+    }
+
+    /// That of the first query that has a diff there.
+    pub(super) fn first(&self) -> Option<NextDiff> {
+        self.first
     }
 
     /// That diff has been sent, and its query's next is at this cut.
     pub(super) fn advance(&mut self, next: Option<Cut>) {
-        let Reverse((_, query)) = self.heap.pop().expect("a diff that has been sent");
-        self.is_in_heap[query as usize] = false;
-        next.into_iter().for_each(|cut| self.push(query, cut));
+        let sent = self.first.expect("a diff that has been sent");
+        self.first = self.others.pop().map(|Reverse(diff)| diff);
+        self.has_diff[sent.index as usize] = false;
+        next.into_iter().for_each(|cut| self.push(NextDiff { cut, ..sent }));
     }
 }

@@ -20,7 +20,7 @@ use cutwater_protocol::{
 use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
 
-use super::next_diffs::NextDiffs;
+use super::next_diffs::{NextDiff, NextDiffs};
 use crate::{
     events::{ReadRequest, ReadResult, Requester, SignedRows, WatchKey},
     schedule::Tenants,
@@ -248,11 +248,11 @@ impl Watch {
         self.is_current && self.next_diffs.first().is_none()
     }
 
-    /// The query of this index has a diff at a cut. A tenant and its fork may both say so.
-    pub(super) fn note_diff(&mut self, query: u32, cut: Cut) {
+    /// One of its queries has a diff. A tenant and its fork may both say so.
+    pub(super) fn note_diff(&mut self, diff: NextDiff) {
         let begun = if let State::SendingDiff(at) = self.state { at.id.cut } else { self.cut };
-        if !self.is_stale && cut > begun {
-            self.next_diffs.push(query, cut);
+        if !self.is_stale && diff.cut > begun {
+            self.next_diffs.push(diff);
         }
         self.is_current = false;
     }
@@ -268,7 +268,7 @@ impl Watch {
             return Cut(0);
         }
         let reached = tenants.cut_of(self.tenant, &self.queries);
-        let reached = self.next_diffs.first().map_or(reached, |(next, _)| reached.min(next.previous()));
+        let reached = self.next_diffs.cut().map_or(reached, |next| reached.min(next.previous()));
         self.gaps(tenants).last_outside(reached)
     }
 
@@ -319,8 +319,8 @@ impl Watch {
                 }
                 None => {
                     let reached = tenants.foremost(self.tenant, &self.queries).cut;
-                    let ahead = self.next_diffs.first().filter(|&(cut, _)| cut > reached && self.read_cut != Some(cut));
-                    return Ok(ahead.map_or(Next::Nothing, |(cut, _)| Next::AwaitCut(cut)));
+                    let ahead = self.next_diffs.cut().filter(|&cut| cut > reached && self.read_cut != Some(cut));
+                    return Ok(ahead.map_or(Next::Nothing, Next::AwaitCut));
                 }
             },
             State::SendingDiff(_) if self.has_lost_diffs(tenants) => return Ok(Next::Ended(EndReason::Stalled)),
@@ -357,17 +357,17 @@ impl Watch {
 
     fn next_event(&mut self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
         if std::mem::take(&mut self.is_stale) {
-            for (query, &id) in (0..).zip(self.queries.iter()) {
-                if !self.next_diffs.contains(query)
-                    && let Some(cut) = tenants.history.diffs.next_cut(id, self.cut.next())?
+            for (index, &query) in (0..).zip(self.queries.iter()) {
+                if !self.next_diffs.contains(index)
+                    && let Some(cut) = tenants.history.diffs.next_cut(query, self.cut.next())?
                 {
-                    self.next_diffs.push(query, cut);
+                    self.next_diffs.push(NextDiff { cut, index, query });
                 }
             }
         }
         // A fork may have taken some of its queries further than the others.
         let foremost = tenants.foremost(self.tenant, &self.queries);
-        let next = self.next_diffs.first().map(|(cut, _)| cut).filter(|&cut| cut <= foremost.cut);
+        let next = self.next_diffs.cut().filter(|&cut| cut <= foremost.cut);
         let gaps = foremost.suspensions.gaps_of(&self.queries);
         let event = match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
             Some(gap) => gaps.first_outside(gap).map(NextEvent::Merged),
@@ -382,9 +382,8 @@ impl Watch {
         let (cut, mut runs) = (at.id.cut, Vec::new());
         // A piece ends only before an entry that is there.
         let mut was_there = true;
-        while let Some((_, query)) = self.next_diffs.first().filter(|&(next, _)| next == cut) {
-            let query = query as usize;
-            let entry = match tenants.history.diffs.next(self.queries[query], at.id)? {
+        while let Some(NextDiff { index, query, .. }) = self.next_diffs.first().filter(|next| next.cut == cut) {
+            let entry = match tenants.history.diffs.next(query, at.id)? {
                 Some(entry) if entry.id == at.id => entry,
                 _ if was_there => return Ok(None),
                 later => {
@@ -400,7 +399,7 @@ impl Watch {
             let (length, mut rest) = (entry.bytes.len(), entry.bytes);
             rest.advance(at.offset);
             let (bytes, end) = (take(&mut rest, room, &mut self.expander), length - rest.len());
-            room = room.saturating_sub(runs.push_mut(RowRun { query, sign, bytes }).weight());
+            room = room.saturating_sub(runs.push_mut(RowRun { query: index as usize, sign, bytes }).weight());
             if end < length {
                 at.offset = end;
                 break;
@@ -409,7 +408,7 @@ impl Watch {
             was_there = false;
         }
         self.state = State::SendingDiff(at);
-        let last = self.next_diffs.first().is_none_or(|(next, _)| next > cut);
+        let last = self.next_diffs.cut().is_none_or(|next| next > cut);
         Ok(Some(Piece { cut, revision: tenants.revisions.id_at(cut), kind: PieceKind::Diff, runs, last }))
     }
 }
