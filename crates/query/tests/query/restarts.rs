@@ -1,6 +1,11 @@
 //! An evaluator starts near the head with the diffs that it has kept, or else replays. A subscriber cannot tell which.
 
-use cutwater_protocol::{Cut, QueryId, watch::Start};
+use std::time::Duration;
+
+use cutwater_protocol::{
+    Cut, QueryId,
+    watch::{Start, Subscription},
+};
 use cutwater_runtime::simulated::Image;
 
 use crate::harness::*;
@@ -64,7 +69,7 @@ fn a_damaged_diff_is_never_sent_and_costs_one_restart() {
 #[test]
 fn no_answer_is_read_before_the_views_have_been_loaded() {
     let (mut harness, query) = stopped();
-    harness.world.delay_jobs(COPIES[0], std::time::Duration::from_millis(500));
+    harness.world.delay_jobs(COPIES[0], Duration::from_millis(500));
     harness.restart(COPIES[0]);
     let watch = harness.watch("ann", &[query], Start::Snapshot);
     let lines = harness.settle().lines(watch).concat();
@@ -94,4 +99,18 @@ fn a_manifest_is_discarded_if_its_cut_has_come_to_be_within_a_gap() {
     let watch = harness.watch("ann", &[query], Start::After(Cut(3)));
     harness.set_gap(TAGS, false);
     harness.write(TAGS, "+ann:c").cut().expect(watch, &["accepted", "merged 6 +0:c -0:a"]);
+}
+
+#[test]
+fn no_progress_is_within_a_gap_that_was_open_at_the_stop_while_the_tenant_loads() {
+    let mut harness = Harness::new(3);
+    let query = harness.register("ann", "tags(_, x)");
+    harness.cut().cut().set_gap(TAGS, true);
+    (0..4).for_each(|_| _ = harness.cut());
+    harness.world.run_for(Duration::from_secs(60));
+    harness.world.delay_jobs(COPIES[0], Duration::from_millis(700));
+    harness.restart(COPIES[0]);
+    let wanted = harness.subscription("ann", &[query], Start::After(Cut(2)));
+    let watch = harness.subscribe(COPIES[0], Subscription { progress: Duration::from_millis(10), ..wanted });
+    harness.settle().expect(watch, &["accepted", "progress 3"]);
 }
