@@ -21,6 +21,10 @@ use cutwater_runtime::{
     slowness::Penalty,
 };
 
+/// Watches that move have to catch up, which makes their new copy trail in its turn. So they stay there this long for each that
+/// has moved, up to the maximum, unless its link closes.
+const STAY_PER_WATCH: Duration = Duration::from_micros(400);
+const MAX_STAY: Duration = Duration::from_secs(2);
 /// A copy is silent once another has been heard this much later than it.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// A silent copy is lost after this long. Until then it may only be busy; one that has died has closed its link.
@@ -43,6 +47,8 @@ pub(crate) type Progress = Option<(Epoch, Cut)>;
 pub(crate) struct CopySelector {
     copies: Vec<Option<Heartbeats>>,
     best: usize,
+    /// Until when that stays the best, for the watches that have moved there.
+    stay_until: Instant,
     /// `SILENCE_TIMEOUT` and `GRACE_BEATS`, each with the layout's slack.
     silence_timeout: Duration,
     grace_beats: usize,
@@ -84,6 +90,7 @@ impl CopySelector {
         CopySelector {
             copies: (0..copies).map(|_| None).collect(),
             best: 0,
+            stay_until: Instant::START,
             silence_timeout: SILENCE_TIMEOUT + slack,
             grace_beats: GRACE_BEATS + slack.div_duration_f32(HEARTBEAT).ceil() as usize,
             slack,
@@ -136,6 +143,15 @@ impl CopySelector {
         self.choose();
     }
 
+    /// So many watches are moving to a copy that has just become the best.
+    pub(crate) fn on_move(&mut self, watches: usize) {
+        self.stay_until = self.last_heartbeat() + MAX_STAY.min(STAY_PER_WATCH * watches as u32);
+    }
+
+    fn last_heartbeat(&self) -> Instant {
+        self.copies.iter().flatten().map(|heartbeats| heartbeats.received).max().unwrap_or(Instant::START)
+    }
+
     /// The link to a copy has closed.
     pub(crate) fn disconnect(&mut self, copy: usize) {
         self.copies[copy] = None;
@@ -164,6 +180,9 @@ impl CopySelector {
     }
 
     fn choose(&mut self) {
+        if self.last_heartbeat() < self.stay_until && self.copies[self.best].is_some() {
+            return;
+        }
         let rank = |&copy: &usize| {
             let streams = self.lag(copy, Heartbeat::trails);
             let tenants = self.lag(copy, |own, other| usize::from(copy != self.best && own.tenants < other.tenants));
@@ -217,6 +236,27 @@ mod tests {
         assert_eq!(best(Duration::ZERO, |copy, beat| (copy == 1 || beat < 4).then_some([Some(0); 2])), 1);
         assert_eq!(best(Duration::ZERO, |copy, beat| Some([(copy == 1).then_some(beat); 2])), 1);
         assert_eq!(best(Duration::ZERO, |copy, beat| Some([Some(beat), Some(beat * copy as u64)])), 1);
+    }
+
+    #[test]
+    fn many_watches_do_not_go_back_and_forth_between_copies_that_they_make_trail() {
+        for (watches, expected) in [(1, 20..100), (5000, 1..6)] {
+            let (mut copies, mut moves) = (CopySelector::new(2, Duration::ZERO), 0);
+            for (beat, copy) in (10..110).flat_map(|beat| [(beat, 0), (beat, 1)]) {
+                let (epoch, best) = (Some(Epoch { began: 1, nonce: 1 }), copies.best());
+                let streams = vec![Some(Cut(u64::from(beat) - if copy == best { 10 } else { 0 }))];
+                copies.receive(copy, Instant::START + HEARTBEAT * beat, Heartbeat { epoch, streams, tenants: Cut(0) });
+                if copies.best() != best {
+                    copies.on_move(watches);
+                    moves += 1;
+                }
+            }
+            assert!(expected.contains(&moves), "{watches} watches have moved {moves} times");
+            let best = copies.best();
+            copies.on_move(watches);
+            copies.disconnect(best);
+            assert_ne!(copies.best(), best);
+        }
     }
 
     #[test]

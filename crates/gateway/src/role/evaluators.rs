@@ -285,6 +285,7 @@ impl Evaluator {
         let left = std::mem::replace(&mut self.logged, best);
         if left != best {
             tracing::info!(from = self.copies[left].name, to = self.copies[best].name, "watches change copy");
+            self.selector.on_move(self.copies[left].watches.len());
         }
         for (index, copy) in self.copies.iter().enumerate().filter(|&(index, _)| index != best || !self.is_in_use) {
             let reason = if self.selector.is_lost(index) { FailoverReason::Lost } else { FailoverReason::Behind };

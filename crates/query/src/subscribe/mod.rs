@@ -47,7 +47,7 @@ const STEPS_PER_POLL: usize = 256;
 /// [effort](Watch::effort) on one tenant's watches of a link.
 const QUERIES_PER_POLL: usize = 1024;
 /// The same for all watches of a link.
-const EFFORT_PER_POLL: usize = 4 * QUERIES_PER_POLL;
+const EFFORT_PER_POLL: usize = 2 * QUERIES_PER_POLL;
 
 #[derive(Default)]
 pub(crate) struct Watches {
