@@ -84,13 +84,14 @@ fn a_watch_within_an_event_waits_for_a_busy_copy_but_not_for_ever() {
     let (request_id, busy) = (cluster.follow("ann"), cluster.evaluators()[0]);
     let fall_silent_within_an_event = |cluster: &mut Cluster, items| {
         cluster.insert("ann", items);
-        assert!(matches!(cluster.next(request_id), Reply::Piece(..)));
+        let Reply::Piece(_, first) = cluster.next(request_id) else { panic!("no diff") };
         cluster.world.pause(busy);
         cluster.world.run_for(Duration::from_secs(5));
+        vec![first]
     };
-    fall_silent_within_an_event(&mut cluster, 0..24);
+    let taken = fall_silent_within_an_event(&mut cluster, 0..24);
     cluster.world.resume(busy);
-    assert!(matches!(cluster.event(request_id), Ok((PieceKind::Diff, _))));
+    assert_eq!(cluster.finish_event(request_id, taken), Ok((PieceKind::Diff, 240_000)));
 
     cluster.world.run_for(Duration::from_secs(3));
     fall_silent_within_an_event(&mut cluster, 24..48);

@@ -220,7 +220,11 @@ impl Cluster {
 
     /// The kind of the next whole event and how many rows it has, or else what came in its place.
     pub fn event(&mut self, request_id: RequestId) -> Result<(PieceKind, usize), Reply> {
-        let mut pieces = Vec::new();
+        self.finish_event(request_id, Vec::new())
+    }
+
+    /// The same for an event of which these pieces have been taken.
+    pub fn finish_event(&mut self, request_id: RequestId, mut pieces: Vec<Piece>) -> Result<(PieceKind, usize), Reply> {
         loop {
             let reply = self.next(request_id);
             let Reply::Piece(_, piece) = reply else { return Err(reply) };
