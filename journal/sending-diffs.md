@@ -42,3 +42,41 @@ Whether a diff was dropped used to be asked of every query at every event. Now t
 
 A tenant changes only if it is scheduled, so its step updates the totals, and notes whether it has gaps or may be beyond its quota of history. An idle tenant has come as far as the slowest stream, which stands in for all of them.
 A rise of the floor still visits every query, ten times in a retention.
+
+## Watches that went back and forth
+
+On starved cores, at 40,000 diffs a second, a gateway's watches changed copy 18 times in 6 s: each move made the new copy catch up, and so trail. Now they stay for 400 µs for each watch that has moved, at most 2 s.
+Runs then logged 10 and 16 changes in place of 6, 40 and 60. Their delays were no better, probably because the history's blocks changed at the same time, as below. The price is that a copy which stalls just after a large move is left up to 2 s later.
+
+## Figures
+
+`subscribers`, on 32 quiet cores, three runs each in turn with d6bc2756, with phases of 3 s. No event was wrong. The new build also had the batch engine and the history on disk.
+
+| | before | after | the aim |
+|---|---|---|---|
+| p99 at 40,000 diffs/s (`--queries 100000 --streams 10000 --readers 5 --children 8`, one shard) | 107, 27, 36 ms | 21, 21, 23 | |
+| at 100,000 | 1,200, 830, 831 ms | 82, 86, 124 | 100 ms at 300,000 |
+| at 200,000 | 5.2, 3.6, 5.0 s | not settled when the run's 27 s were over | |
+| 100,000 idle streams, 8 gateways: cores | 2.26, 2.32, 2.34 | 1.74, 1.93, 2.02 | 0.7 |
+| their p99 at 1,000 diffs/s | 22, 58, 27 ms | 25, 25, 18 | 100 |
+| one change to all of them, p99 | 817, 653, 718 ms | 659, 552, 613 | |
+| a gateway dies: p99 until its streams' next event | 2.6 s | 2.6 s | 2 s |
+
+No other stream ended in any of those runs. The last row includes 1 s of `progress_ms`. Its median was 1.1 s, and about a tenth of the streams were reset or refused once, after which the tool waits for up to 1.5 s.
+
+The failure at 200,000 was of the history on disk: a watch that was behind decoded a block of some 600 entries for each diff. A block now has at most 32; this row has not been measured since.
+
+By themselves, in single runs on a busy machine, in cores of the evaluator's main thread:
+
+| | before | after |
+|---|---|---|
+| the heap: 10 streams of 5,000 queries, 1,000 diffs/s | 0.87 | 0.06 |
+| watermarks: 60,000 idle streams of as many tenants | 0.20 | under 0.01 |
+
+The shared headers, the totals and the inline first diff were not measured by themselves.
+
+## What is left
+
+- The main thread still takes about 10 µs a diff. Where it shows in the profile suggests cache misses: a tenth in the tenant's map of queries, a fifth in the history, an eighth in the watches. A small network has one shard by default, however many cores there are.
+- An HTTP thread takes 17 to 20 µs an event, two thirds of it in the kernel.
+- Huge pages for the whole heap (`MIMALLOC_ALLOW_THP=1`) saved the evaluators perhaps a tenth, within the noise, and cost a gateway 100 MB. They stay off.
