@@ -118,7 +118,8 @@ def test_a_cursor_outlasts_overlapping_failures_and_a_restart():
 @pytest.mark.bug(175)
 def test_the_quota_of_history_expires_no_cursor_within_the_retention():
     """The cursor is not acknowledged, and its answer of 100 rows is replaced many times."""
-    query = f'.decl a(x: number, n: number, s: symbol) .output a a(x, n, "{"x" * 1000}") :- v(x), n = range(0, 100).'
+    text = f'cat(to_string(n), "{"x" * 1000}")'  # Equal texts would be stored once.
+    query = f".decl a(x: number, n: number, s: symbol) .output a a(x, n, {text}) :- v(x), n = range(0, 100)."
     network = PLAIN["network.toml"] + 'quotas.t.history = "1MiB"'
     with Cluster(PLAIN | {"network.toml": network}, "--replicas", 1) as cluster:
         cluster.register("t", "q", query)
