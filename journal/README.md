@@ -66,6 +66,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A tenant stages large views ahead of the others](staging-ahead.md)
 - [A large step writes in parallel, to tables that are not partitioned](parallel-writes.md)
 - [Joins a batch at a time](batch-joins.md)
+- [Packed tables, and no long pause](packed-tables.md)
+- [Join orders from measured sizes](join-orders.md)
 - [A large result is compressed, and divided by shard, where it is made](compressed-results.md)
 - [An aggregate reads one relation, and what that costs inside a recursion](aggregates-over-one-relation.md)
 - [Subsumption: candidates, chosen rows, and ranks](subsumption.md)
