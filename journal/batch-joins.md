@@ -39,7 +39,7 @@ So the finger serves a deletion, which meets rows in the order in which they wer
 The aims were a quarter of the storm's CPU and 0.28 of the restore's. It is a third and 0.4. What is left of the restore is growth: about 0.25 s of rehashing, as much in page faults, and a missed bucket for each row and index.
 Remembering a table's highest size would save the first two, but only for a storm that is undone, and would hold the memory meanwhile.
 
-Other workloads, one run each, old and then new. On all four, every output and every answer had the same changes at every cut as at d6bc2756.
+Other workloads, one run each, old and then new. On all five, and on `estate` at scale 0.03, every output and every tenant's answer had the same changes at every cut as at d6bc2756.
 
 | | programs: storm | restore | small cuts | queries: storm | restore | small cuts |
 |---|---|---|---|---|---|---|
@@ -47,6 +47,7 @@ Other workloads, one run each, old and then new. On all four, every output and e
 | `ledger` | 3.3; 1.5 | 3.1; 1.1 | 2.6; 3.0 | 11.5; 6.6 | 9.0; 7.2 | 12.7; 13.2 |
 | `metering` | 2.5; 1.0 | 2.6; 0.9 | 0.48; 0.50 | 0.23; 0.20 | 0.22; 0.24 | 2.7; 2.4 |
 | `certificates` | 0.38; 0.26 | 0.55; 0.26 | 0.21; 0.32 | 0.63; 0.42 | 0.48; 0.40 | 1.3; 1.2 |
+| `provenance` | 0.41; 0.25 | 0.35; 0.17 | 1.5; 1.8 | 1.1; 1.4 | 0.96; 0.91 | 10.2; 8.9 |
 
 The queries' new figures include the sharing of plans by shape. Another harness, in three runs side by side, had `ledger`'s small cuts in queries at 7.0 to 7.3 s before, and 9.2 to 10.5 before the last two remedies below.
 

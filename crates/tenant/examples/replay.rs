@@ -183,8 +183,10 @@ impl Tenants {
         let new =
             || (Tenant::with_parallelism(Budget { bytes: 8 << 30, ..Budget::default() }, parallelism), HashSet::new());
         for (id, query) in (0..).zip(lines(&folder.join("queries.jsonl")).iter().map(|line| json(line))) {
+            // The operator's queries are left out.
+            let Some(tenant) = query["tenant"].as_str() else { continue };
             let (plan, views) = network.compile_query(query["text"].as_str().unwrap(), false).unwrap();
-            let (tenant, read) = all.0.entry(query["tenant"].as_str().unwrap().into()).or_insert_with(new);
+            let (tenant, read) = all.0.entry(tenant.into()).or_insert_with(new);
             for &view in views.iter().filter(|view| network.views[view].audience == Audience::Public) {
                 tenant.share(view.0, all.1.entry(view).or_default());
             }
