@@ -1,5 +1,9 @@
 //! Queries of one shape share a plan, and are still judged one by one.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_rows::Tally;
+use cutwater_store::parallel::Parallelism;
 use fastrand::Rng;
 
 use super::*;
@@ -145,4 +149,76 @@ fn a_tenant_at_its_quota_loses_the_same_queries_whether_they_share_or_not() {
         }
     }
     assert!(failures > 40 && shared_cuts > 1000, "{failures} failures, and {shared_cuts} cuts with a group");
+}
+
+/// Groups are split and dissolved at every stage of a commit, for each kind of limit, while members come and go.
+#[test]
+fn whatever_limits_are_met_the_diffs_of_the_queries_that_are_left_are_exact() {
+    let shapes = [
+        "answer(c) :- step(KEY, b), shared(b, c).",
+        "answer(b) :- shared(KEY, b), !step(KEY, b).",
+        "answer(n) :- step(a, b), a >= KEY, n = count : { shared(b, _) }.",
+        "answer(KEY). answer(b) :- answer(a), shared(a, b), step(b, _).",
+        "answer(n) :- n = max b : { step(a, b), a < KEY, !shared(a, b) }.",
+    ];
+    let (mut failures, mut shared_cuts) = (0, 0);
+    for seed in 0..150 {
+        let (rng, public) = (&mut Rng::with_seed(seed), PublicView::default());
+        let budget = Budget { rows: 500 << rng.u32(..6), bytes: 50_000 << rng.u32(..5), work: 5000 << rng.u32(..6) };
+        let mut tenant = Tenant::with_parallelism(budget, Parallelism { work: 8 << rng.u32(..12), threads: 1 });
+        let (mut unlimited, mut answers) = (Tenant::new(Budget::default()), BTreeMap::<u64, Tally>::new());
+        let mut views = [BTreeSet::new(), BTreeSet::new()];
+        tenant.share(SHARED, &public);
+        tenant.group_from(rng.usize(1..5));
+        unlimited.group_from(usize::MAX);
+        for cut in 1..40 {
+            if rng.u8(..20) == 0 {
+                tenant.rebuild(Basis::Merged);
+            }
+            let [own, common] = views.each_mut().map(|view| {
+                let (count, width) = (rng.usize(..8).pow(3), 12 << rng.u32(..5));
+                let rows = BTreeSet::from_iter((0..count).map(|_| (rng.u32(..12), rng.u32(..width))));
+                let signed = changes(
+                    rows.iter().map(|it| format!("{}{},{}", if view.contains(it) { '-' } else { '+' }, it.0, it.1)),
+                );
+                *view = &*view ^ &rows;
+                signed
+            });
+            public.publish(cut, [&common].into_iter());
+            tenant.advance_public(cut);
+            tenant.change(STEP, &own);
+            [(STEP, own), (SHARED, common)].iter().for_each(|(view, rows)| unlimited.change(*view, rows));
+            for query in (10 * cut..).take(rng.usize(..5)) {
+                let rules =
+                    shapes[(seed as usize + rng.usize(..2)) % shapes.len()].replace("KEY", &rng.u8(..12).to_string());
+                [&mut tenant, &mut unlimited].into_iter().for_each(|it| add(it, query, "n: number", &rules));
+                answers.insert(query, Tally::default());
+            }
+            let mut outcomes = tenant.commit([rng.u64(..20_000), u64::MAX][rng.usize(..2)]);
+            while outcomes.is_none() {
+                if let Some(query) = rng.choice(answers.keys().copied()).filter(|_| rng.u8(..8) == 0) {
+                    tenant.remove(QueryId(query));
+                    answers.remove(&query);
+                }
+                outcomes = tenant.commit_in_turns(u64::MAX, rng.u64(1..20_000));
+            }
+            commit(&mut unlimited);
+            for (QueryId(query), outcome) in outcomes.unwrap() {
+                match (outcome, answers.get_mut(&query)) {
+                    (Outcome::Changed(lists), Some(answer)) => lists.iter().for_each(|list| answer.add_all(list)),
+                    _ => failures += usize::from(answers.remove(&query).is_some()),
+                }
+            }
+            for (&query, sum) in &answers {
+                let expected = written(&unlimited.answer(QueryId(query)));
+                let found = [written(&sum.to_changes()), written(&tenant.answer(QueryId(query)))];
+                assert_eq!(found, [&*expected; 2], "seed {seed}, cut {cut}, query {query}");
+                assert!(sum.iter().all(|(_, count)| matches!(count, 0 | 1)));
+            }
+            shared_cuts += usize::from(tenant.usage().plans < answers.len() as u64);
+        }
+        answers.keys().for_each(|&query| tenant.remove(QueryId(query)));
+        assert_eq!((commit(&mut tenant).len(), tenant.usage().plans, tenant.usage().rows), (0, 0, 0), "seed {seed}");
+    }
+    assert!(failures > 500 && shared_cuts > 1000, "{failures} failures, and {shared_cuts} cuts with a group");
 }
