@@ -164,6 +164,21 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What the fixes of 0.6.0 cost](cost-of-version-0.6.md)
 - [Which test holds each of bugs 1 to 110](tests-of-the-first-bugs.md)
 
+## Version 0.6: speed and size
+
+- [A stream's snapshot near its head](a-snapshot-near-the-head.md)
+- [Many rows travel as dictionary-coded columns](columnar-chunks.md)
+- [Compressed responses](compressed-responses.md)
+- [Diffs that outlive the process](diffs-that-outlive-the-process.md)
+- [Faster hand-over](faster-hand-over.md)
+- [Renaming, removing and freeing files on other threads](files-off-the-roles-thread.md)
+- [One plan for the queries of a shape](one-plan-for-a-shape.md)
+- [One rule for rebuilds](one-rule-for-rebuilds.md)
+- [Several writes of a producer in flight](pipelined-writes.md)
+- [Placement by the graph](placement-by-the-graph.md)
+- [Sending diffs and progress](sending-diffs.md)
+- [What holds up writes during the wide storm](writes-in-a-wide-storm.md)
+
 ## Bugs
 
 Each says how the bug showed, who found it, what caused it, how it was fixed and at what cost, and which test shows it.
@@ -423,3 +438,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 252: the floor and a gap's answers can wait for each other](bug-252-the-floor-and-a-gaps-answers-wait-for-each-other.md)
 - [Bug 253: a replica whose disk hung spoiled the elections of the other two](bug-253-a-hung-disk-spoils-elections.md)
 - [Bug 254: `status` called an evaluator healthy while it still rebuilt a large tenant](bug-254-healthy-while-rebuilding.md)
+- [Bug 261: a server that has moved is no witness](bug-261-a-moved-server-is-no-witness.md)
