@@ -14,6 +14,7 @@ pub struct Reporter {
     replicas: Vec<ReconnectingLink>,
     catalog: u64,
     due: Instant,
+    has_jitter: bool,
 }
 
 impl Reporter {
@@ -21,7 +22,12 @@ impl Reporter {
     pub fn new(catalog: &Catalog) -> Self {
         let dialer = |replica| ReconnectingLink::new(replica, Service::Report);
         let replicas = catalog.layout.copies(Publisher::Cuts).into_iter().map(dialer).collect();
-        Reporter { replicas, catalog: catalog.version, due: Instant::START }
+        Reporter { replicas, catalog: catalog.version, due: Instant::START, has_jitter: false }
+    }
+
+    /// The same, at intervals that vary by a tenth. Hundreds of nodes that report when a cut wakes them would otherwise all do so at once.
+    pub fn with_jitter(self) -> Self {
+        Reporter { has_jitter: true, ..self }
     }
 
     /// The node has a later catalog, and says so at once.
@@ -56,7 +62,8 @@ impl Reporter {
     /// Sends a report if one is due, and only then calls `report`. Says when to be polled again.
     pub fn poll(&mut self, io: &mut dyn Io, report: impl FnOnce() -> Report) -> Instant {
         if io.now() >= self.due {
-            self.due = io.now() + INTERVAL;
+            let percent = if self.has_jitter { 90 + io.random() % 21 } else { 100 };
+            self.due = io.now() + INTERVAL * percent as u32 / 100;
             let report = Report {
                 incarnation: io.incarnation(),
                 catalog: self.catalog,

@@ -50,8 +50,8 @@ use self::{
 
 /// A step is large from this size on, and this much of a result is written before its readers are served.
 const STEP_BYTES: usize = cutwater_runtime::kib(256);
-/// A report may be this late, so that it can share a wake-up with other work.
-const REPORT_LEEWAY: Duration = Duration::from_millis(250);
+/// A report may be this late, so that it can share a wake-up with other work: in an idle cluster, with every second cut.
+const REPORT_LEEWAY: Duration = Duration::from_millis(750);
 
 /// Progress that leaves a program nothing to do waits at its relay for at least this long, so that the cut's rows go first.
 const RELAY_LINGER: Duration = Duration::from_millis(15);
@@ -180,7 +180,7 @@ impl ProgramNode {
             outlet,
             relay,
             relays: RelayClient::new(RELAY_LINGER),
-            reporter: Reporter::new(&catalog),
+            reporter: Reporter::new(&catalog).with_jitter(),
             own_gaps: OwnGaps::default(),
             state: State::Evaluating { after_gap: None },
             result: Vec::new(),

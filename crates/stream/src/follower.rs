@@ -51,6 +51,9 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 const INTERVAL_PARTS: u32 = 8;
 /// The other copies are probed this often even without silence, which finds a copy that sends but lags.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// But only this often while fewer than so many cuts come in between. Probes would be most of an idle cluster's packets.
+const QUIET_PROBE_INTERVAL: Duration = Duration::from_secs(20);
+const QUIET_CUTS: u64 = 50;
 /// And this often while the copy being read is late, or is not the preferred one.
 const SHORT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// The grace period shrinks to [`LATE`] once a copy has been later than that so many times in a row.
@@ -386,10 +389,12 @@ impl Follower {
         if now >= self.end_of_silence() {
             self.route.set_muted(io, false);
         }
-        if self.copies.len() == 1 {
-            return if self.route.is_muted() { self.end_of_silence() } else { Instant::NEVER };
-        }
-        let interval = if self.current == 0 && !self.is_late { PROBE_INTERVAL } else { SHORT_PROBE_INTERVAL };
+        let is_quiet = frontier < self.frontiers_at_probes[0].map(|(epoch, cut)| (epoch, Cut(cut.0 + QUIET_CUTS)));
+        let interval = match self.current {
+            0 if !self.is_late && is_quiet => QUIET_PROBE_INTERVAL,
+            0 if !self.is_late => PROBE_INTERVAL,
+            _ => SHORT_PROBE_INTERVAL,
+        };
         let is_unprobed = self.copies[self.current].probed.is_none();
         if now >= self.end_of_silence() && now < self.response_expected_until && is_unprobed {
             self.probe(io, self.current);
@@ -448,7 +453,8 @@ impl Follower {
         self.frontiers_at_probes = [frontier, self.frontiers_at_probes[0]];
         self.late_rounds = if std::mem::take(&mut self.is_late) { self.late_rounds + 1 } else { 0 };
         for copy in 0..self.copies.len() {
-            if copy != self.current && self.copies[copy].probed.is_none() {
+            // A lone copy is probed itself, which closes the link if its machine has restarted.
+            if (copy != self.current || self.copies.len() == 1) && self.copies[copy].probed.is_none() {
                 self.probe(io, copy);
             }
         }

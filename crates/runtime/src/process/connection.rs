@@ -14,7 +14,7 @@ use super::{
     noise::{Cipher, Credentials, Dialect, Handshake, Protection, Step},
     shm_channel,
     shm_channel::{ShmHandles, ShmReceiver, ShmSender},
-    socket::Socket,
+    socket::{Socket, tune_for},
 };
 use crate::{AddressBook, Formats, Incarnation, Link, NodeId, Service, catalog_check::Claim, record};
 
@@ -257,6 +257,7 @@ impl Connection {
                 }
                 self.check_dialect(credentials, peer, dialect)?;
                 check_claim(credentials, Some(service), claim)?;
+                tune_for(&*self.socket, service)?;
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
                 if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {

@@ -10,7 +10,7 @@ use std::{
     io,
     io::{ErrorKind, Read, Write},
     net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
-    os::fd::AsFd,
+    os::fd::{AsFd, BorrowedFd},
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
@@ -28,8 +28,10 @@ use super::socket_folder::LocalSockets;
 use crate::Service;
 
 const DIALER_KEEPALIVE: Duration = Duration::from_secs(1);
-/// A reader's probes and a node's reports come more often than this, and find a dead machine by themselves.
+/// A relay's notices and a node's reports come more often than this, and find a dead machine by themselves.
 const PERIODIC_KEEPALIVE: Duration = Duration::from_secs(5);
+/// So do a reader's probes. There are thousands of such links, and most carry nothing else, so this holds at both ends.
+const STREAM_KEEPALIVE: Duration = Duration::from_secs(25);
 const DIALER_USER_TIMEOUT: Duration = Duration::from_secs(3);
 const LISTENER_KEEPALIVE: Duration = Duration::from_secs(10);
 /// Every reader of a log server may dial it at the same moment.
@@ -129,8 +131,12 @@ impl Dialer {
         }
         let address = self.resolve(host).ok_or(ErrorKind::HostUnreachable)?;
         let stream = TcpStream::connect(SocketAddr::new(address, port))?;
-        let is_periodic = matches!(service, Service::Stream | Service::Report);
-        tune(&stream, if is_periodic { PERIODIC_KEEPALIVE } else { DIALER_KEEPALIVE })?;
+        let keepalive = match service {
+            Service::Stream => STREAM_KEEPALIVE,
+            Service::Report | Service::Relay => PERIODIC_KEEPALIVE,
+            _ => DIALER_KEEPALIVE,
+        };
+        tune(&stream, keepalive)?;
         // The timeout also ends a link whose peer is alive and does not read. A worker in a long step does not, and the
         // loss of its link would have the group load again, and come to that same step.
         SockRef::from(&stream).set_tcp_user_timeout((service != Service::Group).then_some(DIALER_USER_TIMEOUT))?;
@@ -161,7 +167,16 @@ impl Dialer {
 
 fn tune(stream: &TcpStream, keepalive: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive))
+    keep_alive(stream.as_fd(), keepalive)
+}
+
+/// Tunes a socket that was accepted, once it is known what it carries.
+pub(super) fn tune_for(socket: &dyn Socket, service: Service) -> io::Result<()> {
+    if service == Service::Stream && !socket.is_local() { keep_alive(socket.as_fd(), STREAM_KEEPALIVE) } else { Ok(()) }
+}
+
+fn keep_alive(socket: BorrowedFd<'_>, interval: Duration) -> io::Result<()> {
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(interval).with_interval(interval))
 }
 
 #[cfg(test)]

@@ -11,7 +11,8 @@ use crate::{Inlet, Outlet};
 
 /// The least time between two attempts to reach a relay. Hundreds of nodes make them, and none needs to succeed.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
-/// The link to a relay that has left this much unread is closed.
+/// The link to a relay is closed once the node has had no use for it for this long, or the relay has left this much unread.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(5);
 const UNSENT_BYTES: usize = cutwater_runtime::kib(64);
 
 /// Connects a node's inlets and its outlet to relays.
@@ -27,6 +28,7 @@ pub struct RelayClient {
 struct RelayLink {
     link: Option<Link>,
     dialed: Option<Instant>,
+    used: Option<Instant>,
     /// Up to which cut the relay has answered for this node. `None` until it has been heard on this link.
     answered: Option<Cut>,
     /// The subscriptions that the node reads through it, and those that it knows of.
@@ -120,13 +122,16 @@ impl RelayLink {
     fn send(&mut self, io: &mut dyn Io, node: NodeId, linger: Duration, idle_after: Option<Cut>) {
         let (outputs, has_sent_directly) =
             (std::mem::take(&mut self.outputs), std::mem::take(&mut self.has_sent_directly));
-        let Some((link, answered)) = self.link.zip(self.answered) else {
-            // Every watermark moves with the next cut, and is reported then.
-            if !outputs.is_empty() || !self.inputs.is_empty() {
-                self.dial(io, node);
-            }
-            return;
-        };
+        if !outputs.is_empty() || !self.inputs.is_empty() {
+            self.used = Some(io.now());
+            self.dial(io, node);
+        }
+        // Every watermark moves with the next cut, and is reported then.
+        let Some((link, answered)) = self.link.zip(self.answered) else { return };
+        if io.unsent(link) >= UNSENT_BYTES || self.used.is_none_or(|used| io.now() - used >= UNUSED_TIMEOUT) {
+            io.close(link);
+            return self.on_closed();
+        }
         let is_known = match idle_after {
             Some(written) => self.idle_after.is_some_and(|known| written <= known.max(answered)) && !has_sent_directly,
             None => self.idle_after.is_none() && outputs.is_empty(),
@@ -134,10 +139,6 @@ impl RelayLink {
         let inputs = (self.inputs != self.registered).then(|| Inputs { ids: self.inputs.clone(), linger });
         if is_known && inputs.is_none() {
             return;
-        }
-        if io.unsent(link) >= UNSENT_BYTES {
-            io.close(link);
-            return self.on_closed();
         }
         if inputs.is_some() {
             self.registered.clone_from(&self.inputs);
