@@ -75,3 +75,9 @@ A mate that stops before it has any entry of the new version still cannot tell.
 An empty replacement waited for ever if a leftover of an undone history said that it had succeeded its log server. A host with a catalog visits such a caller, refuses its history, and goes on. An empty one visited only callers that hear a
 majority. It now also visits the one that keeps it waiting. Nothing was lost. Side by side, `test_an_empty_host_follows_no_lone_leftover_of_the_other_history` failed in 6 of 24 runs before, and in none of 24 after.
 That wait has [since gone](bug-261-a-moved-server-is-no-witness.md).
+
+## Bug 268: a copy that came within a renewal was sealed
+
+The test of bug 258 failed once on a busy machine. A renewal checked that the seals were its own, and then made the new one by path, so a folder that was swapped in between got it. Now the draft is made first, and the check comes between that and the rename:
+a folder that comes earlier fails the check, and one that comes later has no such draft. A renewal also removes only its own seals, and no longer takes for its own whatever it lists afterwards. A unit test swaps the folder at every call.
+What stays: a folder that is swapped within a start, after the logs have been read and before the seal is.

@@ -181,7 +181,7 @@ impl Peers {
         has_entries: bool,
         damaged: BTreeSet<Publisher>,
         may_found: bool,
-    ) -> io::Result<Self> {
+    ) -> Result<Self, Fatal> {
         let logs = |id| if let NodeKind::Log { logs } = &layout.node(id).kind { Some(logs) } else { None };
         let own = logs(me).expect("a log server");
         let peer = |id| {
