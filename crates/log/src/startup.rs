@@ -53,7 +53,7 @@ pub(crate) fn recover(
     let names = read_source_names(&*disk)?;
     let stores = found.iter_mut().map(|(&log, (_, store, _))| (log, store));
     let mut wal = replay(&disk, catalog, &names, stores.collect())?;
-    wal.note_damage(read_history(&*disk).branches.is_some())?;
+    let is_wal_damaged = wal.note_damage(read_history(&*disk).branches.is_some())?;
     if is_of_another_server(&*disk, me) {
         survey::note_damage(&*disk, Wal::NAME)?;
     }
@@ -62,7 +62,7 @@ pub(crate) fn recover(
     }
     let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
     for (log, (members, mut store, state)) in found {
-        store.remove_leftovers()?;
+        store.remove_leftovers(is_wal_damaged)?;
         let mut group = Group::new(log, members, me, store, catalog.layout.slack)?;
         // While its id stands for another source, a log is left out of the write-ahead log. Its records stay parked.
         if written_name(&names, log).is_none_or(|written| *written == group.store().files.log) {
@@ -190,7 +190,7 @@ pub(crate) fn add_logs(
     for (log, members) in logs_of(catalog, me)?.skip(before) {
         let (mut store, state) =
             open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
-        store.remove_leftovers()?;
+        store.remove_leftovers(false)?;
         replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state));
     }
     if replicas.len() > before {

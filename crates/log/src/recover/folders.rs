@@ -18,7 +18,7 @@ use crate::{
     recorded_relations::RecordedRelations,
     server::waiting::latest_cut,
     startup::{self, CUTS, REGISTRY, SOURCE},
-    storage::{ArchiveIndex, LogFiles, LogStore, SourceNames, Wal, read_source_names, survey},
+    storage::{ArchiveIndex, LogFiles, LogStore, SourceNames, Wal, damaged, read_source_names, survey},
 };
 
 /// With fewer whole replicas of a log than this, a confirmed write may be at none of them.
@@ -200,6 +200,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
     for (id, catalog) in catalog.iter().flat_map(|catalog| catalog.source_ids().map(move |id| (id, catalog))) {
         ids.entry(id).or_insert_with(|| startup::name(catalog, Publisher::Source(id)));
     }
+    damaged::put_back(&**disk)?;
     let files = disk.list()?;
     let stored = files.iter().filter_map(|file| Some(file.split_once('.')?.0)).filter(|log| log.starts_with(SOURCE));
     let mut logs = BTreeMap::new();
@@ -207,6 +208,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
         let files = LogFiles::new(disk.clone(), name.to_owned());
         ArchiveIndex::remove(&files)?;
         let (mut store, _) = startup::read_log(kind_of(name), files.clone())?;
+        store.bridge_damage()?;
         let id = ids.iter().find(|(_, known)| *known == name).map(|(&id, _)| id);
         for parked in id.map(|id| LogFiles::of_unnamed(disk.clone(), id)).into_iter().chain([files]) {
             parked.replay_parked(|vote, range| store.replay(vote, range))?;

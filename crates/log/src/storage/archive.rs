@@ -71,7 +71,7 @@ fn read_block(block: &Block) -> io::Result<EntryRange> {
 }
 
 /// The entries of a record, and their size when they are not compressed.
-fn decode(payload: Bytes) -> Result<(EntryRange, u64), String> {
+pub(super) fn decode(payload: Bytes) -> Result<(EntryRange, u64), String> {
     let plain = match postcard::from_bytes(&payload) {
         Ok((COMPRESSED, bytes)) => lz4::decompress_size_prepended(bytes).map_err(|why| why.to_string())?.into(),
         _ => payload,
@@ -114,12 +114,14 @@ impl Archive {
                     (end, offset) = (last, offset + size as u64);
                 }
             }
+            let mut needless_bytes = 0;
             for scanned in valid_blocks(&file, &name, offset).take_while(|_| indexed.peek().is_none()) {
                 let (block, payload) = scanned?;
                 let (range, plain_size) = decode(payload).map_err(|why| unreadable(&name, why))?;
                 let range = range.between(base.index, u64::MAX);
                 // It is in the snapshot, or a start that failed has already moved it to the segment before.
                 if range.end().index <= end.index {
+                    needless_bytes = block.end();
                     continue;
                 }
                 if range.after != end {
@@ -135,11 +137,20 @@ impl Archive {
                 };
                 blocks.extend(apart);
             }
+            let Some(last) = blocks.last() else {
+                if needless_bytes == file.size() {
+                    files.disk.remove(&name)?
+                } else {
+                    files.set_aside(&name)?
+                }
+                continue;
+            };
+            files.set_tail_aside(&name, &*file, last.end())?;
             // Each is an open file, and version 0.2.0 began one at each start.
             if offset == 0 && segments.should_join(&blocks, MANY_SEGMENTS, SMALL_SEGMENT_BYTES) {
                 segments.recover_into_last(&name, blocks)?;
             } else {
-                unsynced.extend((!blocks.is_empty()).then_some(file));
+                unsynced.push(file);
                 segments.recover(name, blocks)?;
             }
         }

@@ -19,6 +19,7 @@
 
 mod archive;
 mod archive_index;
+pub(crate) mod damaged;
 mod durable_length;
 mod entries;
 mod row_files;
@@ -29,7 +30,11 @@ mod store;
 pub(crate) mod survey;
 mod wal;
 
-use std::{fmt::Display, io, sync::Arc};
+use std::{
+    fmt::Display,
+    io,
+    sync::{Arc, Mutex},
+};
 
 pub(crate) use archive::{Block, read_entries};
 pub(crate) use archive_index::ArchiveIndex;
@@ -50,11 +55,13 @@ pub(crate) struct LogFiles {
     /// What each of their names starts with, up to a dot.
     pub(crate) log: String,
     row_files: row_files::RowFiles,
+    /// What this start has [set aside](damaged).
+    set_aside: Arc<Mutex<Vec<String>>>,
 }
 
 impl LogFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>, log: String) -> LogFiles {
-        LogFiles { disk, log, row_files: Arc::default() }
+        LogFiles { disk, log, row_files: Arc::default(), set_aside: Arc::default() }
     }
 
     /// The name of a file. Names of one kind sort by their numbers.

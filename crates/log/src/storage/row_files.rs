@@ -65,8 +65,11 @@ impl LogFiles {
 
     /// Removes those that nobody holds.
     pub(crate) fn sweep_row_files(&self) -> io::Result<()> {
-        let unheld = Vec::from_iter(self.row_files().extract_if(.., |_, file| Arc::strong_count(file) == 1));
-        unheld.iter().try_for_each(|(_, file)| self.disk.remove(&file.name))
+        self.take_unheld_row_files().iter().try_for_each(|file| self.disk.remove(&file.name))
+    }
+
+    pub(super) fn take_unheld_row_files(&self) -> Vec<Arc<RowFile>> {
+        self.row_files().extract_if(.., |_, file| Arc::strong_count(file) == 1).map(|(_, file)| file).collect()
     }
 
     /// The size of them all.

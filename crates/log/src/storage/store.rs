@@ -8,7 +8,9 @@ use cutwater_protocol::EntryId;
 use cutwater_runtime::{File, Instant};
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveIndex, Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, read_entries};
+use super::{
+    ArchiveIndex, Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, damaged, read_entries,
+};
 
 /// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(64);
@@ -104,11 +106,33 @@ impl LogStore {
     }
 
     /// Removes the checkpoints whose last entries it lacks, and the rows that only a process had. Call it once all has been replayed.
-    pub(crate) fn remove_leftovers(&mut self) -> io::Result<()> {
+    /// If entries are lost, it [sets them aside](super::damaged) instead.
+    pub(crate) fn remove_leftovers(&mut self, is_wal_damaged: bool) -> io::Result<()> {
         let is_within = |end: EntryId| end > self.base() && self.contains(end);
         let kept = Vec::from_iter(self.checkpoints.iter().map(|it| it.head.end).filter(|&end| is_within(end)));
-        self.remove_checkpoints(|checkpoint| !kept.contains(&checkpoint.head.end))?;
-        self.files.sweep_row_files()
+        self.checkpoints.extract_if(.., |it| !kept.contains(&it.head.end)).try_for_each(Checkpoint::set_aside)?;
+        self.files.take_unheld_row_files().iter().try_for_each(|file| self.files.set_aside(&file.name))?;
+        if self.has_lost_entries() || is_wal_damaged {
+            self.files.disk.sync_names()
+        } else {
+            self.files.remove_newly_set_aside()
+        }
+    }
+
+    /// For `recover`: goes on beyond damage from the latest checkpoint that is whole, with the entries that were set aside.
+    pub(crate) fn bridge_damage(&mut self) -> io::Result<()> {
+        let archives = self.files.damaged_archives()?;
+        let end = self.end();
+        while self.end() == end
+            && let Some(checkpoint) = self.checkpoints.pop_if(|it| !archives.is_empty() && it.head.end > end)
+        {
+            let base = checkpoint.head.end;
+            checkpoint.promote()?.map_or(Ok(()), |snapshot| self.rebase(snapshot, base))?;
+        }
+        for name in archives {
+            damaged::whole_ranges(&*self.files.disk.open(&name)?)?.for_each(|range| self.replay(self.vote, range));
+        }
+        Ok(())
     }
 
     pub(crate) fn checkpoints(&self) -> &[Checkpoint] {

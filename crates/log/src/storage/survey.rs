@@ -9,7 +9,7 @@ use std::io;
 
 use cutwater_runtime::{Disk, File};
 
-use super::{Wal, archive, archive_index, row_files, snapshot, wal};
+use super::{Wal, archive, archive_index, damaged, row_files, snapshot, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
@@ -76,6 +76,7 @@ fn survey_files(disk: &dyn Disk, reads_all: bool) -> io::Result<Vec<BadFile>> {
 fn is_relied_on(name: &str) -> bool {
     is_worth_copying(name)
         && !DISPENSABLE.contains(&name)
+        && !name.starts_with(damaged::PREFIX)
         && ![snapshot::CHECKPOINT_KIND, archive_index::KIND].iter().any(|kind| name.ends_with(kind))
 }
 

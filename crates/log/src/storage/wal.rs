@@ -150,9 +150,14 @@ impl Wal {
     }
 
     /// Records it if the replay has met damage, or has found no file though the folder `has_run`. The first checkpoint leaves no trace of that.
-    pub(crate) fn note_damage(&self, has_run: bool) -> io::Result<()> {
+    /// Returns whether it has.
+    pub(crate) fn note_damage(&self, has_run: bool) -> io::Result<bool> {
         let is_gone = has_run && self.number == 0;
-        if self.is_damaged || is_gone { survey::note_damage(&*self.files.disk, Wal::NAME) } else { Ok(()) }
+        if self.is_damaged || is_gone {
+            survey::note_damage(&*self.files.disk, Wal::NAME).map(|()| true)
+        } else {
+            Ok(false)
+        }
     }
 
     /// Completes the first checkpoint, which the caller has written, and blocks until it is durable. What a killed

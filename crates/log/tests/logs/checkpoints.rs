@@ -11,6 +11,7 @@ use cutwater_runtime::{Disk, NodeId};
 use crate::{
     cluster::{Cluster, SECOND, SOURCE, idempotency_key, padding, read_after, rows, transactions},
     history::{Change, assert_waits, remove, spoil, stop},
+    recover::{copies, position, recover},
 };
 
 const SERVERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
@@ -154,4 +155,25 @@ fn damage_that_a_start_has_not_read_is_found_and_mended_soon_after() {
     }
     assert_eq!(transactions(cluster.ask(read_after(0, 250))).len(), 250);
     assert_eq!(cluster.world.fatal_errors().len(), 1);
+}
+
+#[test]
+fn a_start_keeps_what_lies_beyond_damage_until_it_has_caught_up_and_recover_reads_it() {
+    for (retention, end) in [(600, ".entries"), (2, ".rows")] {
+        let (mut cluster, damaged) = (aged(retention * SECOND, 30), SERVERS[0]);
+        cluster.write(SOURCE);
+        cluster.world.run_for(4 * SECOND);
+        stop(&mut cluster, &SERVERS);
+        let mut files = cluster.world.disk(damaged).image().into_iter();
+        let (name, bytes) = files.find(|(name, _)| name.starts_with("source-") && name.ends_with(end)).unwrap();
+        spoil(cluster.world.disk(damaged), &name, if end == ".rows" { Vec::clear } else { |bytes| bytes[1000] ^= 1 });
+        cluster.world.start(damaged);
+        cluster.world.restart(damaged);
+        // The operator finds the file that a copy has left out.
+        (end == ".rows").then(|| cluster.world.disk(damaged).create(&name).unwrap().append(&bytes).unwrap());
+        assert_eq!(position(&recover(copies(&cluster, &[damaged]), &[]).unwrap().0, SOURCE), 31);
+        SERVERS[1..].iter().for_each(|&server| cluster.world.start(server));
+        assert_goes_on(&mut cluster, 31);
+        assert!(!cluster.world.disk(damaged).list().unwrap().iter().any(|name| name.starts_with("damaged.")));
+    }
 }

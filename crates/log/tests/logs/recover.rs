@@ -29,7 +29,7 @@ fn copy(cluster: &Cluster, server: NodeId) -> Folder {
     }
 }
 
-fn copies(cluster: &Cluster, servers: &[NodeId]) -> Vec<Folder> {
+pub fn copies(cluster: &Cluster, servers: &[NodeId]) -> Vec<Folder> {
     servers.iter().map(|&server| copy(cluster, server)).collect()
 }
 
@@ -38,13 +38,13 @@ fn network() -> Network {
     Network::check(&Definition::new(&text, [("s.dl", ".decl r(x: number)")])).unwrap()
 }
 
-fn recover(folders: Vec<Folder>, chosen: &[&str]) -> Result<(Recovered, Vec<u8>), RecoveryError> {
+pub fn recover(folders: Vec<Folder>, chosen: &[&str]) -> Result<(Recovered, Vec<u8>), RecoveryError> {
     let (chosen, mut file) = (Vec::from_iter(chosen.iter().map(|&name| name.to_owned())), Vec::new());
     let recovery = Recovery { network: &network(), chosen: &chosen, id: 1, now: SystemTime::UNIX_EPOCH };
     Ok((recovery.run(folders, &mut file)?, file))
 }
 
-fn position(recovered: &Recovered, SourceId(id): SourceId) -> u64 {
+pub fn position(recovered: &Recovered, SourceId(id): SourceId) -> u64 {
     recovered.sources.iter().find(|source| source.name == format!("s{id}")).unwrap().position
 }
 

@@ -28,7 +28,7 @@ use crate::consensus::{
     roll_call::{Answer, Holdings, Loss, Stage, Testimony},
     tenure::{Tenure, Tenures},
 };
-use crate::storage::survey;
+use crate::storage::{damaged, survey};
 
 /// A process keeps others from its seat until it has been silent for this long.
 const SEAT_HELD: Duration = Duration::from_secs(2);
@@ -168,6 +168,7 @@ impl Peers {
             if !std::mem::take(&mut self.damaged).is_empty() {
                 survey::finish_refilling(&*io.disk())?;
             }
+            damaged::remove_all(&*io.disk())?;
             self.enter(Phase::CaughtUp(tenure));
             has_changed = true;
         }

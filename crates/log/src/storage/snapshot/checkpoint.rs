@@ -118,6 +118,10 @@ impl Checkpoint {
         Ok(Some(Snapshot { name, ..snapshot }))
     }
 
+    pub(in crate::storage) fn set_aside(self) -> io::Result<()> {
+        self.files.set_aside(&self.name)
+    }
+
     pub(in crate::storage) fn remove(self) -> io::Result<()> {
         self.files.disk.remove(&self.name)
     }

@@ -70,7 +70,8 @@ impl Snapshot {
         Ok(Snapshot { files: files.clone(), file: files.disk.open(&name)?, name, known: Arc::default() })
     }
 
-    /// The latest whole snapshot on the disk, made durable, and its state without a source's rows. All others are removed. If that
+    /// The latest whole snapshot on the disk, made durable, and its state without a source's rows. Later ones are set aside, and
+    /// earlier ones removed. If that
     /// one cannot be decoded, this fails and removes neither it nor an earlier one.
     pub(crate) fn recover(files: &LogFiles) -> io::Result<Option<(Snapshot, crate::machine::State)>> {
         let mut latest = None;
@@ -85,6 +86,8 @@ impl Snapshot {
                     }
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         tracing::warn!("{} is of no use: {error}", snapshot.name);
+                        files.set_aside(&snapshot.name)?;
+                        continue;
                     }
                     Err(error) => return Err(error),
                 }
