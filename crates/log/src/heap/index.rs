@@ -8,14 +8,14 @@ use super::segments::{ID_BITS, RowId};
 const PARTS: usize = 256;
 /// A part grows when so many of each hundred slots are taken.
 const FULL_PERCENT: usize = 85;
+const PAGE_SLOTS: usize = 128;
 const VACANT: u64 = 0;
 
 pub(super) struct Index(Vec<Part>);
 
-#[derive(Clone, Default)]
 struct Part {
     /// The high bits of a hash, and then an id plus one.
-    slots: Box<[u64]>,
+    slots: Slots,
     len: usize,
 }
 
@@ -54,7 +54,7 @@ impl Index {
         let part = &mut self.0[hash as usize % PARTS];
         if (part.len + 1) * 100 > part.slots.len() * FULL_PERCENT {
             let old = std::mem::replace(part, Part::new(part.slots.len() * 5 / 4 + 2 + hash as usize % 4));
-            old.slots.iter().filter(|&&slot| slot != VACANT).for_each(|&slot| part.put(slot));
+            old.slots.into_taken().for_each(|slot| part.put(slot));
         }
         part.put(slot(hash, id));
     }
@@ -77,13 +77,14 @@ impl Index {
     /// A row has moved, or another with its key has taken its place.
     pub(super) fn replace(&mut self, hash: u64, old: RowId, new: RowId) {
         let part = &mut self.0[hash as usize % PARTS];
-        part.slots[part.place_of(slot(hash, old))] = slot(hash, new);
+        let at = part.place_of(slot(hash, old));
+        part.slots[at] = slot(hash, new);
     }
 
     /// All its rows, in the order in which they lie.
     pub(super) fn into_ids(self) -> Vec<RowId> {
-        let slots = self.0.into_iter().flat_map(|part| part.slots);
-        let mut ids = Vec::from_iter(slots.filter(|&slot| slot != VACANT).map(id_in));
+        let slots = self.0.into_iter().flat_map(|part| part.slots.into_taken());
+        let mut ids = Vec::from_iter(slots.map(id_in));
         ids.sort_unstable();
         ids
     }
@@ -91,7 +92,7 @@ impl Index {
 
 impl Part {
     fn new(size: usize) -> Part {
-        Part { slots: vec![VACANT; size].into(), len: 0 }
+        Part { slots: Slots::new(size), len: 0 }
     }
 
     fn home(&self, hash: u64) -> usize {
@@ -114,5 +115,40 @@ impl Part {
     fn put(&mut self, slot: u64) {
         let at = self.probe(slot).find(|&at| self.slots[at] == VACANT).expect("no part is full");
         (self.slots[at], self.len) = (slot, self.len + 1);
+    }
+}
+
+/// An array in pages of one size, so that the allocator can give what one part frees to any other that grows.
+struct Slots {
+    pages: Box<[Box<[u64]>]>,
+    len: usize,
+}
+
+impl Slots {
+    fn new(len: usize) -> Slots {
+        let page = |start: usize| vec![VACANT; PAGE_SLOTS.min(len - start)].into();
+        Slots { pages: (0..len).step_by(PAGE_SLOTS).map(page).collect(), len }
+    }
+
+    fn len(&self) -> usize {
+        self.len
+    }
+
+    fn into_taken(self) -> impl Iterator<Item = u64> {
+        self.pages.into_iter().flatten().filter(|&slot| slot != VACANT)
+    }
+}
+
+impl std::ops::Index<usize> for Slots {
+    type Output = u64;
+
+    fn index(&self, at: usize) -> &u64 {
+        &self.pages[at / PAGE_SLOTS][at % PAGE_SLOTS]
+    }
+}
+
+impl std::ops::IndexMut<usize> for Slots {
+    fn index_mut(&mut self, at: usize) -> &mut u64 {
+        &mut self.pages[at / PAGE_SLOTS][at % PAGE_SLOTS]
     }
 }
