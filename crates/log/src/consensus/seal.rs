@@ -230,13 +230,14 @@ mod tests {
 
     #[test]
     fn a_copy_that_takes_the_folders_place_within_a_renewal_is_neither_sealed_nor_taken_for_it() {
-        for (calls, has_draft) in (0..12).flat_map(|calls| [(calls, false), (calls, true)]) {
+        for (calls, is_old) in (0..12).flat_map(|calls| [(calls, false), (calls, true)]) {
             let path = Swapped([0, 1].map(SimulatedDisk::new), calls.into());
             let [original, copy] = &path.0;
+            original.open(branches::FILE).unwrap();
             let earlier = renew(original, &Seals::new()).unwrap();
             copy.restore(original.image());
-            has_draft.then(|| copy.open(DRAFT));
-            let own = renew(original, &earlier).unwrap();
+            is_old.then(|| copy.open(DRAFT));
+            let own = if is_old { renew(original, &earlier).unwrap() } else { earlier };
             assert!(renew(&path, &own).and_then(|own| check_unchanged(copy, &own)).is_err());
             assert_eq!(Seal::read(copy).unwrap(), Some(Seal::Broken), "after {calls} calls");
         }
