@@ -41,6 +41,11 @@ At the full load, a killed relay cost nothing that showed: the longest diffs wer
 
 The aims were 40,000 and 10,000. What is left when idle is mostly reports to three replicas, the relays' notices and the evaluators' heartbeats, each with its bare acknowledgement. Nothing merges those by host.
 
+## Idle
+The guess was that probes made most of an idle machine's 0.66 cores. Without them it still took 0.61, and each program woke eight times a second: a wait for named links ended after 150 ms, and began again.
+Now a process that has slept that long waits for anything, without a timeout. That took the context switches from 8,100 a second to 2,200, and the cores to 0.35, where the aim is 0.2.
+Both are single runs of `bench/packets --hosts 1 --idle 20` on a busy machine, the second with a debug build.
+
 ## What failed, and what is weak
 - **The first version gave wrong answers,** in two of the simulation's 60 seeds with revisions. A block may end with the first rows of a cut, and then progress for the cut before. The publisher took that progress
   to cover all rows sent, left the end of the cut to the relay, and the relay answered for a program that had rows. Now progress counts as `sent` only once it has reached the last rows.

@@ -92,6 +92,8 @@ pub struct Process {
     affinity: Option<Affinity>,
     /// The role's hint for its next wait.
     awaited: Vec<Link>,
+    /// Whether the last wait was too long to defer the next, which would only wake the process every `MAX_DEFERRAL`.
+    is_idle: bool,
 }
 
 /// Has a process poll its role, from any thread.
@@ -135,6 +137,7 @@ impl Process {
             cores: std::thread::available_parallelism().map_or(1, usize::from),
             affinity: None,
             awaited: Vec::new(),
+            is_idle: false,
         })
     }
 
@@ -183,7 +186,9 @@ impl Process {
         }
         self.wait(deadline)?;
         self.awaited.clear();
+        let slept_at = self.now;
         self.read_clock();
+        self.is_idle = self.now - slept_at >= MAX_DEFERRAL;
         while let Some((link, event)) = self.links.next_event() {
             role.handle(self, link, event)?;
         }
@@ -194,7 +199,7 @@ impl Process {
     fn wait(&mut self, deadline: Instant) -> io::Result<()> {
         if self.links.is_bulk_transfer() {
             self.unpin();
-        } else if !self.awaited.is_empty() && deadline > self.now && !self.links.has_urgent_work() {
+        } else if !self.awaited.is_empty() && !self.is_idle && deadline > self.now && !self.links.has_urgent_work() {
             return self.links.wait_for(&self.awaited, (deadline - self.now).min(MAX_DEFERRAL));
         }
         self.links.wait((deadline < Instant::NEVER).then(|| deadline - self.now))
