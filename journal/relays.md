@@ -50,5 +50,5 @@ Both are single runs of `bench/packets --hosts 1 --idle 20` on a busy machine, t
 - **The first version gave wrong answers,** in two of the simulation's 60 seeds with revisions. A block may end with the first rows of a cut, and then progress for the cut before. The publisher took that progress
   to cover all rows sent, left the end of the cut to the relay, and the relay answered for a program that had rows. Now progress counts as `sent` only once it has reached the last rows.
 - **A relay on a busy host is passed once for each level of the graph.** Readers leave it only if it is 60 ms late. In one run on 102 real hosts, two of which lost a core to their neighbours and one of those had a relay,
-  the p99 was 296 ms against 163 before. Whether the relay, the denser placement or the pace caused that was not found out.
+  the p99 was 296 ms against 163 before. [Further runs](small-hosts-again.md) had the same p99 with the relays paused.
 - **A program without rows must still be woken** every 30 ms, or it could not tell a quiet input from a dead one. So under light traffic with fast cuts most of the saving is lost.
