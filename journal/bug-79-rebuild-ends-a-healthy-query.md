@@ -84,4 +84,4 @@ A backup of a format before 8 has no records. The end is far for a runaway whose
 
 A tester of that fix found the same of a relation that gets its rows from a small `range`. One with constant bounds and up to 256 numbers now counts as so many facts. The test is `tests/bugs/079_a_small_range_ends_no_join_at_a_restore.py`.
 
-**Since then,** [one rule for rebuilds](one-rule-for-rebuilds.md) has ended what is called open here.
+**Since then,** [one rule for rebuilds](one-rule-for-rebuilds.md) has ended the two cases that are called open here. A bound remains, and so does the bug.

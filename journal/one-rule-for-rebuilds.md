@@ -20,6 +20,14 @@ Its thread has a low priority. Holding a query that was registered within the ga
 
 The registry still applies the entries that recorded work. Whether one took a position decides the ids of later queries.
 
+## No limit at all was wrong (271)
+
+A check of the promises showed that this cost was too high. A query that ran away within a gap was never ended, against promise 7, and its tenant's backlog grew on the evaluator's disk under no quota: 71 MB in 90 s.
+
+So a long rebuild has a bound again, from one count: a quota for each pair of rows of the views, and at most 16,384 where nobody has judged the cut. Every known case of bug 79 fits, and the three tests of the old bound are back.
+Such a rebuild also ends once its tenant's backlog has grown by `memory` and `history` together. Both can end a healthy query, so bug 79 stays open.
+At a cut that has been passed the backlog has no bound, as before.
+
 ## Who is ended after a gap (165)
 
 The earlier entry rejected sizes from before the gap, kept in memory: a copy that has started since lacks them, and would end another query than its mate.

@@ -1,10 +1,8 @@
 //! A *rebuild*: a run from scratch of a query that has run before.
 //!
-//! It has one rule: it delays only its tenant, and never ends a query that was within its quotas.
-//!
-//! The quota of work is for one cut. A rebuild does at once what many cuts have done, and in another order of joins, so
-//! it can need any multiple of that, and only memory limits it. One that a quota does not finish is *long*. The turn ends
-//! there, so that the caller can keep the next out of the way of other tenants. Removing the query stops it.
+//! It delays only its tenant, and is not held to the quota of work. That is for one cut, and a rebuild does at once what many
+//! cuts have done, in another order of joins. One that a quota does not finish is *long*. The turn ends there, so that the caller
+//! can keep the next out of the way of other tenants. It has an end all the same, as a runaway may never have been judged.
 //!
 //! If the tenant then needs more than it may have, the verdict goes by the `footprint`s from before the cuts that were missed.
 
@@ -13,6 +11,11 @@ use std::sync::Arc;
 use cutwater_datalog::QueryId;
 
 use crate::{Rules, Tenant, footprint::Footprints};
+
+/// A long rebuild has the work that it would with so many more rows of views.
+const SPARE_ROWS: u64 = 4;
+/// At a cut at which nobody has judged its query, it has at most so many budgets.
+const MAX_UNJUDGED_BUDGETS: u64 = 1 << 14;
 
 /// What is known of the cut at which a query is rebuilt, which sets the limit of its rows and memory: the lowest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +46,21 @@ impl Rebuild {
     pub fn new(basis: Basis) -> Rebuild {
         Rebuild { basis, rewinds: false, is_long: false }
     }
+
+    /// Whether its query may be a runaway.
+    fn is_unjudged(self) -> bool {
+        self.basis != Basis::Passed && !self.rewinds
+    }
 }
 
 impl Tenant {
+    /// The work of a long rebuild: a budget for each pair of rows of the views. Each row may have had a cut of its own, and
+    /// another order of joins may repeat that cut's work for each other row.
+    pub(crate) fn long_work(&self, rebuild: Rebuild) -> u64 {
+        let pairs = (self.views.held() as u64 + SPARE_ROWS).saturating_pow(2);
+        self.highest.work.saturating_mul(if rebuild.is_unjudged() { pairs.min(MAX_UNJUDGED_BUDGETS) } else { pairs })
+    }
+
     /// As [`Tenant::add`], for a query that has run before.
     pub fn restore(&mut self, query: QueryId, rules: impl Into<Rules>, views: &[usize], basis: Basis) {
         let before = self.suspended.remove(&query);
@@ -84,9 +99,14 @@ impl Tenant {
         self.suspended.contains_key(&query)
     }
 
-    /// The query with whose long rebuild the next turn begins, if any. That turn has no bound.
+    /// The query with whose long rebuild the next turn begins, if any.
     pub fn long_rebuild(&self) -> Option<QueryId> {
         let next = self.slots[*self.unfinished.as_ref()?.waiting.last()? as usize].as_ref()?;
         Some(next.id).filter(|id| next.rebuild.is_some_and(|rebuild| rebuild.is_long) && !self.removed.contains(id))
+    }
+
+    /// The same, if nobody has judged the query at that cut, so that it may be a runaway.
+    pub fn long_unjudged_rebuild(&self) -> Option<QueryId> {
+        self.long_rebuild().filter(|id| self.query(self.slot_of[id]).rebuild.is_some_and(Rebuild::is_unjudged))
     }
 }

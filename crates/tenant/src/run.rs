@@ -149,7 +149,7 @@ impl Tenant {
         let work = match query.rebuild {
             None => self.step_work(),
             Some(Rebuild { is_long: false, .. }) => self.budget.work,
-            Some(Rebuild { is_long: true, .. }) => u64::MAX,
+            Some(rebuild) => self.long_work(rebuild),
         };
         let headroom = self.headroom(query.rebuild.map(|rebuild| rebuild.basis), Some(query));
         let (before, is_from_scratch) = (self.work, query.uncounted == Uncounted::All);
@@ -160,8 +160,9 @@ impl Tenant {
         let is_wanted = patience.is_none_or(|patience| patience.times() > 0);
         match (ran, &mut query.rebuild) {
             (Err(_), _) if query.group.is_some() => commit.check_ample_fuel().map(|()| ran),
-            (Err(Limit::Work), Some(Rebuild { is_long: is_long @ false, .. })) if is_wanted => {
-                *is_long = true;
+            // A long one may have fetched more rows, which raises its limit.
+            (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.long_work(*rebuild) => {
+                rebuild.is_long = true;
                 Err(Interrupted)
             }
             (Ok(()), rebuild) => {

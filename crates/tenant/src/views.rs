@@ -232,6 +232,11 @@ impl Views {
         Some(&self.store.tables[table as usize])
     }
 
+    /// How many rows the views have, or had when the step began.
+    pub fn held(&self) -> usize {
+        self.numbers.iter().map(|&(_, table)| self.store.tables[table as usize].held()).sum()
+    }
+
     /// Frees the rows of a view that no query reads. Only between steps.
     pub fn clear(&mut self, view: usize) {
         if let Some(&(_, table)) = self.numbers.iter().find(|(number, _)| *number == view) {

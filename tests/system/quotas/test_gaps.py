@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import Cluster
+from harness import Cluster, eventually
 from harness.steps import FAILING, apply, await_failure, ended, is_served, numbers, preview, read
 
 NETWORK = """
@@ -79,3 +79,37 @@ def test_after_a_gap_a_query_may_have_the_highest_quota_that_its_tenant_has_had(
         preview(cluster, {"p.dl": FAILING % -2})
         apply(cluster)
         assert is_served(cluster, position)
+
+
+@pytest.mark.bug(271)
+def test_a_query_that_runs_away_within_a_gap_is_ended_once_its_tenants_backlog_outgrows_the_quotas():
+    network = NETWORK % 'work = 5_000_000\nquotas.t.memory = "1MB"\nquotas.t.history = "100kB"'
+    network += 'views.own = { from = "s.own", tenant_column = "t" }'
+    schema = FILES["s.dl"] + " .decl own(t: symbol, text: symbol)"
+    with Cluster(FILES | {"network.toml": network, "s.dl": schema}) as cluster:
+        cluster.register("t", "runaway", ".decl a(x: number) .output a a(x) :- o(x), i = range(0, x), i band 1 = 2.")
+        cluster.register("t", "calm", COPY.replace("VIEW", "f"))
+        assert not ended(cluster, cluster.write("s", insert={"e": [[1]]}), ["runaway", "calm"])
+        cluster.write("s", insert={"e": [[-1], [10**15], *numbers(200)]})
+        await_failure(cluster)
+        cluster.write("s", delete={"e": [[-1]]})
+
+        def is_ended_after_more_rows():
+            rows = {"own": [["t", "x" * 200_000]]}
+            cluster.write("s", insert=rows)
+            cluster.write("s", delete=rows)
+            return cluster.once("tenant:t", "GET", "/v1/queries/runaway/answer", timeout=0.3)[0] == 409
+
+        eventually(is_ended_after_more_rows, 60)
+        assert is_served(cluster, cluster.write("s", insert={"f": [[1]]}), "calm")
+
+
+@pytest.mark.bug(271)
+def test_a_query_that_runs_away_within_a_gap_is_ended_though_its_tenant_is_quiet():
+    with Cluster(FILES | {"network.toml": NETWORK % "work = 100_000"}) as cluster:
+        cluster.register("t", "runaway", ".decl a(x: number) .output a a(x) :- o(x), i = range(0, x), i band 1 = 2.")
+        cluster.register("t", "calm", COPY.replace("VIEW", "o"))
+        assert not ended(cluster, cluster.write("s", insert={"e": [[1]]}), ["runaway", "calm"])
+        cluster.write("s", insert={"e": [[-1], [10**15]]})
+        await_failure(cluster)
+        assert ended(cluster, cluster.write("s", delete={"e": [[-1]]}), ["runaway", "calm"]) == ["runaway"]

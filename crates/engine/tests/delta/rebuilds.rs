@@ -217,6 +217,50 @@ fn a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch() {
 }
 
 #[test]
+fn a_runaway_that_was_never_judged_is_ended_by_its_rebuild() {
+    for basis in [Basis::Passed, Basis::Merged] {
+        let mut tenant = Tenant::new(SMALL);
+        restore(&mut tenant, 0, ("n: number", "answer(x) :- step(_, n), x = range(n, 2000000000), x * x < 0."), basis);
+        assert_eq!(write(&mut tenant, STEP, ["+0,0"]), ["0: Work(50000)"]);
+        assert!(tenant.usage().work < 50 * SMALL.work);
+    }
+}
+
+#[test]
+fn steps_that_only_churn_earn_a_runaway_no_more_for_going_on() {
+    let (budget, query) = (Budget { work: 10_000, ..SMALL }, (DEAR.0, &*DEAR.1.replace("9000", "1700")));
+    let mut tenant = tenant_with(budget, query.0, query.1);
+    (0..5000).for_each(|step| _ = write(&mut tenant, STEP, [["+0,0", "-0,0"][step % 2]]));
+    let before = tenant.usage().work;
+    tenant.rebuild(Basis::Merged);
+    assert_eq!(write(&mut tenant, STEP, ["+0,-2000000000"]), ["0: Work(10000)"]);
+    assert!(tenant.usage().work - before < 2048 * budget.work);
+}
+
+#[test]
+fn a_query_that_has_come_to_run_away_gets_only_a_few_times_the_work_that_it_grew_with() {
+    let mut grown = tenant_with(SMALL, DEAR.0, DEAR.1);
+    (0..60).for_each(|row| _ = write(&mut grown, STEP, [format!("+{row},0")]));
+    let mut tenant = Tenant::new(SMALL);
+    restore(&mut tenant, 0, DEAR, Basis::Merged);
+    assert_eq!(write(&mut tenant, STEP, ["+0,-2000000000"]), ["0: Work(50000)"]);
+    assert!(tenant.usage().work < 8 * grown.usage().work);
+}
+
+#[test]
+fn a_runaway_over_many_rows_is_ended_by_its_rebuild_too() {
+    let mut tenant = Tenant::new(Budget { work: 1000, ..SMALL });
+    restore(
+        &mut tenant,
+        0,
+        ("n: number", "answer(x) :- step(_, n), x = range(n, 2000000000), x * x < 0."),
+        Basis::Merged,
+    );
+    assert_eq!(write(&mut tenant, STEP, (0..5000).map(|n| format!("+0,{n}"))), ["0: Work(1000)"]);
+    assert!(tenant.usage().work < 17_000 * 1000);
+}
+
+#[test]
 fn a_run_ends_with_its_patience() {
     let (mut tenant, patience) = (Tenant::new(Budget::default()), Patience::new(1));
     restore(&mut tenant, 0, ("n: number", "answer(x) :- x = range(0, 2000000000), x * x < 0."), Basis::Passed);

@@ -5,8 +5,8 @@
 //! without the queries that have ended.
 //!
 //! Queries that wait for a failed program come back as they do in an evaluator: by a rebuild, one by one, into the room that the
-//! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild has no limit of
-//! work. A preview has. The query with which that runs out is *undecided*, and so are those that come back after it.
+//! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild may take thousands of quotas of
+//! work. A preview spends far less. The query with which that runs out is *undecided*, and so are those that come back after it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -14,7 +14,7 @@
 //! A long task returns to the role after each *turn*, and is queued again. One that reads an answer to be saved does
 //! nothing else in that turn, and has workers of its own: the floor waits for it, so it must wait for no runaway.
 //!
-//! A long rebuild has no bound. So it has a thread to itself, at a low priority: it waits for nobody, and nobody for it.
+//! A long rebuild may take hours. So it has a thread to itself, at a low priority: it waits for nobody, and nobody for it.
 //!
 //! A tenant has at most one task here. The order changes no diff and no verdict of a quota.
 

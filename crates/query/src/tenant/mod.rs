@@ -74,6 +74,8 @@ pub(crate) struct Tenant {
     staged_ahead: Option<Cut>,
     staged_bytes: usize,
     skip: Skip,
+    /// The query in a long rebuild that may be a runaway, and how many more bytes of rows may come to wait for it.
+    suspect: Option<(QueryId, u64)>,
     /// The least size of the rows that are worth that.
     ahead_bytes: usize,
     /// Ids rise, which leaves the nodes of a map half empty.
@@ -149,6 +151,7 @@ impl Tenant {
             staged_ahead: None,
             staged_bytes: 0,
             skip: Skip::default(),
+            suspect: None,
             ahead_bytes: usize::MAX,
             queries: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
@@ -231,7 +234,9 @@ impl Tenant {
 
     /// Queues its partition of a view's next cut. Returns whether that is worth staging ahead.
     pub(crate) fn receive(&mut self, view: ViewId, cut: Cut, partition: Partition, backlog: &mut Backlog) -> bool {
-        let is_large = partition.changes.iter().map(Changes::size).sum::<usize>() >= self.ahead_bytes;
+        let bytes = partition.changes.iter().map(Changes::size).sum::<usize>();
+        self.charge_suspect(bytes as u64);
+        let is_large = bytes >= self.ahead_bytes;
         let state = self.view_state(view);
         state.rows += partition.growth;
         state.pending.get_or_insert(cut);
@@ -240,6 +245,15 @@ impl Tenant {
             backlog.spool.push(state.queue, cut, changes);
         }
         is_large
+    }
+
+    /// The backlog is on a disk that all tenants share. So a rebuild that may be a runaway fails once it has held up too much.
+    fn charge_suspect(&mut self, bytes: u64) {
+        let Some((id, room)) = self.suspect else { return };
+        self.suspect = room.checked_sub(bytes).map(|room| (id, room));
+        if let Some(text) = self.live(id).and_then(|query| query.text.as_ref()).filter(|_| bytes > room) {
+            text.patience.end();
+        }
     }
 
     /// Adds a query that starts at a cut which the tenant has not reached.

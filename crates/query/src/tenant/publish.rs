@@ -39,6 +39,8 @@ impl Tenant {
                 query.answer = Arc::downgrade(&answer);
             }
         }
+        let room = self.quotas.memory.saturating_add(self.quotas.history);
+        self.suspect = task.engine.long_unjudged_rebuild().map(|query| (query, room));
         if task.is_paused {
             self.state.pause(task);
             return Ok(());
