@@ -45,6 +45,8 @@ Millions of units of work, without groups and with them:
 So those gain little: few of their tenants have four queries of one shape. Grouping from two on took `ledger` to 203 and 45, which is not worth giving views both kinds of indexes.
 The gain is the large tenant's.
 
+On 32 quiet cores, in turn with d6bc2756, 10,000 ranges with uneven keys at 9,300 diffs a second had a p99 of 8.0, 9.2 and 8.3 ms. The old build had not finished its 4 s of traffic when each run was stopped, 18 s after its start.
+
 Single runs of `subscribers`, on eight cores of a busy machine:
 
 | | |
