@@ -37,6 +37,8 @@ pub(crate) struct Diffs {
     /// How many of the first of those the next manifest waits for.
     pub(super) awaited: usize,
     flush: Option<Flush>,
+    /// The number of the latest.
+    flushes: u64,
 }
 
 struct Flush {
@@ -57,6 +59,7 @@ impl Diffs {
             queue.spans.push(span);
             (queue.last, queue.stored) = (Some(SpoolEntryId::end(span.last)), queue.stored + span.bytes);
         }
+        let flushes = runs.live.last().map_or(0, |run| run.info.flush);
         let (stored, unflushed) = (spans.iter().map(|(_, span)| span.bytes).sum(), VecDeque::new());
         Diffs {
             queues,
@@ -68,6 +71,7 @@ impl Diffs {
             unflushed,
             awaited: 0,
             flush: None,
+            flushes,
         }
     }
 
@@ -110,9 +114,15 @@ impl Diffs {
     pub(crate) fn next(&self, query: QueryId, from: SpoolEntryId) -> io::Result<Option<Entry>> {
         let Some(queue) = self.queues.get(&query).filter(|queue| queue.last >= Some(from)) else { return Ok(None) };
         let span = queue.spans.iter().find(|span| span.last >= from.cut);
-        let stored =
-            span.and_then(|span| stored(&self.runs.live, query, from.max(SpoolEntryId::start(span.first))).next());
+        let first = span.map(|span| from.max(SpoolEntryId::start(span.first)));
+        let stored = first.and_then(|first| stored(self.runs_from(queue, first.cut), query, first).next());
         Ok(stored.transpose()?.or_else(|| queue.tail_from(from).next().cloned()))
+    }
+
+    /// The runs that may have any of a queue's entries from a cut on.
+    fn runs_from(&self, queue: &Queue, from: Cut) -> &[Arc<Run>] {
+        let flush = queue.first_flush(from);
+        &self.runs.live[self.runs.live.partition_point(|run| run.info.flush < flush)..]
     }
 
     /// The first cut from `from` on that has an entry.
@@ -156,7 +166,7 @@ impl Diffs {
         if let Some(queue) = self.queues.get(&query) {
             let first = queue.spans.iter().find_map(|span| span.within(from, through));
             reader.span = first.map(|span| (span.first, through));
-            reader.runs.extend(first.iter().flat_map(|_| &self.runs.live).cloned());
+            reader.runs.extend(first.iter().flat_map(|span| self.runs_from(queue, span.first)).cloned());
             reader
                 .tail
                 .extend(queue.tail_from(SpoolEntryId::start(from)).take_while(|it| it.id.cut <= through).cloned());
@@ -238,10 +248,11 @@ impl Diffs {
         if entries.is_empty() {
             return self.store(taken, false);
         }
-        let (id, disk) = (io.random(), self.runs.disk.clone());
+        self.flushes += 1;
+        let (id, flush, disk) = (io.random(), self.flushes, self.runs.disk.clone());
         let job = Job::start(io, move || {
             entries.sort_by_key(|&(query, _)| query);
-            Run::write(&*disk, id, 0, entries.into_iter().map(Ok))
+            Run::write(&*disk, id, (0, flush), entries.into_iter().map(Ok))
         });
         self.flush = Some(Flush { began: io.now(), taken, is_partial, job });
     }
@@ -259,9 +270,9 @@ impl Diffs {
         let finished = taken.len() - usize::from(is_partial);
         self.awaited = self.awaited.saturating_sub(finished);
         for (index, last) in taken.into_iter().enumerate() {
-            let query = self.unflushed[0];
+            let (query, flush) = (self.unflushed[0], self.flushes);
             let is_listed = self.change(query, |queue| {
-                last.into_iter().for_each(|last| queue.store_through(last));
+                last.into_iter().for_each(|last| queue.store_through(last, flush));
                 queue.is_listed = index == finished || !queue.tail.is_empty();
                 queue.is_listed
             });

@@ -40,6 +40,8 @@ pub(super) struct Queue {
     pub(super) last: Option<SpoolEntryId>,
     /// What the runs have outside these has been dropped.
     pub(super) spans: SmallVec<[Span; 1]>,
+    /// No entry beyond this cut is in a flush before this one. A storm makes many runs of one cut, and a reader must not search each.
+    latest_flush: (Cut, u64),
     pub(super) tail: VecDeque<Entry>,
     pub(super) resident: usize,
     pub(super) stored: usize,
@@ -64,8 +66,17 @@ impl Queue {
         self.spans.iter().filter_map(move |span| span.within(from, through)).chain(tail)
     }
 
-    /// The entries up to a position are on disk now.
-    pub(super) fn store_through(&mut self, last: SpoolEntryId) {
+    /// The number of the first flush that may have any of its entries from a cut on.
+    pub(super) fn first_flush(&self, from: Cut) -> u64 {
+        if from > self.latest_flush.0 { self.latest_flush.1 } else { 0 }
+    }
+
+    /// The flush of this number has put the entries up to a position on disk.
+    pub(super) fn store_through(&mut self, last: SpoolEntryId, flush: u64) {
+        let earlier = self.spans.last().map_or(Cut(0), |span| span.last);
+        if last.cut > earlier {
+            self.latest_flush = (earlier, flush);
+        }
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.id <= last) {
             let (cut, bytes, saved) = (entry.id.cut, stored_size(&entry), entry.saved);
             let is_open = |span: &&mut Span| span.last == cut || span.bytes < SPAN_BYTES.max(self.stored / SPAN_SHARE);

@@ -51,6 +51,8 @@ pub(super) struct RunInfo {
     pub(super) id: u64,
     /// How many merges its entries have been through.
     pub(super) level: u8,
+    /// The number of the last flush that has gone into it.
+    pub(super) flush: u64,
     /// Only the entries up to this cut count.
     pub(super) through: Cut,
     /// The [`stored_size`] of all entries, and the size of the file.
@@ -79,11 +81,11 @@ impl Run {
     pub(super) fn write(
         disk: &dyn Disk,
         id: u64,
-        level: u8,
+        (level, flush): (u8, u64),
         entries: impl Iterator<Item = io::Result<(QueryId, Entry)>>,
     ) -> io::Result<Run> {
         let file = disk.create(&file_name(id))?;
-        let mut info = RunInfo { id, level, through: Cut(0), bytes: 0, file_bytes: 0, pages: Arc::default() };
+        let mut info = RunInfo { id, level, flush, through: Cut(0), bytes: 0, file_bytes: 0, pages: Arc::default() };
         info.write(&*file, entries).inspect_err(|_| drop(disk.remove(&file_name(id))))?;
         Ok(Run::new(info, file, false))
     }

@@ -157,5 +157,5 @@ fn merge(disk: &dyn Disk, id: u64, level: u8, runs: &[Arc<Run>], firsts: Option<
     let kept = merged.filter_ok(|(query, entry)| {
         firsts.as_ref().is_none_or(|firsts| firsts.get(query).is_some_and(|&first| first <= entry.id.cut))
     });
-    Run::write(disk, id, level, kept)
+    Run::write(disk, id, (level, runs[runs.len() - 1].info.flush), kept)
 }
