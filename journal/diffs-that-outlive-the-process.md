@@ -13,7 +13,7 @@ was one diff. That came to 3 GB an hour at 25,000 diffs a second.
 The quota `history` needs each query's size up to any cut, and a floor that rises must not read the disk for a million queries. So a query has a few *spans* in memory, and sizes within one are interpolated.
 
 Blocks first had 16 kB, and an allocation for each entry. Ten thousand watches that were seconds behind then caught up at only 12,000 diffs a second on starved cores. One change to 400,000 answers took 21 s in place of 3, 85% of it in decoding blocks.
-They now have 4 kB or 32 entries, which share one buffer.
+They now have 4 kB or 32 entries, which share one buffer. That left 12 s on a busy machine: a storm makes some eighty runs of one cut, and each was searched. So a query remembers its latest flush.
 
 **The manifest's cut.** A cut for each tenant would spare the others when one is slow, but each would need the views at its own cut. So there is one, which all have passed. Nothing is stopped for it:
 what a tenant knew at that cut is worked out from what it knows now. That fails only for a query that has come out of a gap since, and then the next checkpoint is taken instead.

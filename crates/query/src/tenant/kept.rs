@@ -2,16 +2,20 @@
 
 use cutwater_protocol::{Cut, QueryId};
 
-use super::{Query, Tenant};
+use super::Tenant;
 use crate::history::{Kept, KeptQuery};
 
 impl Tenant {
-    /// Adds its queries whose histories lead up to a cut that it has passed. Fails if one was suspended there, and has resumed since.
+    /// Adds the queries that it had at a cut that it has passed. Fails if one was suspended there, and has resumed since.
     pub(crate) fn keep(&self, cut: Cut, kept: &mut Kept) -> Option<()> {
-        for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.since <= cut) {
-            let Query { first_cut, since, trimmed, sealed, .. } = **query;
-            kept.queries.push(KeptQuery { id, first_cut, since, trimmed, sealed });
-            self.suspensions.keep(id, cut, kept)?;
+        for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.registered <= cut)
+        {
+            // What it has lost beyond the cut is made again.
+            let (since, trimmed) = (query.since.min(cut), query.trimmed.min(cut));
+            kept.queries.push(KeptQuery { id, first_cut: query.first_cut, since, trimmed, sealed: query.sealed });
+            if query.since <= cut {
+                self.suspensions.keep(id, cut, kept)?;
+            }
         }
         Some(())
     }

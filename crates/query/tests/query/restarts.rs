@@ -7,6 +7,7 @@ use cutwater_protocol::{
     watch::{Start, Subscription},
 };
 use cutwater_runtime::simulated::Image;
+use cutwater_topology::Quotas;
 
 use crate::harness::*;
 
@@ -113,4 +114,15 @@ fn no_progress_is_within_a_gap_that_was_open_at_the_stop_while_the_tenant_loads(
     let wanted = harness.subscription("ann", &[query], Start::After(Cut(2)));
     let watch = harness.subscribe(COPIES[0], Subscription { progress: Duration::from_millis(10), ..wanted });
     harness.settle().expect(watch, &["accepted", "progress 3"]);
+}
+
+#[test]
+fn a_cursor_outlasts_a_restart_though_diffs_beyond_the_manifest_have_been_trimmed() {
+    let mut harness = Harness::with_quotas(3, Quotas { history: 1, ..Quotas::default() });
+    let query = harness.register("ann", "tags(_, x)");
+    // The view that lags keeps the manifest at cut 4.
+    harness.cut().write(TAGS, "+ann:a").cut().write(TAGS, "+ann:b").cut().hold(LINKS);
+    harness.write(TAGS, "+ann:c").cut().cut().settle().settle().settle().restart(COPIES[0]);
+    let watch = harness.settle().watch("ann", &[query], Start::After(Cut(3)));
+    harness.settle().cut().expect(watch, &["accepted", "merged 7 +0:b +0:c"]);
 }
