@@ -132,7 +132,8 @@ fn resize(mapping: &mut MmapMut, bytes: usize) {
 
 fn advise(mapping: &MmapMut) {
     if mapping.len() >= HUGE_BYTES {
-        // A kernel without huge pages refuses, which costs only time.
+        // mimalloc disables them for the whole process. A kernel without them refuses, which costs only time.
+        _ = rustix::thread::disable_transparent_huge_pages(false);
         _ = mapping.advise(Advice::HugePage);
     }
 }

@@ -9,13 +9,10 @@
 //! - A row also counts all its derivations, as in Hu, Motik and Horrocks (2018), so rederivation needs no backward
 //!   join. Once overdeletion has ended, an overdeleted row whose count is positive is inserted again, with a new rank.
 
-use cutwater_store::{
-    buffer::Buffer,
-    table::{
-        FRONTIER, NEW, Record, Table,
-        hash::RowId,
-        words::{join_words, split_words},
-    },
+use cutwater_store::table::{
+    FRONTIER, NEW, Record, Table,
+    hash::RowId,
+    words::{join_words, split_words},
 };
 
 /// The payload of a row is one number: its rank, and in the low bits the count of its well-founded derivations.
@@ -24,8 +21,8 @@ pub(crate) const PAYLOAD_WORDS: u32 = 2;
 const WELL_FOUNDED_BITS: u32 = 16;
 const WELL_FOUNDED_MASK: i64 = (1 << WELL_FOUNDED_BITS) - 1;
 
-pub(crate) fn ranks(table: &Table, ids: &[RowId]) -> Buffer<i64> {
-    table.payloads(ids).map(|payload| join_words(payload) >> WELL_FOUNDED_BITS).collect()
+pub(crate) fn ranks(table: &Table, ids: &[RowId]) -> impl Iterator<Item = i64> {
+    table.payloads(ids).map(|payload| join_words(payload) >> WELL_FOUNDED_BITS)
 }
 
 #[inline]

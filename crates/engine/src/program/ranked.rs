@@ -125,8 +125,7 @@ fn evaluate(
                 meter.grow(Size::of_bytes(texts.sum::<usize>() + VALUE_BYTES * (1 + table.kinds().len())))?;
                 codec::encode_row(&mut rows, 1, table, id, &context.symbols);
             }
-            let ranks =
-                dred::ranks(table, if stratum.recursive { &ids } else { &[] }).iter().map(|&it| it as u64).collect();
+            let ranks = dred::ranks(table, if stratum.recursive { &ids } else { &[] }).map(|it| it as u64).collect();
             tables.insert(relation, RankedRows { rows: rows.finish(), ranks });
         }
     }

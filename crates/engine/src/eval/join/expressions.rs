@@ -72,12 +72,19 @@ impl Join<'_, '_> {
     #[inline(always)]
     fn test_numbers(&mut self, operands: [Register; 2], holds: impl Fn(i64, i64) -> bool) -> bool {
         let [a, b] = self.scratch.frame.read_numbers(operands);
+        if let (Some(a), Some(b)) = (a.only(), b.only()) {
+            return holds(a, b);
+        }
         let holds = Buffer::from_iter((0..a.len().max(b.len())).map(|at| holds(a.get(at), b.get(at))));
         self.retain(&holds)
     }
 
     pub(super) fn arithmetic(&mut self, functor: Functor, operands: [Register; 2], result: Register) -> bool {
         let [a, b] = self.scratch.frame.read_numbers(operands);
+        if let Some(number) = a.only().zip(b.only()).and_then(|(a, b)| functor.apply_to_numbers(a, b)) {
+            self.scratch.frame.bind_numbers(result, &[number]);
+            return true;
+        }
         let length = a.len().max(b.len());
         let (mut numbers, mut defined) = (Buffer::filled(0, length), Buffer::filled(true, length));
         for (at, (number, defined)) in numbers.iter_mut().zip(&mut *defined).enumerate() {

@@ -58,6 +58,12 @@ impl Numbers<'_> {
         join_words(&[word_at(self.0[0], binding), word_at(self.0[1], binding)])
     }
 
+    /// The number that all bindings share, if they do. A step needs no list for that.
+    #[inline(always)]
+    pub fn only(self) -> Option<i64> {
+        if let [&[low], &[high]] = self.0 { Some(join_words(&[low, high])) } else { None }
+    }
+
     /// It is 1 if all bindings have the same.
     #[inline]
     pub fn len(self) -> usize {

@@ -95,8 +95,9 @@ impl Join<'_, '_> {
     fn bind_seeds(&mut self, trigger: &Trigger, rows: &[RowId]) -> bool {
         let (change, mut undefined) = (self.pass.change, 0);
         let (table, frame) = self.table(trigger.source);
-        let (flags, mut values) = (table.flags_of(rows), Buffer::default());
+        let mut values = Buffer::default();
         let with_change = |change| {
+            let flags = table.flags_of(rows);
             let is_mixed = flags.iter().fold(false, |any, &flags| any | (change_of(flags) != change));
             is_mixed.then(|| filter(rows.len(), |at| change_of(flags[at]) == change))
         };
@@ -297,7 +298,11 @@ impl Join<'_, '_> {
 
 /// Each binding's rank is the highest among the rows that it has joined. These have joined now: one for each, or one for all.
 fn raise_ranks(frame: &mut Frame, table: &Table, ids: &[RowId]) {
-    let (mut ranks, [before]) = (dred::ranks(table, ids), frame.read_numbers([RANK]));
+    let (ranks, [before]) = (dred::ranks(table, ids), frame.read_numbers([RANK]));
+    if let ([_], Some(before)) = (ids, before.only()) {
+        return frame.bind_numbers(RANK, &[ranks.fold(before, i64::max)]);
+    }
+    let mut ranks = Buffer::from_iter(ranks);
     if before.len() > 1 || before.get(0) > 0 {
         let (length, only) = (ranks.len().max(before.len()), ranks[0]);
         ranks.resize(length, only);
