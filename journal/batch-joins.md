@@ -33,9 +33,9 @@ each with one thing switched off by a temporary patch. It leaves out compression
 | no finger, in tables or symbols | 1.3 to 1.4 | 1.9 to 2.3 | 3.5 to 3.8 |
 | no prefetching | 0.9 to 1.1 | 2.3 to 2.5 | 3.7 to 4.1 |
 | joins in batches of 64 | 1.0 to 1.1 | 1.7 to 1.9 | 3.5 to 3.7 |
-| not asking for huge pages | 0.8 to 1.0 | 1.7 to 1.8 | 3.6 |
+| all again, which shows the noise (see below) | 0.8 to 1.0 | 1.7 to 1.8 | 3.6 |
 
-So the finger serves a deletion, which meets rows in the order in which they were stored, and prefetching serves an insertion, which must hash. Huge pages showed no gain here, against my guess.
+So the finger serves a deletion, which meets rows in the order in which they were stored, and prefetching serves an insertion, which must hash.
 The aims were a quarter of the storm's CPU and 0.28 of the restore's. It is a third and 0.4. What is left of the restore is growth: about 0.25 s of rehashing, as much in page faults, and a missed bucket for each row and index.
 Remembering a table's highest size would save the first two, but only for a storm that is undone, and would hold the memory meanwhile.
 
@@ -62,7 +62,28 @@ Cachegrind, on small cuts at scale 0.1, counted 1,170 million instructions befor
 | a table remembers its size between steps | Measuring idle tables had been a fifth of the small cuts of `ledger`'s queries. |
 | one compact path through the tables for up to 12 rows, and one unit of code generation | 59 to 37 million misses, and no fewer instructions |
 
-The profile is now flat. The next thing to try is a step that, for one binding, writes its words into the frame with no list at all.
+## The huge pages that were not there
+
+The row "all again" was meant to be without huge pages, and I concluded that they gain nothing. Then a test of a runaway, `n(x + 1) :- n(x)`, timed out. A third of its time was one cache miss, and `/proc` showed no huge page at all.
+mimalloc disables them for the process, and the allocator enabled them at the first huge block. Tables no longer came from the allocator, so all figures above are without them. Now an array of 8 MiB enables them itself.
+
+In the same change, arithmetic, comparisons and ranks of one binding stopped making lists. The two were not measured apart. CPU seconds, in three runs side by side:
+
+| | d6bc2756 | before | after |
+|---|---|---|---|
+| deep storm | 2.5 to 3.6 | 0.73 to 0.86 | 0.61 to 0.70 |
+| restore | 3.3 to 4.2 | 1.3 to 1.6 | 1.2 to 1.4 |
+| 224 small cuts | 1.9 to 2.9 | 2.9 to 3.3 | 3.0 to 3.3 |
+| `cutwater eval` of 12 million rounds of one row | 6.1 to 7.4 | 8.9 to 10.7 | 8.0 to 8.9 |
+| the same in a debug build | 7.3 to 8.1 | 12.9 to 14.8 | 9.7 to 11.3 |
+
+`replay` lacks that allocator, so there d6bc2756 has no huge pages, though a real node had. The fair pair in the first three rows is thus the first two columns.
+A round of one row is still a quarter dearer, and its profile is flat but for that miss.
+
+## In a cluster
+
+One continent of the workload, one copy, eight busy cores, three storms each, before the huge pages. This includes the chunks and all else that changed since d6bc2756.
+The last diff came after 1.1 to 1.4 s in place of 2.8 to 3.6, and for the restore after 2.1 to 2.9 s in place of 4.4 to 4.7. On idle cores, where the old threads would help most, it is not measured.
 
 ## Work, before and after
 
