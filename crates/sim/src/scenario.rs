@@ -78,7 +78,7 @@ pub fn run_with_hosts(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_hosts)
 }
 
-/// Some of those, with a quota `history` of a few diffs. Only acknowledged cursors are then sure to last the retention.
+/// Some of those, with a quota `history` of a few diffs. A cursor may then get a merged diff within the retention.
 pub fn run_with_trimming(seed: u64) -> Summary {
     run_seed(seed, |rng| {
         let kinds = [RandomNetwork::new, RandomNetwork::with_failures, RandomNetwork::with_hosts];

@@ -6,9 +6,10 @@ use cutwater_api::ErrorCode;
 use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
 use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
-use cutwater_runtime::simulated::World;
+use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{Network, NodeKind, Placement, SourceId};
 use fastrand::Rng;
+use test_case::test_case;
 
 use crate::{
     cluster::Cluster,
@@ -61,15 +62,16 @@ fn tell_among(older: usize, acked: &[&str], room: [u64; 2], story: impl AsyncFnO
     });
 }
 
-#[test]
-fn a_cursor_before_a_gap_outlasts_the_retention_and_a_restart_of_every_reader() {
+#[test_case(World::restart; "with disks")]
+#[test_case(World::restart_empty; "without disks")]
+fn a_cursor_before_a_gap_outlasts_the_retention_and_a_restart_of_every_reader(restart: fn(&mut World, NodeId)) {
     tell(ROOM, async |cluster, before| {
         for row in ["1", "2"] {
             write(cluster, Sign::Insert, &[["new", "row", row]]).await;
             cluster.sleep(4 * RETENTION).await;
             assert!(status(cluster).await.floor > before.cut.next());
             let reads = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. } | NodeKind::Gateway);
-            cluster.nodes().into_iter().filter(reads).for_each(|node| cluster.world().restart_empty(node));
+            cluster.nodes().into_iter().filter(reads).for_each(|node| restart(&mut cluster.world(), node));
         }
         write(cluster, Sign::Delete, &[["an", "old", "row"], TRIGGER]).await;
         let (_, pieces) = first_event(cluster, &QUERIES, WatchStart::After(before.cursor.parse().unwrap())).await;
@@ -86,14 +88,15 @@ fn a_cursor_before_a_gap_outlasts_the_retention_and_a_restart_of_every_reader() 
 }
 
 /// One copy is enough.
-#[test]
-fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do() {
+#[test_case(World::restart; "with disks")]
+#[test_case(World::restart_empty; "without disks")]
+fn without_room_for_gap_answers_a_cursor_lasts_while_the_evaluators_do(restart: fn(&mut World, NodeId)) {
     tell(0, async |cluster, before| {
         write(cluster, Sign::Insert, &[["a", "new", "row"]]).await;
         cluster.sleep(4 * RETENTION).await;
         assert!(status(cluster).await.floor > before.cut.next());
         let is_first = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { copy: 0, .. });
-        cluster.nodes().into_iter().filter(is_first).for_each(|node| cluster.world().restart_empty(node));
+        cluster.nodes().into_iter().filter(is_first).for_each(|node| restart(&mut cluster.world(), node));
         cluster.sleep(RETENTION).await;
         let cursor = WatchStart::After(before.cursor.parse().unwrap());
         write(cluster, Sign::Delete, &[TRIGGER]).await;
