@@ -68,3 +68,18 @@ fn an_intact_snapshot_that_does_not_decode_is_an_error_and_nothing_is_removed() 
         assert_eq!(files.list(KIND).unwrap().len(), 2);
     }
 }
+
+/// The golden snapshots are all of one block and one record.
+#[test]
+fn an_unpaged_snapshot_of_several_blocks_and_records_is_read_back() {
+    let (mut random, mut rows) = (fastrand::Rng::with_seed(0), cutwater_rows::packed::Packer::default());
+    (0..200_000).for_each(|_| rows.push_values(Sign::Insert, [random.i64(..).into()]));
+    // A head, and a source with one relation and no producers, checkpoints or keys.
+    let plain = postcard::to_stdvec(&([1_u8; 3], 0_u8, vec![(0_u8, rows.finish())], [0_u8; 4])).unwrap();
+    let blocks = Vec::from_iter(plain.chunks(1 << 20).map(lz4_flex::block::compress_prepend_size));
+    let value = postcard::to_stdvec(&(0_u8, 6_u32, &blocks)).unwrap();
+    let records = value.chunks(unpaged::RECORD_BYTES as usize - record::HEADER_BYTES);
+    assert!(blocks.len() > 1 && records.len() > 2);
+    let snapshot = after_an_old_one(&Vec::from_iter(records.map(Bytes::copy_from_slice)));
+    assert_eq!(recovered_rows(&snapshot.files).unwrap(), 200_000);
+}
