@@ -326,3 +326,23 @@ fn a_reader_that_never_catches_up_holds_the_floor_only_so_long() {
     }
     assert!(floor(&mut cluster) > present);
 }
+
+/// Another watch has brought a watermark that is beyond all those diffs.
+#[test]
+fn no_progress_overtakes_the_diffs_of_a_watch_that_has_just_resumed() {
+    let (mut cluster, cursor) = start("ann");
+    for item in 0..5 {
+        cluster.insert("ann", item..item + 1);
+        cluster.world.run_for(Duration::from_millis(100));
+    }
+    cluster.follow("ann");
+    cluster.world.delay_messages(cluster.gateway, Duration::from_millis(3));
+    for _ in 0..3 {
+        cluster.world.run_for(Duration::from_millis(330));
+        let Request::Watch(request) = watch("ann", WatchStart::After(cursor)) else { unreachable!() };
+        let request_id = cluster.submit(Request::Watch(Watch { window: 1, progress: Duration::ZERO, ..request }));
+        assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
+        (0..5).for_each(|_| assert_eq!(cluster.event(request_id), Ok((PieceKind::Diff, 1))));
+        cluster.cancel(request_id);
+    }
+}
