@@ -8,7 +8,7 @@
 //!    loading or trailing leaves a host whose disk is failing.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //!    Relays are added if the network has too few.
-//! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled.
+//! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled unless many are in use.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
 //! A node that moves starts empty. So one copy of a thing moves at a time, and only if another can do its work meanwhile. A log
@@ -329,7 +329,9 @@ impl<'a> Plan<'a> {
         for server in self.layout.nodes.values().filter(|it| !it.kind.moves_by_itself() || it.kind.shards().is_some()) {
             is_spare[self.layout.host_index(&server.host).expect("a host of the cluster")] = false;
         }
-        let relieves = |host: usize| is_open[host] && (is_spare[host] || is_short_of_cpu);
+        // Programs that wake together wait for one another, so their costs alone make a host seem busy.
+        let fills_spare = !self.layout.uses_many_hosts();
+        let relieves = |host: usize| is_open[host] && (is_short_of_cpu || (fills_spare && is_spare[host]));
         let mut are_apart = false;
         while self.has_room() {
             let separation = if are_apart { None } else { self.balancer.next_separation(|host| is_open[host]) };
@@ -434,5 +436,30 @@ mod tests {
             let plan = Plan::new(now, &catalog, &hosts, &machines, &catalog.layout.families(), |_| 0).unwrap();
             assert_eq!(plan.bytes_needed_by(replicas[0]), expected, "{reported:?}");
         }
+    }
+
+    #[test]
+    fn among_many_hosts_spare_ones_draw_nodes_only_if_cpu_is_short() {
+        let moves = |used: usize, is_short_of_cpu| {
+            let programs = (0..200).map(|it| format!("programs.p{it} = {{ rules = 'r', inputs.a = 's.a' }}\n"));
+            let text = String::from_iter(programs) + "sources.s.schema = 'r'";
+            let rules = ".decl a(n: number)\n.input a\n.decl b(n: number)\n.output b\nb(n) :- a(n).";
+            let network = Network::check(&Definition::new(&text, [("r", rules)])).unwrap();
+            let machines: Vec<Host> = (0..=used).map(|host| format!("h{host}").parse().unwrap()).collect();
+            let placement = Placement { hosts: machines.clone(), ..Placement::default() };
+            let mut layout = Layout::plan(&network, &placement).unwrap();
+            let families = layout.families();
+            for (index, id) in families.iter().flat_map(|family| family.copies.concat()).enumerate() {
+                layout.nodes.get_mut(&id).unwrap().host.clone_from(&machines[index % used].name);
+            }
+            let (catalog, hosts) = (Catalog::first(Arc::new(network), Arc::new(layout)), Hosts::new(FRESH));
+            let mut plan = Plan::new(Instant::START, &catalog, &hosts, &machines, &families, |_| 0).unwrap();
+            let busy = |index| Placed { host: index % used, cost: 200, family: None, copy: 0, movable: true };
+            plan.balancer = Balancer::new(&machines, (0..plan.nodes.len()).map(busy).collect());
+            plan.is_open.fill(true);
+            plan.balance(is_short_of_cpu);
+            !plan.moves.is_empty()
+        };
+        assert_eq!([moves(48, false), moves(49, false), moves(49, true)], [true, false, true]);
     }
 }

@@ -22,6 +22,8 @@ const COST_REPORTS: f64 = 10.0;
 pub(super) struct Contention {
     /// The log servers, programs, evaluators, gateways and relays.
     stages: [Stage; 5],
+    /// Whether the stages have hosts of their own, and so work on different cuts without taking CPU from one another.
+    is_pipelined: bool,
     samples: BTreeMap<NodeId, Sample>,
 }
 
@@ -55,12 +57,12 @@ impl Contention {
             };
             stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }
-        Contention { stages, samples: BTreeMap::new() }
+        Contention { stages, is_pipelined: layout.uses_many_hosts(), samples: BTreeMap::new() }
     }
 
     /// Takes the present network, and a later layout.
     pub(super) fn reconfigure(&mut self, network: &Network, layout: &Layout) {
-        self.stages = Contention::new(network, layout).stages;
+        *self = Contention { samples: std::mem::take(&mut self.samples), ..Contention::new(network, layout) };
         self.samples.retain(|node, _| layout.nodes.contains_key(node));
     }
 
@@ -83,18 +85,21 @@ impl Contention {
     }
 
     /// The sum over the hops of a cut's way of the mean contention on its busiest hosts. A silent node has none.
+    /// In a pipeline those waits overlap, so only the worst stage counts.
     pub(super) fn on_path(&self, now: Instant) -> f64 {
         let on_host = |nodes: &Vec<NodeId>| {
             let fresh = nodes.iter().filter_map(|node| self.samples.get(node)).filter(|sample| now - sample.at < FRESH);
             fresh.map(|sample| sample.contention).sum::<f64>() / nodes.len() as f64
         };
-        let at_stage = |Stage { hosts, hops }: &Stage| {
+        let at_stage = |Stage { hosts, .. }: &Stage| {
             let mut means = Vec::from_iter(hosts.values().map(on_host));
             means.sort_by(|a, b| b.total_cmp(a));
             let busiest = means.len().div_ceil(BUSIEST_SHARE).max(1);
-            means.iter().take(busiest).sum::<f64>() * *hops as f64 / busiest as f64
+            means.iter().take(busiest).sum::<f64>() / busiest as f64
         };
-        self.stages.iter().map(at_stage).sum()
+        let shares = self.stages.each_ref().map(at_stage);
+        let sum: f64 = shares.iter().zip(&self.stages).map(|(share, stage)| share * stage.hops as f64).sum();
+        if self.is_pipelined { shares.into_iter().fold(0.0, f64::max) } else { sum }
     }
 }
 
@@ -117,12 +122,16 @@ mod tests {
 
     /// The contention in a chain of two programs, some seconds after each node has said twice how long it has waited.
     fn after(seconds: u64, waited_ms: impl Fn(&NodeKind) -> [u64; 2]) -> f64 {
+        after_on(&Placement::default(), seconds, waited_ms)
+    }
+
+    fn after_on(placement: &Placement, seconds: u64, waited_ms: impl Fn(&NodeKind) -> [u64; 2]) -> f64 {
         let text = "sources.s.schema = 'r'
             programs.second = { rules = 'r', inputs.a = 'first.b' }
             programs.first = { rules = 'r', inputs.a = 's.a' }";
         let rules = ".decl a(n: number)\n.input a\n.decl b(n: number)\n.output b\nb(n) :- a(n).";
         let network = Network::check(&Definition::new(text, [("r", rules)])).unwrap();
-        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let layout = Layout::plan(&network, placement).unwrap();
         let (mut contention, at) = (Contention::new(&network, &layout), |s| Instant::START + Duration::from_secs(s));
         for (id, node) in layout.iter() {
             for (second, waited) in (0..).zip(waited_ms(&node.kind)) {
@@ -143,5 +152,15 @@ mod tests {
         assert_eq!(after(0, |kind| [0, if kind.is_standby() { 900 } else { 0 }]), 0.0);
         assert_eq!(after(0, |_| [5000, 900]), 0.0);
         assert_eq!(after(10, |_| [0, 900]), 0.0);
+    }
+
+    #[test]
+    fn on_many_hosts_only_the_worst_stage_counts() {
+        let on = |count| {
+            let hosts = (0..count).map(|host| format!("h{host}").parse().unwrap()).collect();
+            let placement = Placement { hosts, gateways: Some(count), ..Placement::default() };
+            after_on(&placement, 0, |kind| [0, if *kind == NodeKind::Gateway { 500 } else { 250 }])
+        };
+        assert_eq!([on(48), on(60)], [1.5, 0.5]);
     }
 }

@@ -100,6 +100,7 @@ impl<'a> Balancer<'a> {
     }
 
     /// Moves one node off the busiest host that can be relieved, and gives the node and its new host.
+    /// Among many hosts it stays in its zone if it can, as the first layout has put its inputs and readers there.
     pub fn next_move(&mut self, allowed: impl Fn(usize) -> bool) -> Option<(usize, usize)> {
         let load = |host: usize| self.loads.loads[host];
         let least = (0..self.loads.hosts.len()).filter(|&host| allowed(host)).map(load).min()?;
@@ -115,7 +116,9 @@ impl<'a> Balancer<'a> {
             let siblings = self.siblings(node);
             let crowding = self.loads.crowding(&siblings, node.host);
             let suits = |host| is_gain(node, load(host)) && self.loads.crowding(&siblings, host) <= crowding;
-            Some((index, self.loads.best(&siblings, |host| allowed(host) && suits(host))?))
+            let is_near = |host: usize| is_thin && self.loads.hosts[host].zone == self.loads.hosts[node.host].zone;
+            let near = self.loads.best(&siblings, |host| is_near(host) && allowed(host) && suits(host));
+            Some((index, near.or_else(|| self.loads.best(&siblings, |host| allowed(host) && suits(host)))?))
         })?;
         self.relocate(node, host);
         Some((node, host))
@@ -288,5 +291,14 @@ mod tests {
         let mut balancer = Balancer::new(&hosts, pairs([100, 50, 50]));
         assert_eq!([0, 2, 4].map(|node| balancer.destination(node, |host| host != 4)), [Some(2), Some(3), Some(3)]);
         assert_eq!(balancer.destination(1, |host| host == 1), None);
+    }
+
+    #[test]
+    fn among_many_hosts_a_node_leaves_its_zone_only_if_it_must() {
+        let hosts = hosts(&Vec::from_iter((0..100).map(|host| format!("h{host}@{}", host % 3))).join(" "));
+        let node = |host| Placed { host, cost: if host == 1 { 95 } else { 10 }, family: None, copy: 0, movable: true };
+        let mut balancer = Balancer::new(&hosts, (0..600).map(|it| node(it % 60)).collect());
+        assert_eq!(balancer.next_move(|_| true), Some((1, 61)));
+        assert_eq!(balancer.next_move(|host| host % 3 != 1), Some((61, 60)));
     }
 }

@@ -151,6 +151,11 @@ pub enum PlacementError {
 }
 
 impl Layout {
+    /// Whether nodes are on so many hosts that they gain more by being together than by having further ones.
+    pub fn uses_many_hosts(&self) -> bool {
+        BTreeSet::from_iter(self.nodes.values().map(|node| &node.host)).len() > MAX_HOSTS_COUNTED
+    }
+
     /// Gives a network its nodes.
     pub fn plan(network: &Network, placement: &Placement) -> Result<Layout, PlacementError> {
         let counts = Counts::choose(network, placement)?;
