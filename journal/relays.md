@@ -52,3 +52,8 @@ Both are single runs of `bench/packets --hosts 1 --idle 20` on a busy machine, t
 - **A relay on a busy host is passed once for each level of the graph.** Readers leave it only if it is 60 ms late. In one run on 102 real hosts, two of which lost a core to their neighbours and one of those had a relay,
   the p99 was 296 ms against 163 before. [Further runs](small-hosts-again.md) had the same p99 with the relays paused.
 - **A program without rows must still be woken** every 30 ms, or it could not tell a quiet input from a dead one. So under light traffic with fast cuts most of the saving is lost.
+
+## A prompt relay that counted as late
+
+At ten cuts a second, programs often never took up a relay that had just started: the test on real processes failed in 19 of 24 runs side by side. A program slept until its publisher spoke, so it read the relay's word
+only at the next cut, a tenth of a second later, and put that down to the relay. Faster cuts hid it. A reader now does not sleep through its relay while it is timing it. The price is more wake-ups while a relay is down.

@@ -402,7 +402,8 @@ impl Inlet {
 
     /// The links that must all speak before anything more can be released. None while an input is busy with a large cut.
     pub fn awaited(&self, relays: &RelayClient) -> impl Iterator<Item = Link> {
-        let is_steady = !self.followers.iter().any(|it| it.is_mid_cut_or_silent() || it.is_timing_preferred());
+        let is_timing = |it: &Follower| it.is_timing_preferred() || it.route.is_timing_relay();
+        let is_steady = !self.followers.iter().any(|it| it.is_mid_cut_or_silent() || is_timing(it));
         let inputs = (0..self.followers.len()).filter(move |&input| is_steady && self.multiplexer.waits_for(input));
         inputs.map(|input| &self.followers[input]).filter_map(|follower| match follower.route.awaited() {
             Some(relay) => relays.link(relay),

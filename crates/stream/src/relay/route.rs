@@ -59,6 +59,11 @@ impl Route {
         self.is_muted
     }
 
+    /// Whether the relay has yet to repeat some progress. Its word must then be read as it comes, or it would count as late.
+    pub(crate) fn is_timing_relay(&self) -> bool {
+        self.unconfirmed.is_some()
+    }
+
     /// The relay, if the next progress is to come from there.
     pub(crate) fn awaited(&self) -> Option<NodeId> {
         self.way.filter(|_| self.is_muted && self.pending.is_none()).map(|(_, relay, _)| relay)
