@@ -180,6 +180,11 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Placement by the graph](placement-by-the-graph.md)
 - [Sending diffs and progress](sending-diffs.md)
 - [What holds up writes during the wide storm](writes-in-a-wide-storm.md)
+- [Trying to break rows in files, lasting diffs, shared plans and relays](breaking-files-shapes-and-relays.md)
+- [Cuts on demand, and no rests](cuts-on-demand.md)
+- [The pace and the balancer on many hosts](pace-and-balance-on-many-hosts.md)
+- [Bare progress goes through a relay, and rows do not](relays.md)
+- [A source's rows in files, and logs that start near the head](rows-on-disk.md)
 
 ## Bugs
 
@@ -441,3 +446,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 253: a replica whose disk hung spoiled the elections of the other two](bug-253-a-hung-disk-spoils-elections.md)
 - [Bug 254: `status` called an evaluator healthy while it still rebuilt a large tenant](bug-254-healthy-while-rebuilding.md)
 - [Bug 261: a server that has moved is no witness](bug-261-a-moved-server-is-no-witness.md)
+- [Bug 270: a restart made a query younger than its cursors](bug-270-a-restart-makes-a-query-younger.md)
