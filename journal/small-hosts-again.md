@@ -28,7 +28,7 @@ Waits are in ms, outside the storms. The rows are in the order of the runs.
 | new | 3 | 113 | 246 | 212 | 41 | 41 | 2.4 s | 2.7 s | 54 |
 | new, all ten relays paused | 3 | 121 | 247 | 171 | 92 | 31 | 2.5 s | 3.4 s | 52 |
 
-**The aim of 60 ms is missed, and the p99 of these runs is worse than before.** The storms take less than half the time, or about half, and the restore still misses 2 s.
+**The aim of 60 ms is missed, and the p99 of these runs is worse than before.** The storms take about half the time or less, and the restore still misses 2 s.
 
 ## Where the wait goes
 Means in ms, over the three runs with defaults, from `bench/measure` on the first client's record. That knows only its own third of the writes, so the stages are approximate.
@@ -62,3 +62,4 @@ The busiest nodes on those hosts were the sources' log servers, at up to 0.46 co
 
 ## What to try next
 Have the balancer leave alone a host that is not short of CPU, keep a part's programs together, and move a few nodes at a time. Have the pace tell a wait behind the tunnel or a neighbour from a full host.
+[A first step](pace-and-balance-on-many-hosts.md) has been taken since.
