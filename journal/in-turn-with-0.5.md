@@ -35,3 +35,7 @@ The load took 46 s with c81bdc63, and 87 s with e501617f while the host withheld
 
 The limit of open files and the new timers for progress were suspected, wrongly. Each gateway's main thread is fully busy, with four gateways or with twelve. Over 70% of its profile is `PagedQueue::page` and decoding.
 By reading, a new watch searches the paged cuts once for each source in its `at_least`, and a long load at the faster pace leaves more pages than are kept in memory. At scale 0.25, with one gateway, it did not happen.
+
+**The cure.** A watch needs only the later of its own first cut and the first that includes its `at_least`. So it now tests its own cut, which is usually the tip, and searches only if that fails, once for all sources. Whether its queries are registered is read off the latest cut.
+One run each at scale 1 on a shared machine (seed 5, `--batch 1000`, data in memory, no oracle): before, the snapshots were given up after 168 s; after, they took 2.3 s, every check that was tried held, and diffs had a p50 of 9.8 ms and a p99 of 21.2 ms.
+More pages in memory were not tried, as a longer history would outgrow them. A watch with both `stale_ok` and `at_least` begins at the floor, and so may still make one search.

@@ -147,6 +147,14 @@ impl CutFollower {
         self.or_fail(first)?.map(|(cut, _)| cut)
     }
 
+    /// The later of `from` and [`CutFollower::first_where`]. It makes no search, which may read the disk, if `from` passes.
+    pub fn first_from(&self, from: Cut, test: impl Fn(&CutVector) -> bool) -> Option<Cut> {
+        if self.at(from).is_some_and(|vector| test(&vector)) {
+            return Some(from);
+        }
+        Some(self.first_where(test)?.max(from))
+    }
+
     /// How many cuts it has in memory.
     pub fn cuts_in_memory(&self) -> usize {
         self.vectors.count_in_memory()

@@ -461,18 +461,20 @@ impl WatchState {
             return Err((Publisher::Cuts, self.tip.0));
         }
         let newest = Position::from(*self.ids.iter().max().expect("a watch has a query"));
-        let registered =
-            cuts.follower.first_where(|vector| vector.registry() >= newest).ok_or((Publisher::Registry, newest.0))?;
+        let latest = cuts.follower.latest_vector().filter(|vector| vector.registry() >= newest);
+        let latest = latest.ok_or((Publisher::Registry, newest.0))?;
         // A copy that is replaying the registry must not refuse a cursor whose acknowledgement it has yet to read.
-        let known = cuts.follower.latest().unwrap_or(registered);
+        let known = cuts.follower.latest().unwrap_or_default();
         let floor = cuts.follower.floor();
         let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
         let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
         let kept = kept.max(self.catches_up_from.max(self.fell_back_from.map(Cut::next)).unwrap_or_default());
         let mut not_before = kept.max(if self.needs_tip() { self.tip } else { Cut(0) });
-        for &(source, position) in self.at_least() {
-            let reached = cuts.follower.first_where(|vector| vector.position(source) >= position);
-            not_before = not_before.max(reached.ok_or((Publisher::Source(source), position.0))?);
+        let at_least = self.at_least();
+        let lacking = at_least.iter().find(|&&(source, position)| latest.position(source) < position);
+        if let Some(&(source, position)) = lacking.or(at_least.first()) {
+            let reached = cuts.follower.first_from(not_before, |vector| vector.includes(at_least));
+            not_before = reached.ok_or((Publisher::Source(source), position.0))?;
         }
         self.needs_cuts_from = Some(not_before);
         let may_wait = self.needs_tip() || !self.at_least().is_empty();

@@ -1,6 +1,6 @@
 //! The floor, what is compacted below it, and the refusal of writes that cannot be kept up with.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use cutwater_log_client::cut_follower::CUTS_IN_MEMORY;
 use cutwater_protocol::{
@@ -103,6 +103,17 @@ fn the_cuts_above_a_floor_that_is_held_are_all_known_but_few_are_in_memory() {
         assert_eq!(follower.first_where(|it| it.position(SOURCE) >= vector.position(SOURCE)), Some(*cut));
     }
     assert!(follower.cuts_in_memory() <= CUTS_IN_MEMORY);
+    let from = cuts[cuts.len() - 10].0;
+    for (cut, vector) in &cuts {
+        let tested = Cell::new(0);
+        let first = follower.first_from(from, |it| {
+            tested.set(tested.get() + 1);
+            it.position(SOURCE) >= vector.position(SOURCE)
+        });
+        assert_eq!(first, Some(from.max(*cut)));
+        assert!(*cut > from || tested.get() == 1, "it searched the cuts before {from:?}");
+    }
+    assert_eq!(follower.first_from(from, |_| false), None);
 
     // A replica makes its stream anew from the floor on, which the readers check at every cut.
     cluster.restart_on(cluster.servers[1], None);
