@@ -130,3 +130,18 @@ fn rows_that_leave_early_are_released_once_or_withdrawn_together() {
 fn little_is_held_for_a_reader_that_takes_rows_early() {
     tell("early_snapshot");
 }
+
+/// As when the workers of a copy agree on the cut of one that has lost its disk.
+#[test]
+fn an_input_begins_anew_if_the_start_is_moved_to_before_its_snapshot() {
+    let mut multiplexer = Multiplexer::new(2);
+    for (input, snapshot) in [(0, 4), (1, 8)] {
+        multiplexer.begin(input, Cut(2), Cut(snapshot));
+        multiplexer.advance(input, Cut(9));
+    }
+    assert_eq!([1, 5].map(|cut| multiplexer.start_at(Cut(cut))), [None, Some(vec![1])]);
+    assert_eq!(multiplexer.release(Cut(9)), None);
+    multiplexer.begin(1, Cut(2), Cut(5));
+    multiplexer.advance(1, Cut(9));
+    assert_eq!(multiplexer.release(Cut(9)).map(|delta| delta.cut), Some(Cut(5)));
+}
