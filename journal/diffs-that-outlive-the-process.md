@@ -13,7 +13,9 @@ was one diff. That came to 3 GB an hour at 25,000 diffs a second.
 The quota `history` needs each query's size up to any cut, and a floor that rises must not read the disk for a million queries. So a query has a few *spans* in memory, and sizes within one are interpolated.
 
 Blocks first had 16 kB, and an allocation for each entry. Ten thousand watches that were seconds behind then caught up at only 12,000 diffs a second on starved cores. One change to 400,000 answers took 21 s in place of 3, 85% of it in decoding blocks.
-They now have 4 kB or 32 entries, which share one buffer. That left 12 s on a busy machine: a storm makes some eighty runs of one cut, and each was searched. So a query remembers its latest flush.
+They now have 4 kB or 32 entries, which share one buffer. That left 11.7 s on a busy machine. We guessed, without a profile, that the rest was the search of a storm's many runs, and had each query remember its latest flush.
+Two single runs then took 9.6 s and about 4.6 s, under other loads, so that gain is not established, and **the 3 s of version 0.5.0 are not reached.** The profile is now flat: looking up queries, and decompressing and decoding a block for each diff.
+What is left to try is not to flush a burst while watches are still sending it.
 
 **The manifest's cut.** A cut for each tenant would spare the others when one is slow, but each would need the views at its own cut. So there is one, which all have passed. Nothing is stopped for it:
 what a tenant knew at that cut is worked out from what it knows now. That fails only for a query that has come out of a gap since, and then the next checkpoint is taken instead.
