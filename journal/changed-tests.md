@@ -479,3 +479,9 @@ A reviewer who wrote none of them has read each.
 That is not the fault that the script means, and no cluster recovers from it. The script now has those blocks written beforehand. If its own probe finds the file system aborted all the same, it begins again on a new volume, twice at most. Its verdicts are the same.
 
 `Cluster.nodes` in `tests/bugs/kit.py` now takes a blank `nodes.json`, which is never synced, for a missing one. That reviewer found it as strict, and so too the producers that the scripts of bugs 248 to 250 now write with.
+
+## A feed that was too fast to be killed halfway
+
+`test_a_snapshot_and_a_large_transaction_each_appear_in_one_cut_though_the_feed_is_killed` killed the feed once two of its four parts had arrived, and then waited for the source to be held.
+With [several writes in flight](pipelined-writes.md) the last part sometimes arrived before the kill. The source was then rightly not held, and the test waited for ever: in two of six full runs.
+So the test was wrong, since it relied on a race. A proxy now keeps back the write that ends the transaction. The rows, the moment of the kill and the assertions are the same.

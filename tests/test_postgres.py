@@ -3,6 +3,7 @@
 SNAPSHOT_ROWS and FAULTS in the environment make the tests of faults larger.
 """
 
+import json
 import os
 import random
 import signal
@@ -12,8 +13,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import httpx
 import pytest
 from cluster import Cluster, wait_for
+from http_server import serving
 from postgres import TRANSFER, Feed
 
 SNAPSHOT_ROWS = int(os.environ.get("SNAPSHOT_ROWS", 400_000))
@@ -125,7 +128,19 @@ def test_a_snapshot_and_a_large_transaction_each_appear_in_one_cut_though_the_fe
 
         # A part has about 100,000 of these rows.
         halfway = seq() + 1 + SNAPSHOT_ROWS // 200_000
-        with Feed(cluster, postgres, *ACCOUNTS):
+
+        def forward_all_but_the_end(method, path, headers, body):
+            # Several parts are in flight, so the last could arrive before the kill.
+            write = json.loads(body or "{}")
+            if write.get("seq", 0) > halfway and not write.get("continued"):
+                return None
+            url, headers = cluster.gateways[0] + path, headers | {"accept-encoding": "identity"}
+            return httpx.request(method, url, headers=headers, content=body, trust_env=False, timeout=None)
+
+        with (
+            serving(forward_all_but_the_end) as url,
+            Feed(cluster, postgres, *ACCOUNTS, "--url", url, "--token", cluster.token("source:db")),
+        ):
             wait_for(lambda: seq() >= halfway)
         wait_for(lambda: cluster.holders() == ["feed"])
 
