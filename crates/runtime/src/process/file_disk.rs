@@ -8,7 +8,7 @@ use std::{
     io::ErrorKind,
     num::NonZero,
     os::unix::fs::{FileExt, MetadataExt},
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -23,7 +23,10 @@ use rustix::{
     io::{ReadWriteFlags, preadv2},
 };
 
-use super::housekeeping::{Change, Housekeeping};
+use super::{
+    folder::Folder,
+    housekeeping::{Change, Housekeeping},
+};
 use crate::{Disk, File, is_media_error};
 
 /// How much of a file is sent to the disk at a time, and how often at most. So a storm is not slowed down by it.
@@ -36,7 +39,7 @@ const NEW_PARENTS: usize = 3;
 
 /// A node's folder.
 pub struct FileDisk {
-    path: PathBuf,
+    folder: Arc<Folder>,
     /// A role's has that. Any other does everything at once.
     pub(super) housekeeping: Option<Arc<Housekeeping>>,
     are_parents_synced: AtomicBool,
@@ -108,14 +111,13 @@ impl OpenFile {
 impl FileDisk {
     /// Opens a folder, and makes it if there is none.
     pub fn open(path: &Path) -> io::Result<FileDisk> {
-        fs::create_dir_all(path)?;
-        Ok(FileDisk { path: path.canonicalize()?, housekeeping: None, are_parents_synced: false.into() })
+        Ok(FileDisk { folder: Folder::open(path)?.into(), housekeeping: None, are_parents_synced: false.into() })
     }
 
     /// The same for a role, which must not wait while a file is renamed, removed or closed.
     pub(super) fn for_role(path: &Path) -> io::Result<FileDisk> {
         let disk = FileDisk::open(path)?;
-        Ok(FileDisk { housekeeping: Some(Housekeeping::start(disk.path.clone())?), ..disk })
+        Ok(FileDisk { housekeeping: Some(Housekeeping::start(disk.folder.clone())?), ..disk })
     }
 
     /// Waits for the renames and removals so far.
@@ -123,29 +125,29 @@ impl FileDisk {
         self.housekeeping.as_ref().map_or(Ok(()), |housekeeping| housekeeping.await_names())
     }
 
-    /// The path of a file, once no change of its name is under way.
-    fn settled(&self, name: &str) -> io::Result<PathBuf> {
+    /// The folder, once no change of this name is under way.
+    fn settled(&self, name: &str) -> io::Result<&Folder> {
         self.housekeeping.iter().try_for_each(|housekeeping| housekeeping.await_name(name))?;
-        Ok(self.path.join(name))
+        Ok(&self.folder)
     }
 
     fn change(&self, change: Change) -> io::Result<()> {
         match &self.housekeeping {
             Some(housekeeping) => housekeeping.queue(change),
-            None => change.make(&self.path),
+            None => change.make(&self.folder),
         }
     }
 }
 
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-        let list = || fs::read_dir(&self.path)?.map(name).collect();
+        self.folder.check_in_place()?;
+        let list = || self.folder.list();
         self.housekeeping.as_ref().map_or_else(list, |housekeeping| housekeeping.as_changed(list)).map(Vec::from_iter)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = fs::File::options().read(true).write(true).create(true).truncate(false).open(self.settled(name)?)?;
+        let file = self.settled(name)?.open_file(name)?;
         let size = file.metadata()?.len();
         Ok(Arc::new(OpenFile {
             file: Some(Arc::new(file)),
@@ -157,8 +159,9 @@ impl Disk for FileDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        if self.settled(name)?.try_exists()? {
-            self.remove(name)?;
+        match self.settled(name)?.hold(name).map(drop) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            found => found.and_then(|()| self.remove(name))?,
         }
         self.open(name)
     }
@@ -172,7 +175,10 @@ impl Disk for FileDisk {
     }
 
     fn birth_time(&self, name: &str) -> io::Result<Option<Duration>> {
-        Ok(fs::symlink_metadata(self.settled(name)?)?
+        Ok(self
+            .settled(name)?
+            .hold(name)?
+            .metadata()?
             .created()
             .ok()
             .and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
@@ -180,10 +186,11 @@ impl Disk for FileDisk {
 
     fn sync_names(&self) -> io::Result<()> {
         self.await_names()?;
-        fs::File::open(&self.path)?.sync_all()?;
+        self.folder.handle.sync_all()?;
+        self.folder.check_in_place()?;
         if !self.are_parents_synced.load(Ordering::Acquire) {
             // The folder and its parents may themselves be new. One that cannot be opened was not made by this cluster.
-            let parents = self.path.ancestors().skip(1).take(NEW_PARENTS);
+            let parents = self.folder.path.ancestors().skip(1).take(NEW_PARENTS);
             parents.filter_map(|parent| fs::File::open(parent).ok()).try_for_each(|parent| parent.sync_all())?;
             self.are_parents_synced.store(true, Ordering::Release);
         }
@@ -191,14 +198,14 @@ impl Disk for FileDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::statvfs(&self.path)?;
+        let usage = rustix::fs::fstatvfs(&self.folder.handle)?;
         Ok(usage.f_bavail * usage.f_frsize)
     }
 
     /// A device's number is unique for as long as its kernel runs, even across containers.
     fn volume(&self) -> Option<u64> {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-        let device = fs::metadata(&self.path).ok()?.dev();
+        let device = self.folder.handle.metadata().ok()?.dev();
         Some(u64::from(crc32c::crc32c(&boot)) << 32 ^ device)
     }
 }

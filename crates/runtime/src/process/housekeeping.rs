@@ -8,13 +8,12 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    fs, io,
-    path::{Path, PathBuf},
+    io,
     sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc},
     thread,
 };
 
-use rustix::fs::{Mode, OFlags};
+use super::folder::Folder;
 
 const STACK_BYTES: usize = 128 << 10;
 
@@ -26,14 +25,14 @@ pub(super) struct Change {
 }
 
 impl Change {
-    pub(super) fn make(&self, folder: &Path) -> io::Result<()> {
+    pub(super) fn make(&self, folder: &Folder) -> io::Result<()> {
         let Some(to) = &self.to else {
-            return match fs::remove_file(folder.join(&self.from)) {
+            return match folder.remove(&self.from) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 removed => removed,
             };
         };
-        fs::rename(folder.join(&self.from), folder.join(to))
+        folder.rename(&self.from, to)
     }
 
     fn concerns(&self, name: &str) -> bool {
@@ -42,7 +41,7 @@ impl Change {
 }
 
 pub(super) struct Housekeeping {
-    folder: PathBuf,
+    folder: Arc<Folder>,
     /// A change stays here until it has been made.
     queued: Mutex<VecDeque<Change>>,
     failure: OnceLock<String>,
@@ -72,7 +71,7 @@ impl Worker {
 }
 
 impl Housekeeping {
-    pub(super) fn start(folder: PathBuf) -> io::Result<Arc<Housekeeping>> {
+    pub(super) fn start(folder: Arc<Folder>) -> io::Result<Arc<Housekeeping>> {
         let (names, blocks) = (Worker::start("file-names")?, Worker::start("file-blocks")?);
         Ok(Arc::new(Housekeeping { folder, queued: Mutex::default(), failure: OnceLock::new(), names, blocks }))
     }
@@ -84,7 +83,7 @@ impl Housekeeping {
             _ if change.to.is_none() => {}
             Some(earlier) if earlier.from == change.from => return Err(io::ErrorKind::NotFound.into()),
             Some(_) => {}
-            None => _ = fs::symlink_metadata(self.folder.join(&change.from))?,
+            None => _ = self.folder.hold(&change.from)?,
         }
         queued.push_back(change.clone());
         let this = self.clone();
@@ -100,8 +99,7 @@ impl Housekeeping {
 
     /// Makes a change on this thread, but frees no file.
     fn make(&self, change: &Change) -> io::Result<()> {
-        let unlinked = self.folder.join(change.to.as_ref().unwrap_or(&change.from));
-        let held = rustix::fs::open(unlinked, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        let held = self.folder.hold(change.to.as_ref().unwrap_or(&change.from));
         change.make(&self.folder)?;
         held.into_iter().for_each(|held| self.blocks.run(|| drop(held)));
         Ok(())
@@ -174,7 +172,7 @@ mod tests {
     fn no_sync_succeeds_after_a_change_has_failed() {
         let folder = tempfile::tempdir().unwrap();
         let disk = FileDisk::for_role(folder.path()).unwrap();
-        fs::create_dir(folder.path().join("a")).unwrap();
+        std::fs::create_dir(folder.path().join("a")).unwrap();
         disk.remove("a").unwrap();
         assert!(disk.sync_names().is_err() && disk.sync_names().is_err());
     }

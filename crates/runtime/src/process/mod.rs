@@ -12,6 +12,7 @@ mod affinity;
 mod connection;
 mod datagrams;
 mod file_disk;
+mod folder;
 mod housekeeping;
 mod links;
 mod noise;
