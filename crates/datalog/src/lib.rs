@@ -17,6 +17,7 @@ mod limits;
 mod lower;
 pub mod origin;
 pub mod plan;
+pub mod preserved;
 mod problem;
 pub mod profile;
 pub mod provenance;

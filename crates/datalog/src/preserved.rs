@@ -1,0 +1,213 @@
+//! Finds the columns that a plan's rules preserve.
+//!
+//! Give some relations one column each. The rules *preserve* those columns if every rule that reads such a relation has a variable in its
+//! column, and the same variable in the column of its head. Rows with different values there are then never combined, so the plan
+//! falls into parts that need no exchange. A relation without a column is *common*: it follows from common relations alone, and any part may read it.
+//!
+//! The relation of [errors](Plan::errors) needs no column, as an error in any part is one of the whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    Plan,
+    plan::{Atom, Literal, RelationId, Rule, Term},
+};
+
+/// A column for each relation that is not common.
+pub type Preserved = BTreeMap<RelationId, usize>;
+
+/// A rule that does not preserve a column: it drops it, or combines rows that differ in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unpreserved<'a> {
+    /// The rule, whose `origin` leads to its text.
+    pub rule: &'a Rule,
+    /// The relation that it reads.
+    pub relation: RelationId,
+    /// That relation's column.
+    pub column: usize,
+}
+
+/// Which rules read and derive each relation of a plan.
+pub struct Analysis<'a> {
+    plan: &'a Plan,
+    /// By relation.
+    readers: Vec<Vec<(&'a Rule, &'a Atom)>>,
+    writers: Vec<Vec<&'a Rule>>,
+    /// For each column that is lost whatever the others are, the rule that drops it, at once or further on.
+    dropped: BTreeMap<(RelationId, usize), Unpreserved<'a>>,
+}
+
+impl<'a> Analysis<'a> {
+    /// Takes time in proportion to the plan's size, times its widest relation's.
+    pub fn new(plan: &'a Plan) -> Self {
+        let (readers, writers) = (vec![Vec::new(); plan.relations.len()], vec![Vec::new(); plan.relations.len()]);
+        let mut analysis = Analysis { plan, readers, writers, dropped: BTreeMap::new() };
+        for rule in plan.strata.iter().flat_map(|stratum| &stratum.rules) {
+            analysis.writers[rule.head.relation.0].push(rule);
+            atoms(rule).for_each(|atom| analysis.readers[atom.relation.0].push((rule, atom)));
+        }
+        analysis.find_dropped();
+        analysis
+    }
+
+    /// These columns, all that the rules copy them into, and as many as can be of those that they are copied from.
+    /// Of two columns of one relation, the last counts.
+    pub fn follow(&self, columns: impl IntoIterator<Item = (RelationId, usize)>) -> Result<Preserved, Unpreserved<'a>> {
+        let mut preserved = self.downstream(&Preserved::new(), columns.into_iter().collect())?;
+        let (mut unvisited, mut tried) = (Vec::from_iter(preserved.keys().copied()), BTreeSet::new());
+        while let Some(head) = unvisited.pop() {
+            for (rule, atom) in self.writers[head.0].iter().flat_map(|rule| atoms(rule).map(move |atom| (rule, atom))) {
+                for column in self.columns_with(atom, &rule.head.terms[preserved[&head]]) {
+                    if !preserved.contains_key(&atom.relation)
+                        && tried.insert((atom.relation, column))
+                        && let Ok(added) = self.downstream(&preserved, [(atom.relation, column)].into())
+                    {
+                        unvisited.extend(added.keys());
+                        preserved.extend(added);
+                    }
+                }
+            }
+        }
+        Ok(preserved)
+    }
+
+    /// Choices of columns, each as from [`Analysis::follow`]. Together they have every preserved column of a derived relation.
+    pub fn all(&self) -> Vec<Preserved> {
+        let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
+        for &relation in self.plan.strata.iter().flat_map(|stratum| &stratum.relations) {
+            for column in (0..self.plan.relations[relation.0].columns.len()).map(|column| (relation, column)) {
+                if Some(relation) != self.plan.errors
+                    && !seen.contains(&column)
+                    && let Ok(preserved) = self.follow([column])
+                {
+                    seen.extend(preserved.clone());
+                    all.push(preserved);
+                }
+            }
+        }
+        all
+    }
+
+    /// Adds to some `new` columns all that the rules copy them into, beyond those that are `known`.
+    fn downstream(&self, known: &Preserved, mut new: Preserved) -> Result<Preserved, Unpreserved<'a>> {
+        let mut unvisited = Vec::from_iter(new.clone());
+        while let Some((relation, column)) = unvisited.pop() {
+            self.dropped.get(&(relation, column)).map_or(Ok(()), |&dropped| Err(dropped))?;
+            for &(rule, atom) in &self.readers[relation.0] {
+                let (term, head) = (&atom.terms[column], &rule.head);
+                let chosen = |atom: &Atom| known.get(&atom.relation).or(new.get(&atom.relation)).copied();
+                let agrees = |other: &Atom| chosen(other).is_none_or(|column| other.terms[column] == *term);
+                if Some(head.relation) == self.plan.errors {
+                    if !atoms(rule).all(agrees) {
+                        return Err(Unpreserved { rule, relation, column });
+                    }
+                } else if !agrees(head) {
+                    return Err(Unpreserved { rule, relation, column });
+                } else if chosen(head).is_none() {
+                    let column = self.columns_with(head, term).next().expect("the column is not dropped");
+                    new.insert(head.relation, column);
+                    unvisited.push((head.relation, column));
+                }
+            }
+        }
+        Ok(new)
+    }
+
+    /// Goes from the heads to the bodies, until a fixed point.
+    fn find_dropped(&mut self) {
+        let mut unvisited = BTreeSet::from_iter((0..self.writers.len()).map(RelationId));
+        while let Some(head) = unvisited.pop_last() {
+            for rule in self.writers[head.0].clone() {
+                for (atom, column) in atoms(rule).flat_map(|atom| (0..atom.terms.len()).map(move |it| (atom, it))) {
+                    if !self.dropped.contains_key(&(atom.relation, column))
+                        && let Some(dropped) = self.drops(rule, atom, column)
+                    {
+                        self.dropped.insert((atom.relation, column), dropped);
+                        unvisited.insert(atom.relation);
+                    }
+                }
+            }
+        }
+    }
+
+    fn drops(&self, rule: &'a Rule, atom: &Atom, column: usize) -> Option<Unpreserved<'a>> {
+        let (term, here) = (&atom.terms[column], Unpreserved { rule, relation: atom.relation, column });
+        // Subsumption compares rows that differ in its column.
+        let is_compared = self.plan.relations[atom.relation.0].pruning.is_some_and(|it| it.column == column);
+        if Some(rule.head.relation) == self.plan.errors {
+            // A part must not take the rows of another for absent.
+            let is_positive = rule.body.iter().all(|it| matches!(it, Literal::Present(_)) || it.atom().is_none());
+            let is_joined_by_it = matches!(term, Term::Variable(_)) || atoms(rule).count() == 1;
+            return (is_compared || !is_positive || !is_joined_by_it).then_some(here);
+        }
+        if is_compared || !matches!(term, Term::Variable(_)) {
+            return Some(here);
+        }
+        let Some(first) = rule.head.terms.iter().position(|other| other == term) else { return Some(here) };
+        self.columns_with(&rule.head, term).next().is_none().then(|| self.dropped[&(rule.head.relation, first)])
+    }
+
+    /// The columns that are not dropped, and in which an atom has this term, if it is a variable.
+    fn columns_with(&self, atom: &Atom, term: &Term) -> impl Iterator<Item = usize> {
+        let has_it = move |&column: &usize| matches!(term, Term::Variable(_)) && atom.terms[column] == *term;
+        (0..atom.terms.len()).filter(has_it).filter(|&column| !self.dropped.contains_key(&(atom.relation, column)))
+    }
+}
+
+fn atoms(rule: &Rule) -> impl Iterator<Item = &Atom> {
+    rule.body.iter().filter_map(Literal::atom)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{File, compile};
+
+    /// What becomes of a column of `out`: the declared relations' columns, or the rule and the column that it loses.
+    fn follow(rules: &str, columns: &[(&str, usize)]) -> String {
+        let text = format!(".decl e, f, r, out(t: number, a: number, b: number) .input e, f .output out {rules}");
+        let plan = compile(&[File::new("p.dl", &text)]).unwrap();
+        let id = |name: &str| RelationId(plan.relations.iter().position(|it| it.name == name).unwrap());
+        let name = |relation: RelationId, column| format!("{}.{column}", plan.relations[relation.0].name);
+        match Analysis::new(&plan).follow(columns.iter().map(|&(relation, column)| (id(relation), column))) {
+            Ok(preserved) => {
+                let names = preserved.into_iter().map(|(relation, column)| name(relation, column));
+                Vec::from_iter(BTreeSet::from_iter(names.filter(|name| !name.contains('#')))).join(" ")
+            }
+            Err(Unpreserved { rule, relation, column }) => {
+                let origin = rule.origin.as_ref().unwrap();
+                format!("rule {} of {} loses {}", origin.number, origin.relation, name(relation, column))
+            }
+        }
+    }
+
+    const CLOSURE: &str = "out(t, a, b) :- e(t, a, b). out(t, a, c) :- out(t, a, b), e(t, b, c).";
+
+    #[test]
+    fn a_closure_preserves_its_tenant_and_its_start() {
+        assert_eq!(follow(CLOSURE, &[("out", 0)]), "e.0 out.0");
+        assert_eq!(follow(CLOSURE, &[("out", 1)]), "out.1");
+        assert_eq!(follow(CLOSURE, &[("out", 2)]), "rule 1 of out loses out.2");
+    }
+
+    #[test]
+    fn a_relation_that_some_rule_reads_across_its_column_is_common() {
+        let rules = "out(t, a, b) :- e(t, a, b), f(t, a, _), !f(_, b, _).";
+        assert_eq!(follow(rules, &[("out", 0)]), "e.0 out.0");
+        assert_eq!(follow(rules, &[("out", 0), ("f", 0)]), "rule 0 of out loses f.0");
+    }
+
+    #[test]
+    fn the_rule_is_named_that_combines_two_values_or_drops_one_further_on() {
+        assert_eq!(follow("out(t, u, a) :- e(t, a, _), e(u, a, _).", &[("e", 0)]), "rule 0 of out loses e.0");
+        let rules = "r(t, a, b) :- e(t, a, b), f(t, b, _). out(a, a, b) :- r(_, a, b).";
+        assert_eq!(follow(rules, &[("e", 0)]), "rule 0 of out loses r.0");
+    }
+
+    #[test]
+    fn an_aggregate_preserves_its_group_though_it_may_overflow() {
+        let rules = "out(t, a, n) :- e(t, a, _), n = sum x : { f(t, _, x) }.";
+        assert_eq!(follow(rules, &[("f", 0)]), "e.0 f.0 out.0");
+        assert!(follow(rules, &[("f", 2)]).ends_with("loses f.2"));
+    }
+}
