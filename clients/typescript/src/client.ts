@@ -10,6 +10,7 @@ import {
   readAtCut,
   readEvent,
   type Row,
+  type Waiting,
   type WatchEvent,
 } from "./documents.js";
 import { type Problem, Refused } from "./errors.js";
@@ -50,6 +51,8 @@ export interface WatchOptions extends SnapshotOptions {
   after?: string | undefined;
   /** After so long without a diff, a `progress` event comes. The default is a second. */
   progressMs?: number;
+  /** Called when the queries wait for a failed program, and again if the watch reconnects meanwhile. */
+  onWaiting?: (notice: Waiting) => void;
 }
 
 export interface WhyOptions extends CallOptions {
@@ -161,7 +164,7 @@ export class Client {
     if (names.some((name) => name.includes(","))) {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
-    const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000) };
+    const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000), notices: "true" };
     let start = options.after ? { after: options.after } : this.#snapshotParameters(options);
     let lastChange = options.after ?? "";
     for (let resumes = false; ; resumes = true) {
@@ -176,6 +179,9 @@ export class Client {
             if (event !== "progress") lastChange = read.cursor;
             start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };
             yield read;
+          } else if (event === "waiting") {
+            const { code, detail, since_cut } = JSON.parse(data) as Waiting & { since_cut: number };
+            options.onWaiting?.({ code, detail, sinceCut: since_cut });
           } else if (event === "error") {
             const problem = JSON.parse(data) as Problem;
             if (!TRANSIENT.includes(problem.code)) throw new Refused(problem);

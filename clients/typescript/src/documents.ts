@@ -43,6 +43,14 @@ export interface WatchEvent<Query extends string = string> extends Cut {
   readonly merged: boolean;
 }
 
+/** The notice that a watch waits. Its next event ends the wait. */
+export interface Waiting {
+  readonly code: string;
+  readonly detail: string;
+  /** The first cut at which one of its queries has no answer. */
+  readonly sinceCut: number;
+}
+
 /** Why a row holds at one cut. */
 export interface Explanation extends Cut {
   /** The first is the row. A node's `premises` are indexes here. */

@@ -13,6 +13,7 @@ export type {
   Row,
   Step,
   Value,
+  Waiting,
   WatchEvent,
 } from "./documents.js";
 export { Aborted, CutwaterError, InDoubt, Refused, Unavailable, Unresolved } from "./errors.js";

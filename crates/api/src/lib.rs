@@ -18,7 +18,7 @@ mod token;
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
-pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query};
+pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query, Waiting};
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};
 pub use sources::{

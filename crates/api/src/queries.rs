@@ -92,6 +92,25 @@ pub enum EventKind {
     Progress,
 }
 
+/// The notice that a watch waits. Its stream goes on, and its next event ends the wait.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waiting {
+    /// What it waits for: `program_failed`. Later releases may have more codes.
+    pub code: String,
+    /// The same, for a person.
+    pub detail: String,
+    /// The first cut at which one of its queries has no answer.
+    pub since_cut: u64,
+}
+
+impl Waiting {
+    /// That of a gap which began at a cut.
+    pub fn for_program(since_cut: u64) -> Waiting {
+        let detail = "a program cannot evaluate the facts that these queries depend on; the stream goes on once it can";
+        Waiting { code: "program_failed".to_owned(), detail: detail.to_owned(), since_cut }
+    }
+}
+
 /// What one cut did to one answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]

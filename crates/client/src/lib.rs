@@ -30,7 +30,7 @@ use cutwater_api::{
 };
 pub use cutwater_api::{
     Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
-    RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Why,
+    RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Waiting, Why,
 };
 use reqwest::{
     Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,

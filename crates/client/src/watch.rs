@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_api::{ErrorCode, StreamError};
+use cutwater_api::{ErrorCode, StreamError, Waiting};
 use reqwest::Response;
 
 use crate::{
@@ -51,6 +51,7 @@ pub struct Watch<'a> {
     last_change: String,
     stream: Option<BufReader<Body<'a>>>,
     has_lost_stream: bool,
+    on_waiting: Box<dyn FnMut(Waiting) + Send + 'a>,
 }
 
 /// A stream's bytes, as they come.
@@ -65,7 +66,12 @@ struct Body<'a> {
 impl<'a> Watch<'a> {
     pub(crate) fn new(client: &'a Client, queries: Vec<String>, start: Start) -> Watch<'a> {
         let last_change = if let Start::After(cursor) = &start { cursor } else { ACKED }.to_owned();
-        Watch { client, queries, start, last_change, stream: None, has_lost_stream: false }
+        Watch { client, queries, start, last_change, stream: None, has_lost_stream: false, on_waiting: Box::new(drop) }
+    }
+
+    /// The same watch, which calls this when its queries wait for a failed program, and again if it reconnects meanwhile.
+    pub fn on_waiting(self, on_waiting: impl FnMut(Waiting) + Send + 'a) -> Watch<'a> {
+        Watch { on_waiting: Box::new(on_waiting), ..self }
     }
 
     /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
@@ -90,7 +96,7 @@ impl<'a> Watch<'a> {
                 Some(stream) => stream,
                 None => BufReader::new(self.open()?),
             };
-            if let Some(event) = read_event(&mut stream)? {
+            if let Some(event) = read_event(&mut stream, &mut self.on_waiting)? {
                 self.stream = Some(stream);
                 self.client.gateways.note_arrival();
                 return Ok(event);
@@ -110,7 +116,8 @@ impl<'a> Watch<'a> {
         }
         let client = self.client;
         let request = |url| {
-            let request = client.http.get(url).query(&[("queries", self.queries.join(","))]);
+            let request =
+                client.http.get(url).query(&[("queries", self.queries.join(",").as_str()), ("notices", "true")]);
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
                 Start::After(cursor) if *cursor == self.last_change => request.query(&[("after", cursor)]),
@@ -142,7 +149,7 @@ impl Read for Body<'_> {
 }
 
 /// The next whole event, or nothing if the stream is over and can be resumed.
-fn read_event(stream: &mut impl BufRead) -> Result<Option<Event>, Error> {
+fn read_event(stream: &mut impl BufRead, mut on_waiting: impl FnMut(Waiting)) -> Result<Option<Event>, Error> {
     let mut name = String::new();
     let mut cursor = String::new();
     let mut data = String::new();
@@ -158,7 +165,10 @@ fn read_event(stream: &mut impl BufRead) -> Result<Option<Event>, Error> {
                     "diff" => EventKind::Diff,
                     "progress" => EventKind::Progress,
                     "error" => return resumable(parse::<StreamError>(&data)?.into()).map(|()| None),
-                    _ => {
+                    other => {
+                        if other == "waiting" {
+                            on_waiting(parse(&data)?);
+                        }
                         data.clear();
                         continue;
                     }
@@ -184,17 +194,26 @@ mod tests {
 
     #[test]
     fn an_event_counts_only_with_its_blank_line() {
-        let event = read_event(&mut DIFF.as_bytes()).unwrap().unwrap();
+        let event = read_event(&mut DIFF.as_bytes(), drop).unwrap().unwrap();
         assert_eq!((event.kind, &*event.cursor, event.changes["a"].insert.len()), (EventKind::Diff, "c7", 1));
         for length in 0..DIFF.len() {
-            assert_eq!(read_event(&mut &DIFF.as_bytes()[..length]).unwrap(), None);
+            assert_eq!(read_event(&mut &DIFF.as_bytes()[..length], drop).unwrap(), None);
         }
+    }
+
+    #[test]
+    fn a_notice_is_handed_over_and_an_unknown_kind_is_ignored() {
+        let (notice, mut told) = (Waiting::for_program(5), Vec::new());
+        let data = serde_json::to_string(&notice).unwrap();
+        let text = format!("event: waiting\ndata: {data}\n\nevent: later\ndata: ?\n\n{DIFF}");
+        let event = read_event(&mut text.as_bytes(), |notice| told.push(notice)).unwrap().unwrap();
+        assert_eq!((&*event.cursor, told), ("c7", vec![notice]));
     }
 
     #[test]
     fn only_some_errors_end_a_watch_for_good() {
         let ending = |code| format!("event: error\ndata: {{\"code\": \"{code}\", \"detail\": \"why\"}}\n\n");
-        assert!(matches!(read_event(&mut ending("unavailable").as_bytes()), Ok(None)));
-        assert!(matches!(read_event(&mut ending("query_deleted").as_bytes()), Err(Error::Refused(_))));
+        assert!(matches!(read_event(&mut ending("unavailable").as_bytes(), drop), Ok(None)));
+        assert!(matches!(read_event(&mut ending("query_deleted").as_bytes(), drop), Err(Error::Refused(_))));
     }
 }

@@ -42,6 +42,11 @@ impl Gaps {
         self.bounds.len() % 2 == 1
     }
 
+    /// The first cut of that one.
+    pub fn open_since(&self) -> Option<Cut> {
+        self.bounds.last().copied().filter(|_| self.is_open())
+    }
+
     /// Their beginnings and ends, in turn.
     pub fn bounds(&self) -> impl Iterator<Item = Cut> {
         self.bounds.iter().copied()

@@ -119,6 +119,8 @@ pub enum Reply {
     Watermark(Watermark),
     /// The epoch and the `tenants` that a heartbeat would have.
     Probed(Option<(Epoch, Cut)>),
+    /// Between events: the watch has had all that comes before an open gap, which begins at this cut.
+    Suspended(WatchId, Cut),
 }
 
 /// For each watch of a link, a cut at which its queries have answers, and up to which all its events have been sent. Or else

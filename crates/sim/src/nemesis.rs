@@ -370,6 +370,7 @@ impl Nemesis<'_> {
                 queries: vec![name],
                 begin: WatchStart::Acked,
                 stale_ok: false,
+                notices: false,
                 progress: POLL_INTERVAL,
                 window: usize::from(u16::MAX),
             };

@@ -176,6 +176,7 @@ pub(crate) fn watch(tenant: &str, begin: WatchStart) -> Request {
         progress: Duration::MAX,
         window: 1 << 20,
         stale_ok: false,
+        notices: false,
     })
 }
 

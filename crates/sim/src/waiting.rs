@@ -267,7 +267,15 @@ async fn register_one(cluster: &Cluster, name: &str, view: usize) {
 
 fn watch(queries: &[&str], begin: WatchStart) -> Request {
     let (tenant, queries) = (TENANT.into(), queries.iter().map(|&name| name.into()).collect());
-    Request::Watch(Watch { tenant, queries, begin, stale_ok: true, progress: Duration::MAX, window: 1 << 20 })
+    Request::Watch(Watch {
+        tenant,
+        queries,
+        begin,
+        stale_ok: true,
+        notices: false,
+        progress: Duration::MAX,
+        window: 1 << 20,
+    })
 }
 
 async fn first_event(cluster: &Cluster, queries: &[&str], begin: WatchStart) -> (Arc<EventHeader>, Vec<Piece>) {

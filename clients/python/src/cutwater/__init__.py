@@ -1,7 +1,7 @@
 """A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming."""
 
 from .client import ACKED, Client
-from .documents import Answer, Change, Event, Explanation, LatestWrite, Position, Positions, Row, Step
+from .documents import Answer, Change, Event, Explanation, LatestWrite, Position, Positions, Row, Step, Waiting
 from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .producer import Producer, Receipt
 
@@ -25,4 +25,5 @@ __all__ = [
     "Step",
     "Unavailable",
     "Unresolved",
+    "Waiting",
 ]

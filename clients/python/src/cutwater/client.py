@@ -16,9 +16,11 @@ from .documents import (
     LatestWrite,
     Positions,
     Stamp,
+    Waiting,
     read_answer,
     read_event,
     read_explanation,
+    read_waiting,
 )
 from .errors import Error, Refused
 from .gateways import VERDICTS, Gateways, segment
@@ -153,14 +155,16 @@ class Client:
         history: str | None = None,
         stale: bool = False,
         progress_ms: int = 1000,
+        on_waiting: Callable[[Waiting], object] | None = None,
     ) -> Generator[Event, None, None]:
         """Each event of some queries, once and in order, whatever becomes of the gateways.
 
         It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor or `ACKED`.
+        `on_waiting` is called when the queries wait for a failed program, and again if the watch reconnects meanwhile.
         """
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
-        fixed = {"queries": ",".join(queries), "progress_ms": progress_ms}
+        fixed = {"queries": ",".join(queries), "progress_ms": progress_ms, "notices": "true"}
         start = {"after": after} if after else self._snapshot(at_least, history, stale)
         last_change, resumes = after or "", False
         while True:
@@ -171,7 +175,7 @@ class Client:
             )
             with self._gateways.sightings.checking(at_least or {}), opening as stream:
                 resumes = True
-                for sent in _whole_events(stream):
+                for sent in _whole_events(stream, on_waiting):
                     self._gateways.note_event()
                     event = self._noted(read_event(sent.event, sent.id, sent.json(), queries))
                     start = {"after": event.cursor}
@@ -210,12 +214,14 @@ class Client:
                     raise
 
 
-def _whole_events(stream: httpx.Response) -> Iterator[ServerSentEvent]:
+def _whole_events(stream: httpx.Response, on_waiting: Callable[[Waiting], object] | None) -> Iterator[ServerSentEvent]:
     """Ends where the stream can be resumed. An event that was cut off never happened."""
     with suppress(httpx.TransportError):
         for sent in EventSource(stream).iter_sse():
             if sent.event in ("snapshot", "diff", "progress"):
                 yield sent
+            elif sent.event == "waiting" and on_waiting:
+                on_waiting(read_waiting(sent.json()))
             elif sent.event == "error" and sent.json()["code"] not in PASSING:
                 raise Refused(sent.json())
 

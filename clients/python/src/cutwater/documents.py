@@ -101,6 +101,16 @@ class Explanation(Stamp):
 
 
 @dataclass(frozen=True)
+class Waiting:
+    """The notice that a watch waits. Its next event ends the wait."""
+
+    code: str
+    detail: str
+    since_cut: int
+    """The first cut at which one of its queries has no answer."""
+
+
+@dataclass(frozen=True)
 class LatestWrite:
     """The last transaction of a producer that its source has."""
 
@@ -132,6 +142,10 @@ def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) ->
     return Event(
         cursor, *_cut(document), kind, {query: change(query) for query in queries}, document.get("merged", False)
     )
+
+
+def read_waiting(document: Any) -> Waiting:
+    return Waiting(document["code"], document["detail"], document["since_cut"])
 
 
 def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:

@@ -112,7 +112,9 @@ impl Watch {
             Some("acked") => Start::Acked,
             Some(cursor) => Start::After(cursor.to_owned()),
         };
-        let mut watch = client.watch(&self.queries, start);
+        let mut watch = client
+            .watch(&self.queries, start)
+            .on_waiting(|notice| eprintln!("waiting since cut {}: {}", notice.since_cut, notice.detail));
         let mut event = watch.next_event()?;
         let (mut printed, mut is_acknowledged, mut catches_up_until) = (0, true, Instant::now());
         loop {

@@ -169,6 +169,8 @@ pub struct Watch {
     pub begin: WatchStart,
     /// Whether a snapshot may be of an older cut than one that has been served already, here or at another gateway.
     pub stale_ok: bool,
+    /// Whether its client is told when it waits for a gap to end.
+    pub notices: bool,
     /// After this long without an event, an advance of the cut is an event too.
     pub progress: Duration,
     /// The weight of the pieces that may be on their way to the client.
@@ -268,6 +270,8 @@ pub enum Reply {
     CatalogIsStale,
     /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.
     Piece(Arc<EventHeader>, Piece),
+    /// Between events: the watch waits for the end of a gap that began at this cut.
+    Suspended(Cut),
     /// The watch is over through no fault of its own: resume it after its last whole event, at any gateway.
     Interrupted,
     /// The request is refused, or the watch is over for good.

@@ -148,6 +148,8 @@ pub(super) struct WatchState {
     pub(super) opened: bool,
     /// Whether the client has part of an event.
     is_within_event: bool,
+    /// Whether the client has been told of a gap since its last event.
+    is_suspended: bool,
     /// When the client asked.
     pub(super) began: Instant,
     /// When the client last had an event, or else when it asked.
@@ -178,6 +180,7 @@ impl WatchState {
             has_timer: false,
             opened: false,
             is_within_event: false,
+            is_suspended: false,
             began: context.io.now(),
             last_event: context.io.now(),
             last_advance: context.io.now(),
@@ -194,7 +197,8 @@ impl WatchState {
         cursor: Cursor,
     ) -> Self {
         let begin = WatchStart::After(cursor);
-        let request = Watch { tenant, queries, begin, stale_ok: true, progress: Duration::MAX, window: 0 };
+        let request =
+            Watch { tenant, queries, begin, stale_ok: true, notices: false, progress: Duration::MAX, window: 0 };
         WatchState { start: Start::Check(Cut(0)), ..WatchState::new(context, request_id, request) }
     }
 
@@ -517,6 +521,12 @@ impl WatchState {
                         || self.needs_tip()
                         || !self.at_least().is_empty() => {}
                 watch::Reply::Accepted(..) => self.open(context.shared),
+                watch::Reply::Suspended(_, since) => {
+                    if self.request.notices && !std::mem::replace(&mut self.is_suspended, true) {
+                        self.open(context.shared);
+                        context.shared.replies.push((self.request_id, Reply::Suspended(since)));
+                    }
+                }
                 watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked()),
                 watch::Reply::Ended(_, ending) => self.on_ended(context, ending)?,
                 watch::Reply::Heartbeat(_) | watch::Reply::Watermark(_) | watch::Reply::Probed(_) => {
@@ -557,7 +567,7 @@ impl WatchState {
             context.shared.replies.push((self.request_id, Reply::Sources(sources)));
         }
         let answered = piece.last && self.start == Start::Answer;
-        self.is_within_event = !piece.last;
+        (self.is_within_event, self.is_suspended) = (!piece.last, false);
         if piece.last {
             self.start = Start::After(piece.cut);
             self.refused_by.take_if(|_| piece.cut >= self.tip);

@@ -244,6 +244,7 @@ pub fn watch(tenant: &str, begin: WatchStart) -> Request {
         queries: vec!["q".into()],
         begin,
         stale_ok: false,
+        notices: false,
         progress: Duration::MAX,
         window: WINDOW,
     })

@@ -159,6 +159,13 @@ impl Watches {
         if self.watches.get(&key).is_some_and(|watch| watch.start == Start::StaleAnswer) {
             self.end(io, key, EndReason::InGap, tenants);
         }
+        self.tell_of_gap(io, key, tenants);
+    }
+
+    fn tell_of_gap(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &Tenants) {
+        if let Some(since) = self.watches.get_mut(&key).and_then(|watch| watch.take_open_gap(tenants)) {
+            self.gateway(key).send(io, Reply::Suspended(key.id, since));
+        }
     }
 
     /// By query, the earliest cut after which a watch has yet to send the diffs.
@@ -289,6 +296,7 @@ impl Watches {
                     self.release(key);
                 }
             }
+            Next::Nothing if watch.may_be_suspended() => self.tell_of_gap(io, key, tenants),
             Next::Nothing => {}
             Next::AwaitCut(cut) => watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants),
             Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),

@@ -50,6 +50,8 @@ pub(crate) struct Watch {
     is_stale: bool,
     /// Whether its queries had any gaps when it last looked for an event.
     has_gaps: bool,
+    /// The first cut of the last gap of which it has told.
+    told_gap: Option<Cut>,
     pub(super) progress: Duration,
     min_piece_bytes: usize,
     pub(crate) start: Start,
@@ -142,6 +144,7 @@ impl Watch {
             next_diffs: NextDiffs::new(queries.len()),
             is_stale: true,
             has_gaps: false,
+            told_gap: None,
             progress: subscription.progress,
             min_piece_bytes: subscription.min_piece_bytes,
             start: subscription.start,
@@ -281,6 +284,16 @@ impl Watch {
     /// Why it cannot go on, if one of its queries has ended.
     pub(crate) fn end_reason(&self, tenants: &Tenants) -> Option<EndReason> {
         live(tenants, self.tenant, &self.queries).err()
+    }
+
+    /// Whether its queries have gaps, and it has no event left to send.
+    pub(super) fn may_be_suspended(&self) -> bool {
+        self.has_gaps && self.is_current && matches!(self.state, State::Following)
+    }
+
+    /// The first cut of its open gap, once for each.
+    pub(super) fn take_open_gap(&mut self, tenants: &Tenants) -> Option<Cut> {
+        self.gaps(tenants).open_since().filter(|&since| self.told_gap.replace(since) != Some(since))
     }
 
     /// The next thing to send, as far as its credit allows.

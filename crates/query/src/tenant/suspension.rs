@@ -146,6 +146,7 @@ impl Tenant {
                 }
                 self.suspensions.answers.insert(id, answer);
                 self.suspensions.gaps.entry(id).or_default().set(cut, true);
+                events.push(TenantEvent::Changed(id));
             }
         }
         // A tenant may have skipped from the manifest's cut to beyond a gap.

@@ -276,8 +276,15 @@ impl Run {
     /// The cursor of an answer, with each source's position.
     async fn cursor(&self, rng: &mut Rng, tenant: &str, query: usize) -> (Cursor, Vec<usize>) {
         let (queries, begin) = (vec![format!("q{query}")], WatchStart::Answer { at_least: Vec::new() });
-        let watch =
-            Watch { tenant: tenant.into(), queries, begin, stale_ok: false, progress: Duration::MAX, window: 1 << 20 };
+        let watch = Watch {
+            tenant: tenant.into(),
+            queries,
+            begin,
+            stale_ok: false,
+            notices: false,
+            progress: Duration::MAX,
+            window: 1 << 20,
+        };
         loop {
             let exchange = Exchange::open(&self.cluster, rng, Request::Watch(watch.clone()));
             let deadline = self.cluster.now() + Duration::from_secs(8);

@@ -5,8 +5,11 @@
 
 use std::{io::Write, sync::Arc, vec};
 
-use cutwater_api::StreamError;
-use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
+use cutwater_api::{StreamError, Waiting};
+use cutwater_protocol::{
+    Cut,
+    watch::{Piece, PieceKind, RowRun},
+};
 use cutwater_rows::Sign;
 
 use super::{
@@ -105,12 +108,13 @@ impl EventEncoder {
 
     /// The event that ends the stream. Within another event there can be none, as it would seem to complete that one.
     pub(crate) fn render_error(&self, refusal: &Refusal) -> Option<Vec<u8>> {
-        (!self.is_within_event).then(|| {
-            let mut out = b"event: error\ndata: ".to_vec();
-            put_json(&mut out, &StreamError::from(refusal));
-            out.extend_from_slice(b"\n\n");
-            out
-        })
+        (!self.is_within_event).then(|| event_without_id("error", &StreamError::from(refusal)))
+    }
+
+    /// The notice of a gap that began at a cut.
+    pub(crate) fn render_waiting(&self, since: Cut) -> Vec<u8> {
+        assert!(!self.is_within_event, "a notice comes between events");
+        event_without_id("waiting", &Waiting::for_program(since.0))
     }
 
     fn begin_event(&self, out: &mut Vec<u8>, header: &EventHeader, kind: PieceKind) {
@@ -153,6 +157,13 @@ impl EventEncoder {
         out.extend_from_slice(if sign == Sign::Insert { b"],\"delete\":[]}" } else { b"]}" });
         true
     }
+}
+
+fn event_without_id(kind: &str, data: &impl serde::Serialize) -> Vec<u8> {
+    let mut out = format!("event: {kind}\ndata: ").into_bytes();
+    put_json(&mut out, data);
+    out.extend_from_slice(b"\n\n");
+    out
 }
 
 /// Renders one answer.

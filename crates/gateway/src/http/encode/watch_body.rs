@@ -184,6 +184,7 @@ impl EventBody {
                 }
                 self.render(PartialPiece::new(header, piece))
             }
+            Poll::Ready(Reply::Suspended(since)) => Some(self.encoder.render_waiting(since).into()),
             Poll::Ready(Reply::Refused(refusal)) => self.end(&refusal),
             Poll::Ready(_) => None,
         })

@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use axum::{http::header, response::IntoResponse};
-use cutwater_api::{Problem, StreamError};
+use cutwater_api::{Problem, StreamError, Waiting};
 use utoipa::{
     OpenApi, openapi,
     openapi::{
@@ -30,7 +30,7 @@ use crate::http::{extract::Anonymous, problem};
         (name = "hosts", description = "With the token of the operator"),
         (name = "operations", description = "With the token of a monitor or of the operator, if any"),
     ),
-    components(schemas(Problem, StreamError)),
+    components(schemas(Problem, StreamError, Waiting)),
     security(("token" = [])),
 )]
 struct Preamble;

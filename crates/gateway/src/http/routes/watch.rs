@@ -72,7 +72,8 @@ pub(super) async fn read_answer(
     let begin = WatchStart::Answer { at_least };
     let window = account.read_window();
     let (queries, stale_ok) = (vec![query_name(&name)?], parameters.stale.is_some());
-    let watch = Watch { tenant, queries, begin, stale_ok, progress: Duration::MAX, window: window.bytes };
+    let watch =
+        Watch { tenant, queries, begin, stale_ok, notices: false, progress: Duration::MAX, window: window.bytes };
     let body = AnswerBody::open(&app, watch, window.clone()).await?;
     expiry.check()?;
     Ok(([(header::CONTENT_TYPE, "application/json")], coding.respond(window, body)).into_response())
@@ -101,13 +102,17 @@ pub(super) struct WatchParameters {
     /// After this many milliseconds without an event, an advance of the cut is sent as `progress`.
     #[param(minimum = 10, default = 1000)]
     progress_ms: Option<u64>,
+    /// Whether a `waiting` event says when the queries wait for a failed program. A snapshot then waits for that without a limit.
+    #[param(default = false)]
+    notices: Option<bool>,
 }
 
 /// Watch queries
 ///
 /// Each event is one cut, for all the queries together: first a `snapshot`, then a `diff` for each cut at which an
 /// answer changed, and `progress` in between. An `error` has a `code` and a `detail`, and ends the stream. If the
-/// stream ends without one, resume it at any gateway.
+/// stream ends without one, resume it at any gateway. With `notices`, a `waiting` event has a `Waiting` as its data, and no id.
+/// Ignore events of other kinds.
 #[utoipa::path(
     get, path = "/v1/watch", tag = "queries",
     params(
@@ -151,8 +156,8 @@ pub(super) async fn watch_queries(
     let coding = gzip::Coding::accepted_by(&headers);
     drop(headers);
     let (window, progress) = (account.admit_stream(queries.len())?, Duration::from_millis(progress_ms));
-    let stale_ok = parameters.stale.is_some();
-    let watch = Watch { tenant, queries, begin, stale_ok, progress, window: window.bytes };
+    let (stale_ok, notices) = (parameters.stale.is_some(), parameters.notices.unwrap_or_default());
+    let watch = Watch { tenant, queries, begin, stale_ok, notices, progress, window: window.bytes };
     let body = EventBody::open(app, watch, window.clone(), expiry.0).await?;
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, coding.respond(window, body)).into_response())
