@@ -26,5 +26,11 @@ So one whose key truly grows in that very cut may rank too low. The tests are `t
 **A third.** The readers of one key were ended one by one, and 3,000 held up their tenant for 51 s. They now end together, as [the users of an index](bug-233-an-index-is-judged-before-the-queries-run.md) do, if most of the culprit's growth is under keys that just they read.
 The tests are `so_do_the_readers_of_a_key` in `verdicts.rs`, and `tests/bugs/by-hand/232_*.py`.
 
-**Still open.** A tester of those fixes showed two cases that 0.5.0 judged better. A query that only moves to another key is ended in place of one whose key grows by less than that. And the ninth culprit of a cut takes all the readers of its key with it, though it alone was enough.
-`tests/bugs/open/232_*.py` are expected to fail. The fixes stay, as the cases that they mend need only one key or index that grows.
+**Two more.** A tester of those fixes showed two cases that 0.5.0 judged better. A query that only moves to another key is ended in place of one whose key grows by less than that. And the ninth culprit of a cut takes all the readers of its key with it, though it alone was enough.
+Both came from guesses that stood in for facts, and those are gone.
+
+- The read set now remembers who has left each public key, until the verdict. Only a rebuilt query, whose reads are forgotten, still gets a share of what nobody is known to have left.
+- What made each culprit dear was the sweep that showed whether it had been enough. One pass now works out, for the whole ranking, with which query each cached row and each symbol loses its last holder (`garbage_after_each`).
+  So from the ninth on, culprits are removed in order until the rest fit, with one sweep for all. To double the batch in each round would have been shorter, and would again have ended queries that fit.
+
+Two tests had expected all hundred readers of a key or an index to end, though 23 and 2 of them fitted. They now compare with a tenant that has only the survivors.

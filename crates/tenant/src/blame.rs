@@ -1,13 +1,14 @@
 //! Says whose growth it is if a view's indexes or a cache have grown, which no run of one query accounts for.
 //!
 //! It is that of the queries that need them at the verdict: the users of the view's last index, and the readers of each
-//! row that a cache has gained, whoever fetched it. This is only worked out for a tenant that is beyond its budget.
+//! row that a cache has gained, whoever fetched it. A row that it has lost is set against that, for all who did read it.
+//! This is only worked out for a tenant that is beyond its budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
 use cutwater_rows::{Row, Sign, Value};
-use cutwater_store::symbols::Symbols;
+use cutwater_store::{symbols::Symbols, table::Table};
 use foldhash::HashMap;
 
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
 };
 
 /// The bytes of some rows of caches, by the queries that read their keys, in order.
-pub(crate) type ByReaders = BTreeMap<Vec<QueryId>, i64>;
+type ByReaders = BTreeMap<Vec<QueryId>, i64>;
 
 impl Tenant {
     /// Notes that a view gains so many rows at this cut.
@@ -52,29 +53,28 @@ impl Tenant {
         growths.collect()
     }
 
-    /// What the caches have gained since the last call, which is added to `shared` too. Up to as much of what they have lost
-    /// counts as freed.
-    pub(crate) fn take_cache_growths(&mut self, shared: &mut ByReaders) -> Vec<Growth> {
-        let mut growths = Vec::new();
+    /// What the caches have gained since the last call. Up to as much of what they have lost counts as freed.
+    pub(crate) fn take_cache_growths(&mut self, are_all_rebuilt: bool) -> Vec<Growth> {
+        let (mut growths, rebuilt) = (Vec::new(), BTreeSet::from_iter(self.freed.keys().copied()));
         for (view, changed) in self.views.take_changed() {
             let (gained, all) = self.bytes_by_readers(view, &changed, Sign::Insert);
             if gained.is_empty() {
                 continue;
             }
             let (lost, all_lost) = self.bytes_by_readers(view, &changed, Sign::Delete);
-            // Rows that nobody reads any more may have been those of any query that has moved to another key, so each gets its share.
+            // A rebuild forgets which keys its query has read. So the rows that nobody is known to have left are shared among those.
             let (left, lost) = (lost.get(&Vec::new()).copied().unwrap_or(0), by_query(&lost, all_lost));
             for (query, bytes) in by_query(&gained, all) {
+                let left = if are_all_rebuilt || rebuilt.contains(&query) { left } else { 0 };
                 let share = (i128::from(bytes) * i128::from(left) / i128::from(all.max(1))).min(bytes.into()) as i64;
                 self.note_freed(query, Need::of_bytes(bytes.min(share + lost.get(&query).unwrap_or(&0))));
                 growths.push(Growth { query, need: Need::of_bytes(bytes), symbols: 0 });
             }
-            gained.into_iter().for_each(|(readers, bytes)| *shared.entry(readers).or_default() += bytes);
         }
         growths
     }
 
-    /// Who reads the rows that a cache has gained, or else those that it has lost; and how large they are in all.
+    /// Who reads the rows that a cache has gained, or else who did read those that it has lost; and how large they are in all.
     fn bytes_by_readers(&self, view: usize, changed: &HashMap<SharedRow, Sign>, sign: Sign) -> (ByReaders, i64) {
         let (cache, paths) = self.views.cache(view);
         let rows = Vec::from_iter(changed.iter().filter(|(_, of)| **of == sign).map(|(row, _)| row));
@@ -83,22 +83,62 @@ impl Tenant {
         let share = |text: &[u8]| holders.get(text).map_or(0, |&rows| Symbols::bytes_of(text.len()).div_ceil(rows));
         let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.surcharge(table));
         let (mut all, mut by_key, mut by_readers) = (0, HashMap::<_, i64>::default(), ByReaders::new());
+        let mut former = HashMap::<_, Vec<_>>::default();
+        for (key, slot) in self.reads.left().filter(|_| sign == Sign::Delete) {
+            former.entry(key).or_default().push(slot);
+        }
         for row in rows {
             let bytes = (row_bytes + texts(row).map(share).sum::<usize>()) as i64;
             all += bytes;
             let keys = paths.iter().map(|(path, columns)| (*path, hash_key(row, columns)));
-            let mut read = keys.filter(|&(path, hash)| self.reads.has(path, hash)).peekable();
+            let mut read = keys.filter(|key| self.reads.has(key.0, key.1) || former.contains_key(key)).peekable();
             if read.peek().is_none() {
                 *by_readers.entry(Vec::new()).or_default() += bytes;
             }
             read.for_each(|key| *by_key.entry(key).or_default() += bytes);
         }
         for ((path, hash), bytes) in by_key {
-            let queries = self.reads.readers(path, hash).flat_map(|(slot, _)| &self.slots[slot as usize]);
+            let slots = self.reads.readers(path, hash).map(|(slot, _)| slot);
+            let slots = slots.chain(former.remove(&(path, hash)).unwrap_or_default());
+            let queries = slots.flat_map(|slot| &self.slots[slot as usize]);
             let readers = BTreeSet::from_iter(queries.map(|query| query.id));
             *by_readers.entry(Vec::from_iter(readers)).or_default() += bytes;
         }
         (by_readers, all)
+    }
+
+    /// If some queries were removed in this order: for each, the bytes of cached rows and of symbols that would be garbage from then on.
+    pub(crate) fn garbage_after_each(&self, queries: &[QueryId]) -> Vec<i64> {
+        let places = HashMap::from_iter(queries.iter().enumerate().map(|(place, id)| (self.slot_of[id], place)));
+        let (never, symbols) = (queries.len(), &self.context.symbols);
+        let place_of = |slot| places.get(&slot).copied().unwrap_or(never);
+        let (mut garbage, mut last_holders) = (vec![0; never + 1], HashMap::<&[u8], usize>::default());
+        let mut hold = |text, place: usize| {
+            let last = last_holders.entry(text).or_default();
+            *last = place.max(*last);
+        };
+        for (cache, paths) in self.views.caches() {
+            let row_bytes = cache.row_bytes + cache.table.map_or(0, |table| self.views.derived_row_bytes(table));
+            let mut last_readers = HashMap::default();
+            let mut last_reader = |path, hash| {
+                let last = || self.reads.readers(path, hash).map(|(slot, _)| place_of(slot)).max();
+                *last_readers.entry((path, hash)).or_insert_with(last)
+            };
+            for row in cache.rows() {
+                let place = paths.iter().filter_map(|(path, key)| last_reader(*path, hash_key(row, key))).max();
+                let place = place.unwrap_or(0);
+                garbage[place] += row_bytes as i64;
+                texts(row).for_each(|text| hold(text, place));
+            }
+        }
+        for (slot, query) in (0..).zip(&self.slots).filter_map(|(slot, query)| Some((slot, query.as_ref()?))) {
+            let held =
+                query.derived.store.tables.iter().flat_map(words).chain(query.derived.code.symbols.iter().copied());
+            held.for_each(|word| hold(symbols.text(word), place_of(slot)));
+        }
+        self.views.own_tables().flat_map(words).for_each(|word| _ = last_holders.remove(symbols.text(word)));
+        last_holders.into_iter().for_each(|(text, place)| garbage[place] += Symbols::bytes_of(text.len()) as i64);
+        garbage
     }
 
     /// How often some rows hold each text that neither the `kept` rows nor the tenant's own views do.
@@ -111,11 +151,8 @@ impl Tenant {
         rows.iter().flat_map(|row| texts(row)).for_each(|text| *holders.entry(text).or_default() += 1);
         if !holders.is_empty() {
             kept.flat_map(|row| texts(row)).for_each(|text| _ = holders.remove(text));
-            for table in self.views.own_tables() {
-                let offsets = table.symbol_offsets();
-                let words = table.ids().flat_map(|row| table.key(row, &offsets));
-                words.for_each(|word| _ = holders.remove(self.context.symbols.text(word)));
-            }
+            let own = self.views.own_tables().flat_map(words);
+            own.for_each(|word| _ = holders.remove(self.context.symbols.text(word)));
         }
         holders
     }
@@ -131,6 +168,11 @@ fn by_query(by_readers: &ByReaders, all: i64) -> BTreeMap<QueryId, i64> {
         }
     }
     sums
+}
+
+/// The symbols of each row of a table.
+fn words(table: &Table) -> impl Iterator<Item = u32> {
+    table.symbol_offsets().into_iter().flat_map(move |offset| table.ids().map(move |row| table.word(row, offset)))
 }
 
 fn texts(row: &[u8]) -> impl Iterator<Item = &[u8]> {

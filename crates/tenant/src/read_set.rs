@@ -37,8 +37,10 @@ pub(crate) struct ReadSet {
     /// The reads whose count has been zero during the present run. They stay until it ends, as many come back.
     emptied: Vec<(PathId, u32, SubscriberId)>,
     /// The reads that may have been removed since these were last taken, and whether any were forgotten besides.
-    ended: Vec<(PathId, u32)>,
+    ended: Vec<(PathId, u32, SubscriberId)>,
     has_forgotten: bool,
+    /// Those that have been taken since the last verdict.
+    left: Vec<(PathId, u32, SubscriberId)>,
     live: usize,
     dead_reads: usize,
     dead_subscribers: usize,
@@ -123,8 +125,9 @@ impl ReadSet {
         let mut by_path = Vec::<Vec<_>>::new();
         for (slot, reads) in runs {
             for ReadChange { path, hash, trigger, change } in reads {
-                self.ended.extend((change < 0).then_some((path, hash)));
-                entry(&mut by_path, path).push((hash, self.subscriber(slot, trigger), change));
+                let subscriber = self.subscriber(slot, trigger);
+                self.ended.extend((change < 0).then_some((path, hash, subscriber)));
+                entry(&mut by_path, path).push((hash, subscriber, change));
             }
         }
         self.paths.resize_with(self.paths.len().max(by_path.len()), Keys::default);
@@ -143,24 +146,35 @@ impl ReadSet {
             if self.paths[path as usize].remove_if_unread(hash, subscriber) {
                 self.subscribers[subscriber as usize].reads -= 1;
                 self.live -= 1;
-                self.ended.push((path, hash));
+                self.ended.push((path, hash, subscriber));
             }
         }
     }
 
     /// The keys along some paths that may have lost their last reader since the last call. `None` if any key may have.
     pub fn take_ended(&mut self, is_wanted: impl Fn(PathId) -> bool) -> Option<Vec<(PathId, u32)>> {
-        let mut ended = std::mem::take(&mut self.ended);
-        ended.retain(|&(path, _)| is_wanted(path));
+        let earlier = self.left.len();
+        self.left.extend(std::mem::take(&mut self.ended).into_iter().filter(|&(path, ..)| is_wanted(path)));
+        let mut ended = Vec::from_iter(self.left[earlier..].iter().map(|&(path, hash, _)| (path, hash)));
         ended.sort_unstable();
         ended.dedup();
         (!std::mem::take(&mut self.has_forgotten)).then_some(ended)
     }
 
+    /// Each of those keys with the query that may have left it, unless that has been forgotten since.
+    pub fn left(&self) -> impl Iterator<Item = ((PathId, u32), QuerySlot)> {
+        let left = self.left.iter().map(|&(path, hash, id)| ((path, hash), &self.subscribers[id as usize]));
+        left.filter(|(_, subscriber)| subscriber.is_live).map(|(key, subscriber)| (key, subscriber.slot))
+    }
+
+    pub fn forget_left(&mut self) {
+        self.left = Vec::new();
+    }
+
     /// Forgets the reads of a query, whose run may have been stopped half way.
     pub fn forget(&mut self, slot: QuerySlot) {
         self.commit();
-        (self.ended, self.has_forgotten) = (Vec::new(), true);
+        self.has_forgotten = true;
         for id in std::mem::take(entry(&mut self.subscriber_of, slot)).into_iter().flatten() {
             let subscriber = &mut self.subscribers[id as usize];
             subscriber.is_live = false;
@@ -178,6 +192,7 @@ impl ReadSet {
     fn collect_garbage(&mut self) {
         let is_live = |id: SubscriberId| self.subscribers[id as usize].is_live;
         self.paths.iter_mut().for_each(|keys| keys.retain(is_live));
+        [&mut self.ended, &mut self.left].into_iter().for_each(|reads| reads.retain(|&(.., id)| is_live(id)));
         self.free = (0..self.subscribers.len() as SubscriberId).rev().filter(|&id| !is_live(id)).collect();
         (self.dead_reads, self.dead_subscribers) = (0, 0);
     }

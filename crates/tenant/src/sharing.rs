@@ -13,8 +13,9 @@ use cutwater_store::symbols::Symbols;
 use foldhash::HashSet;
 
 use crate::{
-    Outcome, Tenant,
-    cache::{Paths, Update},
+    Basis, Outcome, Tenant,
+    cache::{Paths, PublicCache, Update},
+    clamp_amount,
     commit::Commit,
     public::hash_key,
     read_set::QuerySlot,
@@ -40,18 +41,36 @@ impl Tenant {
         }
     }
 
+    /// The public views for whose indexes it is charged, each with a number of rows up to which it is sure to fit its budget. A
+    /// version with more needs a commit, whichever keys it changes.
+    pub fn affordable_sizes(&self) -> Vec<(usize, usize)> {
+        let row_bytes = || self.views.charged_caches().map(|(_, cache)| cache.index_bytes() as i64).sum();
+        let spare_rows = || (clamp_amount(self.budget.bytes) - self.need().size.bytes).div_euclid(row_bytes());
+        let size = |cache: &PublicCache| cache.size.saturating_add_signed(spare_rows() as isize);
+        self.views.charged_caches().map(|(view, cache)| (view, size(cache))).collect()
+    }
+
     /// Makes sure that the indexes of some public views may grow up to a version.
     fn afford_public_indexes(&mut self, views: &[usize], version: u64) {
-        let mut sizes = Vec::new();
-        for &view in views {
-            self.apply_removals();
-            let (cache, _) = self.views.cache(view);
-            if cache.index_bytes() > 0 {
-                let size = cache.view.size(cache.reachable(version)) as i64;
-                self.note_growth(view, size - cache.size as i64);
-                sizes.push((view, size));
-            }
+        if views.is_empty() {
+            return;
         }
+        self.apply_removals();
+        let (mut sizes, mut missed, mut last) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for (view, cache) in self.views.charged_caches().filter(|(view, _)| views.contains(view)) {
+            let [before, size] = [version - 1, version].map(|at| cache.view.size(cache.reachable(at)) as i64);
+            missed.insert(view, before - cache.size as i64);
+            last.push((view, size - before));
+            sizes.push((view, size));
+        }
+        // The versions before this one had no commit. If one would have ended no query, what they added is nobody's growth now.
+        let bytes = self.index_bytes(&missed).map(|(bytes, _)| bytes).sum::<i64>();
+        if self.rebuilding.is_none() && self.settled.size.bytes + bytes <= self.limit(Some(Basis::Merged)).size.bytes {
+            self.settled.size.bytes += bytes;
+        } else {
+            last.extend(missed);
+        }
+        last.into_iter().for_each(|(view, rows)| self.note_growth(view, rows));
         sizes.into_iter().for_each(|(view, size)| self.bound_indexes(view, size, 0));
     }
 

@@ -15,17 +15,14 @@ use std::{
 use cutwater_datalog::QueryId;
 use cutwater_engine::budget::{Budget, Limit, Size};
 
-use crate::{
-    Outcome, Tenant, blame::ByReaders, clamp_amount, commit::Commit, footprint::Footprints, query::Query,
-    rebuild::Basis,
-};
+use crate::{Outcome, Tenant, clamp_amount, commit::Commit, footprint::Footprints, query::Query, rebuild::Basis};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
 const SLACK_SHARE: i64 = 4;
 /// A query that is judged at another time or place is stopped only at this many times any budget that it is likely to have had.
 const PASSED_BUDGETS: u64 = 2;
 
-/// So many queries fail one by one at a verdict. Each costs a sweep, so further ones fail with all that share their growth.
+/// So many queries fail one by one at a verdict. Each costs a sweep and a new ranking, so further ones share those.
 const SINGLE_CULPRITS: usize = 8;
 
 /// What some queries need, or may need, or a difference of two such.
@@ -139,37 +136,52 @@ impl Tenant {
 
     /// Gives the verdict on the queries that have run. Only between steps.
     pub(crate) fn settle(&mut self, commit: &mut Commit) {
-        let (limit, mut shared) = (self.limit(commit.basis.take()), ByReaders::new());
+        let limit = self.limit(commit.basis);
         let (before, grown) = (self.before.take(), OnceCell::new());
         let before = before.as_deref().map(|before| (before, &grown));
         for round in 0.. {
-            let together = round >= SINGLE_CULPRITS;
-            let Some((culprits, exceeded)) = self.culprits(limit, commit, &mut shared, before, together) else { break };
+            let Some((mut ranked, exceeded, measure)) = self.rank(limit, commit, before) else { break };
+            ranked.truncate(if round < SINGLE_CULPRITS { 1 } else { usize::MAX });
+            let culprits = self.remove_until_within(limit, measure, ranked);
             // One may have replaced a query of its number that failed.
             commit.outcomes.retain(|(of, outcome)| !culprits.contains(of) || matches!(outcome, Outcome::Failed(_)));
-            for id in culprits {
-                commit.outcomes.push((id, Outcome::Failed(self.budget.exceeded(exceeded))));
-                self.remove_query(self.slot_of[&id]);
-            }
+            commit
+                .outcomes
+                .extend(culprits.into_iter().map(|id| (id, Outcome::Failed(self.budget.exceeded(exceeded)))));
             self.commit_views();
         }
+        commit.basis = None;
         commit.growths.clear();
         commit.summary_growths.clear();
         self.views.forget_changed();
+        self.reads.forget_left();
         (self.grown_views, self.freed) = Default::default();
         (self.settled, self.settled_symbol_bytes, self.staged_bytes) = (self.need(), self.charged_symbol_bytes(), 0);
     }
 
-    /// If the tenant is beyond a limit, the query that has grown most towards it. If that was mostly by an index or by
-    /// public keys, and they are to fail `together`, all that need the same, as that goes only with the last of them.
-    fn culprits(
+    /// Removes the first of some queries, and as many more as it takes to come within a limit once the garbage is gone.
+    fn remove_until_within(&mut self, limit: Need, measure: Measure, ranked: Vec<QueryId>) -> BTreeSet<QueryId> {
+        let garbage = if ranked.len() > 1 { self.garbage_after_each(&ranked) } else { vec![0] };
+        let (mut removed, mut limit, charged) = (BTreeSet::new(), limit, self.views.charged_bytes());
+        for (id, garbage) in ranked.into_iter().zip(garbage) {
+            self.remove_query(self.slot_of[&id]);
+            removed.insert(id);
+            limit = limit + Need::of_bytes(garbage);
+            // Once an index has gone, the growth of its view is that of other queries.
+            if measure(self.need() - limit) <= 0 || self.views.charged_bytes() != charged {
+                break;
+            }
+        }
+        removed
+    }
+
+    /// If the tenant is beyond a limit, the queries that have grown towards it, the most first.
+    fn rank(
         &mut self,
         limit: Need,
-        Commit { growths, summary_growths, .. }: &mut Commit,
-        shared: &mut ByReaders,
+        Commit { growths, summary_growths, basis, .. }: &mut Commit,
         before: Option<(&Footprints, &OnceCell<Footprints>)>,
-        together: bool,
-    ) -> Option<(BTreeSet<QueryId>, Limit)> {
+    ) -> Option<(Vec<QueryId>, Limit, Measure)> {
         if self.need().size.bytes > limit.size.bytes {
             self.sweep_now();
         }
@@ -180,7 +192,7 @@ impl Tenant {
         measures.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
             let grown = before.map(|(before, grown)| grown.get_or_init(|| before.growths(self)));
             if let Some(query) = grown.and_then(|grown| grown.culprit(self, measure, excess)) {
-                return Some(([query].into(), exceeded));
+                return Some((vec![query], exceeded, measure));
             }
             for (table, bytes) in summary_growths.drain(..) {
                 let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
@@ -190,7 +202,7 @@ impl Tenant {
                     symbols: 0,
                 }));
             }
-            growths.extend(self.take_cache_growths(shared));
+            growths.extend(self.take_cache_growths(basis.is_some()));
             // Who has the last index of a view changes as queries fail.
             let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
             for growth in growths.iter().chain(&indexes).filter(|growth| self.slot_of.contains_key(&growth.query)) {
@@ -205,14 +217,8 @@ impl Tenant {
                 let gained = net - (symbols - new_symbols).max(0);
                 (net > 0, gained.max(0), net, query)
             });
-            let (.., net, query) = ranked.max()?;
-            let is_cause = |bytes| together && 2 * measure(Need::of_bytes(bytes)) > net.max(0);
-            let views = self.index_bytes(&self.grown_views).filter(|&(bytes, _)| is_cause(bytes));
-            let users = views.map(|(_, view)| self.users_of_last_index(view)).find(|users| users.contains(&query));
-            let readers = shared.iter().filter(|(readers, _)| readers.binary_search(&query).is_ok());
-            let readers = readers.max_by_key(|&(_, bytes)| bytes).filter(|&(_, &bytes)| is_cause(bytes));
-            let culprits = users.or(readers.map(|(readers, _)| readers.clone())).unwrap_or(vec![query]);
-            Some((culprits.into_iter().filter(|query| self.slot_of.contains_key(query)).collect(), exceeded))
+            let ranked = Vec::from_iter(BTreeSet::from_iter(ranked).into_iter().rev().map(|(.., query)| query));
+            (!ranked.is_empty()).then_some((ranked, exceeded, measure))
         })
     }
 }

@@ -179,6 +179,24 @@ impl Views {
         (&self.caches[&view], paths_into(&self.paths, view))
     }
 
+    /// The same of all.
+    pub fn caches(&self) -> impl Iterator<Item = (&PublicCache, Vec<(PathId, Columns)>)> {
+        self.caches.keys().map(|&view| self.cache(view))
+    }
+
+    /// The caches that are charged for indexes of their views, each with its view.
+    pub fn charged_caches(&self) -> impl Iterator<Item = (usize, &PublicCache)> {
+        self.caches.iter().map(|(&view, cache)| (view, cache)).filter(|(_, cache)| cache.index_bytes() > 0)
+    }
+
+    /// What a row of a view's table is charged for its indexes, and for a row of each of its summaries.
+    pub fn derived_row_bytes(&self, table: TableId) -> usize {
+        let summaries = self.store.summaries.iter().zip(self.store.summary_needs());
+        let own = summaries.filter(|(summary, _)| summary.shape.source == table);
+        let each = own.map(|(it, need)| (need as usize).div_ceil(self.tables()[it.table as usize].present().max(1)));
+        self.surcharge(table) + each.sum::<usize>()
+    }
+
     /// What the caches and the indexes of the views are charged, beside their symbols.
     pub fn charged_bytes(&self) -> usize {
         let indexes = self.surcharges.iter().map(|(&table, bytes)| self.store.tables[table as usize].present() * bytes);

@@ -166,7 +166,7 @@ def test_the_reader_of_a_public_key_that_grows_ends():
         assert ended(cluster, cluster.write("s", insert=rows), queries) == ["reader"]
 
 
-@pytest.mark.known_issue(232, match="the mover has ended")
+@pytest.mark.bug(232)
 def test_a_query_that_moves_outlasts_one_whose_key_grows():
     queries = {name: f"answer(v) :- uses(_, {n}, l), entry(l, v), v < 1." for n, name in enumerate(("mover", "grower"))}
     with cluster_with(schema=WIDE_USES, private=("uses",)) as cluster:
@@ -177,7 +177,7 @@ def test_a_query_that_moves_outlasts_one_whose_key_grows():
         assert names == ["grower"]
 
 
-@pytest.mark.known_issue(232, match="small queries have ended")
+@pytest.mark.bug(232)
 def test_nine_queries_that_grow_take_no_other_reader_with_them():
     """Each gains a key of its own, and one that twenty small queries read too. Those fit once the nine have ended."""
     large = range(1, 10)
@@ -213,7 +213,7 @@ def test_one_user_of_an_index_ends_if_that_is_enough():
         assert ended(cluster, position, queries) == ["grower"]
 
 
-@pytest.mark.known_issue(234, match="a deletion has ended the query")
+@pytest.mark.bug(234)
 def test_a_tenant_that_only_shrinks_outlasts_a_quota_that_was_lowered_after_a_public_view_grew():
     with cluster_with("") as cluster:
         begin(cluster, {"q": INDEXED}, entry=[[1, 0]], host=own(5))
@@ -230,7 +230,7 @@ def test_a_tenant_that_only_shrinks_outlasts_a_quota_that_was_lowered_after_a_pu
         assert not ended(cluster, position, ["q"]), "a deletion has ended the query"
 
 
-@pytest.mark.known_issue(234, match="the restart has ended the query")
+@pytest.mark.bug(234)
 def test_a_restart_judges_an_index_as_the_first_run_did():
     """For a moment a view is a little larger than the quota can index. The query ends at that cut, or not at all."""
     growth = {"entry": entries(2, 18_000)}

@@ -115,24 +115,56 @@ fn what_an_index_gains_is_the_growth_of_its_users() {
     assert_eq!(ends(&[0, 7], [], [((WIDE, 0), 0..3500), ((STEP, 0), 0..2500)]), [7]);
 }
 
-#[test]
-fn the_users_of_an_index_that_does_not_fit_end_together() {
+/// Of a hundred like queries that share what a cut adds, the newest end, until the rest fit.
+fn just_enough_end<const N: usize>(query: usize, growth: [((usize, usize), std::ops::Range<usize>); N]) {
     let mut world = World::default();
-    let (from, to) = (world.cut([]), world.cut([((SHARED, 1), 0..4000)]));
-    let mut tenant = world.tenant(SMALL, from, [0]);
-    (10..110).for_each(|query| add(&mut tenant, query, "n: number", QUERIES[3]));
-    assert_eq!(ended(&mut tenant), [0; 0]);
-    assert_eq!(world.advance(&mut tenant, from, to), Vec::from_iter(10..110));
+    let (from, to) = (world.cut([((STEP, 3), 1..2), ((STEP, 5), 1..2)]), world.cut(growth));
+    let tenant = |budget, cut, end| {
+        let mut tenant = world.tenant(budget, cut, [0]);
+        // A verdict is on queries that run alone.
+        tenant.group_from(if cut == to { usize::MAX } else { 4 });
+        (10..end).for_each(|id| add(&mut tenant, id, "n: number", QUERIES[query]));
+        assert_eq!(ended(&mut tenant), [0; 0]);
+        tenant
+    };
+    let first = (10..110).rfind(|&end| tenant(Budget::default(), to, end).usage().bytes <= BYTES).unwrap();
+    assert!(first < 90, "{first}");
+    assert_eq!(world.advance(&mut tenant(SMALL, from, 110), from, to), Vec::from_iter(first..110));
+}
+
+#[test]
+fn the_users_of_an_index_that_does_not_fit_end_until_it_does() {
+    [3500, 4000, 4090].into_iter().for_each(|rows| just_enough_end(3, [((SHARED, 1), 0..rows)]));
 }
 
 #[test]
 fn so_do_the_readers_of_a_key() {
+    [4000, 5000].into_iter().for_each(|rows| just_enough_end(2, [((SHARED, 1), 0..rows), ((STEP, 0), 0..1000)]));
+    just_enough_end(5, [((SCORE, 1), 0..2400)]);
+}
+
+#[test]
+fn the_keys_and_texts_that_go_with_each_culprit_count_towards_the_room() {
     let mut world = World::default();
-    let (from, to) = (world.cut([((STEP, 3), 1..2)]), world.cut([((SHARED, 1), 0..4000), ((STEP, 0), 0..1000)]));
-    let mut tenant = world.tenant(SMALL, from, [0]);
-    (10..110).for_each(|query| add(&mut tenant, query, "n: number", QUERIES[2]));
-    assert_eq!(ended(&mut tenant), [0; 0]);
-    assert_eq!(world.advance(&mut tenant, from, to), Vec::from_iter(10..110));
+    let (from, to) = (world.cut([]), world.cut((10..50).map(|key| ((SCORE, key), 100..190))));
+    let tenant = |budget, cut, end| {
+        let mut tenant = world.tenant(budget, cut, []);
+        tenant.group_from(usize::MAX);
+        for key in 10..end {
+            add(&mut tenant, key, "n: number", &format!("answer(0) :- score(text, {key}), strlen(text) < 3."));
+        }
+        assert_eq!(ended(&mut tenant), [0; 0]);
+        tenant
+    };
+    let first = (10..50).rfind(|&end| tenant(Budget::default(), to, end).usage().bytes <= BYTES).unwrap();
+    assert!(first < 40, "{first}");
+    assert_eq!(world.advance(&mut tenant(SMALL, from, 50), from, to).len() as u64, 50 - first);
+}
+
+#[test]
+fn a_key_that_was_left_is_credited_to_the_query_that_left_it() {
+    let before = [((SHARED, 0), 0..3500), ((SHARED, 1), 0..3500), ((STEP, 3), 0..1), ((STEP, 2), 2..3)];
+    assert_eq!(ends(&[1, 2], before, [((STEP, 3), 1..2), ((SHARED, 2), 0..2200)]), [1]);
 }
 
 #[test]
@@ -150,6 +182,25 @@ fn a_change_of_a_views_size_wakes_nobody_for_an_index() {
     add(&mut tenant, 0, "n: number", QUERIES[3]);
     commit(&mut tenant);
     assert_eq!(tenant.take_interests(), []);
+}
+
+#[test]
+fn a_tenant_says_at_which_size_of_a_view_it_has_to_be_judged() {
+    for (more, expected) in [(0, vec![]), (1, vec![3])] {
+        let mut world = World::default();
+        let from = world.cut([((SHARED, 1), 0..100)]);
+        let mut tenant = world.tenant(SMALL, from, [0, 3]);
+        let [(SHARED, rows)] = tenant.affordable_sizes()[..] else { panic!("one index is charged") };
+        let to = world.cut([((SHARED, 1), 0..rows + more)]);
+        assert_eq!(world.advance(&mut tenant, from, to), expected);
+    }
+}
+
+#[test]
+fn what_an_index_gained_at_cuts_without_a_commit_is_nobodys_growth() {
+    let mut world = World::default();
+    let (from, _, to) = (world.cut([]), world.cut([((SHARED, 1), 0..3500)]), world.cut([((STEP, 0), 0..2500)]));
+    assert_eq!(world.advance(&mut world.tenant(SMALL, from, [0, 3]), from, to), [0]);
 }
 
 #[test]

@@ -9,7 +9,11 @@
 mod interests;
 mod partition;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use cutwater_protocol::{Cut, Gaps};
 use cutwater_rows::Changes;
@@ -73,6 +77,8 @@ pub(crate) struct PublicBacklog {
     pub(crate) rows: PublicView,
     /// The cuts that changed it, each with the size of its changes.
     changed: BTreeMap<Cut, usize>,
+    /// The tenants that pay for an index of it, by the number of its rows that they can afford.
+    pub(crate) payers: BTreeSet<(usize, TenantId)>,
 }
 
 impl Backlog {
@@ -164,6 +170,11 @@ impl Backlog {
 }
 
 impl PublicBacklog {
+    /// The tenants that may be beyond their quota for its size at a cut.
+    pub(crate) fn overdrawn(&self, cut: Cut) -> impl Iterator<Item = TenantId> {
+        self.payers.range(..(self.rows.size(cut.0), TenantId(0))).map(|&(_, tenant)| tenant)
+    }
+
     /// The last cut whose changes, with all later ones, come to more than this size.
     fn last_cut_beyond(&self, mut bytes: usize) -> Option<Cut> {
         let is_beyond = |&(_, &size): &(&Cut, &usize)| bytes.checked_sub(size).map(|left| bytes = left).is_none();

@@ -63,10 +63,11 @@ impl Tenants {
             }
             ViewUpdate::Published(Published { keys, flips }) => {
                 self.backlog.publish(view, cut, flips);
-                let readers = match keys {
+                let mut readers = match keys {
                     Some(keys) => self.backlog.interests.readers(view, &keys),
                     None => self.readers(view).collect(),
                 };
+                readers.extend(self.backlog.public_views[&view].overdrawn(cut));
                 for id in readers {
                     self.schedule(id)
                         .expect("a tenant loses its interests before it is removed")

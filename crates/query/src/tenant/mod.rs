@@ -87,6 +87,8 @@ pub(crate) struct Tenant {
     pub(crate) gap_answers: GapAnswers,
     /// The first and the last cut, yet to be applied, at which a public view may have changed something that it reads.
     public_cuts: Option<(Cut, Cut)>,
+    /// Its entries among the payers of public views.
+    affordable_sizes: Vec<(usize, usize)>,
     /// Whether it is in the scheduler's run queue.
     pub(crate) is_scheduled: bool,
     /// The stream and the cut for which the scheduler has it waiting.
@@ -159,6 +161,7 @@ impl Tenant {
             suspensions: Suspensions::default(),
             gap_answers: GapAnswers::default(),
             public_cuts: None,
+            affordable_sizes: Vec::new(),
             is_scheduled: false,
             waits_for: None,
             to_fork: None,

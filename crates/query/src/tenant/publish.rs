@@ -9,7 +9,7 @@ use std::{
 };
 
 use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
-use cutwater_topology::{Network, QuotaExceeded};
+use cutwater_topology::{Network, QuotaExceeded, ViewId};
 
 use super::{
     Tenant,
@@ -47,6 +47,7 @@ impl Tenant {
         }
         let Task { engine, input, output, .. } = task;
         self.advance_public_cuts(&output, backlog);
+        self.set_affordable_sizes(engine.affordable_sizes(), output.reached, backlog);
         self.usage = engine.usage();
         self.state.end(engine);
         self.record(output.diffs, history, events);
@@ -136,6 +137,23 @@ impl Tenant {
             let mut later = public.changes(first.max(reached.next())..=last).map(|(cut, _)| cut);
             [later.next(), later.next_back()].into_iter().flatten().for_each(|cut| self.note_public_change(cut));
         }
+    }
+
+    /// Has it commit at each cut after `reached` at which a public view has more than so many rows. So every copy judges it there.
+    fn set_affordable_sizes(&mut self, sizes: Vec<(usize, usize)>, reached: Cut, backlog: &mut Backlog) {
+        if sizes != self.affordable_sizes {
+            for (view, public) in &mut backlog.public_views {
+                let entry = |sizes: &[(usize, usize)]| Some((sizes.iter().find(|it| it.0 == view.0)?.1, self.id));
+                entry(&self.affordable_sizes).iter().for_each(|earlier| _ = public.payers.remove(earlier));
+                public.payers.extend(entry(&sizes));
+            }
+        }
+        for &(view, size) in &sizes {
+            let public = &backlog.public_views[&ViewId(view)];
+            let mut later = public.changes(reached.next()..=Cut(u64::MAX)).map(|(cut, _)| cut);
+            later.find(|cut| public.rows.size(cut.0) > size).into_iter().for_each(|cut| self.note_public_change(cut));
+        }
+        self.affordable_sizes = sizes;
     }
 
     /// A query has been compiled, so the views that it waits for are known.

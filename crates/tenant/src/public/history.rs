@@ -128,28 +128,26 @@ impl PublicView {
             from = version;
         }
         let mut versions = self.write();
-        let sizes = Vec::from_iter(kept.iter().map(|&version| (version, versions.size(version))));
-        versions.sizes = versions.sizes.split_off(&recent);
-        versions.sizes.extend(sizes);
+        let size = versions.size(oldest);
+        versions.sizes = versions.sizes.split_off(&oldest);
+        versions.sizes.insert(oldest, size);
         kept
     }
 
-    /// Moves flips back from a version to an earlier one. Returns by how many rows that grows.
-    fn split(&self, flips: &Changes, earlier: u64, later: u64) -> isize {
-        let (mut flips, mut growth) = (flips.iter().peekable(), 0);
+    /// Moves flips back from a version to an earlier one.
+    fn split(&self, flips: &Changes, earlier: u64, later: u64) {
+        let mut flips = flips.iter().peekable();
         while flips.peek().is_some() {
             let (mut versions, mut turn) = (self.write(), Turn::default());
-            while let Some((sign, row)) = flips.next_if(|_| !turn.is_over()) {
+            while let Some((_, row)) = flips.next_if(|_| !turn.is_over()) {
                 let row = versions.hold(row);
                 for (columns, index) in &mut versions.indexes {
                     index.insert(hash_key(&row, columns), &row);
                 }
                 versions.flip(&row, [earlier, later]);
                 turn.count(&row, versions.indexes.len());
-                growth += sign.count() as isize;
             }
         }
-        growth
     }
 
     pub(super) fn readable(&self) -> MutexGuard<'_, Readable> {
@@ -188,9 +186,7 @@ impl Pin {
         let (before, after) = (kept.range(..=version).next_back(), kept.range(version..).next());
         let (&before, &after) = before.zip(after).expect("between a pinned version and the recent ones");
         if before < version {
-            let mut size = view.size(before) as isize;
-            replay(before, &mut |flips| size += view.split(flips, version, after))?;
-            view.write().sizes.insert(version, size as usize);
+            replay(before, &mut |flips| view.split(flips, version, after))?;
         }
         self.move_to(version, true);
         Ok(())

@@ -138,8 +138,8 @@ impl PublicView {
         self.read().latest
     }
 
-    /// How many rows a version has.
-    pub(crate) fn size(&self, version: u64) -> usize {
+    /// How many rows a version has, be it readable or not, from the oldest readable one on.
+    pub fn size(&self, version: u64) -> usize {
         self.read().size(version)
     }
 
