@@ -7,9 +7,14 @@
 //!
 //! Each program is in exactly one group. A group of several never weighs more than the limit, so large programs stay alone.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use crate::{Program, Publisher};
+use petgraph::unionfind::UnionFind;
+
+use crate::{Program, ProgramId, Publisher};
 
 /// What a node weighs that reads nothing.
 pub(crate) const IDLE_WEIGHT: usize = 2;
@@ -21,12 +26,30 @@ pub(crate) struct Group {
     pub(crate) weight: usize,
 }
 
+/// The connected parts of a graph of programs, which come in the order of their ids.
+pub(crate) fn connected_parts<'a>(programs: impl Iterator<Item = (ProgramId, &'a Program)>) -> Vec<Vec<ProgramId>> {
+    let (ids, programs): (Vec<_>, Vec<_>) = programs.unzip();
+    let mut sets = UnionFind::new(ids.len());
+    for (index, program) in programs.into_iter().enumerate() {
+        for publisher in publishers(program) {
+            if let Publisher::Program(input) = publisher {
+                sets.union(index, ids.binary_search(&input).expect("a program of the network"));
+            }
+        }
+    }
+    let mut parts = BTreeMap::<usize, Vec<ProgramId>>::new();
+    sets.into_labeling().into_iter().zip(ids).for_each(|(part, id)| parts.entry(part).or_default().push(id));
+    parts.into_values().collect()
+}
+
 /// The groups of each connected part of the graph, the heaviest part first.
 pub(crate) fn parts(programs: &[Program], limit: usize) -> Vec<Vec<Group>> {
-    let connected = form(programs, usize::MAX);
+    let mut connected = connected_parts((0..).map(ProgramId).zip(programs));
+    let weight_of = |part: &[ProgramId]| part.iter().map(|id| weight(&programs[id.0])).sum::<usize>();
+    connected.sort_by_cached_key(|part| (Reverse(weight_of(part)), part.last().copied()));
     let mut part_of = vec![0; programs.len()];
     for (part, whole) in connected.iter().enumerate() {
-        whole.programs.iter().for_each(|&program| part_of[program] = part);
+        whole.iter().for_each(|program| part_of[program.0] = part);
     }
     let mut parts = Vec::from_iter(connected.iter().map(|_| Vec::new()));
     for group in form(programs, limit) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cutwater_runtime::NodeId;
 
-use crate::{Catalog, Layout, Network, NodeKind, PlacementError, ProgramId, Publisher};
+use crate::{Catalog, Layout, Network, NodeKind, PlacementError, ProgramId, colocation::connected_parts};
 
 /// With fewer programs, to wake them all at every cut costs less than a relay does.
 const MIN_PROGRAMS: usize = 16;
@@ -25,18 +25,7 @@ impl Network {
 
     /// The connected parts of its graph of programs, in an order that a change of rules keeps.
     fn parts(&self) -> Vec<Vec<ProgramId>> {
-        let ids = Vec::from_iter(self.programs.keys().copied());
-        let mut sets = petgraph::unionfind::UnionFind::new(ids.len());
-        for (index, program) in self.programs.values().enumerate() {
-            for output in program.inputs.iter().flat_map(|(_, from)| from) {
-                if let Publisher::Program(input) = output.publisher {
-                    sets.union(index, ids.binary_search(&input).expect("a program of the network"));
-                }
-            }
-        }
-        let mut parts = BTreeMap::<usize, Vec<ProgramId>>::new();
-        sets.into_labeling().into_iter().zip(ids).for_each(|(part, id)| parts.entry(part).or_default().push(id));
-        let mut parts = Vec::from_iter(parts.into_values());
+        let mut parts = connected_parts(self.programs.iter().map(|(&id, program)| (id, program)));
         parts.sort_by_cached_key(|part| part.iter().map(|id| &self.programs[id].name).min());
         parts
     }
