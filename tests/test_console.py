@@ -120,6 +120,16 @@ def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):
     expect(page.locator("#query-list")).to_have_text("None yet")
 
 
+def test_a_query_is_asked_once_and_not_registered(page, demo):
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")
+    before = demo.client("tenant:acme").queries()
+    page.get_by_label("Rules").fill('.decl q(text: symbol) .output q q("<b>x</b>").')
+    page.get_by_role("button", name="Ask once").click()
+    expect(page.locator("#answer td")).to_have_text(["<b>x</b>"])
+    assert demo.client("tenant:acme").queries() == before
+
+
 def test_a_watch_that_resumes_waits_out_a_quota(page, demo):
     def serve(route):
         """One whole event, then a 429, and then the gateway's own streams."""

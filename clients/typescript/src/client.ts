@@ -10,6 +10,7 @@ import {
   readAtCut,
   readEvent,
   type Row,
+  type Supposed,
   type Waiting,
   type WatchEvent,
 } from "./documents.js";
@@ -18,6 +19,7 @@ import { type Call, Gateways, ignore, segment, type Token } from "./gateways.js"
 import { stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { readEvents } from "./sse.js";
+import { encode, type Transaction } from "./transaction.js";
 
 /** As `after`: the cursor that was last acknowledged for the queries. */
 export const ACKED = "acked";
@@ -55,9 +57,12 @@ export interface WatchOptions extends SnapshotOptions {
   onWaiting?: (notice: Waiting) => void;
 }
 
-export interface WhyOptions extends CallOptions {
-  /** The cut at which the row is to hold. The default is the latest. */
+export interface AskOptions extends CallOptions {
+  /** The cut to ask about. The default is the latest. */
   cursor?: string | undefined;
+}
+
+export interface WhyOptions extends AskOptions {
   /** Whose query it is, if the operator asks about a tenant's. */
   tenant?: string | undefined;
   /** To go on from a `truncated` node: its relation, and its program if it has one. */
@@ -141,6 +146,25 @@ export class Client {
   /** The history of positions that this program has been given, to be stored with them or handed to another process. */
   historyOf(positions: Positions): string {
     return this.#gateways.sightings.historyOf(positions);
+  }
+
+  /** The answer of a query that is not registered. */
+  async ask(rules: string, { signal, cursor }: AskOptions = {}): Promise<Answer> {
+    return this.#ask(JSON.stringify({ rules, cursor }), signal);
+  }
+
+  /** The diff that each query would get from a transaction for each of some sources. It is for the operator, and writes nothing. */
+  async suppose(transactions: Readonly<Record<string, Transaction>>, options: AskOptions = {}): Promise<Supposed> {
+    const members = Object.entries(transactions).map(
+      ([source, transaction]) => `${JSON.stringify(source)}:{${encode(transaction, this.#gateways.sightings).changes}}`,
+    );
+    const cursor = JSON.stringify(options.cursor ?? null);
+    return this.#ask(`{"suppose":{${members.join()}},"cursor":${cursor}}`, options.signal);
+  }
+
+  async #ask<Document extends Cut>(text: string, signal: AbortSignal | undefined): Promise<Document> {
+    const body = { type: "application/json", text };
+    return this.#read(await this.#gateways.send({ method: "POST", path: "ask", body, signal, isSlow: true }));
   }
 
   /** Why a row is in a query's answer. A tenant's explanation ends at its views, and the operator's at the sources. */

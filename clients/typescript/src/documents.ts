@@ -51,6 +51,14 @@ export interface Waiting {
   readonly sinceCut: number;
 }
 
+/** What some transactions would do at one cut. The `tenant` of the operator's own queries is `null`. */
+export interface Supposed extends Cut {
+  /** Those whose answers would change. */
+  readonly queries: readonly (Change & { readonly tenant: string | null; readonly query: string })[];
+  /** Those that would be ended. */
+  readonly broken: readonly { readonly tenant: string | null; readonly query: string; readonly reason: string }[];
+}
+
 /** Why a row holds at one cut. */
 export interface Explanation extends Cut {
   /** The first is the row. A node's `premises` are indexes here. */

@@ -11,6 +11,7 @@ import { Sightings } from "./history.js";
 
 /** A gateway may wait 30 s for positions before it answers. */
 const ANSWER_TIMEOUT_MS = 35_000;
+const SLOW_ANSWER_TIMEOUT_MS = 600_000;
 /** A body gets as much more time as it takes at this rate. */
 const BODY_BYTES_PER_MS = 500;
 /** After an attempt has gone unanswered, the link may be as slow as this. No gateway waits longer for a body. */
@@ -47,6 +48,8 @@ export interface Call {
   doubt?: { attempts: number };
   /** If it resumes a watch, a `429` passes: a gateway's streams all come at once, and a lost one counts for a while. */
   resumes?: boolean;
+  /** Whether it is evaluated from scratch, which may take minutes. */
+  isSlow?: boolean;
 }
 
 class Redirected extends Error {}
@@ -197,7 +200,8 @@ export class Gateways {
     const options = { ...FETCH_OPTIONS, method: call.method, headers, body, signal: attempt.signal };
     const bytes = body?.length ?? 0;
     const slowMs = call.doubt?.attempts ? Math.min(bytes / SLOW_BODY_BYTES_PER_MS, LONGEST_BODY_MS) : 0;
-    return attempt.within(ANSWER_TIMEOUT_MS + Math.max(bytes / BODY_BYTES_PER_MS, slowMs), this.#fetch(url, options));
+    const answerMs = call.isSlow ? SLOW_ANSWER_TIMEOUT_MS : ANSWER_TIMEOUT_MS;
+    return attempt.within(answerMs + Math.max(bytes / BODY_BYTES_PER_MS, slowMs), this.#fetch(url, options));
   }
 
   #throwIfCancelled(call: Call): void {

@@ -1,7 +1,7 @@
 /** A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming. */
 
 export { ACKED, Client } from "./client.js";
-export type { CallOptions, ClientOptions, SnapshotOptions, WatchOptions, WhyOptions } from "./client.js";
+export type { AskOptions, CallOptions, ClientOptions, SnapshotOptions, WatchOptions, WhyOptions } from "./client.js";
 export type {
   Answer,
   Change,
@@ -12,6 +12,7 @@ export type {
   Positions,
   Row,
   Step,
+  Supposed,
   Value,
   Waiting,
   WatchEvent,

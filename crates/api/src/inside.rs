@@ -125,7 +125,7 @@ impl StepKind {
     }
 }
 
-/// All rows of one relation of a source or a program.
+/// All rows of one relation of a source, a program or a query.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RelationRows<Rows = Vec<Row>> {
     /// Names the cut.

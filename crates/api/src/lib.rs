@@ -3,6 +3,7 @@
 //! The gateway, the client and the tests all use these, and the OpenAPI document is derived from them. For speed the
 //! gateway parses writes and renders events by hand, in one pass; its tests hold that code to these types.
 
+mod ask;
 mod error;
 pub mod history;
 mod hosts;
@@ -15,6 +16,7 @@ mod sources;
 pub mod status;
 mod token;
 
+pub use ask::{Ask, Asked, QueryChange, Supposed};
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};

@@ -57,6 +57,7 @@ enum Command {
     Watch(remote::Watch),
     Why(remote::Why),
     Show(remote::Show),
+    Ask(remote::Ask),
     Profile(remote::ShowProfile),
     Status(remote::Status),
     Drain(remote::Drain),
@@ -99,6 +100,7 @@ impl Command {
                 | Watch(_)
                 | Why(_)
                 | Show(_)
+                | Ask(_)
                 | Profile(_)
                 | Status(_)
                 | Completions { .. }
@@ -122,6 +124,7 @@ impl Command {
             Command::Watch(watch) => watch.run(),
             Command::Why(why) => why.run(),
             Command::Show(show) => show.run(),
+            Command::Ask(ask) => ask.run(),
             Command::Profile(profile) => profile.run(),
             Command::Drain(drain) => drain.run(),
             Command::Reshard(reshard) => reshard.run(),

@@ -4,6 +4,7 @@
 //! safe because every request can be repeated: a transaction always goes with a producer and a `seq`, and a change of a
 //! query with the version of its name. While such an attempt is *in doubt*, the refusal of another is not the outcome.
 
+mod ask;
 mod delivery;
 mod gateways;
 mod history;
@@ -29,8 +30,8 @@ use cutwater_api::{
     status::Relation,
 };
 pub use cutwater_api::{
-    Answer, Change, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, RelationRows, Row,
-    RuleError, Step, StepKind, Subject, TenantQuery, Transaction, Waiting, Why,
+    Answer, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, QueryChange,
+    RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery, Transaction, Waiting, Why,
 };
 use reqwest::{
     Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,

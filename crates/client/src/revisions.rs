@@ -9,7 +9,7 @@ use reqwest::{Method, RequestBuilder};
 use crate::{Client, Error, RESPONSE_TIMEOUT, Trail, parse};
 
 /// A preview evaluates all that would be rebuilt, on one thread.
-const PREVIEW_TIMEOUT: Duration = Duration::from_secs(600);
+pub(crate) const PREVIEW_TIMEOUT: Duration = Duration::from_secs(600);
 /// How often the catalog's version is read anew for one change.
 const VERSION_ATTEMPTS: usize = 100;
 const KEEPS_CHANGING: &str = "the catalog keeps changing";

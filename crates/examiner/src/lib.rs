@@ -6,8 +6,9 @@
 //!
 //! - `role` takes the gateways' questions, and gives each asker its turn.
 //! - `task` lets an examination be straight-line code, which `wait` gets the rows and replies for.
-//! - `why`, `show` and `preview` are the examinations, and `scope` evaluates a query or a program for the first two.
+//! - `ask`, `why`, `show` and `preview` are the examinations, and `scope` evaluates a query or a program for the first three.
 
+mod ask;
 mod preview;
 mod role;
 mod scope;

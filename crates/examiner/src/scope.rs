@@ -3,7 +3,7 @@
 //! A tenant's query is given that tenant's rows of the views that it may read, and no others. So nothing that is said of
 //! the query can depend on another tenant's rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::{
     Plan,
@@ -13,7 +13,7 @@ use cutwater_datalog::{
 use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Changes, Row, Sign, Tally, Value};
-use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard};
+use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard, SourceId};
 
 use crate::task::{Cluster, Wanted};
 
@@ -91,6 +91,17 @@ impl<'n> Scope<'n> {
     /// The same, for the operator, who may ask about views of any size.
     pub fn with_unlimited_inputs(self) -> Self {
         Scope { input_bytes: u64::MAX, ..self }
+    }
+
+    /// The output of a query.
+    pub fn answer(&self) -> &Relation {
+        self.rules.relations().iter().find(|relation| relation.output).expect("a query has an output")
+    }
+
+    /// Those that the views of a query depend on.
+    pub fn sources(&self, network: &Network) -> BTreeSet<SourceId> {
+        let views = self.inputs.keys().filter_map(|name| network.view_named(name));
+        views.flat_map(|view| network.views[&view].sources.clone()).collect()
     }
 
     pub fn memory(&self) -> u64 {

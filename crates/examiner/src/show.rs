@@ -39,7 +39,7 @@ async fn published(cluster: &Cluster, output: Output) -> Changes {
     cluster.load([Wanted { output, having: None }]).await.into_values().next().expect("the rows that were asked for")
 }
 
-fn document(cluster: &Cluster, sources: &[SourceId], columns: &[Column], rows: &Changes) -> Vec<u8> {
+pub(crate) fn document(cluster: &Cluster, sources: &[SourceId], columns: &[Column], rows: &Changes) -> Vec<u8> {
     let mut rows = Vec::from_iter(rows.iter().map(|(_, row)| JsonRow(row)));
     rows.sort_unstable_by(|a, b| a.0.values().cmp(b.0.values()));
     let column = |column: &Column| status::Column { name: column.name.clone(), r#type: column.kind.to_string() };

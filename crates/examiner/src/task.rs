@@ -25,7 +25,12 @@ use cutwater_rows::{Changes, ChangesBuilder, Value};
 use cutwater_stream::Selection;
 use cutwater_topology::{Catalog, Network, Output, Publisher, Shard, SourceId};
 
-use crate::{preview::preview, show::show, why::why};
+use crate::{
+    ask::ask,
+    preview::{preview, preview_write},
+    show::show,
+    why::why,
+};
 
 /// What an examination waits for.
 pub(crate) enum Need {
@@ -80,6 +85,8 @@ impl Task {
                 Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await,
                 Question::Show { node, relation } => show(&cluster, &node, &relation).await,
                 Question::Preview(definition) => preview(&cluster, &catalog, &definition).await,
+                Question::Ask(text) => ask(&cluster, &asker, &text).await,
+                Question::Suppose(transactions) => preview_write(&cluster, &catalog, &transactions).await,
             }
         };
         Task { future: Box::pin(future), exchange }

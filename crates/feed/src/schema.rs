@@ -102,7 +102,7 @@ impl Relation {
     }
 
     /// What deletes the row with the same key: null in all other columns. Without a key that is the row itself.
-    pub(crate) fn key_of(&self, row: &Row) -> Row {
+    pub fn key_of(&self, row: &Row) -> Row {
         let value = |(value, column): (&Value, &Column)| match column.is_key || !self.has_key {
             true => value.clone(),
             false => Value::Null,

@@ -1,6 +1,6 @@
 // A watched query: its answer as it now is, and its latest changes with the positions that they reflect.
 
-import { showValues, watch } from "./api.js";
+import { ask, showValues, watch } from "./api.js";
 import { showDerivation } from "./derivation.js";
 import { describeCut, pluralize, find, html } from "./dom.js";
 
@@ -19,7 +19,8 @@ export function stopWatching() {
   find("#answer-note").textContent = "Press Watch to see the rows come and go.";
 }
 
-export async function startWatching({ name, text }) {
+/** Clears the table for the answer of a query. Only one that is registered has a name. */
+function beginAnswer(name, text) {
   stopWatching();
   watching = new AbortController();
   find("#answer-note").textContent = "Waiting for the snapshot…";
@@ -32,6 +33,26 @@ export async function startWatching({ name, text }) {
   );
   const answer = { name, rows: new Map(), cursor: undefined };
   find("#filter").addEventListener("input", () => showRows(answer), { signal: watching.signal });
+  return answer;
+}
+
+export async function askOnce(text) {
+  const answer = beginAnswer(undefined, text);
+  const { signal } = watching;
+  try {
+    const asked = await ask(text, signal);
+    for (const row of asked.rows) answer.rows.set(showValues(row), { row });
+    find("#answer-cut").textContent = describeCut(asked);
+    showRows(answer);
+  } catch (error) {
+    if (signal.aborted) return;
+    stopWatching();
+    throw error;
+  }
+}
+
+export async function startWatching({ name, text }) {
+  const answer = beginAnswer(name, text);
   try {
     for await (const event of watch(name, watching.signal)) {
       find("#answer-problem").textContent = event.kind === "broken" ? "The stream broke. Resuming…" : "";
@@ -75,13 +96,13 @@ function showRows(answer) {
   const draw = (row) =>
     html(
       "tr",
-      explainable(() => showDerivation(name, row, answer.cursor, `Why this row is in ${name}`)),
+      name ? explainable(() => showDerivation(name, row, answer.cursor, `Why this row is in ${name}`)) : {},
       row.map((value) => html("td", {}, String(value))),
     );
   const lines = new Set(shown.map((entry) => (entry.line ??= draw(entry.row))));
   for (const line of [...body.children]) if (!lines.has(line)) line.remove();
   [...lines].forEach((line, i) => body.children[i] === line || body.insertBefore(line, body.children[i] ?? null));
-  find("#answer-title").textContent = name;
+  find("#answer-title").textContent = name ?? "Answer, asked once";
   const filtered = words.length ? `${matching.length.toLocaleString("en")} of ` : "";
   const part = matching.length > shown.length ? `. Only ${shown.length} are shown: filter to see the others` : "";
   find("#answer-note").textContent = filtered + pluralize(rows.size, "row") + part;

@@ -68,6 +68,11 @@ export async function changeQuery(method, name, body) {
 export const showValues = (row) =>
   row.map((value) => (typeof value === "string" ? JSON.stringify(value) : (value ?? "_"))).join(", ");
 
+/** The answer of a query that is not registered. */
+export async function ask(rules, signal) {
+  return parse(await (await request("POST", "ask", { body: JSON.stringify({ rules }), signal })).text());
+}
+
 /** The derivation of a row. `JSON.stringify` would refuse its large numbers. */
 export async function explain(query, row, options) {
   const body = `{"row": [${showValues(row)}], ${JSON.stringify(options).slice(1)}`;

@@ -1,6 +1,6 @@
 // The queries page: choosing, writing, registering and deleting a query.
 
-import { startWatching, stopWatching } from "./answer.js";
+import { askOnce, startWatching, stopWatching } from "./answer.js";
 import { changeQuery, read } from "./api.js";
 import { find, html } from "./dom.js";
 import { markErrors, rules, setRules, startEditor } from "./editor.js";
@@ -17,6 +17,7 @@ export const startQueries = withErrorDisplay(async () => {
     register();
   });
   nameField.addEventListener("input", () => (find("#delete").hidden = true));
+  find("#ask").addEventListener("click", ask);
   find("#delete").addEventListener("click", () => confirmAction("Delete", "", remove));
 
   const [queries, views] = await Promise.all([listQueries(), read("views")]);
@@ -74,6 +75,8 @@ function draft({ name, columns }) {
   edit({ name: `my_${name}`, text }, false);
   stopWatching();
 }
+
+const ask = withErrorDisplay(() => askOnce(rules()));
 
 const register = withErrorDisplay(async () => {
   const query = { name: nameField.value, text: rules() };

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwater_datalog::plan::Constant;
-use cutwater_topology::{Definition, QuotaExceeded};
+use cutwater_topology::{Definition, QuotaExceeded, SourceId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch, Lineage, Mark, Position};
+use crate::{Cut, Epoch, Lineage, Mark, Position, log::Transaction};
 
 /// Until its first part, an examiner says this often that it is at work.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -76,6 +76,10 @@ pub enum Question {
     },
     /// What applying this network would do.
     Preview(Box<Definition>),
+    /// The answer of a query with this text, which has been checked.
+    Ask(String),
+    /// What these transactions would do, each of another source.
+    Suppose(Vec<(SourceId, Transaction)>),
 }
 
 /// A row to explain.

@@ -1,7 +1,19 @@
 """A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming."""
 
 from .client import ACKED, Client
-from .documents import Answer, Change, Event, Explanation, LatestWrite, Position, Positions, Row, Step, Waiting
+from .documents import (
+    Answer,
+    Change,
+    Event,
+    Explanation,
+    LatestWrite,
+    Position,
+    Positions,
+    Row,
+    Step,
+    Supposed,
+    Waiting,
+)
 from .errors import Aborted, Error, InDoubt, Refused, Unavailable, Unresolved
 from .producer import Producer, Receipt
 
@@ -23,6 +35,7 @@ __all__ = [
     "Refused",
     "Row",
     "Step",
+    "Supposed",
     "Unavailable",
     "Unresolved",
     "Waiting",

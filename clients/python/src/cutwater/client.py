@@ -1,14 +1,15 @@
 """Writing, querying and watching."""
 
+import json
 import ssl
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Final, TypeVar
 
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
-from .delivery import Origin, latest_write
+from .delivery import Origin, encode, latest_write
 from .documents import (
     Answer,
     Event,
@@ -16,10 +17,12 @@ from .documents import (
     LatestWrite,
     Positions,
     Stamp,
+    Supposed,
     Waiting,
     read_answer,
     read_event,
     read_explanation,
+    read_supposed,
     read_waiting,
 )
 from .errors import Error, Refused
@@ -126,6 +129,18 @@ class Client:
         with self._gateways.sightings.checking(at_least or {}):
             response = self._gateways.send("GET", f"{_query(name)}/answer", params=parameters)
         return self._noted(read_answer(response.json()))
+
+    def ask(self, rules: str, *, cursor: str | None = None) -> Answer:
+        """The answer of a query that is not registered, at a `cursor` or else at the latest cut."""
+        return self._noted(read_answer(self._gateways.examine("ask", {"rules": rules, "cursor": cursor})))
+
+    def suppose(self, transactions: Mapping[str, Mapping[str, Any]], *, cursor: str | None = None) -> Supposed:
+        """The diff that each query would get from a transaction for each of some sources. It is for the operator.
+
+        A transaction has some of `insert`, `delete` and `clear`, as a producer's `write` does. Nothing is written.
+        """
+        encoded = {source: json.loads(b"{%b}" % encode(**changes)) for source, changes in transactions.items()}
+        return self._noted(read_supposed(self._gateways.examine("ask", {"suppose": encoded, "cursor": cursor})))
 
     def why(
         self,

@@ -299,7 +299,7 @@ def latest_write(
     return LatestWrite(latest["seq"], position, latest["checkpoint"], latest.get("continued", False))
 
 
-def encode(insert: Rows | None, delete: Rows | None, clear: Sequence[str]) -> bytes:
+def encode(insert: Rows | None = None, delete: Rows | None = None, clear: Sequence[str] = ()) -> bytes:
     def values(row: Sequence[str | int]) -> list[str | int]:
         if type(row) not in (tuple, list) and isinstance(row, str | bytes | Mapping | Set | Iterator):
             raise TypeError(f"a row is a list or a tuple of values, unlike {row!r}")

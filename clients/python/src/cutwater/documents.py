@@ -66,6 +66,16 @@ class Event(Stamp):
 
 
 @dataclass(frozen=True)
+class Supposed(Stamp):
+    """What some transactions would do at one cut. A query goes by its tenant, or `None`, and its name."""
+
+    queries: Mapping[tuple[str | None, str], Change]
+    """Those whose answers would change."""
+    broken: Mapping[tuple[str | None, str], str]
+    """Those that would be ended, each with the reason."""
+
+
+@dataclass(frozen=True)
 class Step:
     """One node of an explanation. Which of the optional fields it has depends on its kind."""
 
@@ -125,6 +135,12 @@ def read_answer(document: Any) -> Answer:
     return Answer(document["cursor"], *_cut(document), _rows(document["rows"]))
 
 
+def read_supposed(document: Any) -> Supposed:
+    queries = {(it["tenant"], it["query"]): _change(it) for it in document["queries"]}
+    broken = {(it["tenant"], it["query"]): it["reason"] for it in document["broken"]}
+    return Supposed(document["cursor"], *_cut(document), queries, broken)
+
+
 def read_explanation(document: Any) -> Explanation:
     def frozen(value: Any) -> Any:
         return tuple(map(frozen, value)) if isinstance(value, list) else value
@@ -136,8 +152,7 @@ def read_explanation(document: Any) -> Explanation:
 
 def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) -> Event:
     def change(query: str) -> Change:
-        sent = document["changes"].get(query, {})
-        return Change(_rows(sent.get("insert", [])), _rows(sent.get("delete", [])))
+        return _change(document["changes"].get(query, {}))
 
     return Event(
         cursor, *_cut(document), kind, {query: change(query) for query in queries}, document.get("merged", False)
@@ -153,6 +168,10 @@ def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:
     history = document.get("history", "")
     positions = {source: Position.of(number, history) for source, number in document["positions"].items()}
     return document["cut"], document["revision"], time, positions, history
+
+
+def _change(sent: Any) -> Change:
+    return Change(_rows(sent.get("insert", [])), _rows(sent.get("delete", [])))
 
 
 def _rows(rows: Any) -> frozenset[Row]:

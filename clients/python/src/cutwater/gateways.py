@@ -25,6 +25,8 @@ from .history import Sightings
 FIRST_CONNECT_WITHIN = 0.6
 """Nothing can end a connection before it is made, so the first attempts are short. Each has so much longer."""
 CONNECT_WITHIN = 2.0
+EXAMINED_WITHIN = 600.0
+"""A question is evaluated from scratch, on one thread."""
 ANSWER_WITHIN = 35.0
 """A gateway may wait 30 s for positions before it answers."""
 LONGEST_PAUSE = 0.25
@@ -90,6 +92,13 @@ class Gateways:
         gateway, response = self._persist(method, path, False, ANSWER_WITHIN, parts, doubt or Doubt(), patience)
         self._health.release(gateway)
         return response
+
+    def examine(self, path: str, question: object) -> Any:
+        """The answer to a question that changes nothing, and may take minutes."""
+        parts = {"json": question}
+        gateway, response = self._persist("POST", path, False, EXAMINED_WITHIN, parts, Doubt(), self.patience)
+        self._health.release(gateway)
+        return response.json()
 
     def change(self, method: str, path: str, verdicts: Container[str] = VERDICTS, **parts: Any) -> None:
         """Sends a request that changes the registry, and raises `Refused` only if no attempt has."""

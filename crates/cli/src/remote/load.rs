@@ -2,14 +2,15 @@
 //!
 //! Every file is copied, and the copy read through once before anything is written, so a bad line changes nothing.
 
-use std::{fs::File, io, io::Seek, path::PathBuf};
+use std::{collections::BTreeMap, fs::File, io, io::Seek, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use cutwater_client::Client;
+use cutwater_client::{Changes, Client};
 use cutwater_feed::{ColumnType, Relation, Sink, begin_replacement};
 use cutwater_files::{Column, Delimiter, Header, RowReader, Syntax};
 use cutwater_rows::Type;
 use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
 
 use super::{notation::json_row, row_file::Origin};
 use crate::logging::Logging;
@@ -66,16 +67,7 @@ impl Load {
         // The sink waits for as long as it takes, and says for what.
         Logging::warnings().start();
         let client = connect()?;
-        // A file may be written anew while the cluster is waited for. The others cannot, and may take long, so they are read afterwards.
-        let origins = paths.iter().map(|path| Origin::of(path)).chain(self.from.as_deref().map(Origin::Command));
-        let copies = Vec::from_iter(origins.map(|it| (it, matches!(it, Origin::File(_)).then(|| it.copy()))));
-        let relations = Relation::list(&client, source)?;
-        let inputs = copies.into_iter().map(|(origin, copy)| self.open(origin, copy, &relations));
-        let inputs = inputs.collect::<Result<Vec<_>>>()?;
-        let bar = progress(&inputs, "checking")?;
-        inputs.iter().try_for_each(|input| self.check(input, &bar).with_context(|| input.origin.to_string()))?;
-        drop(bar);
-
+        let inputs = self.checked_inputs(&client, source, paths)?;
         let mut sink = if self.replace {
             let replaced = Vec::from_iter(inputs.iter().map(|input| &input.relation));
             begin_replacement(connect()?, &client, source, &replaced, bytes_of(&inputs)?)?
@@ -83,6 +75,37 @@ impl Load {
             Sink::open(client, source, &format!("load-{:016x}", getrandom::u64()?))?
         };
         self.write(&inputs, &mut sink).context("some of the rows may be written; it is safe to run the command again")
+    }
+
+    /// All that it would write, as one transaction.
+    pub fn changes(&self, client: &Client, source: &str, paths: &[PathBuf]) -> Result<Changes> {
+        let (mut changes, bar) = (Changes::default(), ProgressBar::hidden());
+        for input in self.checked_inputs(client, source, paths)? {
+            let (name, columns) = (&input.relation.name, input.columns());
+            changes.clear.extend(self.replace.then(|| name.clone()));
+            let (mut reader, rows) = (input.reader(&columns, &bar)?, changes.insert.entry(name.clone()).or_default());
+            while let Some(values) = reader.next_row()? {
+                rows.push(json_row(&values));
+            }
+            // Of the rows with one key, the last stays.
+            *rows =
+                BTreeMap::from_iter(rows.drain(..).map(|row| (json!(input.relation.key_of(&row)).to_string(), row)))
+                    .into_values()
+                    .collect();
+        }
+        Ok(changes)
+    }
+
+    fn checked_inputs<'a>(&'a self, client: &Client, source: &str, paths: &'a [PathBuf]) -> Result<Vec<Input<'a>>> {
+        // A file may be written anew while the cluster is waited for. The others cannot, and may take long, so they are read afterwards.
+        let origins = paths.iter().map(|path| Origin::of(path)).chain(self.from.as_deref().map(Origin::Command));
+        let copies = Vec::from_iter(origins.map(|it| (it, matches!(it, Origin::File(_)).then(|| it.copy()))));
+        let relations = Relation::list(client, source)?;
+        let inputs = copies.into_iter().map(|(origin, copy)| self.open(origin, copy, &relations));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
+        let bar = progress(&inputs, "checking")?;
+        inputs.iter().try_for_each(|input| self.check(input, &bar).with_context(|| input.origin.to_string()))?;
+        Ok(inputs)
     }
 
     fn open<'a>(&self, origin: Origin<'a>, copy: Option<Result<File>>, relations: &[Relation]) -> Result<Input<'a>> {

@@ -5,6 +5,7 @@
 
 mod access;
 mod apply;
+mod ask;
 mod backup;
 mod feed;
 mod hosts;
@@ -36,6 +37,7 @@ use tabwriter::TabWriter;
 pub use self::{
     access::{Access, read_certificate},
     apply::{Apply, Rollback},
+    ask::Ask,
     backup::{TakeBackup, folder_of, save_backup},
     feed::Feed,
     hosts::{Drain, Reshard},

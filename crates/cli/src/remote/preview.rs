@@ -44,7 +44,7 @@ pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries
     print_json(&document)
 }
 
-fn describe_queries(heading: &str, queries: &[BrokenQuery]) {
+pub(super) fn describe_queries(heading: &str, queries: &[BrokenQuery]) {
     if queries.is_empty() {
         return;
     }
@@ -76,6 +76,6 @@ fn describe_rest(count: usize) {
     }
 }
 
-fn owner(tenant: &Option<String>) -> String {
+pub(super) fn owner(tenant: &Option<String>) -> String {
     tenant.as_deref().map_or("the operator".to_owned(), |name| show_value(&name.into()))
 }

@@ -30,11 +30,8 @@ enum Action {
     Add {
         /// Its name
         name: String,
-        /// The file with its rules [default: standard input]
-        file: Option<PathBuf>,
-        /// Its rules, in place of a file
-        #[arg(long, value_name = "TEXT", conflicts_with = "file")]
-        rules: Option<String>,
+        #[command(flatten)]
+        text: Text,
     },
     /// List the queries
     #[command(alias = "ls")]
@@ -54,16 +51,32 @@ enum Action {
     },
 }
 
+/// Where a query's text is.
+#[derive(clap::Args)]
+pub(super) struct Text {
+    /// The file with its rules [default: standard input]
+    file: Option<PathBuf>,
+    /// Its rules, in place of a file
+    #[arg(long, value_name = "TEXT", conflicts_with = "file")]
+    rules: Option<String>,
+}
+
+impl Text {
+    pub fn read(self) -> Result<String> {
+        let read = || {
+            let text = input(self.file.as_deref(), "give the query's rules in a file, or with --rules")?;
+            io::read_to_string(text).context("cannot read the rules")
+        };
+        self.rules.map_or_else(read, Ok)
+    }
+}
+
 impl Query {
     pub fn run(self) -> Result<()> {
         let client = self.owner.client()?;
         match self.action {
-            Action::Add { name, file, rules } => {
-                let read = || {
-                    let text = input(file.as_deref(), "give the query's rules in a file, or with --rules")?;
-                    io::read_to_string(text).context("cannot read the rules")
-                };
-                client.add_query(&name, &rules.map_or_else(read, Ok)?)?;
+            Action::Add { name, text } => {
+                client.add_query(&name, &text.read()?)?;
                 Ok(writeln!(io::stdout(), "added {name}")?)
             }
             Action::List { all: true, json: true } => print_json(&client.all_queries()?),

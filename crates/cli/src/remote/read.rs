@@ -10,7 +10,7 @@ use std::{
 use anstyle::{AnsiColor, Style};
 use anyhow::Result;
 use cutwater_api::ErrorCode;
-use cutwater_client::{Client, Error, Event, EventKind, Row, Start};
+use cutwater_client::{Change, Client, CutInfo, Error, Event, EventKind, Row, Start};
 
 use super::{
     access::Owner,
@@ -21,7 +21,7 @@ use crate::counted;
 
 const INSERTED: Style = AnsiColor::Green.on_default();
 const DELETED: Style = AnsiColor::Red.on_default();
-const HEADING: Style = Style::new().dimmed();
+pub(super) const HEADING: Style = Style::new().dimmed();
 /// The pause before an acknowledgement that was beyond one of the [`PASSING_QUOTAS`] is sent again.
 const CROWDED_PAUSE: Duration = Duration::from_millis(200);
 /// After so long at the quota `connections`, a watch gives up its own, as the others may all be such watches too.
@@ -73,10 +73,14 @@ impl Answer {
         if self.reading.json {
             return print_json(&answer);
         }
-        let line = |row: &Row| row.iter().map(show_value).collect::<Vec<_>>().join("\t");
-        print_table(sorted(&answer.rows).into_iter().map(line))?;
-        Ok(writeln!(io::stderr(), "{} at {}", counted(answer.rows.len(), "row"), show_stamp(&answer.cut_info))?)
+        print_rows(&answer.rows, &answer.cut_info)
     }
+}
+
+pub(super) fn print_rows(rows: &[Row], cut_info: &CutInfo) -> Result<()> {
+    let line = |row: &Row| row.iter().map(show_value).collect::<Vec<_>>().join("\t");
+    print_table(sorted(rows).into_iter().map(line))?;
+    Ok(writeln!(io::stderr(), "{} at {}", counted(rows.len(), "row"), show_stamp(cut_info))?)
 }
 
 /// Print the answers of queries and then every change, through failures of gateways and of the whole cluster
@@ -182,14 +186,17 @@ fn print_event(event: &Event) -> io::Result<()> {
         EventKind::Progress => "progress",
     };
     writeln!(out, "{HEADING}# {kind} at {}{HEADING:#}", show_stamp(&event.cut_info))?;
-    for (query, change) in &event.changes {
-        for (sign, style, rows) in [('-', DELETED, &change.delete), ('+', INSERTED, &change.insert)] {
-            for row in sorted(rows) {
-                writeln!(out, "{style}{sign} {}{style:#}", show_row(query, row))?;
-            }
+    event.changes.iter().try_for_each(|(query, change)| print_change(&mut out, query, change))?;
+    out.flush()
+}
+
+pub(super) fn print_change(out: &mut impl Write, query: &str, change: &Change) -> io::Result<()> {
+    for (sign, style, rows) in [('-', DELETED, &change.delete), ('+', INSERTED, &change.insert)] {
+        for row in sorted(rows) {
+            writeln!(out, "{style}{sign} {}{style:#}", show_row(query, row))?;
         }
     }
-    out.flush()
+    Ok(())
 }
 
 fn sorted(rows: &[Row]) -> Vec<&Row> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cutwater_client::{Client, Error, Producer, Row, Transaction};
+use cutwater_client::{Changes, Client, Error, Producer, Row, Subject, Transaction};
 use serde::{
     Deserialize, Deserializer,
     de::{MapAccess, Visitor, value::MapAccessDeserializer},
@@ -19,9 +19,11 @@ use serde_json::json;
 
 use super::{
     access::Access,
+    ask::print_supposed,
     input,
     load::Load,
     notation::{greatest, parse_position, parse_row},
+    print_json,
 };
 use crate::unless_unread;
 
@@ -52,6 +54,9 @@ pub struct WriteRows {
     /// Refuse those if a restore has undone one. `--json` prints this beside positions
     #[arg(long, value_delimiter = ',', requires = "follows")]
     history: Vec<String>,
+    /// Write nothing, and print the diff that each query would get. It is for the operator
+    #[arg(long, conflicts_with = "follows")]
+    preview: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -86,6 +91,9 @@ impl<'de> Visitor<'de> for ObjectVisitor {
 
 impl WriteRows {
     pub fn run(self) -> Result<()> {
+        if self.preview {
+            return self.preview();
+        }
         let connect = || self.access.client(format!("source:{}", self.source).parse()?);
         // The clients of one process share the histories that they are given.
         let witness = self.json.then(connect).transpose()?;
@@ -97,23 +105,55 @@ impl WriteRows {
         if self.insert.is_empty() && self.delete.is_empty() {
             return self.stream(witness.as_ref(), client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
         }
-        let mut transaction = Transaction::default();
+        let mut transaction = self.given_rows();
         follow(&mut transaction, &self.follows, &self.history);
+        self.print(witness.as_ref(), client.write(&self.source, transaction)?)
+    }
+
+    /// Those of the command line.
+    fn given_rows(&self) -> Transaction {
+        let mut transaction = Transaction::default();
         for (rows, by_relation) in [(&self.insert, &mut transaction.insert), (&self.delete, &mut transaction.delete)] {
             for (relation, row) in rows.iter().cloned() {
                 by_relation.entry(relation).or_default().push(row);
             }
         }
-        self.print(witness.as_ref(), client.write(&self.source, transaction)?)
+        transaction
     }
 
-    /// Sends the transactions of the input. It is read on another thread, so that a pipe that is idle delays no position.
-    fn stream(&self, witness: Option<&Client>, producer: Producer) -> Result<()> {
+    /// The transactions of the file, or else of standard input.
+    fn transactions(&self) -> Result<impl Iterator<Item = serde_json::Result<Object>> + Send + use<>> {
         ensure!(self.file.len() <= 1, "give one file of transactions at a time");
         let text = input(
             self.file.first().map(PathBuf::as_path),
             "give rows with --insert or --delete, or transactions with --file",
         )?;
+        Ok(serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter())
+    }
+
+    fn preview(&self) -> Result<()> {
+        let client = self.access.client(Subject::Operator)?;
+        let rows_of = |Transaction { clear, delete, insert, .. }| Changes { clear, delete, insert };
+        let changes = if self.load.applies_to(&self.file) {
+            self.load.changes(&client, &self.source, &self.file)?
+        } else if self.insert.is_empty() && self.delete.is_empty() {
+            let mut transactions = self.transactions()?;
+            let Object(first) = transactions.next().context("the input has no transaction")??;
+            ensure!(
+                transactions.next().is_none(),
+                "--preview takes one transaction, and the input goes on after the first"
+            );
+            rows_of(first)
+        } else {
+            rows_of(self.given_rows())
+        };
+        let supposed = client.suppose([(self.source.clone(), changes)].into(), None)?;
+        if self.json { print_json(&supposed) } else { print_supposed(&supposed) }
+    }
+
+    /// Sends the transactions of the input. It is read on another thread, so that a pipe that is idle delays no position.
+    fn stream(&self, witness: Option<&Client>, producer: Producer) -> Result<()> {
+        let transactions = self.transactions()?;
         let (follows, history) = (self.follows.clone(), self.history.clone());
         let (sent, receipts) = mpsc::sync_channel(UNPRINTED_TRANSACTIONS);
         let reader = thread::spawn(move || {
@@ -121,7 +161,7 @@ impl WriteRows {
                 follow(&mut transaction, &follows, &history);
                 producer.send(transaction)
             };
-            for transaction in serde_json::Deserializer::from_reader(BufReader::new(text)).into_iter() {
+            for transaction in transactions {
                 let is_last = transaction.is_err();
                 if sent.send(transaction.map(send)).is_err() || is_last {
                     break;

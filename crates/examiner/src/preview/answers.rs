@@ -27,7 +27,7 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    fn new(view: &View, all: Vec<Changes>) -> Shares {
+    pub fn new(view: &View, all: Vec<Changes>) -> Shares {
         let Audience::Tenant { column } = view.audience else { return Shares { all, by_tenant: None } };
         let mut lists = BTreeMap::<_, ChangesBuilder>::new();
         for (sign, row) in all.iter().flat_map(Changes::iter) {
@@ -76,9 +76,7 @@ pub(super) async fn compare(
         relations.rows(lost).for_each(|rows| tally.subtract_all(rows));
         views.differences.insert(id, Shares::new(old, Vec::from_iter((!tally.is_empty()).then(|| tally.to_changes()))));
     }
-    let differs = |query: &RegisteredQuery| {
-        query.known.views.iter().any(|view| !views.differences[view].of(&query.tenant).is_empty())
-    };
+    let differs = |query: &RegisteredQuery| views.differs_for(query);
     let tenants = queries.chunk_by(|a, b| a.tenant == b.tenant);
     let is_affected = |own: &&[RegisteredQuery]| own.iter().any(differs) || is_lowered(present, next, &own[0].tenant);
     let affected = Vec::from_iter(tenants.filter(is_affected).flatten());
@@ -136,7 +134,7 @@ pub(super) async fn resume(
     }
 }
 
-fn by_tenant<'l, 'q>(queries: &'l [&'q RegisteredQuery]) -> Vec<&'l [&'q RegisteredQuery]> {
+pub(super) fn by_tenant<'l, 'q>(queries: &'l [&'q RegisteredQuery]) -> Vec<&'l [&'q RegisteredQuery]> {
     queries.chunk_by(|a, b| a.tenant == b.tenant).collect()
 }
 
@@ -167,8 +165,13 @@ impl Views {
         Ok(views)
     }
 
+    /// Whether a query's tenant would see any of its views change.
+    pub fn differs_for(&self, query: &RegisteredQuery) -> bool {
+        query.known.views.iter().any(|view| !self.differences[view].of(&query.tenant).is_empty())
+    }
+
     /// Adds the rows that a view had before its difference.
-    fn add_rows(&mut self, (id, view): (ViewId, &View), rows: Vec<Changes>) {
+    pub fn add_rows(&mut self, (id, view): (ViewId, &View), rows: Vec<Changes>) {
         if view.audience == Audience::Public {
             let public = self.public.entry(id).or_default();
             public.publish(BEFORE, rows.iter());

@@ -17,6 +17,9 @@ const SAMPLE_ROW_BYTES: usize = 1024;
 #[derive(Default)]
 pub(super) struct Findings {
     changed: Vec<AnswerPreview>,
+    /// How many rows those have, and up to how many their samples are whole, if at all.
+    rows: usize,
+    whole_up_to: usize,
     /// Those that the revision's cut would end.
     ended: BTreeMap<QueryId, BrokenQuery>,
     /// Those that would get its diff, but are beyond a quota. They take room until they are ended.
@@ -26,11 +29,23 @@ pub(super) struct Findings {
 }
 
 impl Findings {
+    /// Keeps every row of the diffs, as long as they have no more than so many.
+    pub fn with_rows_up_to(whole_up_to: usize) -> Findings {
+        Findings { whole_up_to, ..Findings::default() }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
     /// Adds a query's outcome at the revision's cut.
     pub fn add(&mut self, query: &RegisteredQuery, outcome: Outcome) {
         match outcome {
             Outcome::Changed(changes) if changes.iter().all(Changes::is_empty) => {}
-            Outcome::Changed(changes) => self.changed.push(describe(query, &changes)),
+            Outcome::Changed(changes) => {
+                self.rows += changes.iter().map(Changes::len).sum::<usize>();
+                self.changed.push(describe(query, &changes, self.rows <= self.whole_up_to));
+            }
             Outcome::Failed(exceeded) => _ = self.ended.insert(query.known.id, broken(query, exceeded.to_string())),
         }
     }
@@ -71,11 +86,14 @@ impl Findings {
     }
 }
 
-fn describe(query: &RegisteredQuery, changes: &[Changes]) -> AnswerPreview {
+fn describe(query: &RegisteredQuery, changes: &[Changes], is_whole: bool) -> AnswerPreview {
     let rows = |wanted| changes.iter().flat_map(Changes::iter).filter(move |(sign, _)| *sign == wanted).map(|it| it.1);
     let sample = |sign| {
-        let short = rows(sign).filter(|row| row.as_bytes().len() <= SAMPLE_ROW_BYTES);
-        short.take(SAMPLE_ROWS).map(|row| row.values().map(to_json).collect()).collect()
+        let short = rows(sign).filter(|row| is_whole || row.as_bytes().len() <= SAMPLE_ROW_BYTES);
+        short
+            .take(if is_whole { usize::MAX } else { SAMPLE_ROWS })
+            .map(|row| row.values().map(to_json).collect())
+            .collect()
     };
     AnswerPreview {
         tenant: owner(query),

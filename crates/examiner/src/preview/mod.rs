@@ -3,7 +3,7 @@
 //! `programs` evaluates from scratch the programs that `apply` would build, over the streams of those that would stay.
 //! `answers` then finds the tenants whose views would differ, and `tenant` gives each its queries, and the difference as one
 //! commit. So the counts are those of the diff that subscribers would get if the revision came into force at this cut. `gaps`
-//! has what differs behind a failed program.
+//! has what differs behind a failed program. `write` does the like for transactions.
 //!
 //! It all runs on the examination's one thread, and reads a few streams at a time.
 
@@ -12,17 +12,20 @@ mod findings;
 mod gaps;
 mod programs;
 mod tenant;
+mod trial;
+mod write;
 
 use cutwater_api::{BrokenQuery, Preview};
 use cutwater_protocol::{
     examine::Failure,
-    log::{self, QueryName, RegisteredQuery},
+    log::{self, RegisteredQuery},
 };
 use cutwater_rows::Changes;
 use cutwater_runtime::mib;
 use cutwater_store::parallel::Parallelism;
 use cutwater_topology::{Catalog, Definition, Network, Shard, ViewId};
 
+pub(crate) use self::write::preview_write;
 use self::{
     answers::Views,
     findings::Findings,
@@ -43,7 +46,7 @@ pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definit
     preview.rebuilt = rebuilt.map(|(_, program)| program.name.clone()).collect();
 
     let mut kept = Vec::new();
-    for query in live_queries(cluster).await {
+    for query in live_queries(cluster, None).await {
         match cluster.network.view_lost_in(&next, &query.text, query.tenant == Shard::OPERATOR) {
             Some(view) => preview.broken.push(broken(&query, view_is_gone(&cluster.network, &next, view))),
             None => kept.push(query),
@@ -103,21 +106,23 @@ async fn compare(
     Ok(findings.into_preview())
 }
 
-/// Those that the cut includes, by tenant and then by name.
-async fn live_queries(cluster: &Cluster) -> Vec<RegisteredQuery> {
-    let (mut all, mut from) = (Vec::new(), Some(QueryName::default()));
+/// Those of one tenant or of all that the cut includes, by tenant and then by name.
+async fn live_queries(cluster: &Cluster, tenant: Option<&str>) -> Vec<RegisteredQuery> {
+    let is_wanted = |owner: &str| tenant.is_none_or(|tenant| tenant == owner);
+    let (mut all, mut from) = (Vec::new(), Some((tenant.unwrap_or_default().to_owned(), String::new())));
     while let Some(first) = from {
         let scan = log::Request::Scan { from: first, bytes: PAGE_BYTES };
         let Some(log::Reply::Scanned { queries, next }) = cluster.call(vec![scan]).await.pop() else {
             unreachable!("the reply to a scan")
         };
         let is_live = |query: &RegisteredQuery| {
-            query.known.failure.is_none()
+            is_wanted(&query.tenant)
+                && query.known.failure.is_none()
                 && query.known.id.0 <= cluster.at.registry.0
                 && query.known.views.iter().all(|view| cluster.network.views.contains_key(view))
         };
         all.extend(queries.into_iter().filter(is_live));
-        from = next;
+        from = next.filter(|(owner, _)| is_wanted(owner));
     }
     all
 }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cutwater_dataflow::Worker;
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit};
+use cutwater_engine::{Exhausted, Transaction, WorkLimit};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Changes, Partition};
-use cutwater_topology::{ByteSize, Network, Outage, Output, Program, ProgramId, Publisher};
+use cutwater_topology::{Network, Outage, Output, Program, ProgramId, Publisher};
 
-use super::one_thread;
+use super::trial::{self, Trial};
 use crate::task::{Cluster, Wanted};
 
 /// How much input a worker is given for each step.
@@ -50,8 +50,7 @@ pub(super) async fn evaluate(cluster: &Cluster, next: &Network, outage: &Outage)
     let mut relations = Relations::default();
     for (&id, program) in Vec::from_iter(rebuilt()) {
         relations.load(cluster, Vec::from_iter(inputs(program))).await?;
-        let base = program.work(&cluster.network.limits).saturating_mul(program.workers.into());
-        run(id, program, WorkLimit { base, patience: cluster.patience.clone() }, &mut relations)?;
+        run(cluster, (id, program), &mut relations)?;
         relations.0.retain(|output, _| in_views.contains(output) || last_reader.get(output) > Some(&id));
     }
     Ok(relations)
@@ -62,46 +61,21 @@ fn inputs(program: &Program) -> impl Iterator<Item = &Output> {
 }
 
 /// With the evaluator that its copies would have, and within their memory and work.
-fn run(id: ProgramId, program: &Program, work: WorkLimit, relations: &mut Relations) -> Result<(), Failure> {
-    let memory = program.memory.saturating_mul(program.workers.into());
+fn run(cluster: &Cluster, (id, program): (ProgramId, &Program), relations: &mut Relations) -> Result<(), Failure> {
     let rows = |(input, from): &(RelationId, Vec<Output>)| {
         Vec::from_iter(relations.rows(from).map(|rows| (*input, rows.clone())))
     };
     let input = Vec::from_iter(program.inputs.iter().flat_map(rows));
-    let load = if program.workers > 1 { load_on_a_worker } else { load_by_delta_rules };
-    let exhausted = match load(program, (memory, work), input) {
-        Ok(result) => {
-            for (relation, rows) in result {
-                let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
-                relations.0.entry(output).or_default().push(rows);
-            }
-            return Ok(());
-        }
-        Err(exhausted) => exhausted,
+    let result = match program.workers {
+        1 => Trial::new(cluster, program).step(input)?,
+        _ => load_on_a_worker(program, (trial::memory(program), trial::work(cluster, program)), input)
+            .map_err(|exhausted| trial::failure(program, &exhausted))?,
     };
-    let (name, memory, relation) = (&program.name, ByteSize(memory), &exhausted.relation);
-    Err(Failure::TooLarge(match &exhausted.cause {
-        Cause::Work => format!("the program `{name}` would take too much work, in `{relation}`"),
-        Cause::Memory { .. } => {
-            format!("the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`")
-        }
-        Cause::Error { message } => format!("the program `{name}` would fail: {message}"),
-    }))
-}
-
-fn load_by_delta_rules(
-    program: &Program,
-    (memory, work): (u64, WorkLimit),
-    input: Transaction,
-) -> Result<Transaction, Exhausted> {
-    let mut evaluator = DeltaRules::with_parallelism(&program.plan, one_thread()).with_memory(memory).with_work(work);
-    input.into_iter().for_each(|(input, rows)| evaluator.push(Part::Rows(input, rows)));
-    evaluator.push(Part::End);
-    let mut result = Transaction::new();
-    while let Some(Part::Rows(relation, rows)) = evaluator.pull() {
-        result.push((relation, rows));
+    for (relation, rows) in result {
+        let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
+        relations.0.entry(output).or_default().push(rows);
     }
-    evaluator.exhausted().map_or(Ok(result), Err)
+    Ok(())
 }
 
 /// One worker does what all would. Delta rules need quite another amount of memory for some programs.

@@ -38,9 +38,7 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
         None => {
             let scope = Scope::of_query(network, &tenant, &text)?;
             let scope = if is_operator { scope.with_unlimited_inputs() } else { scope };
-            let views = scope.rules.relations().iter().filter(|relation| relation.input);
-            let views = views.filter_map(|view| network.readable_view(&view.name, true));
-            let sources = BTreeSet::from_iter(views.flat_map(|view| network.views[&view].sources.clone()));
+            let sources = scope.sources(network);
             (Place::Query, scope, sources)
         }
         Some(name) => {
@@ -56,7 +54,7 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
     };
     let root = match &relation {
         Some(name) => scope.relation(name, program.as_ref().unwrap_or(&query))?,
-        None => scope.rules.relations().iter().find(|relation| relation.output).expect("a query has an output"),
+        None => scope.answer(),
     };
     check_row(root, &row)?;
 

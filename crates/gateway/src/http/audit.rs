@@ -38,6 +38,7 @@ const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::PUT, "/v1/queries/{name}", "register"),
     (Method::DELETE, "/v1/queries/{name}", "delete"),
     (Method::POST, "/v1/queries/{name}/why", "why"),
+    (Method::POST, "/v1/ask", "ask"),
     (Method::GET, "/v1/relations/{node}/{relation}", "show"),
     (Method::GET, "/v1/tenants/queries", "list_all"),
     (Method::POST, "/v1/revisions", "apply"),

@@ -5,6 +5,7 @@
 
 mod checker;
 mod model;
+mod questions;
 
 use std::{
     cell::RefCell,
@@ -19,7 +20,6 @@ use cutwater_protocol::{
     examine::{Question, Why},
     log::{IdempotencyKey, Transaction},
 };
-use cutwater_rows::{ChangesBuilder, Sign};
 use cutwater_runtime::{IS_CRAMPED, simulated::World};
 use cutwater_topology::{Network, Placement, Shard, SourceId};
 use fastrand::Rng;
@@ -55,7 +55,19 @@ type Counts = BTreeMap<&'static str, usize>;
 fn every_step_holds_in_random_networks_and_none_rests_on_itself(part: u64) {
     let usual = if IS_CRAMPED { 144 } else { 128 };
     let share = std::env::var("EXPLANATION_SEEDS").map_or(usual, |seeds| seeds.parse().expect("a number")) / 8;
-    let kinds = ["rule", "view", "fact", "absent", "aggregate", "truncated", "not there", "gone", "relations"];
+    let kinds = [
+        "rule",
+        "view",
+        "fact",
+        "absent",
+        "aggregate",
+        "truncated",
+        "not there",
+        "gone",
+        "relations",
+        "asked",
+        "supposed",
+    ];
     let is_enough = |counts: &Counts| kinds.iter().all(|kind| counts.contains_key(kind)) && counts["rows"] >= 500;
     let mut counts = Counts::new();
     let more = (0..MORE_SEEDS).map(|index| 8 * share + MORE_SEEDS * (part - 1) + index);
@@ -166,17 +178,11 @@ impl Run {
         while !self.cluster.closing.get() {
             let (index, edit) = edit(&mut rng);
             let transaction = {
-                let Source { relations, log } = &mut self.model.borrow_mut().sources[index];
-                let list = |sign, (name, row): &(String, Vec<Constant>)| {
-                    let mut list = ChangesBuilder::default();
-                    list.push_values(sign, row.iter().map(Constant::value));
-                    (relations.iter().position(|relation| relation.name == *name).expect("a relation"), list.finish())
-                };
-                let [deletes, inserts] = [(Sign::Delete, &edit[0]), (Sign::Insert, &edit[1])]
-                    .map(|(sign, rows)| rows.iter().map(|row| list(sign, row)).collect());
-                log.push(edit);
-                let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq: log.len() as u64 });
-                Transaction { idempotency_key, deletes, inserts, ..Transaction::default() }
+                let source = &mut self.model.borrow_mut().sources[index];
+                let transaction = source.transaction(&edit);
+                source.log.push(edit);
+                let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq: source.log.len() as u64 });
+                Transaction { idempotency_key, ..transaction }
             };
             retry(&self.cluster, &mut rng, Request::Write { source: SourceId(index), batch: transaction.into() }).await;
             self.cluster.sleep(random_duration(&mut rng, Duration::from_secs(1))).await;
@@ -191,8 +197,7 @@ impl Run {
             let (cursor, positions) = self.cursor(&mut rng, tenant, query).await;
             let state = self.model.borrow().state(positions, query, tenant);
             self.cluster.sleep(random_duration(&mut rng, Duration::from_secs(8))).await;
-            let reference = &state.units[""].reference;
-            let answer = reference.evaluate(&state.units[""].rows).pop_first().expect("an answer").1;
+            let answer = state.answer();
             let ask = |row: Vec<Constant>, limit| {
                 let (tenant, query) = (tenant.to_owned(), format!("q{query}"));
                 Why { tenant, query, program: None, relation: None, row, limit }
@@ -209,6 +214,8 @@ impl Run {
             if asker == Shard::OPERATOR {
                 self.show(&mut rng, cursor, &state).await;
             }
+            self.ask_once(&mut rng, (tenant, cursor), query, &state).await;
+            self.suppose(&mut rng, (tenant, cursor), query, &state).await;
             if is_last {
                 return;
             }

@@ -8,7 +8,8 @@ use cutwater_datalog::{
     random::Case,
     reference::{Database, Reference, Rows},
 };
-use cutwater_rows::Type;
+use cutwater_protocol::log::Transaction;
+use cutwater_rows::{ChangesBuilder, Sign, Type};
 use cutwater_topology::{Definition, Shard};
 use fastrand::Rng;
 
@@ -136,7 +137,26 @@ impl Model {
     }
 }
 
+impl Source {
+    pub fn transaction(&self, edit: &Edit) -> Transaction {
+        let list = |sign, (name, row): &(String, Vec<Constant>)| {
+            let mut list = ChangesBuilder::default();
+            list.push_values(sign, row.iter().map(Constant::value));
+            (self.relations.iter().position(|relation| relation.name == *name).expect("a relation"), list.finish())
+        };
+        let [deletes, inserts] = [(Sign::Delete, &edit[0]), (Sign::Insert, &edit[1])]
+            .map(|(sign, rows)| rows.iter().map(|row| list(sign, row)).collect());
+        Transaction { deletes, inserts, ..Transaction::default() }
+    }
+}
+
 impl State {
+    /// The query's.
+    pub fn answer(&self) -> Rows {
+        let Unit { reference, rows, .. } = &self.units[""];
+        reference.evaluate(rows).pop_first().expect("an answer").1
+    }
+
     pub fn rows(&self, node: &str) -> &Database {
         self.sources.get(node).unwrap_or_else(|| &self.units[node].rows)
     }

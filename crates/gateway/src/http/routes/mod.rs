@@ -1,5 +1,6 @@
 //! The routes: a module for each group of endpoints. The handlers' attributes are the source of the OpenAPI document.
 
+mod ask;
 mod backup;
 mod console;
 mod cuts;
@@ -39,6 +40,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(queries::acknowledge))
         .routes(routes!(watch::read_answer))
         .routes(routes!(watch::watch_queries))
+        .routes(routes!(ask::ask))
         .routes(routes!(inside::explain_row))
         .routes(routes!(inside::read_relation))
         .routes(routes!(inside::list_all_queries))

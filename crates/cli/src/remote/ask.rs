@@ -1,0 +1,53 @@
+//! `cutwater ask` and `cutwater write --preview`: questions that change nothing.
+
+use std::{
+    io,
+    io::{BufWriter, Write},
+};
+
+use anyhow::Result;
+use cutwater_api::{QueryChange, Supposed};
+
+use super::{
+    access::Owner,
+    notation::show_stamp,
+    preview::{describe_queries, owner},
+    print_json,
+    query::Text,
+    read::{HEADING, print_change, print_rows},
+};
+use crate::counted;
+
+/// Print the answer of a query, without registering it
+#[derive(clap::Args)]
+pub struct Ask {
+    #[command(flatten)]
+    text: Text,
+    /// Ask at this cursor [default: at the latest cut]
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    at: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    owner: Owner,
+}
+
+impl Ask {
+    pub fn run(self) -> Result<()> {
+        let answer = self.owner.client()?.ask(&self.text.read()?, self.at.as_deref())?;
+        if self.json { print_json(&answer) } else { print_rows(&answer.rows, &answer.cut_info) }
+    }
+}
+
+pub(super) fn print_supposed(Supposed { cut_info, queries, broken, .. }: &Supposed) -> Result<()> {
+    let mut out = BufWriter::new(anstream::stdout());
+    for own in queries.chunk_by(|a, b| a.tenant == b.tenant) {
+        writeln!(out, "{HEADING}# {}{HEADING:#}", owner(&own[0].tenant))?;
+        own.iter().try_for_each(|QueryChange { query, change, .. }| print_change(&mut out, query, change))?;
+    }
+    out.flush()?;
+    describe_queries("it would end", broken);
+    let (answers, stamp) = (counted(queries.len(), "answer"), show_stamp(cut_info));
+    Ok(writeln!(io::stderr(), "it would change {answers} at {stamp}; nothing is written")?)
+}

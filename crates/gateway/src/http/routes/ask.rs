@@ -1,0 +1,84 @@
+//! Asking without changing anything: a query that is evaluated once, and what a write would do.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{body::Body, extract::State, http::request::Parts, response::Response};
+use cutwater_api::{Ask, Asked, ErrorCode, Subject};
+use cutwater_protocol::{examine::Question, log::Transaction};
+use cutwater_topology::{Network, Shard, SourceId};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::{inside::examine, revisions::confirm_refusal};
+use crate::{
+    Refusal,
+    http::{
+        AppState, decode,
+        decode::BodyKind,
+        extract::{Caller, connection},
+        problem::HttpError,
+    },
+};
+
+/// The operator's largest question, as JSON.
+const BODY_BYTES: usize = 16 << 20;
+
+/// By the names of their sources. Each is read as its write would be.
+#[derive(Deserialize)]
+struct Transactions(#[serde(with = "serde_with::rust::maps_duplicate_key_is_error")] BTreeMap<String, Box<RawValue>>);
+
+/// Ask a query once, or preview a write
+///
+/// With `rules`, it evaluates a query that is not registered, within its tenant's quotas. With `suppose`, it gives the operator the
+/// diff that each query would get from those transactions. Nothing is logged, and no diff waits for it.
+#[utoipa::path(
+    post, path = "/v1/ask", tag = "queries", request_body = inline(Ask<String>),
+    responses((status = OK, description = "The query's rows, or what the transactions would do", body = inline(Asked<String>))),
+)]
+pub(super) async fn ask(
+    State(app): State<Arc<AppState>>,
+    Caller { subject, account, expiry, .. }: Caller,
+    parts: Parts,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let (asker, (body, _reservation)) = match subject {
+        Subject::Operator => (Shard::OPERATOR.to_owned(), account.read_body(body, BODY_BYTES).await?),
+        Subject::Tenant(name) => (name.to_string(), (account.read_small_body(body).await?, None)),
+        _ => return Err(Refusal::new(ErrorCode::Forbidden, "this needs a tenant's token, or the operator's").into()),
+    };
+    connection(&parts).count_buffer(body.len())?;
+    expiry.check()?;
+    let seen = app.catalog();
+    let (network, is_operator) = (seen.network().clone(), asker == Shard::OPERATOR);
+    match account.run_blocking(move || parse(&network, is_operator, &body)).await {
+        Ok((question, cursor)) => Ok(examine(&app, (asker, &account, expiry), question, cursor).await?),
+        Err(error) => Err(confirm_refusal((&app, &account), &seen, error).await),
+    }
+}
+
+/// The question, and its cursor.
+fn parse(network: &Network, is_operator: bool, body: &[u8]) -> Result<(Question, Option<String>), HttpError> {
+    let bad_body = |detail: String| Refusal::new(ErrorCode::BadBody, detail);
+    let Ask { rules, suppose, cursor } = serde_json::from_slice(body).map_err(|error| bad_body(error.to_string()))?;
+    let question = match (rules, suppose) {
+        (Some(text), None) => {
+            network.compile_new_query(&text, is_operator).map_err(HttpError::bad_query)?;
+            Question::Ask(text)
+        }
+        (None, Some(Transactions(all))) if is_operator => Question::Suppose(
+            all.iter().map(|(name, json)| transaction(network, name, json)).collect::<Result<_, _>>()?,
+        ),
+        (None, Some(_)) => return Err(Refusal::new(ErrorCode::Forbidden, "only the operator may `suppose`").into()),
+        _ => return Err(bad_body("give either `rules` or `suppose`".to_owned()).into()),
+    };
+    Ok((question, cursor))
+}
+
+fn transaction(network: &Network, name: &str, json: &RawValue) -> Result<(SourceId, Transaction), Refusal> {
+    let source = network.source_named(name).filter(|source| !network.sources[source.0].is_removed);
+    let source =
+        source.ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`")))?;
+    let write = decode::parse(network, source, BodyKind::Transaction, json.get().as_bytes())
+        .map_err(|refusal| Refusal { detail: format!("suppose.{name}: {}", refusal.detail), ..refusal })?;
+    Ok((source, write.batch.transactions().pop().expect("a batch of one")))
+}
