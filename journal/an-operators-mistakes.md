@@ -58,6 +58,21 @@ It had no marker beyond the damage, and so passed for a torn one. With a second 
 The length is appended after the fsync and before any acknowledgement, so it never claims too much, and a sound folder gains no reason to wait. Damage to both files still goes unnoticed.
 The first draft would have raised a false alarm: a start removes a file that only repeats the one before it, and its length then spoke of a file that was gone. A file with a length is no longer taken for a repeat.
 
+### The half second that was left
+
+After a loss of power the second file is behind, so a log that was then cut short by a little still passed, as did two files that were both cut short. These options too were weighed, not timed.
+
+| option | why not, or its cost |
+|---|---|
+| The log grows in steps, and the second file records each step durably. | A second fsync at each step, and two files that are both cut short still pass. |
+| A file may not end within a record. | A header has no checksum of its own, so noise in a torn one would announce any length, and a mere loss of power could stop a set. |
+| A file must end in zeros. | A row may consist of zeros. |
+| **The log grows ahead, and records each durable extent in itself, before any byte beyond the last extent.** | The growth is a hole, and shares a batch's fsync. Only a batch that outgrows the room (at least 128 KiB, and twice the batch before) takes a second. |
+
+Wherever the file is cut, the last extent that survives lies beyond the cut. A cut within the first record is the exception. So a file gets that record as a draft, in the background, and one without it counts as damaged if it has a file of lengths, as those of earlier formats have not.
+The record goes after its batch's marker: before it, a torn record and a whole marker would pass for damage. The file of lengths stays, for an end that is zeroed. What it misses there is bit for bit an earlier loss of power.
+Two faults of the draft were caught by tests. A real vote in term 0 was read as an extent. And a start cut a file short at a block that a failed writeback had lost, so a disk that had refused writes for 2 s now stopped its cluster. It punches a hole there instead.
+
 ## Bug 264: a clone as a second seal
 
 A snapshot of one server's folder passed for another's if its `label` was deleted too. The fix that suggested itself, to count two answers with one folder id once, is wrong twice.

@@ -86,6 +86,9 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
+    /// Adds zeros up to `extent`, which take no room. Appends overwrite them, and only whoever opens the file later finds them in its size.
+    fn extend(&self, extent: u64) -> io::Result<()>;
+
     /// Exactly `length` bytes from `offset` on.
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 

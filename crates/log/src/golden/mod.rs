@@ -300,8 +300,10 @@ fn written(format: u32) -> Stored {
         wal.write(log, VOTE, &range());
     }
     wal.finish_first_checkpoint(&[]).unwrap();
-    disk.remove(&WAL.replace("ahead", "length")).unwrap();
-    stored.insert("wal".into(), only_file(&*disk));
+    let file = disk.open(WAL).unwrap();
+    let (last, _) = cutwater_runtime::segment::scan_from(&file, 0).map_while(Result::ok).last().unwrap();
+    file.truncate(last.end()).unwrap();
+    stored.insert("wal".into(), bytes_of(&*disk, WAL));
 
     let mut store = LogStore::recover(no_files(), None).unwrap();
     store.append(range());

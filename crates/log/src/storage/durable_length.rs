@@ -1,6 +1,6 @@
 //! How much of each file of the write-ahead log was durable, recorded outside that file.
 //!
-//! By itself, a file whose end was cut off or zeroed looks like one that a loss of power has torn. So after each sync, and before
+//! By itself, a file whose end was zeroed looks like one that a loss of power has torn. So after each sync, and before
 //! anything is acknowledged, its length is appended to a second file. That one is synced only now and then, off the commit path.
 //! Whatever is left of it never claims too much: after the end of a process it is exact, and after a loss of power it is at most
 //! [`SYNC_INTERVAL`] and one sync behind.

@@ -29,6 +29,7 @@ mod source_names;
 mod store;
 pub(crate) mod survey;
 mod wal;
+mod wal_file;
 
 use std::{
     fmt::Display,

@@ -7,21 +7,28 @@
 //! A checkpoint starts a new file, and rewrites to it each log's vote and unarchived entries. The older files are
 //! removed once that file and the archives are durable.
 //!
-//! A loss of power may tear the last batch anywhere, and that was promised to nobody. Each batch begins with a *marker*, and only
-//! once the one before it is durable. So a marker beyond a bad record shows that promised records were damaged.
-//! What was lost at the very end shows in the [`durable_length`].
+//! Damage is told from a torn batch by [each file](wal_file) itself, and an end that was zeroed by the [`durable_length`].
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use cutwater_protocol::EntryId;
 use cutwater_runtime::{Disk, File, Instant, Io, Job, record};
 use cutwater_topology::Publisher;
 
-use super::{Entry, EntryRange, LogFiles, Vote, durable_length, number_of, survey, unreadable, valid_blocks};
+use super::{
+    EntryRange, LogFiles, Vote, durable_length, number_of, survey,
+    wal_file::{self, WalFile},
+};
 
 const KIND: &str = "ahead";
 /// The file of a start's checkpoint, until it is durable. So however many starts fail, they leave one file.
 pub(super) const DRAFT: &str = "all.draft";
+/// The file that the next checkpoint will take.
+const NEXT: &str = "all.next.draft";
 /// A range is divided into records that end with the entry that takes them to this size.
 const RECORD_BYTES: usize = cutwater_runtime::mib(1);
 /// Most batches are smaller than this, and their buffer need not grow.
@@ -44,8 +51,8 @@ pub(crate) struct Lsn(u64);
 
 pub(crate) struct Wal {
     files: LogFiles,
-    file: Arc<dyn File>,
-    /// The record of its durable length, once the first checkpoint is complete.
+    /// The file and the record of its durable length, once the first checkpoint is complete.
+    file: Option<Arc<Mutex<WalFile>>>,
     lengths: Option<Arc<dyn File>>,
     /// The sync of that record which is under way. The latest covers so much, and began then.
     syncing_lengths: Option<Job<io::Result<()>>>,
@@ -61,6 +68,8 @@ pub(crate) struct Wal {
     started: Instant,
     /// How long the last batch that has ended took.
     last_took: Duration,
+    /// Whether the file has yet to get a batch, and so its name may not be durable.
+    is_new: bool,
     /// Whether the latest batch that was started is the first of its file, and whether the one before it was.
     is_first: bool,
     last_was_first: bool,
@@ -72,10 +81,11 @@ pub(crate) struct Wal {
 }
 
 enum Checkpoint {
-    Done,
+    /// With the file for the next, which a start has yet to make.
+    Done(Option<WalFile>),
     /// The new file is not durable until this LSN is. These archives are then to be synced.
     Rewriting(Lsn, Vec<Arc<dyn File>>),
-    RemovingOldFiles(Job<io::Result<()>>),
+    RemovingOldFiles(Job<io::Result<WalFile>>),
 }
 
 impl Wal {
@@ -93,7 +103,7 @@ impl Wal {
         let mut kept: Option<Arc<dyn File>> = None;
         let names = disk.list()?;
         for name in names.iter().filter(|name| Wal::owns(name)) {
-            let (file, is_recorded) = (disk.open(name)?, names.contains(&name.replace(KIND, durable_length::KIND)));
+            let (file, is_recorded) = (disk.open(name)?, names.contains(&length_file_of(name)));
             match &kept {
                 Some(kept) if !is_recorded && starts_with(&**kept, &*file)? => disk.remove(name)?,
                 _ => kept = Some(file),
@@ -109,27 +119,18 @@ impl Wal {
     ) -> io::Result<Wal> {
         let files = LogFiles::new(disk, Wal::NAME.to_owned());
         let (recorded, mut replayed, mut is_damaged) = (durable_length::read_all(&files)?, BTreeMap::new(), false);
+        let length_files = files.list(durable_length::KIND)?;
         for name in files.list(KIND)? {
-            let (file, mut valid_bytes) = (files.disk.open(&name)?, 0);
-            for scanned in valid_blocks(&file, &name, 0) {
-                let (block, payload) = scanned?;
-                valid_bytes = block.end();
-                let ((log, vote), rest): ((_, Vote), _) =
-                    postcard::take_from_bytes(&payload).map_err(|why| unreadable(&name, why))?;
-                let range = EntryRange::decode(&payload.slice_ref(rest)).map_err(|why| unreadable(&name, why))?;
-                if vote.term > 0 || !range.entries.is_empty() {
-                    replay(log, vote, range)?;
-                }
-            }
-            is_damaged |= has_marker_after(&*file, valid_bytes)?;
-            replayed.extend(number_of(&name).map(|number| (number, valid_bytes)));
+            let found = wal_file::replay(&*files.disk, &name, &mut replay)?;
+            let has_lost_its_start = found.extent.is_none() && length_files.contains(&length_file_of(&name));
+            is_damaged |= found.is_damaged || has_lost_its_start;
+            replayed.extend(number_of(&name).map(|number| (number, found.valid_bytes)));
         }
         is_damaged |= durable_length::shows_loss(&recorded, &replayed);
         let number = replayed.keys().chain(recorded.keys()).max().map_or(0, |last| last + 1);
-        let file = files.disk.create(DRAFT)?;
         Ok(Wal {
             files,
-            file,
+            file: None,
             lengths: None,
             syncing_lengths: None,
             lengths_synced: (Lsn(0), Instant::START),
@@ -141,10 +142,11 @@ impl Wal {
             syncing: None,
             started: Instant::START,
             last_took: Duration::ZERO,
+            is_new: false,
             is_first: false,
             last_was_first: false,
             outrun_since: None,
-            checkpoint: Checkpoint::Done,
+            checkpoint: Checkpoint::Done(None),
             is_damaged,
         })
     }
@@ -163,23 +165,26 @@ impl Wal {
     /// Completes the first checkpoint, which the caller has written, and blocks until it is durable. What a killed
     /// process had written may not be durable yet, and a replica must not acknowledge it until it is.
     pub(crate) fn finish_first_checkpoint(&mut self, archives: &[Arc<dyn File>]) -> io::Result<()> {
-        self.file.append(&std::mem::take(&mut self.buffer))?;
-        self.file.sync()?;
+        let mut file = WalFile::create(&*self.files.disk, DRAFT)?;
+        let length = file.commit(std::mem::take(&mut self.buffer))?;
         self.durable = self.written;
         self.bytes_since_checkpoint = 0;
         let (disk, name) = (&self.files.disk, self.files.name(self.number, KIND));
         archives.iter().try_for_each(|archive| archive.sync())?;
+        let lengths = durable_length::create(&self.files, self.number)?;
         disk.rename(DRAFT, &name)?;
         disk.sync_names().inspect_err(|_| drop(disk.remove(&name)))?;
         remove_files_before(&self.files, self.number)?;
-        let lengths = self.lengths.insert(durable_length::create(&self.files, self.number)?);
-        durable_length::append(&**lengths, self.file.size())
+        durable_length::append(&*lengths, length)?;
+        self.checkpoint = Checkpoint::Done(Some(WalFile::create(&**disk, NEXT)?));
+        (self.file, self.lengths) = (Some(Arc::new(file.into())), Some(lengths));
+        Ok(())
     }
 
     /// Adds a log's vote and any number of its entries to the next batch.
     pub(crate) fn write(&mut self, log: Publisher, vote: Vote, range: &EntryRange) -> Lsn {
         if self.buffer.is_empty() {
-            put_marker(&mut self.buffer);
+            self.buffer.extend(wal_file::marker());
         }
         let before = self.buffer.len();
         let mut after = range.after;
@@ -241,7 +246,7 @@ impl Wal {
     pub(crate) fn wants_checkpoint(&self, time: bool) -> bool {
         let is_due = self.bytes_since_checkpoint >= FILE_BYTES
             || time && (self.bytes_since_checkpoint > 0 || self.last_took >= SLOW);
-        is_due && matches!(self.checkpoint, Checkpoint::Done)
+        is_due && matches!(self.checkpoint, Checkpoint::Done(Some(_)))
     }
 
     /// Starts a new file, into which `rewrite` writes all that is not in the archives. It returns their unsynced files.
@@ -249,8 +254,10 @@ impl Wal {
         &mut self,
         rewrite: impl FnOnce(&mut Wal) -> io::Result<Vec<Arc<dyn File>>>,
     ) -> io::Result<()> {
+        let Checkpoint::Done(next @ Some(_)) = &mut self.checkpoint else { panic!("a checkpoint is under way") };
+        (self.file, self.is_new) = (next.take().map(|file| Arc::new(file.into())), true);
         self.number += 1;
-        self.file = self.files.disk.create(&self.files.name(self.number, KIND))?;
+        self.files.disk.rename(NEXT, &self.files.name(self.number, KIND))?;
         self.lengths = Some(durable_length::create(&self.files, self.number)?);
         let archives = rewrite(self)?;
         self.checkpoint = Checkpoint::Rewriting(self.written, archives);
@@ -275,11 +282,11 @@ impl Wal {
                     Checkpoint::RemovingOldFiles(Job::start(io, move || remove_old_files(&files, number, &archives)));
             }
             Checkpoint::RemovingOldFiles(job) => {
-                if job.finished().transpose()?.is_some() {
-                    self.checkpoint = Checkpoint::Done;
+                if let Some(next) = job.finished().transpose()? {
+                    self.checkpoint = Checkpoint::Done(Some(next));
                 }
             }
-            Checkpoint::Rewriting(..) | Checkpoint::Done => {}
+            Checkpoint::Rewriting(..) | Checkpoint::Done(_) => {}
         }
         Ok(())
     }
@@ -307,40 +314,24 @@ impl Wal {
         if self.syncing.is_some() || self.buffer.is_empty() {
             return;
         }
-        let (file, lengths) = (self.file.clone(), self.lengths());
+        let (file, lengths) = (self.file.clone().expect("the first checkpoint is complete"), self.lengths());
         let batch = std::mem::replace(&mut self.buffer, Vec::with_capacity(USUAL_BATCH_BYTES));
         let lsn = self.written;
         let disk = self.files.disk.clone();
-        let is_first = file.size() == 0;
+        let is_first = std::mem::take(&mut self.is_new);
         (self.started, self.last_was_first, self.is_first) = (io.now(), self.is_first, is_first);
         self.syncing = Some(Job::start(io, move || {
             if is_first {
                 disk.sync_names()?;
             }
-            file.prepare_for(batch.len())?;
-            file.append(&batch)?;
-            file.sync()?;
-            durable_length::append(&*lengths, file.size()).map(|()| lsn)
+            let length = file.lock().expect("no panic under the lock").commit(batch)?;
+            durable_length::append(&*lengths, length).map(|()| lsn)
         }));
     }
 }
 
-/// A record of nothing, which no other equals.
-fn put_marker(bytes: &mut Vec<u8>) {
-    let vote = Vote { term: 0, candidate: u64::MAX };
-    record::put_value(bytes, &(Publisher::Cuts, vote, EntryId::default(), &[] as &[Entry]));
-}
-
-fn has_marker_after(file: &dyn File, offset: u64) -> io::Result<bool> {
-    let mut marker = Vec::new();
-    put_marker(&mut marker);
-    for offset in (offset + 1..file.size()).step_by(RECORD_BYTES) {
-        let bytes = file.read(offset, (RECORD_BYTES + marker.len()).min((file.size() - offset) as usize))?;
-        if bytes.windows(marker.len()).any(|window| window == marker) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+fn length_file_of(name: &str) -> String {
+    name.replace(KIND, durable_length::KIND)
 }
 
 fn starts_with(file: &dyn File, start: &dyn File) -> io::Result<bool> {
@@ -353,11 +344,12 @@ fn starts_with(file: &dyn File, start: &dyn File) -> io::Result<bool> {
     Ok(true)
 }
 
-/// Makes the archives durable, and then removes the files before the one with this number.
-fn remove_old_files(files: &LogFiles, number: u64, archives: &[Arc<dyn File>]) -> io::Result<()> {
+/// Makes the archives durable, and then removes the files before the one with this number. Returns the file for the next checkpoint.
+fn remove_old_files(files: &LogFiles, number: u64, archives: &[Arc<dyn File>]) -> io::Result<WalFile> {
     archives.iter().try_for_each(|archive| archive.sync())?;
     files.disk.sync_names()?;
-    remove_files_before(files, number)
+    remove_files_before(files, number)?;
+    WalFile::create(&*files.disk, NEXT)
 }
 
 fn remove_files_before(files: &LogFiles, number: u64) -> io::Result<()> {

@@ -102,14 +102,44 @@ pub fn spoil(disk: &dyn Disk, end: &str, change: Change) {
     }
 }
 
+/// How many bytes come before the zeros at the end.
+fn written(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
+}
+
+/// Bug 263. A loss of power may leave the file of lengths empty.
+#[test]
+fn a_write_ahead_log_that_is_cut_short_shows_without_its_file_of_lengths() {
+    let cuts: [Change; 3] = [
+        |bytes| bytes.truncate(written(bytes) - 1),
+        |bytes| bytes.truncate(written(bytes) / 2),
+        |bytes| bytes.truncate(1),
+    ];
+    for cut in cuts {
+        let (mut cluster, [damaged, lost, behind]) = (Cluster::small(), OF_CUTS);
+        cluster.world.kill(behind);
+        (0..20).for_each(|_| _ = cluster.write(SOURCE));
+        let latest = stop(&mut cluster, &[lost]);
+        cluster.world.cut_power(damaged);
+        spoil(cluster.world.disk(damaged), ".ahead", cut);
+        spoil(cluster.world.disk(damaged), ".length", |bytes| *bytes = vec![0]);
+        cluster.restart_on(lost, None);
+        [damaged, behind].into_iter().for_each(|server| cluster.world.start(server));
+        assert_waits(&mut cluster, &OF_CUTS, "damaged");
+        cluster.roll_back(&latest);
+        assert_eq!(cluster.write(SOURCE), Position(21));
+    }
+}
+
 #[test]
 fn a_folder_that_has_lost_entries_counts_as_sealed_only_once_it_has_caught_up() {
     let flip: Change = |bytes| {
-        let middle = bytes.len() / 2;
+        let middle = written(bytes) / 2;
         bytes[middle] ^= 1;
     };
-    let halve: Change = |bytes| bytes.truncate(bytes.len() / 2);
-    let zero_the_end: Change = |bytes| bytes.iter_mut().rev().take(20).for_each(|byte| *byte = 0);
+    let halve: Change = |bytes| bytes.truncate(written(bytes) / 2);
+    let zero_the_end: Change =
+        |bytes| bytes.iter_mut().rev().skip_while(|byte| **byte == 0).take(20).for_each(|byte| *byte = 0);
     let cases: [(_, _, Change); 6] = [
         (0, ".ahead", halve),
         (0, ".ahead", zero_the_end),

@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use fiemap::{Fiemap, FiemapExtentFlags};
 use rustix::{
-    fs::{Advice, fadvise},
+    fs::{Advice, FallocateFlags, fadvise, fallocate},
     io::{ReadWriteFlags, preadv2},
 };
 
@@ -232,6 +232,10 @@ impl File for OpenFile {
         Ok(())
     }
 
+    fn extend(&self, extent: u64) -> io::Result<()> {
+        self.file().set_len(extent.max(self.file().metadata()?.len()))
+    }
+
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
         self.file().read_exact_at(&mut bytes, offset)?;
@@ -261,6 +265,14 @@ impl File for OpenFile {
     fn evict(&self) -> io::Result<()> {
         self.sync()?;
         fadvise(self.file(), 0, None, Advice::DontNeed)?;
-        self.first_lost_block().map_or(Ok(()), |offset| self.truncate(offset).and_then(|()| self.sync()))
+        let Some(offset) = self.first_lost_block() else { return Ok(()) };
+        // The size stays, as a write-ahead log that is too short counts as damaged. The hole takes in all of the last block.
+        fallocate(
+            self.file(),
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            offset,
+            self.size() + (1 << 20),
+        )?;
+        self.sync()
     }
 }

@@ -4,7 +4,10 @@ use std::{
     collections::BTreeMap,
     io,
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -58,6 +61,9 @@ struct Content {
     born: u64,
     /// How many of the bytes are safe.
     synced: usize,
+    /// How far zeros follow the bytes, and how far they safely do.
+    extent: usize,
+    synced_extent: usize,
     /// What safely followed them, until a truncation that has not been synced.
     truncated: Vec<u8>,
     /// The operation and the offset of each write since the last sync.
@@ -71,6 +77,7 @@ struct Content {
 struct SimulatedFile {
     disk: Arc<Mutex<State>>,
     content: Inode,
+    has_extended: AtomicBool,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -99,7 +106,7 @@ impl SimulatedDisk {
 
     /// A copy of its files, as a backup would take it.
     pub fn image(&self) -> Image {
-        lock(&self.0).names.iter().map(|(name, content)| (name.clone(), lock(content).bytes.clone())).collect()
+        lock(&self.0).names.iter().map(|(name, content)| (name.clone(), lock(content).extended())).collect()
     }
 
     /// Replaces all of its files by copies, durably.
@@ -110,7 +117,7 @@ impl SimulatedDisk {
 
     /// A snapshot of its volume.
     pub fn snapshot(&self) -> Snapshot {
-        let file = |content: MutexGuard<'_, Content>| (content.bytes.clone(), content.born);
+        let file = |content: MutexGuard<'_, Content>| (content.extended(), content.born);
         Snapshot(lock(&self.0).names.iter().map(|(name, content)| (name.clone(), file(lock(content)))).collect())
     }
 
@@ -136,13 +143,16 @@ impl SimulatedDisk {
         let Some((name, content)) = rng.choice(written).map(|(name, content)| (name.clone(), content.clone())) else {
             return;
         };
-        let Content { bytes, synced, .. } = &mut *lock(&content);
+        let Content { bytes, synced, extent, synced_extent, .. } = &mut *lock(&content);
         let at = rng.usize(..bytes.len());
         let end = rng.usize(at + 1..=bytes.len());
         match rng.u8(..4) {
             0 => bytes[at] ^= 1 << rng.u8(..8),
             1 => bytes[at..end].fill(0),
-            2 => bytes.truncate(at),
+            2 => {
+                bytes.truncate(at);
+                (*extent, *synced_extent) = (0, 0);
+            }
             _ => drop((names.remove(&name), synced_names.remove(&name))),
         }
         *synced = bytes.len().min(*synced);
@@ -277,10 +287,31 @@ impl State {
 }
 
 impl Content {
+    fn size(&self) -> usize {
+        self.bytes.len().max(self.extent)
+    }
+
+    /// The bytes and zeros in a range, unless that goes beyond the end.
+    fn get(&self, range: Range<usize>) -> Option<Vec<u8>> {
+        (range.end <= self.size()).then(|| {
+            let (mut all, written) = (vec![0; range.len()], self.bytes.len());
+            let bytes = &self.bytes[range.start.min(written)..range.end.min(written)];
+            all[..bytes.len()].copy_from_slice(bytes);
+            all
+        })
+    }
+
+    fn extended(&self) -> Vec<u8> {
+        self.get(0..self.size()).expect("all of it")
+    }
+
     /// Leaves what is safe, and some of the rest: none, all, a prefix, or a prefix with a hole or noise in it.
     fn tear(&mut self, rng: &mut Rng) {
         self.drop_cache();
-        let Content { mut bytes, synced, truncated, bad_sector, born, .. } = std::mem::take(self);
+        let Content { mut bytes, synced, truncated, bad_sector, born, extent, synced_extent, .. } =
+            std::mem::take(self);
+        self.extent = if synced_extent < extent && rng.bool() { extent } else { synced_extent };
+        self.synced_extent = self.extent;
         match rng.u8(..5) {
             0 | 1 => drop(bytes.splice(synced.., truncated)),
             2 => {}
@@ -325,7 +356,11 @@ impl Disk for SimulatedDisk {
             state.names.insert(name.to_owned(), content.clone());
             state.renamings.push((None, Some((name.to_owned(), content))));
         }
-        Ok(Arc::new(SimulatedFile { disk: self.0.clone(), content: state.names[name].clone() }))
+        Ok(Arc::new(SimulatedFile {
+            disk: self.0.clone(),
+            content: state.names[name].clone(),
+            has_extended: false.into(),
+        }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -367,17 +402,28 @@ impl Disk for SimulatedDisk {
 
 impl File for SimulatedFile {
     fn size(&self) -> u64 {
-        lock(&self.content).bytes.len() as u64
+        let content = lock(&self.content);
+        (if self.has_extended.load(Ordering::Relaxed) { content.bytes.len() } else { content.size() }) as u64
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let mut disk = lock(&self.disk);
         disk.operate()?;
         let fits = disk.free_bytes().min(bytes.len() as u64) as usize;
+        let end = self.size() as usize;
         let Content { bytes: written, writes, .. } = &mut *lock(&self.content);
         writes.push((disk.operations, written.len()));
+        written.resize(end, 0);
         written.extend_from_slice(&bytes[..fits]);
         if fits == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn extend(&self, extent: u64) -> io::Result<()> {
+        lock(&self.disk).operate()?;
+        self.has_extended.store(true, Ordering::Relaxed);
+        let mut content = lock(&self.content);
+        content.extent = content.extent.max(extent as usize);
+        Ok(())
     }
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
@@ -387,8 +433,7 @@ impl File for SimulatedFile {
         if content.bad_sector.is_some_and(|bad| range.contains(&bad)) {
             return Err(rustix::io::Errno::IO.into());
         }
-        let bytes = content.bytes.get(range);
-        bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
+        content.get(range).map(Bytes::from).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 
     /// Some places are never in the cache.
@@ -398,8 +443,9 @@ impl File for SimulatedFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         lock(&self.disk).operate()?;
-        let Content { bytes, synced, truncated, writes, only_cached, .. } = &mut *lock(&self.content);
+        let Content { bytes, synced, truncated, writes, only_cached, extent, .. } = &mut *lock(&self.content);
         let size = size as usize;
+        *extent = size.min(*extent);
         if size < *synced {
             truncated.splice(..0, bytes[size..*synced].iter().copied());
             *synced = size;
@@ -428,6 +474,7 @@ impl File for SimulatedFile {
         content.writes.drain(..saved);
         content.synced = content.writes.first().map_or(usize::MAX, |&(_, offset)| offset).min(content.bytes.len());
         content.truncated.clear();
+        content.synced_extent = content.extent;
         Ok(())
     }
 
