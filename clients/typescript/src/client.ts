@@ -14,7 +14,7 @@ import {
   type Waiting,
   type WatchEvent,
 } from "./documents.js";
-import { type Problem, Refused } from "./errors.js";
+import { type Problem, Refused, type RuleError } from "./errors.js";
 import { type Call, Gateways, ignore, segment, type Token } from "./gateways.js";
 import { stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
@@ -114,10 +114,11 @@ export class Client {
     return latest;
   }
 
-  /** Registers a query. It is no error if the same one exists. */
-  async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<void> {
+  /** Registers a query, and gives the warnings of its text. It is no error if the same one exists. */
+  async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<string[]> {
     const body = { type: "text/plain", text: rules };
-    await this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    const answer = await this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    return answer ? (JSON.parse(answer) as { warnings: RuleError[] }).warnings.map(({ rendered }) => rendered) : [];
   }
 
   /** The rules of each query, by its name. */
@@ -240,11 +241,12 @@ export class Client {
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
-  async #changeQuery(call: Call): Promise<void> {
+  async #changeQuery(call: Call): Promise<string> {
     for (;;) {
       const known = await this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
       const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}`;
-      if (await this.#gateways.change({ ...call, path }).then(() => true, ignore("version_conflict"))) return;
+      const answer = await this.#gateways.change({ ...call, path }).catch(ignore("version_conflict"));
+      if (typeof answer === "string") return answer;
     }
   }
 }

@@ -123,10 +123,10 @@ export class Gateways {
   }
 
   /** Sends a request that changes the registry, and rejects with `Refused` only if no attempt has. */
-  async change(call: Call, verdicts: readonly string[] = VERDICTS): Promise<void> {
+  async change(call: Call, verdicts: readonly string[] = VERDICTS): Promise<string> {
     const doubt = { attempts: 0 };
     try {
-      await this.send({ ...call, doubt });
+      return await this.send({ ...call, doubt });
     } catch (cause) {
       if (!(cause instanceof Refused) || doubt.attempts === 0 || verdicts.includes(cause.code)) throw cause;
       throw new Unavailable(`an attempt may have taken effect, and the next was refused: ${cause.message}`, { cause });

@@ -130,7 +130,7 @@ pub struct Problem {
     pub errors: Option<Vec<RuleError>>,
 }
 
-/// One error in a query's text.
+/// One error or warning in a query's text.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RuleError {
     /// What is wrong.

@@ -20,7 +20,9 @@ pub use ask::{Ask, Asked, QueryChange, Supposed};
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
-pub use queries::{Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query, Waiting};
+pub use queries::{
+    Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings, Waiting,
+};
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};
 pub use sources::{

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Positions, Row, row::schema};
+use crate::{Positions, Row, RuleError, row::schema};
 
 /// A registered query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +23,13 @@ pub struct NameVersion {
     pub version: String,
     /// Whether a query has the name.
     pub exists: bool,
+}
+
+/// What is doubtful in a query that has been registered. Without any, the response has no body.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryWarnings {
+    /// Such as a variable that is used only once.
+    pub warnings: Vec<RuleError>,
 }
 
 /// A cut, and what it stands for.

@@ -3,16 +3,18 @@
 //! An attempt that was given up may arrive after any later request. So all attempts at one change carry the version that
 //! its name had before the first, and the cluster lets none take effect once another request for that name is answered.
 
-use cutwater_api::NameVersion;
+use bytes::Bytes;
+use cutwater_api::{NameVersion, QueryWarnings, RuleError};
 use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 
 use crate::{Client, Error, ErrorCode, Query, Trail, parse};
 
 impl Client {
-    /// Registers a query. It is no error if the same one exists.
-    pub fn add_query(&self, name: &str, rules: &str) -> Result<(), Error> {
+    /// Registers a query, and gives the warnings of its text. It is no error if the same one exists.
+    pub fn add_query(&self, name: &str, rules: &str) -> Result<Vec<RuleError>, Error> {
         let with_rules = |request: RequestBuilder| request.header(CONTENT_TYPE, "text/plain").body(rules.to_owned());
-        self.change_query(Method::PUT, name, with_rules)
+        let body = self.change_query(Method::PUT, name, with_rules)?;
+        Ok(if body.is_empty() { Vec::new() } else { parse::<QueryWarnings>(body)?.warnings })
     }
 
     /// The subject's queries.
@@ -22,7 +24,7 @@ impl Client {
 
     /// Deletes a query. It is refused if there was none when the call began.
     pub fn remove_query(&self, name: &str) -> Result<(), Error> {
-        self.change_query(Method::DELETE, name, |request| request)
+        self.change_query(Method::DELETE, name, |request| request).map(drop)
     }
 
     fn change_query(
@@ -30,14 +32,16 @@ impl Client {
         method: Method,
         name: &str,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
-    ) -> Result<(), Error> {
+    ) -> Result<Bytes, Error> {
         loop {
             let known: NameVersion = parse(self.call(Method::GET, &["queries", name, "version"], |request| request)?)?;
             let at_version = |request: RequestBuilder| complete(request.query(&[("version", &known.version)]));
             match self.change(method.clone(), &["queries", name], &mut Trail::default(), at_version) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {}
-                Err(Error::Refused(why)) if why.code == ErrorCode::UnknownQuery && known.exists => return Ok(()),
-                outcome => return outcome.map(drop),
+                Err(Error::Refused(why)) if why.code == ErrorCode::UnknownQuery && known.exists => {
+                    return Ok(Bytes::new());
+                }
+                outcome => return outcome,
             }
         }
     }

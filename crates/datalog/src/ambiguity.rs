@@ -1,5 +1,5 @@
 //! Texts that could mean two things: an atom with the name of a built-in test and of a relation, or a `//` comment that
-//! runs on over a carriage return.
+//! runs on over a carriage return. A constant that is no address counts as one too, as it cannot be what was meant.
 //!
 //! New rules are refused if they have one. But earlier versions took them, and what a cluster has stored must not change its
 //! answers without a diff. So they still compile: `contains` and `match` as the tests that they always were, and a program's
@@ -9,6 +9,7 @@
 use crate::{
     Diagnostic, Diagnostics, File,
     limits::{self, Limits},
+    lints,
     problem::{Problem, Report},
     syntax::{self, Name, Text},
 };
@@ -23,14 +24,14 @@ pub fn is_test(name: &str) -> bool {
 
 /// Refuses a program with an ambiguous atom.
 pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
-    check(files, &limits::PROGRAM, is_declared)
+    check(files, &limits::PROGRAM, lints::bad_addresses, is_declared)
 }
 
 /// Refuses a query with an ambiguous atom or comment.
 pub fn check_query(text: &str, is_view: impl Fn(&str) -> bool) -> Result<(), Diagnostics> {
     let file = File::new("query", text);
     check_comments(&file)?;
-    check(&[file], &limits::QUERY, |text, name| is_declared(text, name) || is_view(name))
+    check(&[file], &limits::QUERY, lints::bad_addresses, |text, name| is_declared(text, name) || is_view(name))
 }
 
 /// Refuses a file in which a comment would swallow what an editor shows as the next lines.
@@ -43,12 +44,13 @@ pub fn check_comments(file: &File) -> Result<(), Diagnostics> {
 
 /// Refuses a program that version 0.2.0 gave another meaning than this one does.
 pub fn check_as_in_0_2(files: &[File]) -> Result<(), Diagnostics> {
-    check(files, &limits::PROGRAM, |text, name| name == CIDR_CONTAINS && is_declared(text, name))
+    check(files, &limits::PROGRAM, |_, _| (), |text, name| name == CIDR_CONTAINS && is_declared(text, name))
 }
 
 fn check(
     files: &[File],
     limits: &'static Limits,
+    lint: fn(&Text<'_>, &mut Report),
     is_relation: impl Fn(&Text<'_>, &str) -> bool,
 ) -> Result<(), Diagnostics> {
     // Whatever else is wrong is for the compiler to say.
@@ -58,6 +60,7 @@ fn check(
     for uses in tests.chunk_by(|a, b| a.text == b.text).filter(|uses| is_relation(&text, uses[0].text)) {
         uses.iter().for_each(|&test| report.add(problem(test)));
     }
+    lint(&text, &mut report);
     if report.is_empty() { Ok(()) } else { Err(report.diagnostics(files)) }
 }
 

@@ -14,6 +14,7 @@ mod diagnostic;
 pub mod earlier;
 mod explain;
 mod limits;
+mod lints;
 mod lower;
 pub mod origin;
 pub mod plan;
@@ -67,10 +68,20 @@ pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
     checked(Role::Program, files).map(|program| program.relations)
 }
 
-/// What is doubtful in a program that compiles: each computation in a recursion that nothing bounds.
+/// What is doubtful in a program that compiles: each computation in a recursion that nothing bounds, and each variable that is used once.
 pub fn warnings(files: &[File]) -> Vec<Diagnostic> {
     let Ok(program) = checked(Role::Program, files) else { return Vec::new() };
-    check::warnings(&program).diagnostics(files).0.into_iter().map(Diagnostic::into_warning).collect()
+    with_lints(files, &limits::PROGRAM, check::warnings(&program))
+}
+
+/// The variables that are used once in a query that compiles.
+pub fn query_warnings(text: &str) -> Vec<Diagnostic> {
+    with_lints(&[File::new("query", text)], &limits::QUERY, Report::default())
+}
+
+fn with_lints(files: &[File], limits: &'static limits::Limits, mut report: Report) -> Vec<Diagnostic> {
+    lints::single_variables(&syntax::parse(files, limits, &mut Report::default()), &mut report);
+    report.diagnostics(files).0.into_iter().map(Diagnostic::into_warning).collect()
 }
 
 fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, Diagnostics> {

@@ -1,6 +1,6 @@
-//! A recursion that nothing bounds is warned of, and one that is bounded is not.
+//! A recursion that nothing bounds is warned of, and one that is bounded is not. So is a variable that is used once.
 
-use cutwater_datalog::{File, compile, warnings};
+use cutwater_datalog::{File, ambiguity, compile, query_warnings, warnings};
 
 const DECLARATIONS: &str = "
     .decl edge(a: number, b: number) .decl cost(a: number, b: number, w: number) .decl limit(n: number)
@@ -9,6 +9,10 @@ const DECLARATIONS: &str = "
     .decl path(a: number, p: symbol) .output d, e, t, path\n";
 
 fn warned(rules: &str) -> Vec<String> {
+    all_warnings(rules).into_iter().filter(|warning| warning.contains("nothing bounds")).collect()
+}
+
+fn all_warnings(rules: &str) -> Vec<String> {
     let files = [File::new("rules.dl", format!("{DECLARATIONS}{rules}"))];
     compile(&files).unwrap_or_else(|errors| panic!("{errors}"));
     warnings(&files).iter().map(ToString::to_string).collect()
@@ -75,4 +79,30 @@ fn bounded_and_subsumed_recursions_are_not() {
     ] {
         assert_eq!(warned(rules), [""; 0], "{rules}");
     }
+}
+
+#[test]
+fn a_variable_that_is_used_once_is_warned_of_wherever_it_is() {
+    for rules in [
+        "d(a, 1) :- edge(a, _), edge(vn, _).",
+        "d(a, 1) :- edge(a, _), (edge(a, 1) ; cost(a, vn, _)).",
+        "d(a, n) :- edge(a, _), n = count : { edge(vn, _) }.",
+    ] {
+        let [warning] = &all_warnings(rules)[..] else { panic!("{rules}") };
+        assert!(warning.starts_with("warning: `vn` is used only once"), "{warning}");
+        assert_eq!(query_warnings(rules).len(), 1);
+    }
+    assert!(
+        all_warnings("d(a, s) :- edge(a, _b), s = sum w : { cost(a, _, w) }. d(a, n) <= d(a, m) :- m <= n.").is_empty()
+    );
+}
+
+#[test]
+fn a_constant_that_is_no_address_is_refused_in_new_rules_and_compiles_in_stored_ones() {
+    let rules = |block| format!("{DECLARATIONS} d(a, 1) :- name(a, s), !cidr_contains(\"{block}\", s).");
+    let files = [File::new("rules.dl", rules("0.0.0.0/O"))];
+    assert!(ambiguity::check_program(&files).unwrap_err().to_string().contains("no address"));
+    assert!(ambiguity::check_query(&files[0].text, |_| false).is_err());
+    assert!(compile(&files).is_ok() && ambiguity::check_as_in_0_2(&files).is_ok());
+    assert!(ambiguity::check_program(&[File::new("rules.dl", rules("0.0.0.0/0"))]).is_ok());
 }

@@ -57,7 +57,8 @@ export async function changeQuery(method, name, body) {
   const path = `queries/${encodeURIComponent(name)}`;
   const { version } = await read(`${path}/version`);
   try {
-    await request(method, `${path}?version=${version}`, { body });
+    const answer = await (await request(method, `${path}?version=${version}`, { body })).text();
+    return answer ? JSON.parse(answer).warnings : [];
   } catch (error) {
     if (error instanceof Refusal) throw error;
     throw new Error(`It may or may not have taken effect, and is safe to do again: ${error.message}`);

@@ -81,8 +81,10 @@ const ask = withErrorDisplay(() => askOnce(rules()));
 const register = withErrorDisplay(async () => {
   const query = { name: nameField.value, text: rules() };
   const put = async () => {
-    await changeQuery("PUT", query.name, query.text);
+    const warnings = await changeQuery("PUT", query.name, query.text);
     open(query);
+    markErrors(warnings);
+    find("#query-problem").replaceChildren(...warnings.map(explain));
     await listQueries();
   };
   try {

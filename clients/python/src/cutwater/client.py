@@ -101,9 +101,10 @@ class Client:
         self._latest_seqs[source, producer] = latest.seq if latest else 0
         return latest
 
-    def add_query(self, name: str, rules: str) -> None:
-        """Registers a query. It is no error if the same one exists."""
-        self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})
+    def add_query(self, name: str, rules: str) -> list[str]:
+        """Registers a query, and gives the warnings of its text. It is no error if the same one exists."""
+        response = self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})
+        return [warning["rendered"] for warning in response.json()["warnings"]] if response.content else []
 
     def queries(self) -> dict[str, str]:
         """The rules of each query, by its name."""
@@ -218,7 +219,7 @@ class Client:
         self._gateways.sightings.note(document.history)
         return document
 
-    def _change_query(self, method: str, name: str, **parts: Any) -> None:
+    def _change_query(self, method: str, name: str, **parts: Any) -> httpx.Response:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
         while True:
             version = self._gateways.send("GET", f"{_query(name)}/version").json()["version"]

@@ -100,11 +100,11 @@ class Gateways:
         self._health.release(gateway)
         return response.json()
 
-    def change(self, method: str, path: str, verdicts: Container[str] = VERDICTS, **parts: Any) -> None:
+    def change(self, method: str, path: str, verdicts: Container[str] = VERDICTS, **parts: Any) -> httpx.Response:
         """Sends a request that changes the registry, and raises `Refused` only if no attempt has."""
         doubt = Doubt()
         try:
-            self.send(method, path, doubt=doubt, **parts)
+            return self.send(method, path, doubt=doubt, **parts)
         except Refused as refusal:
             if doubt.attempts and refusal.code not in verdicts:
                 raise Unavailable(f"an attempt may have taken effect, and the next was refused: {refusal}") from refusal

@@ -76,7 +76,9 @@ impl Query {
         let client = self.owner.client()?;
         match self.action {
             Action::Add { name, text } => {
-                client.add_query(&name, &text.read()?)?;
+                for warning in client.add_query(&name, &text.read()?)? {
+                    writeln!(io::stderr(), "{}\n", warning.rendered)?;
+                }
                 Ok(writeln!(io::stdout(), "added {name}")?)
             }
             Action::List { all: true, json: true } => print_json(&client.all_queries()?),

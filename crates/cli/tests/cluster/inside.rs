@@ -305,7 +305,7 @@ fn the_operator_lists_every_tenants_queries() {
     let long = format!("{}//{}", rules("far"), "x".repeat(60_000));
     let (operator, globex) = (cluster.client("operator", &GATEWAYS), cluster.client("tenant:globex", &GATEWAYS));
     operator.add_query("own", &rules("torn")).unwrap();
-    (0..9).for_each(|number| globex.add_query(&format!("q{number}"), &long).unwrap());
+    (0..9).for_each(|number| _ = globex.add_query(&format!("q{number}"), &long).unwrap());
     let listed = Vec::from_iter(operator.all_queries().unwrap().into_iter().map(|query| (query.tenant, query.name)));
     let globex = (0..9).map(|number| (Some("globex".to_owned()), format!("q{number}")));
     assert!(

@@ -43,7 +43,7 @@ fn start() -> (Cluster, Positions) {
     append(&cluster, "network.toml", VIEWS);
     cluster.up(&[]);
     for client in TENANTS.map(|tenant| cluster.client(&subject(tenant), &GATEWAYS)) {
-        queries().iter().for_each(|(name, text)| client.add_query(name, text).unwrap());
+        queries().iter().for_each(|(name, text)| _ = client.add_query(name, text).unwrap());
     }
     let edges = Vec::from_iter((0..60).map(|at| json!([TENANTS[1 + at % 2], random.u8(..25), random.u8(..25)])));
     let transaction: Transaction = serde_json::from_value(json!({"insert": {"edge": edges}})).unwrap();

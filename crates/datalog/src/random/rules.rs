@@ -4,7 +4,10 @@ use cutwater_rows::Type;
 use fastrand::Rng;
 
 use super::{Sums, Vocabulary, pick, subsumption};
-use crate::plan::{Extreme, Relation, Subsumption};
+use crate::{
+    cidr::Block,
+    plan::{Extreme, Relation, Subsumption},
+};
 
 const MAX_AGGREGATE_DEPTH: usize = 2;
 
@@ -190,6 +193,10 @@ impl Writer<'_> {
         let latest = self.grounded.iter().rfind(|(_, kind)| *kind == Type::Symbol).map(|(name, _)| name.clone());
         let mut sides = [latest.unwrap_or_else(|| self.constant(Type::Symbol)), self.term(Type::Symbol)];
         self.rng.shuffle(&mut sides);
+        // New rules may compute what is no address, but not have it as a constant.
+        let is_refused =
+            |side: &str| side.starts_with('"') && Block::parse(side.trim_matches('"').as_bytes()).is_none();
+        let sides = sides.map(|side| if is_refused(&side) { format!("cat({side}, \"\")") } else { side });
         format!("{}cidr_contains({})", pick(self.rng, &["", "", "", "!"]), sides.join(", "))
     }
 

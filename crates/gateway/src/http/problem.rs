@@ -87,13 +87,8 @@ impl From<Diagnostics> for HttpError {
 impl HttpError {
     /// The errors of a query: the first, and as many more as fit. A refusal has no window, and may stay unread.
     pub(crate) fn bad_query(diagnostics: Diagnostics) -> Self {
-        let (mut error, mut bytes) = (HttpError::from(diagnostics), 0);
-        error.errors.get_or_insert_default().retain(|error| {
-            let is_first = bytes == 0;
-            bytes += serde_json::to_vec(error).expect("every document can be encoded").len();
-            is_first || bytes <= QUERY_ERRORS_BYTES
-        });
-        error
+        let HttpError { refusal, errors } = diagnostics.into();
+        HttpError { refusal, errors: Some(first_few(errors.unwrap_or_default())) }
     }
 
     /// The errors of a network.
@@ -103,7 +98,17 @@ impl HttpError {
     }
 }
 
-fn rule_error(diagnostic: Diagnostic) -> RuleError {
+pub(crate) fn first_few(mut errors: Vec<RuleError>) -> Vec<RuleError> {
+    let mut bytes = 0;
+    errors.retain(|error| {
+        let is_first = bytes == 0;
+        bytes += serde_json::to_vec(error).expect("every document can be encoded").len();
+        is_first || bytes <= QUERY_ERRORS_BYTES
+    });
+    errors
+}
+
+pub(crate) fn rule_error(diagnostic: Diagnostic) -> RuleError {
     let rendered = diagnostic.to_string();
     let Diagnostic { message, line, column, help, .. } = diagnostic;
     RuleError { message, line, column, help, rendered }

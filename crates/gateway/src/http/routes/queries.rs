@@ -9,10 +9,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::{
-    Acknowledgement, ErrorCode, NameVersion, Query,
+    Acknowledgement, ErrorCode, NameVersion, Query, QueryWarnings,
     status::{Column, View},
 };
-use cutwater_datalog::{Diagnostic, Diagnostics, File, plan};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, plan, query_warnings};
 use cutwater_protocol::{QueryId, log::QueryVersion};
 use cutwater_topology::{Audience, Network, Shard};
 use serde::Deserialize;
@@ -25,7 +25,7 @@ use crate::{
         AppState,
         encode::{PagedResponse, Step, put_json, put_text},
         extract::{Owner, OwnerWithBody, PathParameter, QueryString, query_name, query_names},
-        problem::HttpError,
+        problem::{HttpError, first_few, rule_error},
     },
 };
 
@@ -108,8 +108,8 @@ async fn change(
     params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$"), Condition),
     request_body(content = String, content_type = "text/plain", description = "The rules"),
     responses(
-        (status = CREATED, description = "The query is new"),
-        (status = OK, description = "The query was there already, with the same text"),
+        (status = CREATED, description = "The query is new. There is a body only if there are warnings", body = QueryWarnings),
+        (status = OK, description = "The query was there already, with the same text. Likewise", body = QueryWarnings),
     ),
 )]
 pub(super) async fn register_query(
@@ -117,27 +117,34 @@ pub(super) async fn register_query(
     name: Result<PathParameter, HttpError>,
     condition: Result<QueryString<Condition>, HttpError>,
     OwnerWithBody(owner, body): OwnerWithBody,
-) -> Result<StatusCode, HttpError> {
+) -> Result<Response, HttpError> {
     let name = query_name(&name?.0)?;
     let seen = app.catalog();
     let (network, tenant, query) = (seen.network().clone(), owner.tenant.clone(), name.clone());
     // Rendering the errors is slow too.
     let check = move || {
-        text(&body).and_then(|text| Request::register(&network, tenant, query, text)).map_err(HttpError::bad_query)
+        let text = text(&body).map_err(HttpError::bad_query)?;
+        let request = Request::register(&network, tenant, query, text.clone()).map_err(HttpError::bad_query)?;
+        Ok::<_, HttpError>((request, first_few(query_warnings(&text).into_iter().map(rule_error).collect())))
     };
-    let request = match owner.account.run_blocking(check).await {
-        Ok(request) => request,
+    let (request, warnings) = match owner.account.run_blocking(check).await {
+        Ok(checked) => checked,
         Err(error) => return Err(confirm_refusal((&app, &owner.account), &seen, error).await),
     };
     owner.expiry.check()?;
-    match change(&app, &owner.tenant, &name, condition?.0, request).await? {
+    let status = match change(&app, &owner.tenant, &name, condition?.0, request).await? {
         Reply::Registered { created: true } => {
             tracing::info!(tenant = owner.tenant, query = name, "a query is registered");
-            Ok(StatusCode::CREATED)
+            StatusCode::CREATED
         }
-        Reply::Registered { created: false } => Ok(StatusCode::OK),
-        other => Err(other.into_refusal().into()),
-    }
+        Reply::Registered { created: false } => StatusCode::OK,
+        other => return Err(other.into_refusal().into()),
+    };
+    Ok(if warnings.is_empty() {
+        status.into_response()
+    } else {
+        (status, Json(QueryWarnings { warnings })).into_response()
+    })
 }
 
 fn text(body: &[u8]) -> Result<String, Diagnostics> {

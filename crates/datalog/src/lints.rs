@@ -1,0 +1,75 @@
+//! Slips of the pen that leave a rule valid: a variable that is used once, and a constant that is no address.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    cidr::Block,
+    plan::{Constant, Test},
+    problem::{Problem, Report, Span},
+    syntax::{Atom, Condition, Expression, Form, Formula, Rule, Text, test_named},
+};
+
+/// Reports each variable that a rule has only once, unless its name begins with `_`.
+pub(crate) fn single_variables(text: &Text<'_>, report: &mut Report) {
+    for (name, spans) in text.rules.iter().flat_map(|rule| Uses::of(rule).variables) {
+        if let ([span], false) = (&spans[..], name.starts_with('_')) {
+            let problem = Problem::new(*span, format!("`{name}` is used only once")).label("this matches any value");
+            report.add(problem.help(format!("check its spelling, or write `_` or `_{name}`")));
+        }
+    }
+}
+
+/// Reports each constant with which a `cidr_contains` can never hold.
+pub(crate) fn bad_addresses(text: &Text<'_>, report: &mut Report) {
+    for Expression { form, span, .. } in text.rules.iter().flat_map(|rule| Uses::of(rule).addresses) {
+        if matches!(form, Form::Constant(Constant::Symbol(text)) if Block::parse(text.as_bytes()).is_none()) {
+            let problem = Problem::new(*span, "this is no address or block, so the test would never hold");
+            report.add(problem.help("write one like \"10.1.2.3\", \"10.0.0.0/8\" or \"2001:db8::/32\""));
+        }
+    }
+}
+
+/// Where a rule has each variable, and the arguments of its `cidr_contains`.
+#[derive(Default)]
+struct Uses<'r> {
+    variables: BTreeMap<&'r str, Vec<Span>>,
+    addresses: Vec<&'r Expression<'r>>,
+}
+
+impl<'r> Uses<'r> {
+    fn of(rule: &'r Rule<'r>) -> Self {
+        let mut uses = Uses::default();
+        rule.heads.iter().chain(&rule.better).for_each(|head| uses.arguments(None, &head.arguments));
+        uses.formula(&rule.body);
+        uses
+    }
+
+    fn formula(&mut self, formula: &'r Formula<'r>) {
+        match formula {
+            Formula::Condition(Condition::Atom(Atom { relation, arguments, .. })) => {
+                self.arguments(test_named(relation.text), arguments);
+            }
+            Formula::Condition(Condition::Test(test, sides)) => self.arguments(Some(*test), &sides[..]),
+            Formula::Condition(Condition::Truth(..)) => {}
+            Formula::Not(inner) => self.formula(inner),
+            Formula::All(parts) | Formula::Any(parts) => parts.iter().for_each(|part| self.formula(part)),
+        }
+    }
+
+    /// Those of a test, or of anything else.
+    fn arguments(&mut self, test: Option<Test>, arguments: &'r [Expression<'r>]) {
+        for argument in arguments {
+            self.addresses.extend((test == Some(Test::CidrContains)).then_some(argument));
+            match &argument.form {
+                Form::Variable(name) => self.variables.entry(name).or_default().push(argument.span),
+                Form::Wildcard | Form::Constant(_) => {}
+                Form::Apply(_, inner) | Form::Range(inner) => self.arguments(None, inner),
+                Form::Cast(inner, _) => self.arguments(test, std::slice::from_ref(inner)),
+                Form::Aggregate(aggregate) => {
+                    self.arguments(None, std::slice::from_ref(&aggregate.target));
+                    self.formula(&aggregate.body);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+"""A misspelt variable is warned of, and a misspelt address is refused."""
+
+import cutwater
+from harness import Cluster, node
+
+FILES = {
+    "db.dl": ".decl open(vm: symbol, block: symbol)",
+    "network.toml": 'sources.db.schema = "db.dl"\nviews.open = { from = "db.open", public = true }',
+}
+HEAD = ".decl q(vm: symbol) .output q q(vm) :- "
+MISSPELT = HEAD + "open(vm, _), open(vn, _)."
+
+
+def test_every_client_passes_on_the_warnings_of_a_query():
+    with Cluster(FILES) as cluster, cutwater.Client(cluster.urls(), cluster.token("tenant:t")) as client:
+        assert client.add_query("sound", HEAD + "open(vm, _).") == []
+        [warning] = client.add_query("q", MISSPELT)
+        assert warning.startswith("warning: `vn` is used only once")
+        assert warning in cluster.cli("query", "add", "q", "--tenant", "t", "--rules", MISSPELT).stderr
+        script = """const [urls, token, rules] = process.argv.slice(2), client = new cutwater.Client(urls, token);
+            console.log(JSON.stringify(await client.addQuery("q", rules)));
+            await client.close();"""
+        assert node(script, ",".join(cluster.urls()), cluster.token("tenant:t"), MISSPELT) == [warning]
+        rules = HEAD + 'open(vm, b), cidr_contains("0.0.0.0/O", b).'
+        status, problem = cluster.call("tenant:t", "PUT", "/v1/queries/world", rules)
+        assert status == 400 and "no address" in problem["errors"][0]["message"]
