@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""workers.py BINARY PORT SEED SECONDS: rules whose wiring on workers is special, under loads, revisions and faults.
+"""workers.py BINARY PORT SEED SECONDS: awkward rules on workers, under loads, revisions and faults.
 
-Ranges come behind filters that share a sieve, many rules read one relation, and joins multiply their counts. The rules
+Ranges come behind filters, many rules read one relation, and joins multiply their counts. The rules
 run with workers and without, and each event must equal a model. Each restart and each revision loads them anew. It
 needs nft. With `SABOTAGE=1` it must fail.
 """

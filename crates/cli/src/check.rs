@@ -3,7 +3,7 @@
 use std::{io, io::Write, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use cutwater_engine::explain;
+use cutwater_engine::{Division, explain};
 use cutwater_topology::{Definition, Network};
 
 use crate::counted;
@@ -33,6 +33,10 @@ impl Check {
                 };
                 writeln!(io::stdout(), "// program {}\n{text}", program.name)?;
             }
+        }
+        for program in programs.values().filter(|program| program.workers > 1) {
+            writeln!(io::stdout(), "{} has {} workers", program.name, program.workers)?;
+            Division::new(&program.plan).describe().iter().try_for_each(|line| writeln!(io::stdout(), "  {line}"))?;
         }
         let parts =
             [counted(sources.len(), "source"), counted(programs.len(), "program"), counted(views.len(), "view")];

@@ -13,6 +13,8 @@
 //!
 //! A gap ends once any copy has evaluated a later cut from scratch, and it ends at the very cut that says so. No copy
 //! passes a cut of an open gap before it has been told of that cut, so all of them end it at the same one.
+//!
+//! Workers are judged partition by partition. A gap of the program begins if any partition calls for that, and ends once all do.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,13 +25,13 @@ use cutwater_protocol::{
     Cut, Epoch, GapNotice,
     report::{Failure, Report},
 };
-use cutwater_runtime::{Instant, Io, Link};
+use cutwater_runtime::{Instant, Io, Link, NodeId};
 use cutwater_sequencer::{Begins, Cuts};
 use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
 
 use super::{
     health::{FRESH, Health},
-    ulimits::{Ulimits, fence, memory_of},
+    ulimits::{Ulimits, fence},
 };
 
 /// No notice is queued behind this many bytes that a copy has not taken.
@@ -80,14 +82,17 @@ impl GapKeeper {
             self.owed.insert((program, link));
         }
         let last = health.last_report(now, link.peer);
-        let workers = layout.group(link.peer).into_iter().map(|node| Some(health.last_report(now, node)?.0));
-        if let Some(progress) = last.and_then(|(report, _)| report.progress)
-            && let Some(workers) = workers.collect::<Option<Vec<_>>>()
-        {
-            self.ulimits.on_progress(program, memory_of(workers), progress);
+        if let Some((&Report { progress: Some(progress), process_memory, .. }, _)) = last {
+            let worker = (program, layout.node(link.peer).kind.partition().index);
+            self.ulimits.on_progress(worker, process_memory.unwrap_or(u64::MAX), progress);
         }
         let verdict = match last {
-            Some((&Report { evaluable: Some((epoch, cut)), .. }, _)) => Some(Verdict::Evaluable(epoch, cut)),
+            Some((Report { evaluable: Some(_), .. }, _)) => {
+                let evaluable = |copy| health.last_report(now, copy)?.0.evaluable;
+                let latest = |worker| copies_of(layout, worker).into_iter().filter_map(evaluable).max();
+                let of_all = layout.group(link.peer).into_iter().map(latest).min().flatten();
+                of_all.map(|(epoch, cut)| Verdict::Evaluable(epoch, cut))
+            }
             // A staged program that fails has its revision refused instead.
             Some((report @ Report { failure: Some(_), .. }, _))
                 if now >= self.has_heard_all && !catalog.span(program).is_staged =>
@@ -108,11 +113,13 @@ impl GapKeeper {
         catalog: &Catalog,
         health: &Health,
     ) -> Option<Verdict> {
-        let failure = failure_of_all(now, program, &catalog.layout, health)?;
+        let copies = copies_of(&catalog.layout, link.peer);
+        let failure = failure_of_all(now, &copies, health)?;
+        let worker = (program, catalog.layout.node(link.peer).kind.partition().index);
         // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
         let is_superseded = catalog.is_superseded(program);
-        let is_starved = !is_superseded && self.ulimits.is_starved(now, (program, &failure), catalog, health)?;
-        if !is_starved && is_unserved(now, program, &failure, &catalog.layout, health) {
+        let is_starved = !is_superseded && self.ulimits.is_starved(now, (worker, &failure), catalog, health)?;
+        if !is_starved && is_unserved(now, &copies, &failure, health) {
             return Some(Verdict::Failed(failure));
         }
         self.doubted.extend((!report.is_failure_final).then_some(link));
@@ -219,41 +226,33 @@ fn program_of(layout: &Layout, link: Link) -> Option<ProgramId> {
     if let NodeKind::Program { program, .. } = layout.nodes.get(&link.peer)?.kind { Some(program) } else { None }
 }
 
-/// The latest failure among a program's copies, unless one of them has finished its cut, or may yet.
-fn failure_of_all(now: Instant, program: ProgramId, layout: &Layout, health: &Health) -> Option<Failure> {
-    let nodes = layout.copies(Publisher::Program(program));
-    let reports = |nodes: &[_]| Vec::from_iter(nodes.iter().filter_map(|&node| health.last_report(now, node)));
-    let failures = nodes.iter().filter_map(|&node| {
-        let failure = health.last_report(now, node)?.0.failure.clone()?;
-        let workers = Vec::from_iter(reports(&layout.group(node)).into_iter().map(|(report, _)| report));
-        // Otherwise the worker that has caused it may since have been given more memory.
-        let is_told_by_all = workers.iter().all(|report| report.failure.is_some());
-        Some((Failure { memory: failure.memory.min(memory_of(workers)), ..failure }, is_told_by_all))
-    });
-    let (latest, _) = failures.max_by_key(|(it, is_told_by_all)| (it.epoch, it.cut, *is_told_by_all, it.memory))?;
+/// The nodes that evaluate what this one does, and itself.
+fn copies_of(layout: &Layout, node: NodeId) -> Vec<NodeId> {
+    let NodeKind::Program { program, partition, .. } = layout.node(node).kind else { return vec![node] };
+    let all = layout.copies(Publisher::Program(program)).into_iter();
+    all.filter(|&other| layout.node(other).kind.partition() == partition).collect()
+}
+
+/// The latest failure among some copies, unless one of them has finished its cut, or may yet.
+fn failure_of_all(now: Instant, copies: &[NodeId], health: &Health) -> Option<Failure> {
+    let reports = || copies.iter().filter_map(|&node| health.last_report(now, node));
+    let failures = reports().filter_map(|(report, _)| report.failure.clone());
+    let latest = failures.max_by_key(|it| (it.epoch, it.cut, it.memory))?;
     let has_finished = |report: &Report| {
         report.progress.is_some_and(|progress| (progress.epoch, progress.cut) >= (latest.epoch, latest.cut))
     };
-    // A copy is stopped by any one of its workers.
-    let is_stopped = |&node| {
-        let workers = reports(&layout.group(node));
-        workers.len() < layout.group(node).len()
-            || workers.iter().any(|&(report, is_fresh)| report.failure.is_some() || !is_fresh && !has_finished(report))
-    };
-    nodes.iter().all(is_stopped).then_some(latest)
+    reports().all(|(report, is_fresh)| report.failure.is_some() || !is_fresh && !has_finished(report)).then_some(latest)
 }
 
 /// Whether nobody can have served the cut of a failure that has stopped all copies: each is heard to say so, or for one it is final.
-fn is_unserved(now: Instant, program: ProgramId, failure: &Failure, layout: &Layout, health: &Health) -> bool {
+fn is_unserved(now: Instant, copies: &[NodeId], failure: &Failure, health: &Health) -> bool {
     let failed = |node| {
         let (report, is_fresh) = health.last_report(now, node)?;
         Some((report, report.failure.as_ref().filter(|own| is_fresh && own.epoch == failure.epoch)?))
     };
-    let copies = Vec::from_iter(layout.copies(Publisher::Program(program)).into_iter().map(|node| layout.group(node)));
     let is_beyond_margin =
         |&node: &_| failed(node).is_some_and(|(report, own)| report.is_failure_final && own.cut == failure.cut);
-    copies.iter().all(|workers| workers.iter().any(|&node| failed(node).is_some()))
-        || copies.iter().any(|workers| workers.iter().all(is_beyond_margin))
+    copies.iter().all(|&node| failed(node).is_some()) || copies.iter().any(is_beyond_margin)
 }
 
 #[cfg(test)]
@@ -292,7 +291,7 @@ mod tests {
         let copies = layout.copies(Publisher::Program(ProgramId(0)));
         health.on_report(Instant::START, copies[0], other, Duration::ZERO);
         health.on_report(now, copies[1], failed_at(10), Duration::ZERO);
-        failure_of_all(now, ProgramId(0), &layout, &health).map(|failure| failure.cut.0)
+        failure_of_all(now, &copies, &health).map(|failure| failure.cut.0)
     }
 
     #[test]
@@ -316,7 +315,7 @@ mod tests {
         health.on_report(Instant::START, copies[0], at(9), Duration::ZERO);
         let is_sure = [false, true].map(|is_failure_final| {
             health.on_report(now, copies[1], Report { is_failure_final, ..failed_at(10) }, Duration::ZERO);
-            is_unserved(now, ProgramId(0), &failed_at(10).failure.unwrap(), &layout, &health)
+            is_unserved(now, &copies, &failed_at(10).failure.unwrap(), &health)
         });
         assert_eq!(is_sure, [false, true]);
     }
@@ -332,7 +331,7 @@ mod tests {
             let now = Instant::START + Duration::from_secs(seconds);
             health.on_report(now, copies[0], failed_at(5), Duration::ZERO);
             health.on_report(now, copies[1], failed_at(10), Duration::ZERO);
-            failure_of_all(now, ProgramId(0), &layout, &health).map(|failure| failure.cut.0)
+            failure_of_all(now, &copies, &health).map(|failure| failure.cut.0)
         });
         assert_eq!(begins, [None, Some(10)]);
     }

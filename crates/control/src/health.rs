@@ -1,7 +1,6 @@
 //! What follows from the nodes' reports: how far the floor may rise, and whether writes must be refused.
 //!
-//! A *unit* is a program or a shard of tenants, with all its copies. It has come as far as its best copy. A copy that has
-//! workers is silent if any one of them is, as the others can do nothing without it.
+//! A *unit* is a program, one worker's partition of it, or a shard of tenants, with all its copies. It has come as far as its best copy.
 //!
 //! A program that is staged or has been replaced is no unit: it has no write refused, and holds the floor only while it lives.
 
@@ -25,8 +24,6 @@ const MOVE_BELIEVED: Duration = Duration::from_secs(60);
 
 pub(super) struct Health {
     units: Vec<Vec<NodeId>>,
-    /// For each node that is one of several workers, all of them.
-    groups: BTreeMap<NodeId, Vec<NodeId>>,
     /// The copies of the programs of other revisions than the present one, and the evaluators that are not in use.
     others: Vec<NodeId>,
     nodes: BTreeMap<NodeId, Option<LastReport>>,
@@ -58,8 +55,7 @@ struct LagTrend {
 
 impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
-        let mut health =
-            Health { units: Vec::new(), others: Vec::new(), groups: BTreeMap::new(), nodes: BTreeMap::new() };
+        let mut health = Health { units: Vec::new(), others: Vec::new(), nodes: BTreeMap::new() };
         health.reconfigure(layout, |_| false);
         health
     }
@@ -72,7 +68,9 @@ impl Health {
         for (id, node) in layout.iter() {
             match node.kind {
                 NodeKind::Program { program, .. } if is_of_another_revision(program) => self.others.push(id),
-                NodeKind::Program { program, .. } => programs.entry(program).or_default().push(id),
+                NodeKind::Program { program, partition, .. } => {
+                    programs.entry((program, partition)).or_default().push(id)
+                }
                 NodeKind::Query { .. } if node.kind.shards().is_some_and(|of| of != layout.shards) => {
                     self.others.push(id)
                 }
@@ -81,8 +79,6 @@ impl Health {
             }
         }
         self.units = programs.into_values().chain(shards.into_values()).collect();
-        self.groups =
-            layout.nodes.keys().map(|&id| (id, layout.group(id))).filter(|(_, group)| group.len() > 1).collect();
         let mut kept =
             |id, incarnation| self.nodes.remove(&id).flatten().filter(|last| last.report.incarnation >= incarnation);
         self.nodes = layout.iter().map(|(id, node)| (id, kept(id, node.incarnation))).collect();
@@ -182,8 +178,7 @@ impl Health {
 
     /// A node's last report, unless it is silent.
     pub(super) fn fresh(&self, now: Instant, node: NodeId) -> Option<&LastReport> {
-        let fresh = |node: &NodeId| self.nodes[node].as_ref().filter(|last| now - last.at < FRESH);
-        fresh(&node).filter(|_| self.groups.get(&node).into_iter().flatten().all(|worker| fresh(worker).is_some()))
+        self.nodes[&node].as_ref().filter(|last| now - last.at < FRESH)
     }
 }
 
@@ -261,14 +256,13 @@ mod tests {
     }
 
     #[test]
-    fn workers_that_wait_for_a_silent_one_do_not_hold_the_floor() {
+    fn the_floor_waits_for_each_partition_and_for_each_worker_that_lives() {
         let (mut health, now) = (copies_with(2), Instant::START);
-        for (node, report) in [at(100), at(100), Report::default()].into_iter().enumerate() {
+        let allowed = [(0, at(100)), (2, at(100)), (3, at(100)), (1, Report::default())].map(|(node, report)| {
             health.on_report(now, NodeId(node), report, Duration::ZERO);
-        }
-        assert!(health.allows(now, EPOCH, Cut(50)));
-        health.on_report(now, NodeId(3), Report::default(), Duration::ZERO);
-        assert!(!health.allows(now, EPOCH, Cut(50)));
+            health.allows(now, EPOCH, Cut(50))
+        });
+        assert_eq!(allowed, [false, false, true, false]);
     }
 
     #[test]

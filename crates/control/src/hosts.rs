@@ -11,11 +11,7 @@
 //! host becomes avoided while a quarter of them are unwell: then the network or the load is at fault, and to rebuild so many
 //! nodes would make it worse. Kubernetes stops evicting pods for the same reason.
 
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::{
     catalog::HostReport,
@@ -52,10 +48,6 @@ pub(super) struct Hosts {
     /// The log servers that are silent, and since when their present incarnations have been.
     silent_logs: BTreeMap<(NodeId, Incarnation), Instant>,
     trailing: BTreeMap<NodeId, Trailing>,
-    /// A moving average of each worker's lag.
-    workers_lags: BTreeMap<NodeId, Duration>,
-    /// The workers that are not the slowest of their copies, and so do not count against their hosts.
-    held_up: BTreeSet<NodeId>,
     last_look: Instant,
 }
 
@@ -103,8 +95,8 @@ struct Trailing {
 
 impl Hosts {
     pub(super) fn new(timeout: Duration) -> Self {
-        let (nodes, hosts, silent_logs, trailing, workers_lags, held_up) = Default::default();
-        Hosts { timeout, nodes, hosts, silent_logs, trailing, workers_lags, held_up, last_look: Instant::START }
+        let (nodes, hosts, silent_logs, trailing) = Default::default();
+        Hosts { timeout, nodes, hosts, silent_logs, trailing, last_look: Instant::START }
     }
 
     pub(super) fn on_report(&mut self, node: NodeId, seen: Seen) {
@@ -199,7 +191,6 @@ impl Hosts {
         self.nodes.retain(|node, _| layout.nodes.contains_key(node));
         self.find_silent_logs(now, layout);
         self.find_trailing(now, layout, families);
-        self.find_held_up(now, layout, families);
         let mut nodes = BTreeMap::<_, Vec<_>>::from_iter(layout.hosts.iter().map(|it| (&*it.host.name, Vec::new())));
         layout.iter().for_each(|(id, node)| nodes.entry(&node.host).or_default().push((id, node)));
         self.hosts.retain(|name, record| nodes.contains_key(name.as_str()) || record.processes(now).is_some());
@@ -253,7 +244,7 @@ impl Hosts {
             _ => nodes.iter().any(|&(node, _)| self.seen(now, layout, node).is_some()),
         };
         let is_slow = |node| self.trailing.get(node).is_some_and(|it| it.lag + CATCHING_UP > it.mean_lag);
-        let slow = nodes.iter().filter(|(node, _)| is_slow(node) && !self.held_up.contains(node)).count();
+        let slow = nodes.iter().filter(|(node, _)| is_slow(node)).count();
         let derived =
             nodes.iter().filter(|(_, node)| matches!(node.kind, NodeKind::Program { .. } | NodeKind::Query { .. }));
         match is_heard {
@@ -275,12 +266,9 @@ impl Hosts {
 
     fn find_trailing(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
         for Family { copies } in families {
-            let Some(best) = copies.iter().filter_map(|copy| self.lag(now, layout, copy)).min() else { continue };
-            for (&node, workers) in copies.iter().flat_map(|copy| copy.iter().map(move |node| (node, copy))) {
-                // Workers wait for one another, so only one that is behind the others too is to blame.
-                let others =
-                    workers.iter().filter(|&&other| other != node).filter_map(|&it| self.lag(now, layout, &[it]));
-                let best = others.min().map_or(best, |least| best.max(least));
+            for (worker, &node) in copies.iter().flat_map(|copy| copy.iter().enumerate()) {
+                let lags = copies.iter().filter_map(|copy| self.lag(now, layout, &[copy[worker]]));
+                let Some(best) = lags.min() else { continue };
                 let kind = &layout.node(node).kind;
                 let margin = layout.slack + if kind.is_standby() { STANDBY_TRAILING } else { TRAILING };
                 let lag = self.lag(now, layout, &[node]).filter(|&lag| kind.moves_by_itself() && lag > best + margin);
@@ -292,32 +280,6 @@ impl Hosts {
             }
         }
         self.trailing.retain(|_, trailing| now - trailing.last_seen < TRAILING_GAP);
-    }
-
-    /// How the least lag of the nodes beside a worker compares with [`TRAILING`]; `Equal` if there are only other workers.
-    fn host_lag(&self, now: Instant, layout: &Layout, worker: NodeId) -> Ordering {
-        let beside = layout.nodes_on(&layout.node(worker).host).filter(|(_, node)| node.kind.partition().of == 1);
-        let least = beside.filter_map(|(node, _)| self.lag(now, layout, &[node])).min();
-        least.map_or(Ordering::Equal, |lag| lag.cmp(&(TRAILING + layout.slack)))
-    }
-
-    /// Workers report at different times, so each of a copy that moves in bursts is now and then seen behind the others.
-    /// The one that holds them up has the longest lag on average. But one whose messages are slow is ahead by as much as its reports
-    /// are late, so among those that lag about alike, it is the one whose host's other nodes are late too.
-    fn find_held_up(&mut self, now: Instant, layout: &Layout, families: &[Family]) {
-        let earlier = std::mem::take(&mut self.workers_lags);
-        self.held_up.clear();
-        for workers in families.iter().flat_map(|family| &family.copies).filter(|copy| copy.len() > 1) {
-            for &worker in workers {
-                let mean = earlier.get(&worker).copied().unwrap_or_default();
-                let lag = self.lag(now, layout, &[worker]);
-                self.workers_lags.insert(worker, lag.map_or(mean, |lag| moving_average(mean, lag)));
-            }
-            let longest = workers.iter().map(|worker| self.workers_lags[worker]).max().unwrap_or_default();
-            let alike = workers.iter().filter(|&worker| self.workers_lags[worker] + TRAILING + longest / 4 >= longest);
-            let slowest = alike.max_by_key(|&&worker| (self.host_lag(now, layout, worker), self.workers_lags[&worker]));
-            self.held_up.extend(workers.iter().filter(|&worker| Some(worker) != slowest));
-        }
     }
 
     fn record(&mut self, now: Instant, host: &str) -> &mut HostRecord {

@@ -182,7 +182,7 @@ impl<'a> Plan<'a> {
             for (copy, workers) in copies.iter().enumerate() {
                 for &id in workers {
                     let Node { host, kind, incarnation, .. } = layout.node(id);
-                    // To move one worker would restart them all.
+                    // A worker is placed for its memory, which the balance does not weigh.
                     let movable = all_serve && workers.len() == 1 && is_in_use(catalog, kind);
                     let cost = weigh(kind, cost(id));
                     placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, movable });
@@ -208,7 +208,7 @@ impl<'a> Plan<'a> {
             let marked = copies.iter().map(|copy| copy[0]).find(|id| self.catalog.leaving.contains(id));
             for (copy, workers) in copies.iter().enumerate() {
                 let has_another_moved = self.moves.len() + self.leaving.len() > before;
-                for (&id, index) in workers.iter().zip(&mut indexes) {
+                for ((worker, &id), index) in workers.iter().enumerate().zip(&mut indexes) {
                     let Node { host, kind, .. } = self.layout.node(id);
                     let lacks_port = self.hosts.wanted_port(self.now, self.layout, id).is_some();
                     let is_unsettled = unchanged_for < settling_time(kind);
@@ -217,7 +217,7 @@ impl<'a> Plan<'a> {
                         && unchanged_for >= FRESH
                         && self.hosts.is_held_up_by_disk(self.now, self.layout, id);
                     let is_to_leave = draining.contains(&host) || self.leaves_unasked(id) || lacks_port || lacks_disk;
-                    if is_to_leave && !must_wait && self.can_spare(copies, copy) {
+                    if is_to_leave && !must_wait && self.can_spare(copies, copy, worker) {
                         match kind {
                             NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),
                             _ => self.move_away(index, copies),
@@ -250,9 +250,9 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// Whether a copy can start afresh without a loss.
-    fn can_spare(&self, copies: &[Vec<NodeId>], copy: usize) -> bool {
-        let lag = |copy: usize| self.hosts.lag(self.now, self.layout, &copies[copy]);
+    /// Whether a copy, or this one of its workers, can start afresh without a loss.
+    fn can_spare(&self, copies: &[Vec<NodeId>], copy: usize, worker: usize) -> bool {
+        let lag = |copy: usize| self.hosts.lag(self.now, self.layout, &[copies[copy][worker]]);
         let mut others = (0..copies.len()).filter(|&other| other != copy).map(lag);
         match (&self.layout.node(copies[copy][0]).kind, lag(copy)) {
             (NodeKind::Log { .. }, _) => {

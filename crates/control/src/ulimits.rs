@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use cutwater_protocol::{
     BranchId, Cut, Epoch,
-    report::{self, Cause, Failure, Progress, Report},
+    report::{self, Cause, Failure, Progress},
 };
 use cutwater_runtime::{Disk, Instant, decode_positional, record};
 use cutwater_sequencer::Cuts;
@@ -30,8 +30,8 @@ const READERS_HEARD: Duration = report::INTERVAL.saturating_mul(2);
 /// The bit of a fence's id which says that its program was starved.
 const STARVED: u32 = 1;
 
-/// The last cut that a copy with so much memory is known to have finished.
-type Finished = BTreeMap<(ProgramId, u64), (Epoch, Cut)>;
+/// For a program and a worker's index, the last cut that a copy with so much memory is known to have finished.
+type Finished = BTreeMap<((ProgramId, u32), u64), (Epoch, Cut)>;
 
 #[derive(Default)]
 pub(super) struct Ulimits {
@@ -39,7 +39,7 @@ pub(super) struct Ulimits {
     /// When that is next to be saved, once the file has been read.
     next_save: Option<Instant>,
     /// The last failure of each program about which its readers have been waited for, and since when.
-    asked: BTreeMap<ProgramId, ((Epoch, Cut), Instant)>,
+    asked: BTreeMap<(ProgramId, u32), ((Epoch, Cut), Instant)>,
     latest: Cut,
     /// The logged failures of starved programs, each at the cut of its fence.
     waiting: BTreeMap<ProgramId, Failure>,
@@ -69,14 +69,14 @@ impl Ulimits {
         self.next_save = Some(now + report::INTERVAL / 2);
     }
 
-    fn note(&mut self, key: (ProgramId, u64), reached: (Epoch, Cut)) {
+    fn note(&mut self, key: ((ProgramId, u32), u64), reached: (Epoch, Cut)) {
         let last = self.finished.entry(key).or_insert(reached);
         *last = reached.max(*last);
     }
 
-    pub(super) fn on_progress(&mut self, program: ProgramId, memory: u64, progress: Progress) {
+    pub(super) fn on_progress(&mut self, worker: (ProgramId, u32), memory: u64, progress: Progress) {
         // After a restore, a copy may still tell of cuts that have been undone.
-        self.note((program, memory), (progress.epoch, progress.cut.min(self.latest)));
+        self.note((worker, memory), (progress.epoch, progress.cut.min(self.latest)));
     }
 
     /// Whether a copy with more memory than the one that has failed has finished the cut, or the log says so.
@@ -84,7 +84,7 @@ impl Ulimits {
     pub(super) fn is_starved(
         &mut self,
         now: Instant,
-        (program, failure): (ProgramId, &Failure),
+        (worker @ (program, _), failure): ((ProgramId, u32), &Failure),
         catalog: &Catalog,
         health: &Health,
     ) -> Option<bool> {
@@ -100,16 +100,16 @@ impl Ulimits {
             let finished = self.finished.range(memories).map(|(_, &last)| last);
             finished.filter(|&(epoch, _)| epoch == failure.epoch).map(|(_, cut)| cut).max()
         };
-        let Some(roomier) = last_with((program, failure.memory + 1)..=(program, u64::MAX)) else { return Some(false) };
+        let Some(roomier) = last_with((worker, failure.memory + 1)..=(worker, u64::MAX)) else { return Some(false) };
         // If a copy with no more memory has finished the cut, the readers may have it from that one.
-        if failure.cut <= roomier || last_with((program, 0)..=(program, failure.memory)) >= Some(failure.cut) {
+        if failure.cut <= roomier || last_with((worker, 0)..=(worker, failure.memory)) >= Some(failure.cut) {
             return Some(failure.cut <= roomier);
         }
         let at = (failure.epoch, failure.cut);
         if has_been_read(now, (program, at), catalog, health) {
             return Some(true);
         }
-        let asked = self.asked.entry(program).or_insert((at, now));
+        let asked = self.asked.entry(worker).or_insert((at, now));
         if asked.0 != at {
             *asked = (at, now);
         }
@@ -155,9 +155,4 @@ fn write(disk: &dyn Disk, finished: &Finished) -> io::Result<()> {
 /// The id of a new fence.
 pub(super) fn fence(program: ProgramId, is_starved: bool, random: u32) -> BranchId {
     BranchId::fence(program, if is_starved { random | STARVED } else { random & !STARVED })
-}
-
-/// What their `ulimit`s leave to the workers of a copy. Any one of them stops the rest, so the least counts.
-pub(super) fn memory_of<'a>(workers: impl IntoIterator<Item = &'a Report>) -> u64 {
-    workers.into_iter().filter_map(|report| report.process_memory).min().unwrap_or(u64::MAX)
 }

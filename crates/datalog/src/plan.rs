@@ -456,6 +456,10 @@ pub enum Functor {
     OnStep,
     /// Of a number, `to` and `step`: 1 if it comes before `to` in the direction of the step, or else 0.
     Before,
+    /// Of a value, and the hash of the values before it in a key: the hash of all those.
+    KeyHash,
+    /// Of the hash of a key, and a number of partitions: the index of the one that has it.
+    PartitionIndex,
 }
 
 /// One of the arguments of `cidr_contains`.

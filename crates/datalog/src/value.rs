@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, fmt::Write as _, hash::BuildHasher, io::Write as _};
 
-use cutwater_rows::{Type, Value};
+use cutwater_rows::{Partition, Type, Value};
 use regex_automata::{
     Input,
     meta::{Cache, Regex},
@@ -82,6 +82,9 @@ impl Functor {
                 Some(Number(Block::parse(text)?.key(side, index as u32)))
             }
             (Functor::PrefixHash, &[Symbol(text), Number(length)]) => Some(Number(prefix_hash(text, length as usize))),
+            (Functor::KeyHash, &[value, Number(key)]) => {
+                Some(Number(Partition::mix(key as u64, value.partition_hash()) as i64))
+            }
             (Functor::BytesAt, &[Symbol(text), Number(offset)]) => Some(Number(bytes_at(text, offset as usize))),
             _ => unreachable!("{self:?} of {arguments:?} is ill typed"),
         }
@@ -114,6 +117,8 @@ impl Functor {
             Functor::Min => Some(a.min(b)),
             Functor::Max => Some(a.max(b)),
             Functor::Saturating(operation, end) => saturating(operation, end, a.into(), b.into()),
+            Functor::KeyHash => Some(Partition::mix(b as u64, Value::Number(a).partition_hash()) as i64),
+            Functor::PartitionIndex => Some(Partition::index_of_hash(a as u64, b as u32).into()),
             Functor::Cat
             | Functor::Strlen
             | Functor::Substr

@@ -1,4 +1,4 @@
-//! The work of tests and functors, which depends on their texts. Both evaluators count it alike.
+//! The work of tests and functors, which depends on their texts.
 
 use cutwater_datalog::{plan::Test, value::Patterns};
 use cutwater_rows::Value;

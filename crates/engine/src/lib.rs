@@ -9,11 +9,11 @@
 //! - [`planner`] compiles a plan to bytecode: it rewrites rules, orders their joins, and picks indexes.
 //! - [`eval`] runs that: counting, semi-naive evaluation, DRed, aggregates and subsumption.
 //! - `program` evaluates a program's inputs, within a limit of `work`.
-//!
-//! The crate `dataflow` runs the same plans as an [`Evaluator`] with several workers.
+//! - `division` gives each worker of a program a plan of its own.
 
 pub mod budget;
-pub mod cost;
+mod cost;
+mod division;
 pub mod eval;
 pub mod planner;
 mod program;
@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::{
     budget::{Budget, OverBudget},
+    division::{Division, Share},
     planner::explain,
     program::{DeltaRules, ranked::evaluate_ranked},
     work::{Patience, WorkLimit},

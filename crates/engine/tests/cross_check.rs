@@ -4,6 +4,8 @@
 //! or delete an absent one. Where the reference meets an error, an evaluator must report that one, and another takes its place.
 //! `CUTWATER_SEEDS=5000..25000` checks other programs than the usual ones.
 
+mod workers;
+
 use std::{
     collections::BTreeMap,
     ops::Range,
@@ -11,7 +13,6 @@ use std::{
     sync::LazyLock,
 };
 
-use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{
     Plan, QueryId, RuleError, compile, compile_query,
     plan::Constant,
@@ -24,21 +25,25 @@ use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Basis, Outcome, PublicView, Tenant};
 use fastrand::Rng;
+use workers::Workers;
 
 const SEEDS: Range<u64> = 0..2000;
 const BATCHES: usize = 12;
 
 #[test]
-fn the_dataflow_evaluator_agrees_with_the_reference_on_any_number_of_workers() {
-    check_programs(|plan, overlap, rng| {
-        let overlapping: Vec<_> = plan.inputs().filter(|_| overlap).map(|(input, _)| input).collect();
-        Dataflow::new(plan, &overlapping, rng.u32(1..=5), rng.u64(..))
+fn any_number_of_workers_agree_with_the_reference() {
+    let divided = std::cell::Cell::new(0);
+    check_programs(|plan, rng| {
+        let workers = Workers::new(plan, rng.u32(2..=5));
+        divided.update(|count| count + usize::from(!workers.all[1].0.plan.strata.is_empty()));
+        workers
     });
+    assert!(3 * divided.get() > STORIES.len(), "only {} programs were divided", divided.get());
 }
 
 #[test]
 fn the_delta_rule_evaluator_agrees_with_the_reference() {
-    check_programs(|plan, _, rng| DeltaRules::with_parallelism(plan, parallelism(rng)));
+    check_programs(|plan, rng| DeltaRules::with_parallelism(plan, parallelism(rng)));
 }
 
 /// Each derived relation is the answer of a query. Queries come and go, and commits run out of fuel.
@@ -196,13 +201,13 @@ fn parallelism(rng: &mut Rng) -> Parallelism {
 }
 
 /// Steps take one batch or several. For some programs the inputs overlap, so that a row may be counted twice.
-fn check_programs<E: Evaluator>(start: impl Fn(&Plan, bool, &mut Rng) -> E) {
+fn check_programs<E: Evaluator>(start: impl Fn(&Plan, &mut Rng) -> E) {
     for_each_story(|story, rng| {
         let (plan, overlap) = (compile(&[story.case.program()]).unwrap(), rng.usize(..4) == 0);
         let mut batches = &story.batches[..];
         while !batches.is_empty() {
             let is_first = batches.len() == BATCHES;
-            check_until_error(start(&plan, overlap, rng), (story, &plan), &mut batches, (overlap, is_first), rng);
+            check_until_error(start(&plan, rng), (story, &plan), &mut batches, (overlap, is_first), rng);
         }
     });
 }

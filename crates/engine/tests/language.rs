@@ -1,9 +1,10 @@
 //! Parts of the language on which the reference evaluator could be wrong together with the others, as they share a front end.
 //! Each case is worked out without it, and is given to every evaluator.
 
+mod workers;
+
 use std::collections::BTreeSet;
 
-use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{
     File, QueryId, compile, compile_query,
     plan::{Column, RelationId},
@@ -54,7 +55,7 @@ fn evaluate(rules: &str, r: &[[i64; 2]], s: &[[i64; 2]]) -> Found {
     let expected = reference.error(&state, None).map_or(Ok(answer), |error| Err(error.to_string()));
 
     let evaluators: [Box<dyn Evaluator>; 2] =
-        [Box::new(DeltaRules::new(&plan)), Box::new(Dataflow::new(&plan, &[], 3, 1))];
+        [Box::new(DeltaRules::new(&plan)), Box::new(workers::Workers::new(&plan, 3))];
     for mut evaluator in evaluators {
         let result = evaluator.step(vec![input.clone()]).concat();
         let found = evaluator.exhausted().map_or(Ok(numbers(result.iter().map(|it| &it.1))), |it| Err(it.to_string()));

@@ -2,10 +2,8 @@
 //!
 //! These tests have a process to themselves, as they look at its greatest resident size.
 
-use cutwater_dataflow::{Dataflow, Worker};
 use cutwater_datalog::{File, Plan, QueryId, compile, compile_query};
-use cutwater_engine::{Budget, Evaluator, OverBudget};
-use cutwater_rows::Partition;
+use cutwater_engine::{Budget, DeltaRules, Evaluator, OverBudget};
 use cutwater_tenant::{Outcome, Tenant};
 
 const BYTES: u64 = 16 << 20;
@@ -71,23 +69,18 @@ fn with_long_symbol(rules: &str) -> Plan {
     compile(&[File::new("rules", &text)]).unwrap_or_else(|errors| panic!("{errors}"))
 }
 
-/// The relation by which a lone worker outgrows its memory, if it does.
-fn outgrows_a_worker(rules: &str) -> Option<String> {
-    let plan = with_long_symbol(rules);
-    let mut worker = Worker::new(&plan, &[], Partition::WHOLE);
-    worker.advance_to(1);
-    while worker.outgrows(&plan, BYTES).is_none() && worker.pull().1 == 0 {
-        worker.step();
-    }
-    worker.pull_before(0);
+/// The relation by which a program outgrows its memory, if it does.
+fn outgrows_a_program(rules: &str) -> Option<String> {
+    let mut program = DeltaRules::new(&with_long_symbol(rules)).with_memory(BYTES);
+    program.step(vec![Vec::new()]);
     assert_low_peak();
-    worker.outgrows(&plan, BYTES).map(|exhausted| exhausted.relation)
+    program.exhausted().map(|exhausted| exhausted.relation)
 }
 
 #[test]
-fn a_worker_measures_the_texts_of_an_output_before_it_encodes_them() {
+fn a_program_measures_the_texts_of_an_output_before_it_encodes_them() {
     let rules = ".decl o(n: number, s: symbol) .output o o(n, s) :- long(s), n = range(0, 400).";
-    assert_eq!(outgrows_a_worker(rules).as_deref(), Some("o"));
+    assert_eq!(outgrows_a_program(rules).as_deref(), Some("o"));
 }
 
 const GROUPS: &str = ".decl member(n: number, s: symbol) .decl o(n: number, length: number) .output o
@@ -95,35 +88,6 @@ const GROUPS: &str = ".decl member(n: number, s: symbol) .decl o(n: number, leng
     o(n, strlen(least)) :- member(n, _), least = min s : { member(n, s) }.";
 
 #[test]
-fn a_worker_keeps_one_copy_of_a_symbol_for_all_groups_of_an_aggregate() {
-    assert_eq!(outgrows_a_worker(GROUPS), None);
-}
-
-#[test]
-fn rows_that_share_a_long_symbol_go_to_another_worker_with_one_copy_of_it() {
-    Dataflow::new(&with_long_symbol(GROUPS), &[], 2, 0).step(vec![Vec::new()]);
-    assert_low_peak();
-}
-
-/// No two rows in a row have the same symbols, so hardly any share a packet.
-#[test]
-fn rows_with_two_long_symbols_are_sent_a_few_at_a_time() {
-    let plan = with_long_symbol(
-        r#".decl text(n: number, s: symbol) .decl o(n: number, s: symbol, t: symbol) .output o
-        text(n, cat(to_string(n), substr(s, 0, 200000))) :- long(s), n = range(0, 30).
-        o(m + n, s, t) :- text(m, s), text(n, t). o(0, s, s) :- text(_, s)."#,
-    );
-    let mut workers = Vec::from_iter(Partition::all(2).map(|partition| Worker::new(&plan, &[], partition)));
-    workers.iter_mut().for_each(|worker| worker.advance_to(1));
-    for turn in 0.. {
-        let (worker, mut sent) = (&mut workers[turn % 2], Vec::new());
-        worker.step();
-        if worker.outgrows(&plan, BYTES).is_some() {
-            break;
-        }
-        worker.send(|_, message| sent.push(message.to_vec()));
-        assert!(sent.iter().map(Vec::len).sum::<usize>() < BYTES as usize / 2);
-        sent.into_iter().for_each(|message| workers[1 - turn % 2].receive(message.into()));
-    }
-    assert_low_peak();
+fn a_program_keeps_one_copy_of_a_symbol_for_all_groups_of_an_aggregate() {
+    assert_eq!(outgrows_a_program(GROUPS), None);
 }

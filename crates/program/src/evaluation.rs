@@ -1,88 +1,18 @@
-//! What a program's node asks of whatever evaluates its cuts: a `runner` of delta rules, or one `worker` of a dataflow.
+//! The results of an evaluator, in the form in which they are written to the stream.
 
 use std::sync::{
     Arc,
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use cutwater_datalog::{plan::RelationId, profile::Profile};
-use cutwater_engine::{Exhausted, Part, Patience};
-use cutwater_protocol::Cut;
+use cutwater_datalog::plan::RelationId;
+use cutwater_engine::Part;
 use cutwater_rows::Changes;
-use cutwater_runtime::{Fatal, Instant, Io};
 use cutwater_store::parallel::{Parallelism, parallel_map};
-use cutwater_stream::{Arrival, Delta, Payload, Sharding};
-
-use crate::{group::Group, limits::Limits};
+use cutwater_stream::{Payload, Sharding};
 
 /// Rows are compressed if they come to a step divided by this.
 const COMPRESSED_SHARE: usize = 16;
-
-/// An evaluation from some cut on. Cuts go in as an inlet releases them, and their results come out in order.
-///
-/// The first result is of the first cut, and has all its rows. A later cut without a result has changed nothing.
-pub(crate) trait Evaluation {
-    /// Whether it takes more input.
-    fn has_room(&self) -> bool;
-
-    fn push(&mut self, arrival: Arrival);
-
-    /// Takes some rows of the next cut, which has come whole, so that they will not be withdrawn.
-    fn push_part(&mut self, part: Delta<Payload>) {
-        part.changes.into_iter().for_each(|(input, rows)| self.push(Arrival::Rows(input, rows)));
-    }
-
-    /// Whether it can be given the rows of a cut that is still coming.
-    fn takes_early_rows(&self) -> bool {
-        true
-    }
-
-    /// Hears that no cut from `end` on will come, and that all before it have.
-    fn end_before(&mut self, _end: Cut) {}
-
-    /// Does some of its work, and says when to call it again if nothing else happens.
-    fn run(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Instant, Fatal>;
-
-    /// The first cut that has come, and whose result has not been taken whole.
-    fn next_cut(&self) -> Option<Cut>;
-
-    /// The next part of a result, with its cut.
-    fn pop(&mut self) -> Option<(Cut, Output)>;
-
-    /// Whether [`Evaluation::pop`] has anything.
-    fn has_output(&self) -> bool;
-
-    /// The cut at which it has outgrown its memory or its work, once all that it made before has been taken.
-    fn exhausted(&self) -> Option<(Cut, &Exhausted)>;
-
-    /// Changes its limits. That is done only between cuts, though some rows of the next may have come.
-    fn limit(&mut self, limits: Limits);
-
-    /// How many times the limit of work its first cut may take.
-    fn patience(&self) -> &Patience;
-
-    /// Whether it is in a large step, or has one before it.
-    fn has_large_step(&self) -> bool;
-
-    /// Whether it waits for no other thread or worker, so that only its inputs need wake the node.
-    fn awaits_only_input(&self) -> bool;
-
-    /// Does what no reader waits for, such as freeing the rows that the last cut deleted.
-    fn tidy(&mut self) {}
-
-    /// How many rule instances have derived nothing because an expression had no value.
-    fn undefined(&self) -> u64;
-
-    fn profile(&self) -> Profile;
-
-    /// The numbers for the node's report.
-    fn counters(&self) -> Vec<(String, u64)> {
-        let profile = self.profile();
-        let sizes = [("program_rows", profile.rows()), ("program_memory_bytes", profile.bytes())];
-        let counters = sizes.into_iter().chain([("undefined_expressions_total", self.undefined())]);
-        counters.map(|(name, n)| (name.into(), n)).collect()
-    }
-}
 
 /// A part of a result.
 pub(crate) enum Output {

@@ -16,6 +16,9 @@
 //! and the copy replays that cut, so that it either gets past it or its failure is [final](super::limits). Its gap then begins at a later
 //! cut, which is a *fence*: no copy takes that in before it has been told of it.
 //!
+//! A gap is of all workers. Those that have not failed may hear of it late, and enter it at the first cut that they have yet to write.
+//! Their readers are in it from its beginning all the same, as they also read the worker that has failed.
+//!
 //! A cut that took too much work may only be long. So each trial that runs out of work gives the next more, and that is made
 //! whether the inputs have changed or not: whatever has an end gets there. A trial of unchanged inputs gives way to any change.
 
@@ -29,12 +32,7 @@ use cutwater_protocol::{
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_stream::{Inlet, Stream};
 
-use crate::{
-    Pending, ProgramNode, Setup,
-    evaluation::{Evaluation, Output},
-    group::Group,
-    limits::Standing,
-};
+use crate::{Pending, ProgramNode, Setup, evaluation::Output, limits::Standing, staging::Staging};
 
 /// After a trial that has failed, the next waits for as long as that one took, and for this long times its patience at least.
 const MIN_TRIAL_PAUSE: Duration = Duration::from_millis(500);
@@ -72,7 +70,7 @@ pub(crate) struct Trials {
 struct Trial {
     /// Until it has released its snapshot.
     inlet: Option<Inlet>,
-    runner: Box<dyn Evaluation>,
+    runner: Staging,
     epoch: Epoch,
     began: Instant,
 }
@@ -196,7 +194,7 @@ impl ProgramNode {
             self.publish(io, cut.previous(), Some(Vec::new()))?;
         }
         // If an earlier process has finished the cut at which this one loads, it stands.
-        let is_finished = self.has_finished(cut) && self.group.is_kept_by_all(cut);
+        let is_finished = self.has_finished(cut);
         if is_finished {
             self.cut = Some(cut);
         }
@@ -243,10 +241,6 @@ impl ProgramNode {
     pub(crate) fn enter_gap(&mut self, io: &mut dyn Io, cut: Cut) -> Result<Pending, Fatal> {
         let is_own = self.own_gaps.gaps().is_some_and(|gaps| gaps.contains(cut));
         tracing::info!(%cut, is_own, "a gap begins");
-        // Peers that have halted would wait for its first trial, which an input's gap may put off.
-        if !is_own || self.state.is_evaluating() {
-            self.group.enter_input_gap(io, cut);
-        }
         let (tried, is_sure) = match self.state {
             State::Failed { tried, is_sure, .. } => (tried, is_sure),
             // A copy that has not failed here makes a trial, even if no input changes: it may have more memory than those that did.
@@ -283,20 +277,18 @@ impl ProgramNode {
         }
         if let Some(end) = end.filter(|&end| through.max(written).next() >= end) {
             tracing::info!(cut = %end, "a gap ends");
-            self.group.end_gap(end);
             if let State::InGap(Some(trials)) = &self.state {
                 self.load_patience = trials.patience.saturating_mul(GAP_END_MARGIN);
             }
             return Ok(self.load(io, Some((epoch, end)), Some((epoch, end))));
         }
-        self.group.ends_no_gap_through(through);
         let mut deadline = Instant::NEVER;
         if let State::InGap(Some(trials)) = &mut self.state
             && trials.succeeded.is_none()
         {
             let has_changed = self.last_change > trials.tried;
-            let latest = (!self.inlet.is_in_gap() || self.group.is_trial_awaited()).then_some((epoch, released));
-            deadline = trials.poll(io, &self.setup, &mut self.group, latest, has_changed)?;
+            let latest = (!self.inlet.is_in_gap()).then_some((epoch, released));
+            deadline = trials.poll(io, &self.setup, latest, has_changed)?;
             if trials.succeeded.is_some() {
                 self.reporter.expedite();
             }
@@ -309,20 +301,16 @@ impl ProgramNode {
         self.inlet.floor().max(self.own_gaps.floor(self.inlet.epoch()))
     }
 
-    /// Begins to evaluate from scratch with a new group, at the stream's last cut unless the floor has passed that.
+    /// Begins to evaluate from scratch, at the stream's last cut unless the floor has passed that.
     pub(crate) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
         let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
         let start = kept.max(self.inlet.epoch().map(|epoch| (epoch, self.floor()))).max(self.span.since);
         self.published = self.published.max(kept);
-        self.retried = self.cut.zip(self.inlet.released()).map(|(written, released)| written.next()..=released);
         // It may now get past a cut at which it has reported a failure. So it waits for a notice that follows its next report.
-        if matches!(self.state, State::Failed { .. })
-            || self.group.halts().flatten().next().is_some() && self.state.is_evaluating()
-        {
+        if matches!(self.state, State::Failed { .. }) {
             self.reporter.reconnect(io);
             self.own_gaps = OwnGaps::default();
         }
-        self.group.dissolve(io);
         self.load(io, start, None)
     }
 
@@ -344,26 +332,20 @@ impl Trials {
         &mut self,
         io: &mut dyn Io,
         setup: &Setup,
-        group: &mut Group,
         latest: Option<(Epoch, Cut)>,
         has_changed: bool,
     ) -> Result<Instant, Fatal> {
-        // A worker that has followed another into a trial learns only from the others whether that is a repeat.
-        let is_repeat = self.is_repeat || group.is_repeat();
-        let gives_way = is_repeat && has_changed;
+        let gives_way = self.is_repeat && has_changed;
         if self.running.is_none() {
-            let is_new = has_changed || group.is_trial_awaited();
-            let Some(start @ (epoch, cut)) = latest.filter(|_| is_new || !self.is_sure) else {
+            let Some(start @ (epoch, cut)) = latest.filter(|_| has_changed || !self.is_sure) else {
                 return Ok(Instant::NEVER);
             };
-            // A peer that waits has had its pause, or has given way.
-            if io.now() < self.due && !gives_way && !group.is_trial_awaited() {
+            if io.now() < self.due && !gives_way {
                 return Ok(self.due);
             }
             let runner = setup.runner();
             runner.patience().lower_to(self.patience);
-            self.is_repeat = !is_new;
-            group.begin_trial(!has_changed);
+            self.is_repeat = !has_changed;
             self.tried = cut;
             self.running =
                 Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));
@@ -371,7 +353,7 @@ impl Trials {
             trial.runner.patience().end();
         }
         let trial = self.running.as_mut().expect("one has been started");
-        match trial.poll(io, group)? {
+        match trial.poll(io)? {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
             Outcome::Failed => self.is_sure = true,
@@ -400,11 +382,10 @@ enum Outcome {
 }
 
 impl Trial {
-    fn poll(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Outcome, Fatal> {
+    fn poll(&mut self, io: &mut dyn Io) -> Result<Outcome, Fatal> {
         let mut deadline = Instant::NEVER;
         if let Some(mut inlet) = self.inlet.take() {
             while inlet.released().is_none()
-                && group.admits(io, &mut inlet, None)
                 && self.runner.has_room()
                 && let Some(arrival) = inlet.release_early(Cut(u64::MAX))
             {
@@ -420,7 +401,7 @@ impl Trial {
             }
         }
         let is_full = !self.runner.has_room();
-        let deadline = deadline.min(self.runner.run(io, group)?);
+        let deadline = deadline.min(self.runner.run(io)?);
         let deadline = if is_full && self.runner.has_room() { Instant::START } else { deadline };
         while let Some((cut, part)) = self.runner.pop() {
             if let Output::End = part {

@@ -9,24 +9,20 @@
 //!
 //! A standby copy defers large cuts while its host is busy, and evaluates them at a low priority, unless a first copy reads it.
 //!
-//! A copy may be a [`group`] of workers, each a node like this with a partition of the inputs and of the stream. They load at
-//! the last cut that all their streams hold, and each passes over the results that its own has already.
+//! A copy may be several workers. Each is a node like this, with its own [`Share`] of the program, and knows nothing of the others.
 //!
 //! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, and [`span`] where a version begins and ends.
 
 mod evaluation;
 mod gap;
-mod group;
 mod limits;
 mod runner;
 mod span;
 mod staging;
-mod window;
-mod worker;
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use cutwater_engine::Patience;
+use cutwater_engine::{Patience, Share};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut, Epoch, Gaps,
@@ -39,13 +35,11 @@ use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, Rel
 use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
-    evaluation::{Evaluation, Output, Steps},
+    evaluation::{Output, Steps},
     gap::{OwnGaps, State},
-    group::Group,
     limits::Standing,
     runner::Runner,
     staging::Staging,
-    worker::WorkerRunner,
 };
 
 /// A step is large from this size on, and this much of a result is written before its readers are served.
@@ -67,12 +61,10 @@ pub struct ProgramNode {
     is_superseded: bool,
     /// How many times the limit of work its next load may take.
     load_patience: u64,
-    /// The last cut of its stream when it last began to load, and the cuts that it had under way if its group was lost.
+    /// The last cut of its stream when it last began to load.
     published: Option<(Epoch, Cut)>,
-    retried: Option<RangeInclusive<Cut>>,
     inlet: Inlet,
-    runner: Box<dyn Evaluation>,
-    group: Group,
+    runner: Staging,
     deferral: Deferral,
     outlet: Outlet,
     /// The relay that it reads through, if any.
@@ -100,10 +92,11 @@ struct Setup {
     inputs: Vec<Input>,
     kind: NodeKind,
     program: Program,
+    share: Share,
     /// The base of its limit of work.
     work: u64,
-    /// Two more limits on its memory: for any moment, and for new cuts.
-    ceiling: u64,
+    /// Two more limits on its memory: that of its process, and one for new cuts.
+    ulimit: u64,
     new_cut_memory: u64,
     /// Whether the program's `memory` has been lowered to what the process can hold.
     is_ulimited: bool,
@@ -123,13 +116,8 @@ impl Setup {
     }
 
     /// It has the limits of a new cut, and its patience is to be lowered before it runs.
-    fn runner(&self) -> Box<dyn Evaluation> {
-        let (limits, steps) = (self.limits(Standing::New), self.steps.clone());
-        let inner: Box<dyn Evaluation> = match self.kind.partition() {
-            Partition::WHOLE => Box::new(Runner::new(&self.program, limits, steps)),
-            partition => Box::new(WorkerRunner::new(&self.program, partition, limits, steps)),
-        };
-        Box::new(Staging::new(inner, self.program.memory))
+    fn runner(&self) -> Staging {
+        Staging::new(Runner::new(&self.share, self.limits(Standing::New), self.steps.clone()), self.program.memory)
     }
 }
 
@@ -153,18 +141,19 @@ impl ProgramNode {
             (0..program.plan.relations.len()).map(|it| tenant_column(network, publisher, it)).collect();
         let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
         let work = program.work(&network.limits);
-        let inputs = inputs(&program, layout, me);
+        let share = Share::new(&program.plan, kind.partition());
+        let inputs = inputs(&program, &share, layout, me);
         let setup = Setup {
             inputs,
             kind,
             program,
+            share,
             work,
-            ceiling: u64::MAX,
+            ulimit: u64::MAX,
             new_cut_memory: u64::MAX,
             is_ulimited: false,
             steps,
         };
-        let group = Group::new(&layout.group(me), me);
         Ok(ProgramNode {
             publisher,
             span,
@@ -172,10 +161,8 @@ impl ProgramNode {
             is_superseded,
             load_patience: Patience::LOAD,
             published,
-            retried: None,
             inlet: setup.inlet(published.max(span.since)),
             runner: setup.runner(),
-            group,
             deferral: Deferral::default(),
             outlet,
             relay,
@@ -204,7 +191,7 @@ impl ProgramNode {
     pub fn with_at_most(mut self, memory: u64) -> Self {
         self.setup.is_ulimited = memory < self.setup.program.memory;
         self.setup.program.memory = memory.min(self.setup.program.memory);
-        self.setup.ceiling = memory.saturating_add(memory / 4);
+        self.setup.ulimit = memory;
         self.runner = self.setup.runner();
         self
     }
@@ -229,11 +216,7 @@ impl ProgramNode {
         if self.has_skipped && gap.is_none() {
             return Err(Fatal::FellBehind("the floor has passed a gap that this copy was about to enter".to_owned()));
         }
-        let kept = self.outlet.stream(self.publisher).extent();
-        self.group.ends_no_gap_through(self.own_gaps.floor(self.inlet.epoch()));
-        let is_admitted = self.group.admits(io, &mut self.inlet, kept);
         while gap.is_none()
-            && is_admitted
             && self.runner.has_room()
             && let Some(arrival) = self.admissible().and_then(|limit| self.release(limit))
         {
@@ -243,24 +226,19 @@ impl ProgramNode {
                 self.runner.push(arrival);
             }
         }
-        gap.into_iter().for_each(|gap| self.runner.end_before(gap));
-        if let Some(next) = self.runner.next_cut().filter(|&next| gap.is_none_or(|gap| next < gap)) {
-            self.group.awaits(next);
-        }
         self.apply_limits();
         let (is_full, admissible) = (!self.runner.has_room(), self.admissible());
         // A copy that is still loading stands in for nobody yet, so it does not wait.
         let may_defer = self.cut.is_some() && self.runner.has_large_step();
         let deferred = if may_defer { self.deferral.defer(io) } else { None };
-        let is_before_gap =
-            |runner: &dyn Evaluation| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
+        let is_before_gap = |runner: &Staging| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
         let deadline = match deferred {
-            None if is_before_gap(&*self.runner) => self.runner.run(io, &mut self.group)?,
+            None if is_before_gap(&self.runner) => self.runner.run(io)?,
             _ => deferred.unwrap_or(Instant::NEVER),
         };
         self.follow_lineage()?;
         self.write(io, is_before_gap)?;
-        if let Some(gap) = gap.filter(|_| !is_before_gap(&*self.runner)) {
+        if let Some(gap) = gap.filter(|_| !is_before_gap(&self.runner)) {
             return self.enter_gap(io, gap);
         }
         if let Some((cut, exhausted)) = self.runner.exhausted() {
@@ -280,13 +258,13 @@ impl ProgramNode {
     fn release(&mut self, limit: Cut) -> Option<Arrival> {
         let notice = self.own_gaps.of(self.inlet.epoch()?)?;
         // An open gap may have ended since the notice, and before the cut at which the copy loads.
-        if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start.wanted > notice.cut) {
+        if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start > notice.cut) {
             return None;
         }
         // A gap begins at a fence.
         let Publisher::Program(program) = self.publisher else { unreachable!("it publishes a program's stream") };
         let fence = self.inlet.lineage().fence_after(program, notice.cut);
-        if fence.zip(self.inlet.start()).is_some_and(|(fence, start)| start.wanted >= fence) {
+        if fence.zip(self.inlet.start()).is_some_and(|(fence, start)| start >= fence) {
             return None;
         }
         let arrival = self.inlet.release_early(fence.map_or(limit, |fence| limit.min(fence.previous())))?;
@@ -303,9 +281,9 @@ impl ProgramNode {
     }
 
     /// Writes some of the evaluator's results to the stream, for as long as they are `wanted`.
-    fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&dyn Evaluation) -> bool) -> Result<(), Fatal> {
+    fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&Staging) -> bool) -> Result<(), Fatal> {
         let mut bytes = 0;
-        while is_wanted(&*self.runner)
+        while is_wanted(&self.runner)
             && let Some((cut, part)) = self.runner.pop()
         {
             if let Output::Rows(output, changes) = part {
@@ -394,13 +372,14 @@ fn tenant_column(network: &Network, publisher: Publisher, relation: usize) -> Op
     })
 }
 
-/// A program without inputs still has to move from cut to cut, and follows the cut log for that.
-fn inputs(program: &Program, layout: &Layout, me: NodeId) -> Vec<Input> {
-    if program.inputs.is_empty() {
+/// A program or a worker without inputs still has to move from cut to cut, and follows the cut log for that.
+fn inputs(program: &Program, share: &Share, layout: &Layout, me: NodeId) -> Vec<Input> {
+    if share.inputs.is_empty() {
         return Input::partitions(layout, me, Publisher::Cuts, &[]);
     }
-    let wanted = program.inputs.iter().flat_map(|(input, from)| {
-        from.iter().map(|output| (output.publisher, Selection::all(output.relation, input.0)))
+    let wanted = share.inputs.iter().flat_map(|&(input, keys)| {
+        let from = program.inputs.iter().filter(move |(id, _)| *id == input).flat_map(|(_, from)| from);
+        from.map(move |output| (output.publisher, Selection { keys, ..Selection::all(output.relation, input.0) }))
     });
     Input::gather(layout, me, wanted)
 }
@@ -417,23 +396,19 @@ impl Role for ProgramNode {
             (Service::Report, true) => {
                 self.reporter.handle(link, &event);
                 self.own_gaps.handle(link, event)?;
-                self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
+                // A worker may have been well past the cut at which another has failed.
+                if self.setup.kind.partition() == Partition::WHOLE {
+                    self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;
+                }
             }
             (Service::Profile, false) if matches!(event, Event::Received(_)) => io.send(link, &self.runner.profile()),
-            (Service::Group, _) => self.group.handle(io, link, event)?,
             _ => io.close(link),
         }
         Ok(())
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        // A stream must not be left in the middle of a cut.
-        if self.group.is_lost() && !self.runner.has_output() {
-            tracing::warn!("another worker of this copy is lost, so all start again");
-            self.start_again(io);
-        }
-        let forming = self.group.form(io);
-        if let Some(end) = self.end_of_span(io) {
+        if let Some(end) = self.end_of_span() {
             return self.serve_only(io, end);
         }
         let Pending { is_behind, deadline } = match self.state {
@@ -454,7 +429,7 @@ impl Role for ProgramNode {
         let deadline = deadline
             .min(self.outlet.poll(io)?)
             .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
-            .min(if self.group.is_formed() { self.inlet.poll(io) } else { forming });
+            .min(self.inlet.poll(io));
         self.tell_relays(io);
         if self.outlet.is_caught_up() && self.runner.awaits_only_input() {
             self.inlet.awaited(&self.relays).for_each(|link| io.defer_until_readable(link));
@@ -463,6 +438,6 @@ impl Role for ProgramNode {
             io.flush();
             self.runner.tidy();
         }
-        Ok(if self.group.is_lost() { Instant::START } else { deadline })
+        Ok(deadline)
     }
 }

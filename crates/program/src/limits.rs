@@ -1,12 +1,10 @@
 //! What a copy may take for a cut, which depends on whether anybody may have served that cut.
 //!
-//! A gap at a served cut would void cursors. Yet no two evaluations count quite alike: a load does at once what many steps have done,
-//! and workers have other garbage each time. So only a *new* cut is held to the program's limits. A copy that starts is told the latest
+//! A gap at a served cut would void cursors. Yet no two evaluations count quite alike: a load does at once what many steps have done.
+//! So only a *new* cut is held to the program's limits. A copy that starts is told the latest
 //! cut, and *replays* those up to there with a margin. If one exceeds even that, no evaluation can have finished it, and the failure is *final*.
 //!
 //! The first new cut is held to the limits again. So a program that has come to exceed them fails there, where it costs no cursor.
-
-use std::ops::RangeInclusive;
 
 use cutwater_engine::Patience;
 use cutwater_protocol::Cut;
@@ -41,22 +39,12 @@ pub(crate) struct Limits {
     pub(crate) ceiling: u64,
     /// The base of the limit of work.
     pub(crate) work: u64,
-    pub(crate) is_replay: bool,
-    /// The cuts that were under way when the copy's group was last lost.
-    pub(crate) retried: Option<RangeInclusive<Cut>>,
-}
-
-#[cfg(test)]
-impl Limits {
-    pub(crate) fn of_memory(memory: u64) -> Limits {
-        Limits { memory, ceiling: u64::MAX, work: u64::MAX, is_replay: false, retried: None }
-    }
 }
 
 impl Setup {
     pub(crate) fn limits(&self, standing: Standing) -> Limits {
-        let Setup { work, ceiling, .. } = *self;
-        let memory = self.program.memory;
+        let [memory, work] = [self.program.memory, self.work].map(|it| it.saturating_mul(self.share.weight.into()));
+        let (memory, ceiling) = (memory.min(self.ulimit), self.ulimit.saturating_add(self.ulimit / 4));
         let (memory, work) = match standing {
             Standing::New => (memory.min(self.new_cut_memory), work),
             Standing::First => (memory, work),
@@ -65,7 +53,7 @@ impl Setup {
             }
             Standing::Finished => (memory.saturating_mul(FINISHED_MEMORY), work),
         };
-        Limits { memory: memory.min(ceiling), ceiling, work, is_replay: standing != Standing::New, retried: None }
+        Limits { memory: memory.min(ceiling), ceiling, work }
     }
 }
 
@@ -102,7 +90,7 @@ impl ProgramNode {
     /// Tells the evaluator its limits. A revision waits for the version that it replaces, or for its gap, so that has little patience.
     pub(crate) fn apply_limits(&mut self) {
         let standing = self.standing();
-        self.runner.limit(Limits { retried: self.retried.clone(), ..self.setup.limits(standing) });
+        self.runner.limit(self.setup.limits(standing));
         if self.cut.is_none() && self.runner.next_cut().is_some() {
             self.runner.patience().lower_to(match standing {
                 Standing::Finished => FINISHED_PATIENCE.saturating_mul(self.load_patience.max(Patience::LOAD)),

@@ -9,16 +9,14 @@
 use std::collections::VecDeque;
 
 use cutwater_datalog::{plan::RelationId, profile::Profile};
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, WorkLimit};
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, WorkLimit};
 use cutwater_protocol::Cut;
-use cutwater_runtime::{Fatal, Instant, Io, Job};
+use cutwater_runtime::{Instant, Io, Job};
 use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Arrival, Delta};
-use cutwater_topology::Program;
 
 use crate::{
-    evaluation::{Evaluation, Output, Steps},
-    group::Group,
+    evaluation::{Output, Steps},
     limits::Limits,
 };
 
@@ -29,6 +27,9 @@ const CUTS_PER_STEP: usize = 256;
 /// A step ends with the cut that takes it to this much work, so that what is finished is published, and the lag is reported.
 const STEP_WORK: u64 = 20_000_000;
 
+/// An evaluation from some cut on. Cuts go in as an inlet releases them, and their results come out in order.
+///
+/// The first result is of the first cut, and has all its rows.
 pub(crate) struct Runner {
     steps: Steps,
     /// Until its first result every step counts as large. That may take long, and the node may have to end it meanwhile.
@@ -59,9 +60,8 @@ pub(crate) struct Runner {
 type Returned = (Box<DeltaRules>, Vec<Output>);
 
 impl Runner {
-    pub(crate) fn new(program: &Program, limits: Limits, steps: Steps) -> Self {
-        let (patience, evaluator) =
-            (Patience::new(u64::MAX), DeltaRules::with_parallelism(&program.plan, steps.parallelism));
+    pub(crate) fn new(share: &Share, limits: Limits, steps: Steps) -> Self {
+        let (patience, evaluator) = (Patience::new(u64::MAX), DeltaRules::of_share(share, steps.parallelism));
         let evaluator = Box::new(evaluator.with_work(WorkLimit::until(patience.clone())));
         Runner {
             steps,
@@ -149,12 +149,13 @@ impl Drop for Runner {
     }
 }
 
-impl Evaluation for Runner {
-    fn has_room(&self) -> bool {
+impl Runner {
+    /// Whether it takes more input.
+    pub(crate) fn has_room(&self) -> bool {
         self.input_bytes < WORKER_STEPS * self.steps.bytes
     }
 
-    fn push(&mut self, arrival: Arrival) {
+    pub(crate) fn push(&mut self, arrival: Arrival) {
         self.input_bytes += match &arrival {
             Arrival::Rows(_, changes) => changes.weight(),
             Arrival::Withdrawn => 0,
@@ -168,16 +169,19 @@ impl Evaluation for Runner {
         self.input.push(arrival);
     }
 
-    fn run(&mut self, io: &mut dyn Io, _: &mut Group) -> Result<Instant, Fatal> {
+    /// Does some of its work, and says when to call it again if nothing else happens.
+    pub(crate) fn run(&mut self, io: &mut dyn Io) -> Instant {
         self.step(io);
-        Ok(if self.evaluator.is_some() && self.has_work() { Instant::START } else { Instant::NEVER })
+        if self.evaluator.is_some() && self.has_work() { Instant::START } else { Instant::NEVER }
     }
 
-    fn next_cut(&self) -> Option<Cut> {
+    /// The first cut that has come, and whose result has not been taken whole.
+    pub(crate) fn next_cut(&self) -> Option<Cut> {
         self.cuts.front().copied()
     }
 
-    fn pop(&mut self) -> Option<(Cut, Output)> {
+    /// The next part of a result, with its cut.
+    pub(crate) fn pop(&mut self) -> Option<(Cut, Output)> {
         let output = self.output.pop_front()?;
         let cut = self.cuts[0];
         match &output {
@@ -189,32 +193,38 @@ impl Evaluation for Runner {
         Some((cut, output))
     }
 
-    fn has_output(&self) -> bool {
+    pub(crate) fn has_output(&self) -> bool {
         !self.output.is_empty()
     }
 
-    fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
+    /// The cut at which it has outgrown its memory or its work, once all that it made before has been taken.
+    pub(crate) fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
         let exhausted = self.exhausted.as_ref().filter(|_| self.output.is_empty())?;
         Some((self.cuts[0], exhausted))
     }
 
-    fn limit(&mut self, limits: Limits) {
+    /// Changes its limits. That is done only between cuts, though some rows of the next may have come.
+    pub(crate) fn limit(&mut self, limits: Limits) {
         self.limits = limits;
     }
 
-    fn patience(&self) -> &Patience {
+    /// How many times the limit of work its first cut may take.
+    pub(crate) fn patience(&self) -> &Patience {
         &self.patience
     }
 
-    fn has_large_step(&self) -> bool {
+    /// Whether it is in a large step, or has one before it.
+    pub(crate) fn has_large_step(&self) -> bool {
         self.has_work() && self.is_large()
     }
 
-    fn awaits_only_input(&self) -> bool {
+    /// Whether it waits for no other thread, so that only its inputs need wake the node.
+    pub(crate) fn awaits_only_input(&self) -> bool {
         self.evaluator.is_some()
     }
 
-    fn tidy(&mut self) {
+    /// Does what no reader waits for, such as freeing the rows that the last cut deleted.
+    pub(crate) fn tidy(&mut self) {
         if self.cuts.is_empty()
             && let Some(evaluator) = &mut self.evaluator
         {
@@ -222,12 +232,16 @@ impl Evaluation for Runner {
         }
     }
 
-    fn profile(&self) -> Profile {
+    pub(crate) fn profile(&self) -> Profile {
         self.evaluator.as_ref().map_or_else(|| self.profile.clone(), |evaluator| evaluator.profile())
     }
 
-    fn undefined(&self) -> u64 {
-        self.undefined
+    /// The numbers for the node's report.
+    pub(crate) fn counters(&self) -> Vec<(String, u64)> {
+        let profile = self.profile();
+        let sizes = [("program_rows", profile.rows()), ("program_memory_bytes", profile.bytes())];
+        let counters = sizes.into_iter().chain([("undefined_expressions_total", self.undefined)]);
+        counters.map(|(name, n)| (name.into(), n)).collect()
     }
 }
 

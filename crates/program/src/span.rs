@@ -29,12 +29,12 @@ impl ProgramNode {
         self.span.until.filter(|&(epoch, _)| Some(epoch) == self.inlet.epoch()).map_or(Cut(u64::MAX), |(_, cut)| cut)
     }
 
-    /// The last cut of its stream, if nobody needs a later one of any worker. So a copy that starts with that loads nothing.
-    pub(crate) fn end_of_span(&mut self, io: &mut dyn Io) -> Option<(Epoch, Cut)> {
-        // A stream must not be left in the middle of a cut: if the group started again, it would get those rows twice.
+    /// The last cut of its stream, if nobody needs a later one. So a copy that starts with that loads nothing.
+    pub(crate) fn end_of_span(&self) -> Option<(Epoch, Cut)> {
+        // A stream must not be left in the middle of a cut.
         let until = self.span.until.filter(|_| !self.runner.has_output())?;
         let reached = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper))?;
-        (reached >= until && self.group.finish(io)).then_some(reached)
+        (reached >= until).then_some(reached)
     }
 
     /// Lets go of its inputs and its rows, and serves its stream.

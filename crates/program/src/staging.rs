@@ -1,26 +1,25 @@
-//! Holds the rows that an evaluation cannot be given yet, on disk if they are many.
+//! Holds the rows of a load until it has come whole, on disk if they are many.
 //!
 //! A load comes as the inputs' snapshots and the deltas since, and only their net effect may count against the program's memory.
-//! And a dataflow cannot take rows back, so a worker is given no row of a cut that is still coming.
 //!
 //! What is too much for the memory is divided into buckets by the hashes of its rows, as in a Grace hash join. The evaluation
 //! then gets the net effect of one bucket at a time, as fast as it takes them.
 
-use std::{collections::BTreeMap, hash::BuildHasher, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    hash::BuildHasher,
+    io,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
 
-use cutwater_datalog::profile::Profile;
-use cutwater_engine::{Exhausted, Patience};
 use cutwater_protocol::Cut;
 use cutwater_rows::{ChangesBuilder, Row, Tally};
 use cutwater_runtime::{Disk, Fatal, File, Instant, Io, decode_positional, kib, mib, record};
 use cutwater_stream::{Arrival, Delta, Payload};
 use foldhash::quality::FixedState;
 
-use crate::{
-    evaluation::{Evaluation, Output},
-    group::Group,
-    limits::Limits,
-};
+use crate::runner::Runner;
 
 /// Rows go to the disk once they take the program's memory divided by this, or as much as these bounds allow.
 const MEMORY_SHARE: u64 = 8;
@@ -35,9 +34,9 @@ const LIST_BYTES: usize = kib(64);
 /// Lists of changes, each with its input.
 type Lists = Vec<(usize, Payload)>;
 
-/// An evaluation, and the rows that wait for it.
+/// A runner, and the rows that wait for it. What does not concern those goes straight to the runner.
 pub(crate) struct Staging {
-    inner: Box<dyn Evaluation>,
+    inner: Runner,
     /// Whether the first cut has yet to come.
     is_loading: bool,
     limit: usize,
@@ -59,7 +58,7 @@ struct Spill {
 
 impl Staging {
     /// For an evaluation of a program that has this much memory.
-    pub(crate) fn new(inner: Box<dyn Evaluation>, memory: u64) -> Staging {
+    pub(crate) fn new(inner: Runner, memory: u64) -> Staging {
         let limit = ((memory / MEMORY_SHARE) as usize).clamp(LEAST_HELD_BYTES, MOST_HELD_BYTES);
         Staging { inner, is_loading: true, limit, held: Vec::new(), held_bytes: 0, spill: None, whole: None }
     }
@@ -85,7 +84,7 @@ impl Staging {
             return Ok(());
         };
         if let Some(lists) = spill.read_next(self.limit)? {
-            self.inner.push_part(Delta { cut, changes: lists });
+            lists.into_iter().for_each(|(input, rows)| self.inner.push(Arrival::Rows(input, rows)));
         } else {
             (self.whole, self.spill) = (None, None);
             self.inner.push(Arrival::Cut(Delta { cut, changes: Vec::new() }));
@@ -165,14 +164,14 @@ fn lists_of(net: BTreeMap<usize, Tally>) -> Lists {
     lists
 }
 
-impl Evaluation for Staging {
-    fn has_room(&self) -> bool {
+impl Staging {
+    pub(crate) fn has_room(&self) -> bool {
         self.whole.is_none() && self.held_bytes < self.limit && self.inner.has_room()
     }
 
-    fn push(&mut self, arrival: Arrival) {
+    pub(crate) fn push(&mut self, arrival: Arrival) {
         match arrival {
-            _ if !self.is_loading && self.inner.takes_early_rows() => self.inner.push(arrival),
+            _ if !self.is_loading => self.inner.push(arrival),
             Arrival::Rows(input, rows) => self.hold(input, rows),
             Arrival::Withdrawn => (self.held, self.held_bytes, self.spill) = (Vec::new(), 0, None),
             Arrival::Cut(Delta { cut, changes }) => {
@@ -189,62 +188,34 @@ impl Evaluation for Staging {
         }
     }
 
-    fn end_before(&mut self, end: Cut) {
-        if self.whole.is_none() {
-            self.inner.end_before(end);
-        }
-    }
-
-    fn run(&mut self, io: &mut dyn Io, group: &mut Group) -> Result<Instant, Fatal> {
+    pub(crate) fn run(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let was_whole = self.whole.is_some();
         if was_whole || self.held_bytes >= self.limit {
             self.move_rows(&*io.disk())?;
         }
-        let deadline = self.inner.run(io, group)?;
+        let deadline = self.inner.run(io);
         Ok(if was_whole && self.inner.has_room() { Instant::START } else { deadline })
     }
 
-    fn next_cut(&self) -> Option<Cut> {
+    pub(crate) fn next_cut(&self) -> Option<Cut> {
         self.inner.next_cut().or(self.whole)
     }
 
-    fn pop(&mut self) -> Option<(Cut, Output)> {
-        self.inner.pop()
-    }
-
-    fn has_output(&self) -> bool {
-        self.inner.has_output()
-    }
-
-    fn exhausted(&self) -> Option<(Cut, &Exhausted)> {
-        self.inner.exhausted()
-    }
-
-    fn limit(&mut self, limits: Limits) {
-        self.inner.limit(limits);
-    }
-
-    fn patience(&self) -> &Patience {
-        self.inner.patience()
-    }
-
-    fn has_large_step(&self) -> bool {
-        self.inner.has_large_step()
-    }
-
-    fn awaits_only_input(&self) -> bool {
+    pub(crate) fn awaits_only_input(&self) -> bool {
         self.whole.is_none() && self.inner.awaits_only_input()
     }
+}
 
-    fn tidy(&mut self) {
-        self.inner.tidy();
+impl Deref for Staging {
+    type Target = Runner;
+
+    fn deref(&self) -> &Runner {
+        &self.inner
     }
+}
 
-    fn undefined(&self) -> u64 {
-        self.inner.undefined()
-    }
-
-    fn profile(&self) -> Profile {
-        self.inner.profile()
+impl DerefMut for Staging {
+    fn deref_mut(&mut self) -> &mut Runner {
+        &mut self.inner
     }
 }

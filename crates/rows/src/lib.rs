@@ -24,7 +24,7 @@ pub use chunk::{Chunk, Codes, Column, Columns, STREAM_CHUNK_BYTES, WATCH_CHUNK_B
 pub use divide::Divider;
 pub use effects::Effects;
 pub use expander::Expander;
-pub use partition::Partition;
+pub use partition::{KeyRange, Partition};
 pub use row::{Row, Type, Value};
 pub use tally::Tally;
 pub use unpacker::{Fragment, Unpacker};

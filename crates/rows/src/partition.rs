@@ -1,13 +1,11 @@
 //! Hash partitioning: how a relation's rows are divided among the workers of a program.
 //!
-//! The hashes are divided into ranges, not by their remainders, so a partition of one division overlaps few of another.
-//!
-//! A row's partition depends only on its values, and so is the same at every node and in every copy. Streams on disk are
+//! A row's partition depends only on the values of its key, and so is the same at every node and in every copy. Streams on disk are
 //! divided by it: to change the hash is to change the format.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Changes, Row, Value};
+use crate::{Changes, Value};
 
 /// One of several parts into which rows are divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,38 +34,54 @@ impl Partition {
     /// Which of so many has the row whose values have these [hashes](Value::partition_hash).
     #[inline]
     pub fn index_of(hashes: impl IntoIterator<Item = u64>, of: u32) -> u32 {
-        let mix = |mixed: u64, hash: u64| (mixed.rotate_left(26) ^ hash).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (((hashes.into_iter().fold(0, mix) >> 32) * u64::from(of)) >> 32) as u32
+        Partition::index_of_hash(hashes.into_iter().fold(0, Partition::mix), of)
     }
 
-    /// Whether it has a row.
+    /// Adds that of a value to the hash of a key, which begins as 0.
     #[inline]
-    pub fn contains(self, row: Row<'_>) -> bool {
-        Partition::index_of(row.values().map(Value::partition_hash), self.of) == self.index
+    pub fn mix(key: u64, value: u64) -> u64 {
+        (key.rotate_left(26) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    /// Which of so many has the key with this hash.
+    #[inline]
+    pub fn index_of_hash(key: u64, of: u32) -> u32 {
+        (((key >> 32) * u64::from(of)) >> 32) as u32
+    }
+}
+
+/// The rows whose keys fall into one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRange {
+    columns: [Option<u16>; KeyRange::MAX_COLUMNS],
+    partition: Partition,
+}
+
+impl KeyRange {
+    /// The most columns of a key.
+    pub const MAX_COLUMNS: usize = 8;
+
+    /// The key has these columns, in this order. One may be repeated.
+    pub fn new(key: &[usize], partition: Partition) -> KeyRange {
+        assert!(key.len() <= KeyRange::MAX_COLUMNS, "a key is too long");
+        KeyRange { columns: std::array::from_fn(|at| key.get(at).map(|&column| column as u16)), partition }
     }
 
     /// The rows of a list that it has.
     pub fn select(self, changes: &Changes) -> Changes {
+        let (key, Partition { index, of }) = (self.columns.into_iter().flatten().map(usize::from), self.partition);
         changes.select(
             (),
-            |(), row| self.contains(row),
+            |(), row| Partition::index_of(key.clone().map(|column| row.value(column).partition_hash()), of) == index,
             |(), chunk, marks| {
-                let columns = chunk.decode_all();
-                let hashes = Vec::from_iter(columns.values().iter().map(|value| value.partition_hash()));
-                let index = |row: &[u32]| Partition::index_of(row.iter().map(|&cell| hashes[cell as usize]), self.of);
-                marks.extend(columns.cells(0..chunk.len()).chunks(chunk.width()).map(|row| index(row) == self.index));
+                let mut keys = vec![0; chunk.len()];
+                for column in key.clone().map(|column| chunk.decode(&[column])) {
+                    let hashes = Vec::from_iter(column.values().iter().map(|value| value.partition_hash()));
+                    column.get(0).codes.for_each(|row, code| keys[row] = Partition::mix(keys[row], hashes[code]));
+                }
+                marks.extend(keys.into_iter().map(|key| Partition::index_of_hash(key, of) == index));
             },
         )
-    }
-
-    /// Whether it has every row that another has.
-    pub fn covers(self, other: Partition) -> bool {
-        self.index * other.of <= other.index * self.of && (other.index + 1) * self.of <= (self.index + 1) * other.of
-    }
-
-    /// Whether it may have a row that another has.
-    pub fn overlaps(self, other: Partition) -> bool {
-        self.index * other.of < (other.index + 1) * self.of && other.index * self.of < (self.index + 1) * other.of
     }
 }
 
@@ -85,19 +99,22 @@ impl Value<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{ChangesBuilder, STREAM_CHUNK_BYTES, Sign};
 
     #[test]
-    fn rows_are_spread_evenly_and_only_partitions_that_overlap_share_any() {
-        let row = |n: i64| Row::encode([format!("vm-{}", n / 100).as_str().into(), (n % 100).into()]);
-        let rows = Vec::from_iter((0..6000).map(row));
-        let partitions = || (1..=6).flat_map(Partition::all);
-        for a in partitions() {
-            let held = Vec::from_iter(rows.iter().map(|row| Row::from_bytes(row)).filter(|&row| a.contains(row)));
-            assert!((5400..6600).contains(&(held.len() as u32 * a.of)), "{a:?}");
-            for b in partitions() {
-                let shared = held.iter().filter(|&&row| b.contains(row)).count();
-                assert_eq!((a.overlaps(b), b.covers(a)), (shared > 0, shared == held.len()), "{a:?} {b:?}");
-            }
+    fn keys_are_spread_evenly_and_alike_whether_their_rows_are_plain_or_coded() {
+        let mut rows = ChangesBuilder::default();
+        for n in 0..6000 {
+            rows.push_values(Sign::Insert, [(n % 100).into(), "any".into(), format!("vm-{}", n / 100).as_str().into()]);
+        }
+        let plain = rows.finish();
+        for of in 1..=6 {
+            let lengths = Partition::all(of).map(|partition| {
+                let range = KeyRange::new(&[2, 0], partition);
+                assert_eq!(range.select(&plain).pack(), range.select(&plain.coded(STREAM_CHUNK_BYTES)).pack());
+                range.select(&plain).len() as u32
+            });
+            assert_eq!(lengths.inspect(|length| assert!((5400..6600).contains(&(length * of)))).sum::<u32>(), 6000);
         }
     }
 

@@ -1,7 +1,9 @@
 //! Every operation on coded lists, against the same on a vector of rows.
 
 use bytes::Bytes;
-use cutwater_rows::{Changes, ChangesBuilder, Divider, Expander, Partition, Row, STREAM_CHUNK_BYTES, Sign, Value};
+use cutwater_rows::{
+    Changes, ChangesBuilder, Divider, Expander, KeyRange, Partition, Row, STREAM_CHUNK_BYTES, Sign, Value,
+};
 use fastrand::Rng;
 
 type Rows = Vec<(Sign, Vec<u8>)>;
@@ -118,7 +120,12 @@ fn filters_and_parts_have_their_rows_in_order() {
             assert_same(&joined(divided.next().unwrap_or_default()), &expected);
             assert_same(&list.filter_by(column, |value| part_of(value) == part), &expected);
             assert_same(&list.filter(|row| part_of(row.value(column)) == part), &expected);
-            assert_same(&partition.select(&list), &plain(&rows, |row| partition.contains(row)));
+            let key = [column, 0, width - 1];
+            let index = |row: Row| Partition::index_of(key.map(|at| row.value(at).partition_hash()), partition.of);
+            assert_same(
+                &KeyRange::new(&key, partition).select(&list),
+                &plain(&rows, |row| index(row) == partition.index),
+            );
         }
     }
 }

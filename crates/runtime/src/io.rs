@@ -43,8 +43,6 @@ pub enum Service {
     Watch,
     /// A gateway finds out whether it is slow, and which others are well.
     Ping,
-    /// The workers of one copy of a program talk among themselves.
-    Group,
     /// A gateway has an examiner look inside the network.
     Examine,
     /// A gateway asks a program for its profile.

@@ -194,13 +194,13 @@ impl Story {
         failures.pop_first().unwrap().1.0
     }
 
-    /// One that has served many rows under this `ulimit`. The floor is at a cut with as many, or else with few.
+    /// One that has served many rows from each worker, under this `ulimit`. The floor is at a cut with as many, or else with few.
     fn grown(workers: u32, ulimit: u64, has_floor_followed: bool) -> Story {
         let mut story = Story::start(RULES[1], workers, 0);
         story.starve(&story.copies(), ulimit);
         story.write(0..1);
         story.sleep(3 * RETENTION);
-        story.write(0..10 * STEP);
+        story.write(0..10 * STEP * workers as usize);
         assert_eq!(story.settle(), None);
         story.sleep(3 * RETENTION * u32::from(has_floor_followed));
         story
@@ -338,7 +338,7 @@ fn a_cut_that_has_failed_half_sent_is_not_sent_again_by_its_replay() {
     assert!(story.cluster.world().fatal_errors().iter().any(has_sent_a_part));
 }
 
-/// Each worker has only its own partition's changes, and any of them may be the first to begin a trial.
+/// Each worker has only its own partition's changes.
 #[test]
 fn workers_that_have_long_run_out_of_work_give_way_to_the_deletion_of_the_cause() {
     for seed in 0..4 {
@@ -491,7 +491,7 @@ fn starved_copies_are_named_and_wait_for_more_memory() {
 }
 
 #[test]
-fn one_starved_worker_starves_its_copy() {
+fn one_partition_whose_copies_are_starved_starves_its_program() {
     let story = Story::grown(2, u64::MAX, true);
     let (first, second) = story.first_and_second();
     story.copies().into_iter().for_each(|copy| story.cluster.world().kill(copy));
@@ -499,6 +499,40 @@ fn one_starved_worker_starves_its_copy() {
     story.starve(&[first[1]], u64::MAX);
     assert_eq!(story.failure().memory, LOW_ULIMIT);
     story.waits_for_more_memory();
+}
+
+#[test]
+fn a_program_goes_on_though_each_copy_has_lost_a_worker() {
+    let mut story = Story::grown(2, u64::MAX, true);
+    let (first, second) = story.first_and_second();
+    [first[0], second[1]].into_iter().for_each(|worker| story.cluster.world().kill(worker));
+    story.write(STEP..22 * STEP);
+    assert_eq!(story.settle(), None);
+    story.sleep(5 * RETENTION);
+    assert!(story.status().floor >= story.served);
+}
+
+#[test]
+fn a_worker_that_is_past_the_cut_at_which_another_fails_keeps_its_stream_and_its_readers() {
+    let mut story = Story::start(RULES[1], 2, 0);
+    let (first, second) = story.first_and_second();
+    let failing = [first[1], second[1]];
+    story.cluster.new_cut_memory.set(LOW_ULIMIT);
+    story.starve(&failing, u64::MAX);
+    story.write(0..1);
+    assert_eq!(story.settle(), None);
+    failing.into_iter().for_each(|worker| story.cluster.world().pause(worker));
+    (20..23).for_each(|steps| story.write(0..steps * STEP));
+    story.sleep(REPORTED);
+    failing.into_iter().for_each(|worker| story.cluster.world().resume(worker));
+    let failure = story.failure();
+    story.sleep(3 * RETENTION);
+    assert_eq!(story.failure(), failure, "the other worker's trial has ended the gap");
+
+    story.write(0..STEP);
+    story.recover();
+    assert_eq!(story.settle(), None);
+    assert_eq!(story.cluster.world().fatal_errors(), []);
 }
 
 /// The copy dies for good, or comes back on a host with the lower limit.

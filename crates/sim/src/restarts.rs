@@ -41,18 +41,12 @@ const HEAVY: &str = "answer(a) :- v0(_, a, _), n = range(0, 300 * strlen(a) / st
 
 #[test]
 fn a_restart_with_a_whole_retention_behind_it_costs_no_query_and_no_cursor() {
-    for mode in [(1, false), (1, true), (2, false)] {
-        restart_with(mode, 0);
+    for mode in [(1, false), (1, true), (2, false), (2, true)] {
+        restart_with(mode);
     }
 }
 
-/// A worker runs on its node's own thread, so that asks for a turn for each step of the replay: a cut at least.
-#[test]
-fn nor_does_a_replay_on_workers_in_the_smallest_steps() {
-    restart_with((2, true), (RETENTION.as_millis() / WRITE_INTERVAL.as_millis()) as u32);
-}
-
-fn restart_with((workers, has_small_steps): (u32, bool), replay_steps: u32) {
+fn restart_with((workers, has_small_steps): (u32, bool)) {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: false }];
     let spec = RandomNetwork {
@@ -64,7 +58,7 @@ fn restart_with((workers, has_small_steps): (u32, bool), replay_steps: u32) {
     let placement = Placement { shards: Some(1), ..Placement::default() };
     let cluster = &Cluster::new(World::new(13), spec, &placement, RETENTION);
     cluster.program_mode.set(Some(has_small_steps));
-    cluster.replay_steps.set(replay_steps);
+    cluster.replay_steps.set(0);
     cluster.limit.set((5 * RETENTION, "a node does not catch up"));
     cluster.block_on(async {
         for (tenant, rules) in [("heavy", HEAVY), ("busy", LIGHT), ("late", LIGHT)] {

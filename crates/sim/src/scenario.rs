@@ -63,7 +63,7 @@ pub fn run_with_failures(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_failures)
 }
 
-/// Any of those, with programs whose copies are groups of workers.
+/// Any of those, with programs that have workers.
 pub fn run_with_workers(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_workers)
 }

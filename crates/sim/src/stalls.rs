@@ -196,10 +196,10 @@ fn a_program_that_grew_within_its_limit_of_work_is_rebuilt_without_a_gap() {
 
 #[test]
 fn a_cut_that_is_only_long_is_evaluated_in_the_end_without_another_write() {
-    for (workers, length) in [(1, 100), (2, 20)] {
+    for workers in [1, 2] {
         let cluster = &start_looping(LABORIOUS, workers);
         cluster.block_on(async {
-            write(cluster, Sign::Insert, &[[&"t".repeat(length), "a long", "cut"]]).await;
+            write(cluster, Sign::Insert, &[[&"t".repeat(100), "a long", "cut"]]).await;
             await_failures(cluster, 1).await;
             assert_eq!(answer_size(cluster, 1).await, 1);
         });

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
-use cutwater_rows::{ChangesBuilder, Partition, Sign, Value};
+use cutwater_rows::{ChangesBuilder, KeyRange, Sign, Value};
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Publisher, Shard};
 use serde::{Deserialize, Serialize};
@@ -138,14 +138,14 @@ pub struct Selection {
     pub label: usize,
     /// If given, only the rows that name a tenant of this shard in this column.
     pub tenants: Option<(usize, Shard)>,
-    /// Only the rows of this partition.
-    pub partition: Partition,
+    /// If given, only these rows, which are one worker's.
+    pub keys: Option<KeyRange>,
 }
 
 impl Selection {
     /// All rows of a relation.
     pub fn all(relation: usize, label: usize) -> Self {
-        Selection { relation, label, tenants: None, partition: Partition::WHOLE }
+        Selection { relation, label, tenants: None, keys: None }
     }
 
     /// What it selects of a chunk, if anything.
@@ -157,9 +157,9 @@ impl Selection {
             None => chunk.changes.clone(),
             Some((column, shard)) => chunk.changes.of_shard(column, shard),
         };
-        let changes = match self.partition {
-            Partition::WHOLE => changes,
-            partition => partition.select(&changes.into_changes()).into(),
+        let changes = match self.keys {
+            None => changes,
+            Some(keys) => keys.select(&changes.into_changes()).into(),
         };
         (changes.size() > 0).then_some(Chunk { cut: chunk.cut, relation: self.label, changes })
     }

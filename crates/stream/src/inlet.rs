@@ -10,7 +10,6 @@ use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode_positional};
 use cutwater_topology::{Layout, Publisher};
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Delta, Payload, RelayClient, RelayEvent, Selection,
@@ -37,24 +36,22 @@ pub struct Input {
 }
 
 impl Input {
-    /// The inputs that bring `reader` these selections of a stream, or its own partition of them if it is a worker.
+    /// The inputs that bring `reader` these selections of a stream.
     ///
     /// Each worker of a program publishes a partition of its stream. That too is a pure function of the logs, so it is
     /// followed as an input of its own, whose copies are the same worker of each of the program's copies.
     pub fn partitions(layout: &Layout, reader: NodeId, publisher: Publisher, selections: &[Selection]) -> Vec<Input> {
-        let kind = &layout.node(reader).kind;
-        let (wanted, standby) = (kind.partition(), kind.is_standby());
+        let standby = layout.node(reader).kind.is_standby();
         let mut offered = BTreeMap::<Partition, Vec<NodeId>>::new();
         for copy in layout.copies_for(reader, publisher) {
             offered.entry(layout.node(copy).kind.partition()).or_default().push(copy);
         }
-        let input = |(offered, copies): (Partition, Vec<NodeId>)| {
-            let partition = if wanted.covers(offered) { Partition::WHOLE } else { wanted };
-            let selections = selections.iter().map(|&selection| Selection { partition, ..selection }).collect();
+        let input = |copies: Vec<NodeId>| {
+            let selections = selections.to_vec();
             let names = copies.iter().map(|&copy| layout.node(copy).name.clone()).collect();
             Input { publisher, copies, names, selections, standby, slack: layout.slack }
         };
-        offered.into_iter().filter(|(offered, _)| offered.overlaps(wanted)).map(input).collect()
+        offered.into_values().map(input).collect()
     }
 
     /// The inputs that bring `reader` these selections: those of each publisher among them.
@@ -83,17 +80,6 @@ pub enum Arrival {
     Withdrawn,
     /// A cut, with the rest of its rows.
     Cut(Delta<Payload>),
-}
-
-/// Where an inlet's snapshot can be.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Start {
-    /// The epoch of its inputs.
-    pub epoch: Epoch,
-    /// The earliest cut that they allow.
-    pub earliest: Cut,
-    /// The cut at which it will be, unless [`Inlet::start_at`] says otherwise.
-    pub wanted: Cut,
 }
 
 /// Follows some streams, and releases each cut once all of them have reached it.
@@ -165,17 +151,9 @@ impl Inlet {
         self
     }
 
-    /// Before the first release, and once every input has begun: where the snapshot can be.
-    pub fn start(&self) -> Option<Start> {
-        let (earliest, wanted) = self.multiplexer.start()?;
-        Some(Start { epoch: self.epoch?, earliest, wanted })
-    }
-
-    /// Moves the snapshot to another cut, if the inputs allow that. It can be moved back only until a release is first asked for.
-    pub fn start_at(&mut self, io: &mut dyn Io, cut: Cut) -> bool {
-        let Some(too_late) = self.multiplexer.start_at(cut) else { return false };
-        too_late.into_iter().for_each(|input| self.followers[input].unsubscribe(io));
-        true
+    /// Before the first release, and once every input has begun: the cut of the snapshot.
+    pub fn start(&self) -> Option<Cut> {
+        self.multiplexer.start()
     }
 
     /// Follows the inputs from the cut after this one, without a snapshot. The `earlier` inlets have between them followed
@@ -297,7 +275,7 @@ impl Inlet {
                     self.followers[input].publisher()
                 )));
             }
-            Frame::Begin { epoch, since, at } if self.admits(epoch, since)? => self.multiplexer.begin(input, since, at),
+            Frame::Begin { epoch, since, at } if self.admits(epoch, since)? => self.multiplexer.begin(input, at),
             Frame::Undo(chunks) => chunks.into_iter().for_each(|chunk| self.multiplexer.undo(input, chunk)),
             Frame::Begin { .. } | Frame::Gone => {
                 io.close(link);

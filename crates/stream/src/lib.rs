@@ -33,7 +33,7 @@ mod stream;
 pub use compaction::Policy;
 pub use delta::Delta;
 pub use frame::{Extent, Selection};
-pub use inlet::{Arrival, Inlet, Input, Start};
+pub use inlet::{Arrival, Inlet, Input};
 pub use outlet::Outlet;
 pub use payload::{Payload, Sharding};
 pub use relay::{RelayClient, RelayEvent, Tracker};

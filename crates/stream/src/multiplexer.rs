@@ -51,8 +51,6 @@ struct InputBuffer {
     upper: Option<Cut>,
     /// The cut of its snapshot, once that has begun.
     since: Option<Cut>,
-    /// The earliest at which its copy could give one.
-    earliest: Option<Cut>,
     chunks: VecDeque<Chunk>,
     bytes: usize,
     /// The last cut of which rows have been released early, since the last release.
@@ -149,11 +147,11 @@ impl Multiplexer {
         if let State::Flowing { upper } = self.state { Some(upper) } else { None }
     }
 
-    /// An input starts with its snapshot at `since`, and could have at any cut from `earliest` on.
-    pub(crate) fn begin(&mut self, input: usize, earliest: Cut, since: Cut) {
+    /// An input starts with its snapshot at `since`.
+    pub(crate) fn begin(&mut self, input: usize, since: Cut) {
         let State::Loading { start } = &mut self.state else { panic!("a snapshot after the first release") };
         *start = since.max(*start);
-        self.buffers[input] = InputBuffer { since: Some(since), earliest: Some(earliest), ..InputBuffer::default() };
+        self.buffers[input] = InputBuffer { since: Some(since), ..InputBuffer::default() };
     }
 
     /// Some changes have come that take an input's snapshot back to its cut.
@@ -166,21 +164,9 @@ impl Multiplexer {
         if let State::Loading { start } = self.state { Some(start) } else { None }
     }
 
-    /// While it loads, and once every input has begun: the earliest cut that the first release can have, and that which it will.
-    pub(crate) fn start(&self) -> Option<(Cut, Cut)> {
-        let earliest = self.buffers.iter().try_fold(Cut(0), |latest, buffer| Some(latest.max(buffer.earliest?)));
-        earliest.zip(self.wanted())
-    }
-
-    /// Has the first release be of this cut, if it can be. Returns the inputs that must then begin anew, as their snapshots are later.
-    pub(crate) fn start_at(&mut self, start: Cut) -> Option<Vec<usize>> {
-        self.start().filter(|&(earliest, _)| earliest <= start)?;
-        self.state = State::Loading { start };
-        let too_late = Vec::from_iter((0..self.buffers.len()).filter(|&input| self.buffers[input].since > Some(start)));
-        for &input in &too_late {
-            self.buffers[input] = InputBuffer { earliest: self.buffers[input].earliest, ..InputBuffer::default() };
-        }
-        Some(too_late)
+    /// The same, once every input has begun.
+    pub(crate) fn start(&self) -> Option<Cut> {
+        self.wanted().filter(|_| self.buffers.iter().all(|buffer| buffer.since.is_some()))
     }
 
     /// Some rows of an input have come, and so every earlier cut is whole.
@@ -234,8 +220,8 @@ impl Multiplexer {
         let withdrawn: Vec<_> = (0..self.buffers.len()).filter(|&input| self.buffers[input].early.is_some()).collect();
         let upper = self.released();
         for &other in &withdrawn {
-            let InputBuffer { since, earliest, .. } = self.buffers[other];
-            self.buffers[other] = InputBuffer { upper, since, earliest, ..InputBuffer::default() };
+            let InputBuffer { since, .. } = self.buffers[other];
+            self.buffers[other] = InputBuffer { upper, since, ..InputBuffer::default() };
         }
         withdrawn
     }

@@ -96,7 +96,7 @@ pub enum NodeKind {
         program: ProgramId,
         /// Which copy, from 0.
         copy: usize,
-        /// Which worker: it takes in these rows of each input, and publishes these of each output.
+        /// Which worker: it has these rows of each relation that is divided.
         #[serde(default)]
         partition: Partition,
     },

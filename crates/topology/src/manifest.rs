@@ -17,7 +17,7 @@ use crate::{
 
 /// A name becomes part of a folder's name, and those are limited.
 const MAX_NAME_BYTES: usize = 128;
-/// Every two workers of a copy have a link, and tell each other of every cut.
+/// Every reader of a program has a link to each of its workers.
 const MAX_WORKERS: u32 = 64;
 /// The `memory` of a program that names none.
 const DEFAULT_MEMORY: u64 = 4 << 30;
@@ -48,8 +48,8 @@ pub struct ProgramEntry {
     pub rules: Vec<Text>,
     /// The name of each input, and its patterns.
     pub inputs: Vec<(Text, Vec<Text>)>,
-    // More than one lets a program outgrow a machine: one of 22 GiB ran on 12 workers of at most 3.6 GiB. Off, as
-    // workers take two and a half times the CPU. Use them when a copy does not fit one host. See journal/workers.md.
+    // More than one lets a program outgrow a machine. Off, as each is a process that its readers follow at every cut.
+    // Use them when a copy does not fit one host, or its storms need more cores. See journal/workers-in-parts.md.
     pub workers: u32,
     pub memory: u64,
 }

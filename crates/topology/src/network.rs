@@ -190,11 +190,6 @@ impl Program {
     pub fn work(&self, limits: &Limits) -> u64 {
         self.memory.max(limits.program_work)
     }
-
-    /// The inputs that are the union of several relations, and so may get a row more than once.
-    pub fn unions(&self) -> Vec<RelationId> {
-        self.inputs.iter().filter(|(_, from)| from.len() > 1).map(|&(input, _)| input).collect()
-    }
 }
 
 /// A relation that queries can read.

@@ -39,7 +39,8 @@ def assert_a_write_is_refused(cluster, first, seconds):
 @pytest.mark.slow
 @pytest.mark.bug(194)
 def test_a_recursion_of_3000_rounds_has_writes_refused():
-    with cluster_with("r(x, i + 1) :- r(x, i), i < 3000. item(x) :- r(x, 3000).") as cluster:
+    rules = "r(x, i + 1) :- r(x, i), i < 3000, j = range(0, 10000), j * (x + i + 1) = 0. item(x) :- r(x, 3000)."
+    with cluster_with(rules) as cluster:
         cluster.register("t", "q", QUERY)
         for n in 0, 1:
             began = time.monotonic()
@@ -48,7 +49,7 @@ def test_a_recursion_of_3000_rounds_has_writes_refused():
         assert_a_write_is_refused(cluster, 2, max(45, 80 * (time.monotonic() - began)))
 
 
-@pytest.mark.known_issue(194, match="no write was refused")
+@pytest.mark.bug(194)
 def test_a_recursion_of_20_costly_rounds_has_writes_refused():
     rules = "r(x, i + 1) :- r(x, i), i < 20, j = range(0, 400000), j * (x + i + 1) % 1000003 = 0. item(x) :- r(x, 20)."
     with cluster_with(rules) as cluster:

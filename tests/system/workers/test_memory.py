@@ -107,7 +107,7 @@ def test_the_pairs_before_a_range_do_not_all_wait_in_memory():
         assert_serves(service=[[2 * n, n % 100] for n in range(3000)])
 
 
-@pytest.mark.known_issue(227, match="the program has failed")
+@pytest.mark.bug(227)
 def test_longest_paths_do_not_keep_every_round():
     """In one process they need under 1 MiB."""
     schema = ".decl job(id: number) .decl after(first: number, second: number)"

@@ -74,7 +74,6 @@ fn print(Profile { nodes, bytes, relations, rules }: &Profile) -> Result<()> {
     let lines =
         lines.map(|it| format!("{}\t{}\t{}\t{}", it.name, cost(it.cost), HumanCount(it.rows), BinaryBytes(it.bytes)));
     print_first("RELATION\tTIME\tSHARE\tWORK\tROWS\tMEMORY", lines)?;
-    // Workers have no costs by rule.
     if rules.is_empty() {
         return Ok(());
     }

@@ -1,4 +1,4 @@
-//! Programs whose copies are groups of workers.
+//! Programs that have workers.
 
 use cutwater_client::Positions;
 use rustix::process::Signal;
@@ -23,13 +23,13 @@ fn diffs_stay_exact_while_each_copy_in_turn_loses_a_worker() {
     };
     churn();
     for (lost, others) in [
-        (["reach-0-2of3", "far-0-1of2"], ["reach-1-3of3", "far-1-2of2"]),
-        (["reach-1-1of3", "far-1-1of2"], ["reach-0-1of3", "far-0-2of2"]),
+        (["reach-0-2of3", "far-0-1of2"], ["reach-1-2of3", "far-1-1of2"]),
+        (["reach-1-1of3", "far-1-1of2"], ["reach-0-1of3", "far-0-1of2"]),
     ] {
         cluster.restart(&lost[..1]);
         cluster.wipe(&lost[1..]);
         churn();
-        // Only the groups that have started again can go on now.
+        // Only the workers that have started again can go on now.
         cluster.signal(&others, Signal::STOP);
         churn();
         cluster.signal(&others, Signal::CONT);

@@ -212,6 +212,8 @@ pub struct Rule {
 pub enum Maintenance {
     /// Not at all: they are an output that no rule reads, and none can have two derivations.
     Stateless,
+    /// Only in their summaries, which are all that rules read of them. None can have two derivations.
+    Summarized,
     /// With the number of their derivations.
     Counting,
     /// With that and a rank, as they are recursive.

@@ -5,7 +5,10 @@
 //!
 //! A summary's source is never a summary, and equal summaries are stored once.
 
-use std::mem::{replace, take};
+use std::{
+    mem::{replace, take},
+    ops::Range,
+};
 
 use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
@@ -15,7 +18,7 @@ use cutwater_store::{
     table::{
         NEW, OLD, Record, Table, change_of,
         hash::RowId,
-        words::{BATCH_ROWS, borrow, filter, gather, join_words, word_at},
+        words::{BATCH_ROWS, Column, borrow, few, filter, gather, join_words, word_at},
     },
 };
 
@@ -129,6 +132,24 @@ impl Store {
         let ids = [summary.shape.source as usize, summary.table as usize];
         let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
         summary.refresh(uncounted, source, table, symbols, meter)
+    }
+
+    /// Counts a batch of rows that are gained (1) or lost (-1) in the summaries of a table, which does not hold them.
+    pub(crate) fn summarize(
+        &mut self,
+        of: TableId,
+        (columns, rows, change): (&[Column], usize, i64),
+        symbols: &Symbols,
+        meter: &mut Meter,
+    ) -> Metered {
+        for summary in self.summaries.iter_mut().filter(|summary| summary.shape.source == of) {
+            let folded = summary.folded_offsets(&self.tables[of as usize]);
+            let keys = few(summary.offsets.iter().map(|&offset| columns[offset as usize]));
+            let batch = Batch { keys: &keys, values: &columns[folded.start as usize..folded.end as usize], rows };
+            let table = &mut self.tables[summary.table as usize];
+            summary.count_batch((batch, |_| change), table, symbols, meter, Accumulator::add)?;
+        }
+        Ok(())
     }
 
     /// How many rows of their sources the summaries have yet to count.
@@ -281,7 +302,7 @@ impl Summary {
         meter: &mut Meter,
     ) -> Metered {
         let rows = match uncounted {
-            Uncounted::Changes if source.touched().is_empty() => return Ok(()),
+            Uncounted::Changes if source.touched().is_empty() && table.touched().is_empty() => return Ok(()),
             Uncounted::Changes => source.touched(),
             Uncounted::All | Uncounted::Old => &Vec::from_iter(source.ids()),
         };
@@ -326,9 +347,9 @@ impl Summary {
         meter: &mut Meter,
         add: impl Fn(&mut Accumulator, &mut Record, i64, i64, &Symbols),
     ) -> Metered {
-        let folded = self.shape.fold.and_then(aggregate::column).map_or(0..0, |column| source.offsets(column));
+        let folded = self.folded_offsets(source);
         for rows in rows.chunks(BATCH_ROWS) {
-            let (before, flags) = (self.size(table), source.flags_of(rows));
+            let flags = source.flags_of(rows);
             let changed = filter(rows.len(), |at| uncounted.change(flags[at]) != 0);
             if changed.is_empty() {
                 continue;
@@ -336,19 +357,44 @@ impl Summary {
             let (rows, change) =
                 (Vec::from_iter(gather(rows, &changed)), |at: usize| uncounted.change(flags[changed[at] as usize]));
             let values = source.columns(&rows, folded.clone());
-            let texts =
-                if let [words] = &values[..] { words.iter().map(|&word| symbols.text(word).len()).sum() } else { 0 };
-            meter.spend(COUNT_WORK * rows.len() + texts / BYTES_PER_WORK)?;
-            let groups = table.insert_all(&borrow(&source.columns(&rows, self.offsets.iter().copied())), rows.len());
-            let value = |at| join_words(&[0, 1].map(|word| values.get(word).map_or(0, |column| word_at(column, at))));
-            match &mut self.accumulator {
-                None => table.update_all(&groups, |at, row| row.add(change(at))),
-                Some(accumulator) => {
-                    table.update_all(&groups, |at, row| add(accumulator, row, value(at), change(at), symbols))
-                }
-            }
-            meter.grow(self.size(table) - before)?;
+            let keys = source.columns(&rows, self.offsets.iter().copied());
+            let batch = Batch { keys: &borrow(&keys), values: &borrow(&values), rows: rows.len() };
+            self.count_batch((batch, change), table, symbols, meter, &add)?;
         }
         Ok(())
     }
+
+    #[inline]
+    fn count_batch(
+        &mut self,
+        (Batch { keys, values, rows }, change): (Batch, impl Fn(usize) -> i64),
+        table: &mut Table,
+        symbols: &Symbols,
+        meter: &mut Meter,
+        add: impl Fn(&mut Accumulator, &mut Record, i64, i64, &Symbols),
+    ) -> Metered {
+        let texts = if let [words] = values { words.iter().map(|&word| symbols.text(word).len()).sum() } else { 0 };
+        meter.spend(COUNT_WORK * rows + texts / BYTES_PER_WORK)?;
+        let (before, groups) = (self.size(table), table.insert_all(keys, rows));
+        let value = |at| join_words(&[0, 1].map(|word| values.get(word).map_or(0, |column| word_at(column, at))));
+        match &mut self.accumulator {
+            None => table.update_all(&groups, |at, row| row.add(change(at))),
+            Some(accumulator) => {
+                table.update_all(&groups, |at, row| add(accumulator, row, value(at), change(at), symbols))
+            }
+        }
+        meter.grow(self.size(table) - before)
+    }
+
+    /// Where the words that it folds are in a row of its source.
+    fn folded_offsets(&self, source: &Table) -> Range<u32> {
+        self.shape.fold.and_then(aggregate::column).map_or(0..0, |column| source.offsets(column))
+    }
+}
+
+/// Some rows of a summary's source: the words of their groups, and those that are folded.
+struct Batch<'a> {
+    keys: &'a [Column<'a>],
+    values: &'a [Column<'a>],
+    rows: usize,
 }

@@ -76,6 +76,8 @@ pub fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut M
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Use {
     Unread,
+    /// Only counts and sums, and it is no input.
+    Totals,
     /// Some of its columns, or a copy of its rows.
     InPart,
     Whole,
@@ -86,7 +88,12 @@ fn uses(plan: &Plan) -> Vec<Use> {
     for rule in plan.strata.iter().flat_map(|stratum| &stratum.rules) {
         for (literal, atom) in rule.body.iter().filter_map(|literal| Some((literal, literal.atom()?))) {
             let in_part = atom.terms.contains(&Term::Any) || copied_columns(rule).is_some();
-            let needed = if in_part && !matches!(literal, Literal::Aggregate(_)) { Use::InPart } else { Use::Whole };
+            let needed = match literal {
+                Literal::Aggregate(it) if matches!(it.fold, Fold::Min(_) | Fold::Max(_)) => Use::Whole,
+                Literal::Aggregate(_) if !plan.relations[atom.relation.0].input => Use::Totals,
+                Literal::Present(_) | Literal::Absent(_) if in_part => Use::InPart,
+                _ => Use::Whole,
+            };
             uses[atom.relation.0] = needed.max(uses[atom.relation.0]);
         }
     }
@@ -191,10 +198,13 @@ impl<'a, 'i> Planner<'a, 'i> {
                 _ => self.rule(rule, &stratum.relations)?,
             }
         }
-        let is_unread = |rule: &plan::Rule| self.uses[rule.head.relation.0] == Use::Unread;
         let maintenance = match &stratum.rules[..] {
             _ if stratum.recursive => Maintenance::Dred,
-            [rule] if !has_input && is_unread(rule) && self.derives_each_row_once(rule) => Maintenance::Stateless,
+            [rule] if !has_input && self.derives_each_row_once(rule) => match self.uses[rule.head.relation.0] {
+                Use::Unread => Maintenance::Stateless,
+                Use::Totals if !self.plan.relations[rule.head.relation.0].output => Maintenance::Summarized,
+                _ => Maintenance::Counting,
+            },
             _ => Maintenance::Counting,
         };
         let summaries = Span::new(first_summary..self.store.summaries.len());

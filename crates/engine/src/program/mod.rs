@@ -30,7 +30,7 @@ use cutwater_store::{
 
 use self::loader::{InputLoader, Loaders};
 use crate::{
-    Evaluator, Exhausted, Part, Patience, WorkLimit,
+    Evaluator, Exhausted, Part, Patience, Share, WorkLimit,
     budget::{Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Derived, Run,
@@ -79,6 +79,8 @@ pub struct DeltaRules {
     is_full: bool,
     /// The name of each relation.
     relations: Vec<Box<str>>,
+    /// The tables that several workers hold alike, each with their number. This one is charged for only its part of those.
+    replicated: Vec<(TableId, u32)>,
 }
 
 enum Phase {
@@ -140,7 +142,16 @@ impl DeltaRules {
             growth: 0,
             is_full: false,
             relations: plan.relations.iter().map(|relation| relation.name.as_str().into()).collect(),
+            replicated: Vec::new(),
         }
+    }
+
+    /// The same for one worker.
+    pub fn of_share(share: &Share, parallelism: Parallelism) -> DeltaRules {
+        let mut evaluator = DeltaRules::with_parallelism(&share.plan, parallelism);
+        let holders = evaluator.table_relations().into_iter().map(|at| share.holders.get(at).copied().unwrap_or(1));
+        evaluator.replicated = (0..).zip(holders).filter(|&(_, holders)| holders > 1).collect();
+        evaluator
     }
 
     /// The same evaluator, which is [exhausted](Evaluator::exhausted) once it needs more than so many bytes.
@@ -193,11 +204,25 @@ impl DeltaRules {
         self.growth += self.loaders.reserve(input, rows.max(0) as usize, &mut self.derived.store);
     }
 
+    /// Its memory, and the other workers' parts of the replicated tables. Symbols count as those do, in proportion to the tables' sizes.
+    fn allowance(&self) -> i64 {
+        if self.replicated.is_empty() {
+            return self.memory;
+        }
+        let store = &self.derived.store;
+        let of_others =
+            |&(table, holders): &(_, u32)| store.size_of(table).bytes * i64::from(holders - 1) / i64::from(holders);
+        let tables = self.replicated.iter().map(of_others).sum::<i64>();
+        let symbols = self.context.symbols.bytes() as i128 * i128::from(tables) / i128::from(store.size().bytes);
+        (self.memory + tables + symbols as i64).min(self.ceiling)
+    }
+
     /// How much more this step may take.
     fn headroom(&self) -> i64 {
-        let for_rows = (self.memory - self.context.symbols.bytes() as i64).max(0);
+        let memory = self.allowance();
+        let for_rows = (memory - self.context.symbols.bytes() as i64).max(0);
         let margin = if self.earlier_work.is_none() { for_rows / LOAD_SHARE } else { self.held };
-        (self.memory + margin).min(self.ceiling) - self.held - self.growth
+        (memory + margin).min(self.ceiling) - self.held - self.growth
     }
 
     /// Runs some rules within what is left of the memory and the work.
@@ -311,7 +336,7 @@ impl DeltaRules {
 
     fn fits(&self) -> bool {
         let unstored = self.scratch.outputs.iter().map(|output| output.unstored_bytes).sum::<i64>();
-        self.derived.store.size().bytes + self.context.symbols.bytes() as i64 + unstored <= self.memory
+        self.derived.store.size().bytes + self.context.symbols.bytes() as i64 + unstored <= self.allowance()
     }
 }
 

@@ -41,7 +41,7 @@ impl DeltaRules {
     }
 
     /// For each table, the index of the relation whose rows it has or summarizes.
-    fn table_relations(&self) -> Vec<usize> {
+    pub(super) fn table_relations(&self) -> Vec<usize> {
         let (code, store) = (&self.derived.code, &self.derived.store);
         let mut relations = Vec::from_iter(0..store.tables.len());
         let added = self.loaders.all.iter().filter(|loader| loader.table as usize >= self.relations.len());

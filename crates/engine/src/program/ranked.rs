@@ -91,7 +91,7 @@ fn evaluate(
     let mut loaders = Loaders::new(loaders, &rewritten);
     drop(rewritten);
     // Every row is to be kept in its table.
-    for stratum in derived.code.strata.iter_mut().filter(|stratum| stratum.maintenance == Maintenance::Stateless) {
+    for stratum in derived.code.strata.iter_mut().filter(|stratum| stratum.maintenance != Maintenance::Dred) {
         stratum.maintenance = Maintenance::Counting;
     }
     let mut scratch = Scratch::default();

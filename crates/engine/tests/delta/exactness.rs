@@ -1,10 +1,9 @@
-//! Against the dataflow evaluator, on graphs large enough to fill batches, rebuild tables and sweep symbols.
+//! Against naive evaluation, on graphs large enough to fill batches, rebuild tables and sweep symbols.
 //!
 //! The cross-check with the reference evaluator has far more programs, but only a few rows in each.
 
 use std::collections::BTreeSet;
 
-use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{File, compile};
 use cutwater_engine::DeltaRules;
 use cutwater_store::parallel::Parallelism;
@@ -66,12 +65,12 @@ pub(super) fn churn(rows: &mut BTreeSet<String>, step: usize, view: usize, rando
 }
 
 #[test]
-fn programs_and_queries_agree_with_the_dataflow_through_storms() {
+fn programs_and_queries_agree_with_naive_evaluation_through_storms() {
     for (seed, (columns, rules)) in (0..).zip(QUERIES) {
         let inputs = ".decl link(a: symbol, b: symbol)\n.decl score(a: symbol, n: number)\n.input link, score";
         let text = format!("{inputs}\n.decl answer({columns})\n.output answer\n{rules}");
         let plan = compile(&[File::new("graph.dl", text)]).unwrap();
-        let (mut dataflow, mut program) = (Dataflow::new(&plan, &[], 3, 0), DeltaRules::new(&plan));
+        let (mut naive, mut workers, mut program) = (Naive::new(&plan), Workers::new(&plan, 3), DeltaRules::new(&plan));
         let mut tenant = tenant_with(Budget::default(), columns, rules);
         let (mut spread, mut spread_tenant) =
             (DeltaRules::with_parallelism(&plan, FINE), Tenant::with_parallelism(Budget::default(), FINE));
@@ -82,7 +81,8 @@ fn programs_and_queries_agree_with_the_dataflow_through_storms() {
             let changes = [LINK, SCORE].map(|view| churn(&mut rows[view], step, view, &mut random));
             let of_input = |name: &str| changes[usize::from(name == "score")].clone();
             let transaction: Vec<_> = plan.inputs().map(|(id, input)| (id, of_input(&input.name))).collect();
-            let expected = step_of(&mut dataflow, &transaction);
+            let expected = naive.step(&transaction);
+            assert_eq!(step_of(&mut workers, &transaction), expected, "step {step} of {rules}, on workers");
             assert_eq!(step_of(&mut program, &transaction), expected, "step {step} of {rules}");
 
             assert_eq!(step_of(&mut spread, &transaction), expected, "step {step} of {rules}, in lanes");

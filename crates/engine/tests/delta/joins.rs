@@ -1,9 +1,8 @@
-//! Random joins of many atoms, with intervals, against the dataflow evaluator. The rows are so skewed that
+//! Random joins of many atoms, with intervals, against naive evaluation. The rows are so skewed that
 //! choose-plan operators take all their branches.
 
 use std::collections::BTreeSet;
 
-use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{File, compile};
 use cutwater_engine::DeltaRules;
 use cutwater_store::parallel::Parallelism;
@@ -68,7 +67,7 @@ pub fn churn(rows: &mut BTreeSet<String>, random: &mut Rng) -> Changes {
 }
 
 #[test]
-fn programs_and_queries_agree_with_the_dataflow_in_whatever_order_they_join() {
+fn programs_and_queries_agree_with_naive_evaluation_in_whatever_order_they_join() {
     for seed in 0..SEEDS {
         let random = &mut Rng::with_seed(seed);
         let (columns, rules) = ("a: number, b: number", rule(random));
@@ -76,8 +75,8 @@ fn programs_and_queries_agree_with_the_dataflow_in_whatever_order_they_join() {
         let text = format!("{inputs}\n.decl answer({columns})\n.output answer\n{rules}");
         let plan = compile(&[File::new("join.dl", text)]).unwrap_or_else(|errors| panic!("{errors}"));
         let parallelism = Parallelism { work: 1 << random.usize(4..16), threads: 1 };
-        let (mut dataflow, mut program) =
-            (Dataflow::new(&plan, &[], 3, 0), DeltaRules::with_parallelism(&plan, parallelism));
+        let (mut naive, mut workers, mut program) =
+            (Naive::new(&plan), Workers::new(&plan, 3), DeltaRules::with_parallelism(&plan, parallelism));
         let (mut tenant, public) = (Tenant::with_parallelism(Budget::default(), parallelism), PublicView::default());
         let mut rows = [BTreeSet::new(), BTreeSet::new()];
         tenant.share(SHARED, &public);
@@ -85,7 +84,8 @@ fn programs_and_queries_agree_with_the_dataflow_in_whatever_order_they_join() {
         for step in 1..=STEPS {
             let changes = rows.each_mut().map(|rows| churn(rows, random));
             let transaction = plan.inputs().map(|(input, _)| input).zip(changes.clone()).collect();
-            let expected = step_of(&mut dataflow, &transaction);
+            let expected = naive.step(&transaction);
+            assert_eq!(step_of(&mut workers, &transaction), expected, "step {step} of {rules}, on workers");
             assert_eq!(step_of(&mut program, &transaction), expected, "step {step} of {rules}");
             tenant.change(STEP, &changes[0]);
             public.publish(step, changes[1..].iter());

@@ -3,10 +3,12 @@
 mod budgets;
 mod copies;
 mod costs;
+mod division;
 mod exactness;
 mod fewest_steps;
 mod joins;
 mod memory;
+mod naive;
 mod parallel;
 mod plans;
 mod profiles;
@@ -18,6 +20,8 @@ mod shapes;
 mod sharing;
 mod subsumption;
 mod verdicts;
+#[path = "../workers/mod.rs"]
+mod workers;
 
 use cutwater_datalog::{
     Plan, QueryId,
@@ -27,6 +31,8 @@ use cutwater_datalog::{
 use cutwater_engine::{Budget, Evaluator, Transaction};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 use cutwater_tenant::{Basis, Interest, Outcome, PublicView, Tenant};
+
+use self::{naive::Naive, workers::Workers};
 
 /// The views of every tenant here, by number.
 const VIEWS: [(&str, &[Type]); 5] = [

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_dataflow::Dataflow;
 use cutwater_datalog::{File, compile};
 use cutwater_engine::{DeltaRules, Patience, WorkLimit};
 
@@ -52,7 +51,7 @@ fn a_needless_range_is_not_enumerated_however_its_rule_is_written() {
         let body = literals.join(", ");
         let (plan, mut model) = (program(&body), DeltaRules::new(&program(same)));
         let mut alone = DeltaRules::new(&plan).with_work(WorkLimit { base: WORK, patience: Patience::new(1) });
-        let (mut workers, public) = (Dataflow::new(&plan, &[], 2, 0), PublicView::default());
+        let (mut workers, public) = (Workers::new(&plan, 2), PublicView::default());
         let mut tenants = [(); 2].map(|()| Tenant::new(Budget { work: WORK, ..Budget::default() }));
         tenants[1].share(SHARED, &public);
         tenants.iter_mut().for_each(|tenant| add(tenant, 0, COLUMNS, &format!("answer(a, i) :- {body}.")));

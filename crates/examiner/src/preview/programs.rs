@@ -1,19 +1,14 @@
 //! The programs that a network would rebuild, evaluated in turn at the cut.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_dataflow::Worker;
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::{Exhausted, Transaction, WorkLimit};
 use cutwater_protocol::examine::Failure;
-use cutwater_rows::{Changes, Partition};
+use cutwater_rows::Changes;
 use cutwater_topology::{Network, Outage, Output, Program, ProgramId, Publisher};
 
-use super::trial::{self, Trial};
+use super::trial::Trial;
 use crate::task::{Cluster, Wanted};
-
-/// How much input a worker is given for each step.
-const STEP_BYTES: usize = 64 << 10;
 
 /// The rows of some relations of the present network and of the next. What both have is the same in both.
 #[derive(Default)]
@@ -66,48 +61,9 @@ fn run(cluster: &Cluster, (id, program): (ProgramId, &Program), relations: &mut 
         Vec::from_iter(relations.rows(from).map(|rows| (*input, rows.clone())))
     };
     let input = Vec::from_iter(program.inputs.iter().flat_map(rows));
-    let result = match program.workers {
-        1 => Trial::new(cluster, program).step(input)?,
-        _ => load_on_a_worker(program, (trial::memory(program), trial::work(cluster, program)), input)
-            .map_err(|exhausted| trial::failure(program, &exhausted))?,
-    };
-    for (relation, rows) in result {
+    for (relation, rows) in Trial::new(cluster, program).step(input)? {
         let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
         relations.0.entry(output).or_default().push(rows);
     }
     Ok(())
-}
-
-/// One worker does what all would. Delta rules need quite another amount of memory for some programs.
-fn load_on_a_worker(
-    program: &Program,
-    (memory, work): (u64, WorkLimit),
-    input: Transaction,
-) -> Result<Transaction, Exhausted> {
-    let mut worker = Worker::new(&program.plan, &program.unions(), Partition::WHOLE);
-    // So many bytes have no more rows than that.
-    let (mut input, step_bytes) = (VecDeque::from(input), STEP_BYTES.min(worker.pace(memory)));
-    loop {
-        match input.front_mut() {
-            _ if worker.is_full() => {}
-            Some((relation, rows)) if !rows.is_empty() => {
-                *rows = rows.expanded();
-                worker.push(*relation, &rows.split_front(step_bytes));
-            }
-            Some(_) => _ = input.pop_front(),
-            None => worker.advance_to(1),
-        }
-        worker.keep_within(memory);
-        worker.step();
-        let outgrown = worker.outgrows(&program.plan, worker.allowance(memory));
-        if let Some(exhausted) = outgrown.or_else(|| worker.overruns(&program.plan, &work)) {
-            return Err(exhausted);
-        }
-        if let (mut results, 1) = worker.pull() {
-            return Ok(results.remove(&0).unwrap_or_default());
-        }
-        if let Some(error) = worker.error() {
-            return Err(error);
-        }
-    }
 }

@@ -1,6 +1,8 @@
 //! A program's evaluator, on the examination's thread and within the memory and work that its copies have.
 
-use cutwater_engine::{Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit};
+use cutwater_engine::{
+    Cause, DeltaRules, Evaluator, Exhausted, Part, Transaction, WorkLimit, planner::rewrite::shorten_chains,
+};
 use cutwater_protocol::examine::Failure;
 use cutwater_topology::{ByteSize, Program};
 
@@ -14,7 +16,8 @@ pub(super) struct Trial<'p> {
 
 impl<'p> Trial<'p> {
     pub fn new(cluster: &Cluster, program: &'p Program) -> Self {
-        let evaluator = DeltaRules::with_parallelism(&program.plan, one_thread());
+        let plan = if program.workers > 1 { &shorten_chains(&program.plan) } else { &*program.plan };
+        let evaluator = DeltaRules::with_parallelism(plan, one_thread());
         Trial { program, evaluator: evaluator.with_memory(memory(program)).with_work(work(cluster, program)) }
     }
 
@@ -30,16 +33,16 @@ impl<'p> Trial<'p> {
     }
 }
 
-pub(super) fn memory(program: &Program) -> u64 {
+fn memory(program: &Program) -> u64 {
     program.memory.saturating_mul(program.workers.into())
 }
 
-pub(super) fn work(cluster: &Cluster, program: &Program) -> WorkLimit {
+fn work(cluster: &Cluster, program: &Program) -> WorkLimit {
     let base = program.work(&cluster.network.limits).saturating_mul(program.workers.into());
     WorkLimit { base, patience: cluster.patience.clone() }
 }
 
-pub(super) fn failure(program: &Program, exhausted: &Exhausted) -> Failure {
+fn failure(program: &Program, exhausted: &Exhausted) -> Failure {
     let (name, memory, relation) = (&program.name, ByteSize(memory(program)), &exhausted.relation);
     Failure::TooLarge(match &exhausted.cause {
         Cause::Work => format!("the program `{name}` would take too much work, in `{relation}`"),

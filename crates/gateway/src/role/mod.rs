@@ -367,12 +367,9 @@ impl Role for Gateway {
             Service::Report => self.reporter.handle(link, &event),
             Service::Ping => self.shedder.pinger.handle(io.now(), link, event)?,
             Service::Waiting => self.stoppage.handle(link, event)?,
-            Service::Replication
-            | Service::Group
-            | Service::Catalog
-            | Service::Doubts
-            | Service::Files
-            | Service::Relay => io.close(link),
+            Service::Replication | Service::Catalog | Service::Doubts | Service::Files | Service::Relay => {
+                io.close(link)
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cutwater_protocol::Lineage;
-use cutwater_runtime::{NodeId, Role, simulated::World};
+use cutwater_runtime::{Role, simulated::World};
 use cutwater_stream::{Delta, Input, Outlet};
 use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind, Placement, Publisher};
 
@@ -23,7 +23,7 @@ impl Role for Upstream {
     }
 }
 
-struct Trying(Trial, Group, Outcome);
+struct Trying(Trial, Outcome);
 
 impl Role for Trying {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
@@ -31,10 +31,10 @@ impl Role for Trying {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        if let Trying(trial, group, outcome @ Outcome::Pending(_)) = self {
-            *outcome = trial.poll(io, group)?;
+        if let Trying(trial, outcome @ Outcome::Pending(_)) = self {
+            *outcome = trial.poll(io)?;
         }
-        Ok(if let Outcome::Pending(deadline) = self.2 { deadline } else { Instant::NEVER })
+        Ok(if let Outcome::Pending(deadline) = self.1 { deadline } else { Instant::NEVER })
     }
 }
 
@@ -56,10 +56,10 @@ fn succeeds_over(epoch: Epoch) -> bool {
         setup.inputs = vec![Input { copies: vec![upstream], ..setup.inputs.remove(0) }];
         let inlet = Some(setup.inlet(Some((EPOCH, Cut(0)))));
         let trial = Trial { inlet, runner: setup.runner(), epoch: EPOCH, began: io.now() };
-        Ok(Trying(trial, Group::new(&[NodeId(1)], NodeId(1)), Outcome::Pending(Instant::START)))
+        Ok(Trying(trial, Outcome::Pending(Instant::START)))
     });
-    world.run_until(|world| !matches!(world.role::<Trying>(copy).2, Outcome::Pending(_)));
-    matches!(world.role::<Trying>(copy).2, Outcome::Evaluated(_))
+    world.run_until(|world| !matches!(world.role::<Trying>(copy).1, Outcome::Pending(_)));
+    matches!(world.role::<Trying>(copy).1, Outcome::Evaluated(_))
 }
 
 /// A copy that starts on a disk from before a restore offers its old stream until it has loaded.

@@ -137,9 +137,7 @@ impl Dialer {
             _ => DIALER_KEEPALIVE,
         };
         tune(&stream, keepalive)?;
-        // The timeout also ends a link whose peer is alive and does not read. A worker in a long step does not, and the
-        // loss of its link would have the group load again, and come to that same step.
-        SockRef::from(&stream).set_tcp_user_timeout((service != Service::Group).then_some(DIALER_USER_TIMEOUT))?;
+        SockRef::from(&stream).set_tcp_user_timeout(Some(DIALER_USER_TIMEOUT))?;
         Ok(Box::new(stream))
     }
 
@@ -177,23 +175,4 @@ pub(super) fn tune_for(socket: &dyn Socket, service: Service) -> io::Result<()> 
 
 fn keep_alive(socket: BorrowedFd<'_>, interval: Duration) -> io::Result<()> {
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(interval).with_interval(interval))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_link_between_workers_outlasts_a_peer_that_does_not_read_for_long() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let port = listener.local_addr().unwrap().port();
-        let mut link = Dialer::new("elsewhere", None).dial("127.0.0.1", port, Service::Group).unwrap();
-        let (_unread, began) = (listener.accept().unwrap(), Instant::now());
-        while began.elapsed() < 2 * DIALER_USER_TIMEOUT {
-            if let Err(error) = link.write(&[0; 1 << 16]) {
-                assert_eq!(error.kind(), ErrorKind::WouldBlock);
-                thread::sleep(Duration::from_millis(50));
-            }
-        }
-    }
 }

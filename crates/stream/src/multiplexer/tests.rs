@@ -47,7 +47,7 @@ impl Runner for Story {
         let input = self.names.iter().position(|known| Some(known.as_str()) == name).ok_or("an unknown input")?;
         let cut = Cut(args.take_key("cut").unwrap_or("0").parse()?);
         match command.name.as_str() {
-            "begin" => multiplexer.begin(input, cut, cut),
+            "begin" => multiplexer.begin(input, cut),
             "progress" => multiplexer.advance(input, cut),
             "rewind" => {
                 let withdrawn = multiplexer.withdraw(input);
@@ -129,19 +129,4 @@ fn rows_that_leave_early_are_released_once_or_withdrawn_together() {
 #[test]
 fn little_is_held_for_a_reader_that_takes_rows_early() {
     tell("early_snapshot");
-}
-
-/// As when the workers of a copy agree on the cut of one that has lost its disk.
-#[test]
-fn an_input_begins_anew_if_the_start_is_moved_to_before_its_snapshot() {
-    let mut multiplexer = Multiplexer::new(2);
-    for (input, snapshot) in [(0, 4), (1, 8)] {
-        multiplexer.begin(input, Cut(2), Cut(snapshot));
-        multiplexer.advance(input, Cut(9));
-    }
-    assert_eq!([1, 5].map(|cut| multiplexer.start_at(Cut(cut))), [None, Some(vec![1])]);
-    assert_eq!(multiplexer.release(Cut(9)), None);
-    multiplexer.begin(1, Cut(2), Cut(5));
-    multiplexer.advance(1, Cut(9));
-    assert_eq!(multiplexer.release(Cut(9)).map(|delta| delta.cut), Some(Cut(5)));
 }

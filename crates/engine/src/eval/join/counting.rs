@@ -60,6 +60,9 @@ impl Join<'_, '_> {
             let is_full = unencoded.add(&few(columns), rows);
             return if is_full { self.flush() } else { Ok(()) };
         }
+        if self.maintenance == Maintenance::Summarized {
+            return self.store.summarize(self.head, (&few(columns), rows, change), &self.context.symbols, self.meter);
+        }
         let step = if (rows * table.row_bytes()) as i64 <= self.meter.headroom.bytes { rows } else { CAUTIOUS_ROWS };
         for part in (0..rows).step_by(step).map(|first| first..rows.min(first + step)) {
             let columns = few(columns.clone().map(|column| column.get(part.clone()).unwrap_or(column)));

@@ -25,8 +25,22 @@ pub(crate) fn rewrite(plan: &Plan, public: Option<BTreeSet<RelationId>>) -> Plan
 
 /// The same, charged for its work and for the rules that it adds.
 pub fn rewrite_within(plan: &Plan, public: Option<BTreeSet<RelationId>>, meter: &mut Meter) -> Metered<Plan> {
+    rewrite_as(plan, public, false, meter)
+}
+
+/// The same for a worker's plan, whose long chains of atoms are split too.
+pub fn shorten_chains(plan: &Plan) -> Plan {
+    rewrite_as(plan, None, true, &mut Meter::unlimited()).expect("the meter is unlimited")
+}
+
+fn rewrite_as(
+    plan: &Plan,
+    public: Option<BTreeSet<RelationId>>,
+    shortens_chains: bool,
+    meter: &mut Meter,
+) -> Metered<Plan> {
     let (relations, (strata, members, rules, projections)) = (plan.relations.clone(), Default::default());
-    let mut rewriter = Rewriter { meter, public, relations, strata, members, rules, projections };
+    let mut rewriter = Rewriter { meter, public, shortens_chains, relations, strata, members, rules, projections };
     plan.strata.iter().try_for_each(|stratum| rewriter.stratum(stratum))?;
     Ok(Plan { relations: rewriter.relations, strata: rewriter.strata, ..*plan })
 }
@@ -34,6 +48,7 @@ pub fn rewrite_within(plan: &Plan, public: Option<BTreeSet<RelationId>>, meter: 
 struct Rewriter<'a> {
     meter: &'a mut Meter,
     public: Option<BTreeSet<RelationId>>,
+    shortens_chains: bool,
     relations: Vec<Relation>,
     strata: Vec<Stratum>,
     /// Of the current stratum, with those that were added to it.

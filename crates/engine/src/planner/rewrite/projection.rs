@@ -9,6 +9,9 @@
 //! - A recursive relation joined with one atom, and no wider than the head. That is about as large as one more such
 //!   relation.
 //! - A single column, which has no more rows than the atom that it is from.
+//!
+//! A worker has memory to spare for a third: any that is no wider than the head, in a chain of many atoms. The paths through such a chain
+//! can be exponentially many.
 
 use std::collections::BTreeSet;
 
@@ -16,6 +19,9 @@ use cutwater_datalog::plan::{Atom, Literal, Rule, Term, Variable};
 
 use super::{Rewriter, needed_of, size};
 use crate::{budget::Metered, planner::order::is_optimized};
+
+/// A chain of more atoms is long.
+const SHORT_CHAIN_ATOMS: usize = 3;
 
 /// An intermediate relation that could be factored out of a rule.
 struct Intermediate {
@@ -67,11 +73,15 @@ impl Rewriter<'_> {
     /// Factors intermediates out of a rule for as long as it has any: first those with fewer recursive atoms, which are
     /// smaller.
     pub(super) fn project_intermediates(&mut self, rule: &mut Rule) -> Metered {
+        let atoms = rule.body.iter().filter(|literal| matches!(literal, Literal::Present(_)));
+        let links = atoms.filter(|atom| atom.variables().len() > 1).count();
+        let widest = if self.shortens_chains && links > SHORT_CHAIN_ATOMS { rule.head.variables().count() } else { 0 };
         while is_optimized(rule) && rule.body.len() > 2 {
             self.meter.spend(rule.variables.len() * size(rule))?;
             let intermediates = (0..rule.variables.len()).filter_map(|variable| intermediate(rule, Variable(variable)));
-            let worthwhile = intermediates
-                .filter(|intermediate| self.extends_recursion(intermediate, rule) || self.finds_keys(intermediate));
+            let worthwhile = intermediates.filter(|it| {
+                self.extends_recursion(it, rule) || self.finds_keys(it) || it.composes && it.kept.len() <= widest
+            });
             let recursive =
                 |intermediate: &Intermediate| intermediate.part.iter().filter(|it| self.is_recursive(it)).count();
             let Some(Intermediate { mut part, rest, kept, composes }) = worthwhile.min_by_key(recursive) else {
