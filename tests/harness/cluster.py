@@ -72,6 +72,10 @@ class Cluster:
         for name, text in files.items():
             (self.folder / name).write_text(text)
 
+    def address(self, host: int) -> str:
+        """Its `--host`."""
+        return f"127.0.0.{host}"
+
     def data(self, host: int = 1) -> Path:
         return self.folder / f"data-{host}"
 
@@ -87,7 +91,7 @@ class Cluster:
         """Starts `cutwater up` for one host, and does not wait. The first of several gets one `init`."""
         if self.needs_init and host == 1:
             self.init()
-        address = f"127.0.0.{host}"
+        address = self.address(host)
         what: list[object]
         if join:
             what = ["--join", ",".join(self.urls()), "--host", address]

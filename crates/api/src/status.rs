@@ -22,8 +22,8 @@ pub struct Gateway {
 /// The cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
-    /// Why the log servers change nothing, and the ways on, if history has gone back or may have. The cut and the floor are then 0,
-    /// and every node is `silent`. Otherwise this is left out.
+    /// Why the log servers change nothing, and the ways on, if history has gone back or may have. Otherwise this is left out.
+    /// If no cuts are taken meanwhile, the cut and the floor are 0, and every node is `silent`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting: Vec<String>,
     /// The number of the revision that is in force.
@@ -130,6 +130,9 @@ pub struct Node {
     pub lag_ms: Option<u64>,
     /// The source or program that it waits for, if its health is `waiting`.
     pub waiting_for: Option<String>,
+    /// Why a log server takes no part, if it waits for others or for the operator. Otherwise this is left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub why: Option<String>,
     /// Whether it runs a version of its program that is not in force. If it does not, this is left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,

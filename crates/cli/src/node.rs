@@ -2,7 +2,7 @@
 //!
 //! The network comes from the [`SharedCatalog`], as `up` checked it, never from the operator's files, which may have changed. The
 //! rest comes as a [`NodeConfig`] on standard input, where no other process can read the secret. Each further byte there says
-//! that `up` has shared a later catalog.
+//! that `up` has shared a later catalog, or is [`HAND_OVER`].
 
 use std::{
     convert::Infallible,
@@ -47,6 +47,11 @@ use crate::{
 
 /// The exit status of a node whose input or output has failed: `EX_IOERR`.
 pub const IO_FAILURE: i32 = 74;
+
+/// The byte by which `up` has a node pass its work on, and then end.
+pub const HAND_OVER: u8 = b'!';
+/// A node that hands over looks this often whether it is done.
+const HAND_OVER_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Run one node, for `up`
 #[derive(clap::Args)]
@@ -209,7 +214,8 @@ impl RunNode {
             }
         };
         let role = if labelled.is_some() { Box::new(ServingFiles::new(role, data.node_dir(&self.name))) } else { role };
-        let mut role = Following { role, catalogs: read_catalogs(shared, data, labelled, process.waker())? };
+        let orders = read_orders(shared, data, labelled, process.waker())?;
+        let mut role = Following { role, orders, is_stopping: false };
         let stop = process.run(&mut role);
         // To drop a role or its process might be to wait for their threads.
         mem::forget((role, process));
@@ -254,10 +260,17 @@ fn ulimit() -> Option<u64> {
     [Resource::Data, Resource::As].into_iter().filter_map(|resource| getrlimit(resource).current).min()
 }
 
-/// A role that is given each catalog which `up` shares.
+/// What `up` tells a node that runs.
+enum Order {
+    GoBy(Arc<Catalog>),
+    HandOver,
+}
+
+/// A role that is given each order of `up`.
 struct Following {
     role: Box<dyn Reconfigure>,
-    catalogs: mpsc::Receiver<Catalog>,
+    orders: mpsc::Receiver<Order>,
+    is_stopping: bool,
 }
 
 impl Role for Following {
@@ -266,21 +279,35 @@ impl Role for Following {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        if let Some(catalog) = self.catalogs.try_iter().last() {
-            Arc::new(catalog).configure(self.role.as_mut(), io)?;
+        let mut latest = None;
+        for order in self.orders.try_iter() {
+            match order {
+                Order::GoBy(catalog) => latest = Some(catalog),
+                Order::HandOver => self.is_stopping = true,
+            }
         }
-        self.role.poll(io)
+        latest.map_or(Ok(()), |catalog| catalog.configure(self.role.as_mut(), io))?;
+        let deadline = self.role.poll(io)?;
+        if !self.is_stopping {
+            return Ok(deadline);
+        }
+        if self.role.hand_over(io) {
+            io.flush();
+            tracing::info!(target: "cutwater::up", "has handed over");
+            std::process::exit(0);
+        }
+        Ok(deadline.min(io.now() + HAND_OVER_INTERVAL))
     }
 }
 
 /// Unpacks the catalog, on a thread of its own, whenever `up` says so. A log server then renews its label.
-fn read_catalogs(
+fn read_orders(
     shared: Arc<SharedCatalog>,
     data: DataDir,
     labelled: Option<String>,
     waker: Waker,
-) -> io::Result<mpsc::Receiver<Catalog>> {
-    let (sender, catalogs) = mpsc::channel();
+) -> io::Result<mpsc::Receiver<Order>> {
+    let (sender, orders) = mpsc::channel();
     let renew = |name: String| {
         Saver::start(move |catalog| {
             Label::renew(&data, &name, catalog);
@@ -289,18 +316,23 @@ fn read_catalogs(
     };
     let label = labelled.map(renew).transpose()?;
     thread::Builder::new().name("catalog".into()).spawn(move || {
-        while io::stdin().read(&mut [0; 256]).is_ok_and(|read| read > 0) {
+        let mut bytes = [0; 256];
+        while let Ok(read @ 1..) = io::stdin().read(&mut bytes) {
+            if bytes[..read].contains(&HAND_OVER) {
+                sender.send(Order::HandOver).ok();
+                return waker.wake();
+            }
             let catalog = shared.read();
             if let Some(label) = label.as_ref().filter(|_| !catalog.is_unsaved) {
                 label.save(catalog.clone());
             }
-            if sender.send(catalog).is_err() {
+            if sender.send(Order::GoBy(Arc::new(catalog))).is_err() {
                 return;
             }
             waker.wake();
         }
     })?;
-    Ok(catalogs)
+    Ok(orders)
 }
 
 #[cfg(test)]

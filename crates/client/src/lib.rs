@@ -132,6 +132,8 @@ struct Trail {
     location: Option<Url>,
     /// How many may have taken effect, or may yet.
     in_doubt: usize,
+    /// The last gateway that has said why it cannot serve, and its words. They tell more than that another is down.
+    excuse: Option<(Url, String)>,
     /// Whether it resumes a watch. A `429` then passes: all streams of a gateway come at once, and a lost one counts for a while.
     is_resuming: bool,
     /// How long a token that is signed for it lasts, if not [`TOKEN_TTL`].
@@ -435,7 +437,10 @@ impl Client {
             let has_another = self.gateways.attempt().url != attempt.url;
             if attempts >= (self.gateways.named + usize::from(has_better)).max(1 + usize::from(has_another)) {
                 if began.elapsed() >= self.timeout {
-                    return Err(error);
+                    return Err(trail
+                        .excuse
+                        .take()
+                        .map_or(error, |(gateway, reason)| Error::Unavailable { gateway, reason }));
                 }
                 attempts = 0;
                 thread::sleep(RETRY_INTERVAL);
@@ -492,7 +497,9 @@ async fn execute(
     let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
     let is_crowded = trail.is_resuming && status == StatusCode::TOO_MANY_REQUESTS;
     if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
-        return Err(attempt.unavailable(problem.map_or(status.to_string(), |problem| problem.detail)));
+        let reason = problem.map_or(status.to_string(), |problem| problem.detail);
+        trail.excuse = Some((attempt.url.clone(), reason.clone()));
+        return Err(attempt.unavailable(reason));
     }
     trail.in_doubt -= 1;
     let foreign = |_| Error::Malformed(format!("{} answers {status}, as a proxy may", attempt.url));

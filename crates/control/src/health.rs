@@ -31,7 +31,7 @@ pub(super) struct Health {
 
 pub(super) struct LastReport {
     pub(super) report: Report,
-    at: Instant,
+    pub(super) at: Instant,
     pub(super) lag: Duration,
     trend: LagTrend,
     /// The latest incarnation that has reported, and when it last did.

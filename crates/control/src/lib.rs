@@ -8,6 +8,7 @@
 //! | `hosts`, `moves` | which nodes move, and where to | in a catalog |
 //! | `rollout`, `declarations` | when a staged revision comes into force | in a catalog |
 //! | `upgrade` | when the next format does | in a catalog |
+//! | `probes` | whether a host is ready, and may stop | in the answer to its probe |
 //!
 //! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew.
 
@@ -18,6 +19,7 @@ mod gaps;
 mod health;
 mod hosts;
 mod moves;
+mod probes;
 mod retention;
 mod rollout;
 mod ulimits;
@@ -28,7 +30,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use cutwater_log_client::Client;
 use cutwater_protocol::{
     Cut, Epoch,
-    catalog::HostReport,
+    catalog::{HostReport, ProbeResult},
     log::{Reply, Status},
     report::{FloorHold, Progress, Report},
 };
@@ -43,6 +45,7 @@ use self::{
     health::Health,
     hosts::{LogDisk, Seen},
     moves::Mover,
+    probes::Probes,
     rollout::Rollout,
 };
 
@@ -56,6 +59,7 @@ pub struct Controller {
     /// The open links on which log servers have reported.
     log_links: BTreeSet<Link>,
     health: Health,
+    probes: Probes,
     /// `None` until the first cut.
     floor: Option<Floor>,
     gaps: GapKeeper,
@@ -71,6 +75,7 @@ impl Controller {
             retention,
             log_links: BTreeSet::new(),
             health: Health::new(&catalog.layout),
+            probes: Probes::default(),
             floor: None,
             gaps: GapKeeper::new(io.now()),
         };
@@ -103,6 +108,7 @@ impl Controller {
     pub fn on_report(&mut self, now: Instant, link: Link, report: Report, lag_at: impl Fn(Progress) -> Duration) {
         let (node, Report { incarnation, progress, .. }) = (link.peer, &report);
         self.note_holds(now, node, &report);
+        self.probes.on_report(link, &report);
         self.log_links.extend(report.log.map(|_| link));
         let lag = progress.map(&lag_at).unwrap_or_default();
         let lag_of_need = progress.map(|progress| lag_at(Progress { cut: progress.needs, ..progress }));
@@ -143,6 +149,11 @@ impl Controller {
         self.mover.hosts.on_supervisor(now, host, processes, report);
     }
 
+    /// The answer to a host's probe.
+    pub fn probe(&mut self, now: Instant, host: &str) -> ProbeResult {
+        self.probes.answer(now, &self.rollout.catalog, &self.health, host)
+    }
+
     /// Says which catalog this server's replica of the registry has, by the digest of its ids.
     pub fn set_registry_digest(&mut self, digest: Option<u64>) {
         self.rollout.registry_digest = digest;
@@ -151,6 +162,7 @@ impl Controller {
     /// A link on which reports came has closed.
     pub fn on_closed(&mut self, link: Link) {
         self.gaps.on_closed(link);
+        self.probes.on_closed(link);
         // Or a log server that has just been restarted would pass for healthy, and the operator would restart the next.
         if self.log_links.remove(&link) && !self.log_links.iter().any(|open| open.peer == link.peer) {
             self.health.forget_progress(link.peer);

@@ -29,7 +29,7 @@ use super::hosts::{FRESH, Hosts, LogDisk};
 /// The time between two looks at the reports.
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A copy can do another's work if it lags by at most this much more.
-const CAUGHT_UP: Duration = Duration::from_millis(500);
+pub(super) const CAUGHT_UP: Duration = Duration::from_millis(500);
 /// No node that works is moved while so many for each host are rebuilding.
 const REBUILDS_PER_HOST: usize = 8;
 /// Evaluators that are out of use are kept for this long, so that a watch can finish the event that it is in.
@@ -183,13 +183,13 @@ impl<'a> Plan<'a> {
                 for &id in workers {
                     let Node { host, kind, incarnation, .. } = layout.node(id);
                     // A worker is placed for its memory, which the balance does not weigh.
-                    let movable = all_serve && workers.len() == 1 && is_in_use(catalog, kind);
+                    let movable = all_serve && workers.len() == 1 && catalog.is_in_use(kind);
                     let cost = weigh(kind, cost(id));
                     placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, movable });
                     nodes.push(id);
                     let is_behind = |seen: super::hosts::Seen| seen.lag.is_none() || hosts.is_trailing(id);
                     let is_rebuilding = hosts.seen(now, layout, id).map_or(*incarnation > Incarnation(0), is_behind);
-                    rebuilding += usize::from(is_rebuilding && is_in_use(catalog, kind));
+                    rebuilding += usize::from(is_rebuilding && catalog.is_in_use(kind));
                 }
             }
         }
@@ -377,15 +377,6 @@ impl<'a> Plan<'a> {
         // There are no more families than nodes.
         let families = (self.layout.nodes.len()..).take(shards as usize);
         families.map(|family| (0..replicas).map(|copy| place(family, copy)).collect()).collect()
-    }
-}
-
-/// Whether it is a program of the present revision, or an evaluator to which watches go.
-fn is_in_use(catalog: &Catalog, kind: &NodeKind) -> bool {
-    match kind {
-        NodeKind::Program { program, .. } => catalog.network().programs.contains_key(program),
-        NodeKind::Query { .. } => kind.shards().is_none_or(|of| of == catalog.layout.shards),
-        NodeKind::Log { .. } | NodeKind::Gateway | NodeKind::Examiner | NodeKind::Relay { .. } => false,
     }
 }
 

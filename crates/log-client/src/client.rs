@@ -115,6 +115,11 @@ impl<T> Client<T> {
         self.deadlines.insert((deadline, id));
     }
 
+    /// Whether every request has had its reply.
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     /// The next reply that has come, with its request's tag. Call it after [`Client::poll`], until it gives `None`.
     pub fn take_reply(&mut self) -> Option<(T, Reply)> {
         self.replies.pop_front()
@@ -138,7 +143,9 @@ impl<T> Client<T> {
                 self.reroute(io);
             }
             Notice::Reply { id, reply } => self.finish(id, reply),
-            Notice::Cluster(..) => return Err(Fatal::protocol("a notice that is for supervisors")),
+            Notice::Cluster(..) | Notice::Probed(..) => {
+                return Err(Fatal::protocol("a notice that is for supervisors"));
+            }
             Notice::Deposed { id } => {
                 let Some(pending) = self.pending.get_mut(&id) else { return Ok(()) };
                 if let Some(deposed) = pending.sent_to.take_if(|leader| leader.link == link) {

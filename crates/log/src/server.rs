@@ -109,6 +109,8 @@ pub struct LogServer {
     disk: DiskAdmission,
     /// What its logs take of a disk, with their reserve.
     bytes_needed: u64,
+    /// Whether its host is about to stop.
+    is_stopping: bool,
     next_tick: Instant,
     next_disk_check: Instant,
     next_checkpoint: Instant,
@@ -155,6 +157,7 @@ impl LogServer {
             compacting: 0,
             archiving: 0,
             bytes_needed: 0,
+            is_stopping: false,
             next_tick: Instant::START,
             next_disk_check: Instant::START,
             next_checkpoint: Instant::START,
@@ -402,7 +405,7 @@ impl LogServer {
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
             let is_ready = self.peers.has_caught_up() && !in_use().any(is_behind);
             let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
-            Report { progress, floor_hold, log, counters, sources, ..Report::default() }
+            Report { progress, floor_hold, log, counters, sources, is_stopping: self.is_stopping, ..Report::default() }
         })
     }
 }
@@ -424,6 +427,18 @@ impl Reconfigure for LogServer {
         self.name_leavers(false);
         self.probe_disk_for_drains();
         Ok(())
+    }
+
+    fn hand_over(&mut self, _: &mut dyn Io) -> bool {
+        if !std::mem::replace(&mut self.is_stopping, true) {
+            self.reporter.expedite();
+            self.replicas.iter_mut().for_each(|replica| replica.group.begin_stopping());
+        }
+        self.replicas.iter().all(|replica| {
+            let can_go_on = replica.group.members.other_than(self.me).iter().all(|it| self.gossip.contains_key(it));
+            let is_relieved = replica.group.is_following() && replica.bytes_in_flight() == 0;
+            is_relieved || !can_go_on || replica.group.is_recovering()
+        })
     }
 }
 
@@ -458,13 +473,9 @@ impl Role for LogServer {
             (Service::Catalog, _, cutter) => {
                 let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
                 let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
-                self.supervisors.handle(
-                    io.now(),
-                    link,
-                    event,
-                    catalogs,
-                    cutter.as_mut().map(|it| &mut it.controller),
-                )?;
+                let controller = cutter.as_mut().map(|it| &mut it.controller);
+                let leads = self.replicas[0].serving_term().is_some() && !self.announcer.is_halted();
+                self.supervisors.handle(io, link, event, catalogs, controller, leads)?;
             }
             _ => io.close(link),
         }

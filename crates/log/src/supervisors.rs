@@ -45,15 +45,16 @@ pub(crate) struct Supervisors {
 }
 
 impl Supervisors {
-    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the controller. `own` is this host's catalog, and `logged` are
+    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the controller, and probes too if it `leads`. `own` is this host's catalog, and `logged` are
     /// those in the registry's latest entries.
     pub(crate) fn handle(
         &mut self,
-        now: Instant,
+        io: &mut dyn Io,
         link: Link,
         event: Event,
         (own, logged): (&Catalog, &[CatalogTag]),
         controller: Option<&mut Controller>,
+        leads: bool,
     ) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             self.waiting.remove(&link);
@@ -67,7 +68,11 @@ impl Supervisors {
                 self.compared = None;
             }
             (FromSupervisor::Heartbeat { host, processes, report }, Some(controller)) => {
-                controller.on_heartbeat(now, &host, processes, report);
+                controller.on_heartbeat(io.now(), &host, processes, report);
+            }
+            (FromSupervisor::Probe { id, host }, Some(controller)) if leads => {
+                let result = controller.probe(io.now(), &host);
+                io.send(link, &Notice::Probed(id, result));
             }
             (FromSupervisor::Catalog(later), _) if later.tag.version > self.relayed.tag.version => {
                 let follows = |it: Catalog| it.cluster == own.cluster && !it.undoes_moves_of(own);
@@ -79,7 +84,7 @@ impl Supervisors {
                     self.foreign.insert(link);
                 }
             }
-            (FromSupervisor::Heartbeat { .. } | FromSupervisor::Catalog(_), _) => {}
+            (FromSupervisor::Heartbeat { .. } | FromSupervisor::Probe { .. } | FromSupervisor::Catalog(_), _) => {}
         }
         Ok(())
     }

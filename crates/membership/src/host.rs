@@ -157,6 +157,9 @@ impl<E: Environment> Host<E> {
             reason.iter().for_each(|reason| tracing::warn!("{reason}"));
             self.last_warning = reason;
         }
+        if let Some(id) = self.world.next_probe() {
+            self.registry.broadcast(io, &FromSupervisor::Probe { id, host: self.name.clone() });
+        }
         self.ticks += 1;
     }
 
@@ -215,6 +218,9 @@ impl<E: Environment> Role for Host<E> {
         }
         self.registry.handle(io, link, event, &self.state)?;
         self.note_witnesses();
+        if let Some((id, result)) = self.registry.probed.take() {
+            self.world.on_probed(id, result);
+        }
         Ok(())
     }
 

@@ -21,7 +21,10 @@ mod registry;
 mod state;
 mod verdict;
 
-use cutwater_protocol::{ClusterId, History, Succession, catalog::HostReport};
+use cutwater_protocol::{
+    ClusterId, History, Succession,
+    catalog::{HostReport, ProbeResult},
+};
 use cutwater_runtime::{CatalogCheck, NodeId};
 use cutwater_topology::{Catalog, Layout, NodeKind, Publisher};
 
@@ -69,6 +72,14 @@ pub trait Environment {
 
     /// How many processes it has, and how it is; `None` until it has started its nodes.
     fn heartbeat(&mut self) -> Option<(usize, HostReport)>;
+
+    /// A new number for a probe, if somebody waits for one's result.
+    fn next_probe(&mut self) -> Option<u64> {
+        None
+    }
+
+    /// The cut log's leader has answered the probe of this number.
+    fn on_probed(&mut self, _id: u64, _result: ProbeResult) {}
 
     /// Says which log servers of its cluster other hosts have taken over. Its own name them in their roll calls, once they start.
     fn note_successions(&mut self, successions: Vec<Succession>);

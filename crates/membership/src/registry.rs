@@ -4,7 +4,7 @@
 
 use cutwater_protocol::{
     ClusterId, History,
-    catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
+    catalog::{CatalogTag, Follow, FromSupervisor, ProbeResult, StoredCatalog},
     log::{Reply, envelope::Notice},
 };
 use cutwater_runtime::{AddressBook, Event, Fatal, Instant, Io, Link, ReconnectingLink, Service, decode};
@@ -46,6 +46,8 @@ pub(crate) struct Registry {
     /// Where it dials.
     pub(crate) places: AddressBook,
     pub(crate) replicas: Vec<Replica>,
+    /// The last answer to a probe, until it is taken.
+    pub(crate) probed: Option<(u64, ProbeResult)>,
 }
 
 impl Registry {
@@ -85,11 +87,11 @@ impl Registry {
         self.replicas.iter().filter_map(|replica| replica.cluster)
     }
 
-    /// Sends a heartbeat on each link that is not backed up.
-    pub(crate) fn broadcast(&self, io: &mut dyn Io, heartbeat: &FromSupervisor) {
+    /// Sends a heartbeat or a probe on each link that is not backed up.
+    pub(crate) fn broadcast(&self, io: &mut dyn Io, message: &FromSupervisor) {
         for link in self.replicas.iter().filter_map(|replica| replica.link.link()) {
             if io.unsent(link) == 0 {
-                io.send(link, heartbeat);
+                io.send(link, message);
             }
         }
     }
@@ -109,6 +111,7 @@ impl Registry {
                     replica.start_over(io, state);
                 }
             }
+            Notice::Probed(id, result) => self.probed = Some((id, result)),
             Notice::Reply { id, .. } | Notice::Deposed { id } if id != replica.follow.id => {}
             Notice::Reply { reply: Reply::Catalog(stored), .. } if Some(stored.tag) != has => {
                 replica.ask(io, Some(stored.tag), state);

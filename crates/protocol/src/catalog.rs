@@ -56,6 +56,22 @@ pub enum FromSupervisor {
         /// How it is.
         report: HostReport,
     },
+    /// Asks the cut log's leader for a [`Notice::Probed`](crate::log::envelope::Notice::Probed). Other replicas do not answer.
+    Probe {
+        /// The number that the answer is to have.
+        id: u64,
+        /// Its host's name.
+        host: String,
+    },
+}
+
+/// What the reports show of a host at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeResult {
+    /// The names of its nodes that could not serve alone.
+    pub unready: Vec<String>,
+    /// The names of the logs, programs and so on that would stop with it.
+    pub would_stop: Vec<String>,
 }
 
 /// What a supervisor says of its host.

@@ -41,8 +41,11 @@ pub struct Report {
     pub prepared: Option<RevisionId>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
-    /// Whether a query evaluator has yet to bring some tenant to where it would have been, but for its start.
+    /// Whether a query evaluator has yet to bring some tenant to where it would have been, but for its start; or a gateway
+    /// to find the logs and evaluators.
     pub is_rebuilding: bool,
+    /// Whether it is handing over, as its host is about to stop.
+    pub is_stopping: bool,
     /// The earliest cut at which a gateway, or a replica of the cut log, has the floor held.
     pub floor_hold: Option<FloorHold>,
     /// What only a log server has.

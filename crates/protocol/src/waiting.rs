@@ -1,6 +1,6 @@
 //! What travels on a link of `Service::Waiting`.
 //!
-//! A gateway that hears no cuts sends each log server an empty message. The server answers with an `Option<Waiting>`, at once and
+//! A gateway that hears no cuts, or finds a log server unwell, sends each log server an empty message. The server answers with an `Option<Waiting>`, at once and
 //! whenever that changes. The link needs no catalog that the registry has confirmed, as the registry may be what waits.
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,12 @@ pub enum Waiting {
 }
 
 impl Waiting {
+    /// The words.
+    pub fn text(&self) -> &str {
+        let (Waiting::ForOperator(why) | Waiting::ForServers(why)) = self;
+        why
+    }
+
     /// What to do about any number of [`Waiting::ForServers`].
     pub const FOR_SERVERS_ADVICE: &str = "Start those hosts, each on its latest folder, or one of a log's three on an empty one. \
         Any that run may know that a server has moved since its folder was copied. If two folders of a log are gone, run \

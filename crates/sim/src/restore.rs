@@ -142,7 +142,7 @@ async fn expect_a_wait(cluster: &Cluster, rng: &mut Rng, set: [NodeId; 3]) {
     fail_on_timeout(cluster, "history has gone back, and no gateway says so");
     let began = cluster.now();
     let is_for_operator = |it: &Waiting| matches!(it, Waiting::ForOperator(_));
-    while !matches!(retry(cluster, rng, Request::Waiting).await.0, Reply::Waiting(it) if it.iter().any(is_for_operator))
+    while !matches!(retry(cluster, rng, Request::Waiting).await.0, Reply::Waiting(it) if it.values().flatten().any(is_for_operator))
     {
         cluster.sleep(Duration::from_millis(500)).await;
     }

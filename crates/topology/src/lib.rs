@@ -21,6 +21,7 @@ mod order;
 mod packed;
 mod placement;
 mod quotas;
+mod redundancy;
 mod relation_table;
 mod relays;
 mod size;
@@ -41,6 +42,7 @@ pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Sour
 pub use packed::PackedCatalog;
 pub use placement::{Host, Machine, Placement, PlacementError, SLACK_ROUND_TRIPS};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};
+pub use redundancy::{Component, FailureDomain};
 pub use relation_table::{Declaration, RelationTable, TableDigest};
 pub use size::ByteSize;
 pub use versions::{FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, VERSION, this_build};

@@ -105,6 +105,10 @@ impl Reconfigure for ServingFiles {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.role.reconfigure(io, catalog)
     }
+
+    fn hand_over(&mut self, io: &mut dyn Io) -> bool {
+        self.role.hand_over(io)
+    }
 }
 
 /// In place of a log server that has failed with [`Fatal::NeedsRecovery`], until another catalog comes. It tells `status` why.

@@ -45,7 +45,7 @@ pub use self::{
     query::Query,
     read::{Answer, Watch},
     show::Show,
-    status::Status,
+    status::{Status, some_of},
     token::Token,
     why::Why,
     write::WriteRows,

@@ -84,6 +84,7 @@ impl Status {
                 programs.len()
             )?;
         }
+        nodes.iter().filter_map(|node| node.why.as_ref()).try_for_each(|why| writeln!(out, "{why}"))?;
         hosts.iter().filter_map(describe_host).try_for_each(|line| writeln!(out, "{line}"))?;
         for Node { name, shares_zone_with, .. } in &nodes {
             if shares_zone_with.iter().min().is_some_and(|other| name < other) {
@@ -118,7 +119,7 @@ impl Status {
     }
 }
 
-pub(super) fn some_of(names: &[String]) -> String {
+pub fn some_of(names: &[String]) -> String {
     match names.split_at_checked(MAX_BLOCKERS) {
         Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
         _ => names.join(", "),

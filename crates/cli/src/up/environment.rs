@@ -9,14 +9,21 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
-use cutwater_protocol::{Succession, catalog::HostReport};
+use cutwater_protocol::{
+    Succession,
+    catalog::{HostReport, ProbeResult},
+};
 use cutwater_runtime::{
     Address, AddressBook, NodeId, Secrets,
     process::{ANY_CLUSTER, Config, Datagrams, FileDisk, Process},
 };
 use cutwater_topology::{Catalog, FORMAT, NodeKind, this_build};
 
-use super::wakeups::{Wakeup, Wakeups};
+use super::{
+    Up,
+    admin::Probes,
+    wakeups::{Wakeup, Wakeups},
+};
 use crate::{data_dir::DataDir, init::Permit, saver::Saver};
 
 /// How many processes the host has, and how it is. The cluster is told so each second, once the nodes have started.
@@ -36,6 +43,7 @@ struct Machine {
     logs: Arc<Mutex<HostLogs>>,
     heartbeat: Heartbeat,
     successions: Successions,
+    probes: Arc<Probes>,
     wakeups: Sender<Wakeup>,
 }
 
@@ -46,7 +54,7 @@ pub fn start(
     secrets: &Secrets,
     state: State,
     told: Option<AddressBook>,
-    is_local: bool,
+    up: &Up,
     wakeups: &Wakeups,
 ) -> Result<(Heartbeat, Successions)> {
     let layout = &state.catalog().layout;
@@ -79,7 +87,8 @@ pub fn start(
     let machine = Machine {
         data,
         host: host.clone(),
-        is_local,
+        is_local: up.placement.is_local(),
+        probes: up.probes.clone(),
         datagrams,
         logs_reader,
         logs,
@@ -122,6 +131,14 @@ impl Environment for Machine {
 
     fn heartbeat(&mut self) -> Option<(usize, HostReport)> {
         self.heartbeat.lock().expect("no thread panics").clone()
+    }
+
+    fn next_probe(&mut self) -> Option<u64> {
+        self.probes.next()
+    }
+
+    fn on_probed(&mut self, id: u64, result: ProbeResult) {
+        self.probes.on_answer(id, result);
     }
 
     fn note_successions(&mut self, successions: Vec<Succession>) {

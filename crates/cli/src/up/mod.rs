@@ -2,8 +2,9 @@
 //!
 //! `folder` or `joining` says in which [`State`] the host starts, and `environment` runs its role from there. No node starts, and nothing is
 //! recorded, until that has a catalog and `preflight` and `network_file` have refused whatever can be refused. Then `supervisor` keeps
-//! a process running for each node, and `readiness` tells the operator when the cluster can be used.
+//! a process running for each node, and `readiness` tells the operator when the cluster can be used. `admin` answers probes all the while.
 
+mod admin;
 mod environment;
 mod folder;
 mod joining;
@@ -32,6 +33,7 @@ use cutwater_topology::{Catalog, Definition, Layout, Network, Node};
 use reqwest::Url;
 
 use self::{
+    admin::{Phase, Probes},
     joining::Newcomer,
     log_folders::LogFolders,
     supervisor::Supervisor,
@@ -74,6 +76,13 @@ pub struct Up {
     /// Also accept this secret from nodes, and in tokens and cursors, while the secret is being changed. An empty file has none
     #[arg(long, value_name = "FILE")]
     accept_secret_file: Option<PathBuf>,
+    // Lets an orchestrator restart hosts without an outage. Off, as it opens a port that takes no token. Give it wherever
+    // restarts are automated. See journal/probes-and-stopping.md.
+    /// Answer /livez, /readyz and /stoppable on this port, over plain HTTP and without a token
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    admin_port: Option<u16>,
+    #[arg(skip)]
+    probes: Arc<Probes>,
     #[command(flatten)]
     settings: Settings,
     #[command(flatten)]
@@ -113,6 +122,7 @@ impl Up {
         preflight::is_this_machine(&host)?;
         let data = DataDir::make(&self.data)?;
         let _lock = data.lock()?;
+        self.admin_port.map_or(Ok(()), |port| self.probes.clone().serve(&host, port))?;
         let ended = self.run_host(&data, &host, network.as_ref(), |layout, waiting, tls| {
             readiness::announce(began, &host, layout, waiting, tls, once_ready)
         });
@@ -141,8 +151,7 @@ impl Up {
         let tls = self.settings.gateway.tls().is_some();
         restoring.as_ref().map_or(Ok(()), |restoring| restoring.list_nodes(data, host, tls))?;
         let wakeups = Wakeups::listen()?;
-        let (heartbeat, successions) =
-            environment::start(data, host, &secrets, state, told, self.placement.is_local(), &wakeups)?;
+        let (heartbeat, successions) = environment::start(data, host, &secrets, state, told, &self, &wakeups)?;
 
         let mut latest = wakeups.wait_for_catalog()?;
         if let Some(network) = network.filter(|_| held.is_some() && !is_replanned) {
@@ -200,9 +209,14 @@ impl Up {
         let shared = SharedCatalog::new().context("cannot share the catalog")?;
         let successions = successions.lock().expect("no thread panics").clone();
         let node_config = NodeConfig::new(secrets, self.settings, &shared, successions);
-        let supervisor = Supervisor::start(data.clone(), host, tls, catalog.clone(), shared, &node_config, heartbeat)?;
+        let mut supervisor =
+            Supervisor::start(data.clone(), host, tls, catalog.clone(), shared, &node_config, heartbeat)?;
         on_start(&catalog.layout, &waiting, tls)?;
-        supervisor.run(&wakeups)
+        self.probes.enter(Phase::Running);
+        let ended = supervisor.run(&wakeups);
+        self.probes.enter(Phase::Stopping);
+        supervisor.hand_over(&wakeups);
+        ended
     }
 
     /// The state of a host that has no backup.

@@ -1,6 +1,6 @@
 //! One node's process, across its restarts.
 //!
-//! A node must survive a crash at any moment, so it has no other way to stop: SIGKILL ends it, paused or not. The kernel
+//! A node must survive a crash at any moment, so it saves nothing as it stops: SIGKILL ends it, paused or not. The kernel
 //! sends that too if `up` dies, as each node asks it to.
 
 use std::{
@@ -96,9 +96,17 @@ impl Supervised {
 
     /// Has its process unpack the catalog again. One that has yet to be configured has yet to unpack any.
     pub fn announce_catalog(&mut self) {
-        if let Some(pipe) = self.process.as_mut().filter(|_| self.is_configured).and_then(|it| it.stdin.as_mut()) {
-            pipe.write_all(b"\n").ok();
-        }
+        self.tell(b'\n');
+    }
+
+    /// Sends a byte to its process, and says whether it has one that is configured.
+    pub fn tell(&mut self, byte: u8) -> bool {
+        let pipe = self.process.as_mut().filter(|_| self.is_configured).and_then(|it| it.stdin.as_mut());
+        pipe.is_some_and(|pipe| pipe.write_all(&[byte]).is_ok())
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
     }
 
     fn schedule_restart(&mut self, reason: &str) {

@@ -33,7 +33,7 @@ use super::{
 use crate::{
     Listing,
     data_dir::DataDir,
-    node::NodeConfig,
+    node::{HAND_OVER, NodeConfig},
     saver::{DISK_TIMEOUT, SAVE_RETRY, Saver},
     shared_catalog::SharedCatalog,
 };
@@ -42,6 +42,9 @@ use crate::{
 const START_INTERVAL: Duration = Duration::from_millis(20);
 /// How often the disk's free space is looked at.
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// For how long the nodes of a host that stops may take to hand over.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The processes of one host. Dropping it ends them.
 pub struct Supervisor {
@@ -125,7 +128,7 @@ impl Supervisor {
     }
 
     /// Restarts the nodes that die and follows the catalog, until it is interrupted.
-    pub fn run(mut self, wakeups: &Wakeups) -> Result<()> {
+    pub fn run(&mut self, wakeups: &Wakeups) -> Result<()> {
         loop {
             let due = self.nodes.values().filter(|node| node.process.is_none()).map(|node| node.start);
             let is_disk_failing = update(&self.heartbeat, |_, report| report.is_disk_failing);
@@ -144,6 +147,25 @@ impl Supervisor {
                 self.publish();
                 self.send_config();
             }
+        }
+    }
+
+    /// Has the log servers and the gateways pass their work to other hosts, and waits until they have ended. Another signal cuts that
+    /// short. The other nodes have nothing to pass on: their readers turn to the other copy as soon as a link closes.
+    pub fn hand_over(&mut self, wakeups: &Wakeups) {
+        let layout = &self.catalog.layout;
+        let families = layout.families().into_iter().map(|family| family.copies.concat());
+        let mut awaited = Vec::from_iter(
+            families.filter(|family| family.iter().any(|&id| layout.node(id).host != self.host)).flatten(),
+        );
+        awaited.retain(|&id| !layout.node(id).kind.moves_by_itself());
+        awaited.retain(|id| self.nodes.get_mut(id).is_some_and(|node| node.tell(HAND_OVER)));
+        let deadline = Instant::now() + HAND_OVER_TIMEOUT + layout.slack;
+        while !awaited.is_empty()
+            && let Some(left) = deadline.checked_duration_since(Instant::now())
+            && wakeups.wait(left).is_ok()
+        {
+            awaited.retain(|id| self.nodes.get_mut(id).is_some_and(Supervised::is_running));
         }
     }
 

@@ -106,6 +106,10 @@ impl Reconfigure for RoleDriver {
         self.catalog.send_replace(catalog.clone());
         Ok(())
     }
+
+    fn hand_over(&mut self, io: &mut dyn Io) -> bool {
+        self.gateway.hand_over(io)
+    }
 }
 
 impl Role for RoleDriver {

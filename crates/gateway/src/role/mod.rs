@@ -54,6 +54,11 @@ use crate::Refusal;
 /// Gateways hear of an election, or of one another's health, within this time of each other.
 const REACH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A gateway whose host stops takes requests for this long after it has begun to fail `/readyz`, which busy clients have seen by then.
+const STOPPING_NOTICE: Duration = Duration::from_millis(300);
+/// And it lasts for this long after its last reply, which is then written.
+const LAST_REPLY_TIME: Duration = Duration::from_millis(20);
+
 /// Turns its clients' requests into calls to logs and subscriptions at evaluators.
 ///
 /// After [`submit`](Gateway::submit), [`credit`](Gateway::credit) or [`cancel`](Gateway::cancel), poll it; after
@@ -72,6 +77,8 @@ pub struct Gateway {
     out_of_reach_since: Option<Instant>,
     /// Whether cuts were coming, at the last poll.
     receives_cuts: bool,
+    /// While it stops, when it last took requests or had one under way.
+    last_busy: Instant,
 }
 
 struct Ack {
@@ -104,6 +111,7 @@ impl Gateway {
             has_discovered_all: false,
             out_of_reach_since: None,
             receives_cuts: false,
+            last_busy: Instant::START,
             shared: Shared {
                 catalog,
                 cuts,
@@ -162,7 +170,14 @@ impl Gateway {
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
         let (ready, is_cut_off) = (self.is_ready(), self.is_partly_cut_off(io.now()));
         let shared = &mut self.shared;
+        let stopping_for = self.shedder.stopping_since.map(|since| io.now() - since);
         match request {
+            _ if stopping_for.is_some_and(|time| {
+                matches!(request, Request::Ready | Request::Watch(_)) || time >= STOPPING_NOTICE
+            }) =>
+            {
+                return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is stopping; try another"));
+            }
             // Sources do not need the cut log. But with neither in reach, another gateway is more likely to succeed.
             Request::Write { source, batch } if self.receives_cuts || shared.can_reach(source) => {
                 let call = CallTag { request_id, purpose: Purpose::Source };
@@ -184,11 +199,7 @@ impl Gateway {
                 }
             }
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
-            Request::Waiting => {
-                shared
-                    .replies
-                    .push((request_id, Reply::Waiting(self.stoppage.reasons().into_iter().cloned().collect())));
-            }
+            Request::Waiting => self.stoppage.ask(io, &shared.catalog.layout, request_id),
             _ if !self.receives_cuts => return Err(self.stoppage.refusal()),
             Request::Ready if self.shedder.since.is_some() => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is slower than the others"));
@@ -266,7 +277,8 @@ impl Gateway {
             self.reporter.expedite();
         }
         let now = io.now();
-        self.reporter.poll(io, || self.shared.report(now))
+        let (is_rebuilding, is_stopping) = (!self.has_discovered_all, self.shedder.stopping_since.is_some());
+        self.reporter.poll(io, || Report { is_rebuilding, is_stopping, ..self.shared.report(now) })
     }
 
     /// Ends all watches when cuts stop coming. Returns the deadline for the next cut.
@@ -331,7 +343,10 @@ impl Gateway {
         let sources = sources.map(|(source, _)| Publisher::Source(SourceId(source)));
         let logs = sources.chain([Publisher::Registry, Publisher::Cuts]);
         let leaderless = logs.filter(|&log| !self.shared.logs.has_leader(log)).count();
-        self.has_discovered_all |= leaderless == 0 && self.watches.can_be_served();
+        if !self.has_discovered_all && leaderless == 0 && self.watches.can_be_served() {
+            self.has_discovered_all = true;
+            self.reporter.expedite();
+        }
         let reaches_all = leaderless == 0 && self.watches.are_within_reach();
         self.out_of_reach_since = (!reaches_all).then(|| self.out_of_reach_since.unwrap_or(now));
     }
@@ -353,6 +368,17 @@ impl Reconfigure for Gateway {
         self.watches.wake_for_catalog();
         self.watches.follow_evaluators(io, &mut self.shared);
         Ok(())
+    }
+
+    fn hand_over(&mut self, io: &mut dyn Io) -> bool {
+        if self.shedder.stopping_since.is_none() {
+            self.reporter.expedite();
+        }
+        let since = *self.shedder.stopping_since.get_or_insert(io.now());
+        if io.now() - since < STOPPING_NOTICE || !self.shared.logs.is_idle() {
+            self.last_busy = io.now();
+        }
+        io.now() - self.last_busy >= LAST_REPLY_TIME
     }
 }
 
@@ -378,7 +404,7 @@ impl Role for Gateway {
         let next = self.shared.cuts.follower.poll(io).min(self.check_cut_timeout(io));
         let next = next.min(self.report(io));
         let next = next.min(self.shed(io));
-        let next = next.min(self.stoppage.poll(io, &self.shared.catalog.layout, self.receives_cuts));
+        let next = next.min(self.stoppage.poll(io, &mut self.shared, self.receives_cuts));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
             let next = next.min(self.examinations.poll(io, &mut self.shared));

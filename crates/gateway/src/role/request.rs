@@ -1,6 +1,6 @@
 //! What a client can ask of a gateway, and what it gets back. Whether the client may ask it is settled before.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_log_client::CutVector;
@@ -111,7 +111,7 @@ pub enum Request {
     Profile(NodeId),
     /// Asks for the state of the cluster: [`Reply::Status`].
     Status,
-    /// Asks what the log servers wait for, if no cuts come: [`Reply::Waiting`].
+    /// Asks what the log servers wait for: [`Reply::Waiting`].
     Waiting,
     /// Lists all tenants' queries: [`Reply::Scanned`].
     Scan {
@@ -250,8 +250,8 @@ pub enum Reply {
     Profile(Profile),
     /// The state of the cluster.
     Status(Box<Status>),
-    /// What the log servers wait for. What is for the operator comes first.
-    Waiting(Vec<Waiting>),
+    /// The log servers that have answered, each with what it waits for.
+    Waiting(BTreeMap<NodeId, Option<Waiting>>),
     /// How far a log's state has come.
     Exported(Exported),
     /// The watch can be served. Its queries depend on these sources, which are in order.

@@ -7,6 +7,8 @@
 //! When a gateway dies, its readers come to the others in a *rush*, which makes each of them slow for a while, though it has
 //! long been prompt. To send more readers after them would only prolong that. So no shedding begins until a rush has had time to settle.
 //!
+//! A gateway whose host is about to stop sends all its clients away at once.
+//!
 //! Nobody is turned away for good. A stream is ended only if it began before the shedding did, and a connection is
 //! redirected once; so a client that knows no other gateway is still served.
 
@@ -79,6 +81,8 @@ pub(super) struct LoadShedder {
     penalty: Penalty,
     /// When it began to shed, if it does.
     pub(super) since: Option<Instant>,
+    /// When it was told that its host is about to stop.
+    pub(super) stopping_since: Option<Instant>,
 }
 
 impl LoadShedder {
@@ -91,6 +95,7 @@ impl LoadShedder {
             other_gateways: layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway).count() - 1,
             penalty: Penalty::new(FIRST_PENALTY),
             since: None,
+            stopping_since: None,
         }
     }
 
@@ -100,7 +105,7 @@ impl LoadShedder {
         if now < self.pinger.due() {
             return false;
         }
-        self.pinger.tick(io, is_ready && !self.penalty.is_in_force(now));
+        self.pinger.tick(io, is_ready && self.stopping_since.is_none() && !self.penalty.is_in_force(now));
         let is_slow = self.pinger.is_slow();
         if is_slow {
             self.penalty.impose(now);
@@ -108,6 +113,10 @@ impl LoadShedder {
         let Pong { well: mut healthy, calm } = self.pinger.latest(now);
         // The pong may still count this gateway, by an earlier ping.
         let calm = calm.saturating_sub(healthy.extract_if(.., |gateway| *gateway == self.me).count());
+        if self.stopping_since.is_some() && !healthy.is_empty() {
+            (self.policy, self.since) = (RedirectPolicy { healthy, groups_shed: GROUPS }, self.stopping_since);
+            return true;
+        }
         // Those who come back after they were sent away are no reason to stop.
         let has_settled = self.rush.tick(now) || self.since.is_some();
         let may_shed = has_settled && self.penalty.is_in_force(now) && 2 * calm > self.other_gateways;

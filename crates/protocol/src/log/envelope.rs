@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, History,
+    catalog::ProbeResult,
     log::{Reply, Request},
 };
 
@@ -49,4 +50,6 @@ pub enum Notice {
     },
     /// For [a supervisor](crate::catalog): the cluster that it belongs to, and which history of that it has.
     Cluster(ClusterId, History),
+    /// For a supervisor too: the answer to its probe of this number.
+    Probed(u64, ProbeResult),
 }

@@ -197,6 +197,11 @@ pub struct Span {
 pub trait Reconfigure: Role {
     /// Takes a later catalog, whose addresses `io` already has. The role is polled next.
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal>;
+
+    /// Its host is about to stop, so it passes its work on. Says whether that is done. It is asked again after each poll.
+    fn hand_over(&mut self, _: &mut dyn Io) -> bool {
+        true
+    }
 }
 
 impl Catalog {

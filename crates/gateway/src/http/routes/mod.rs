@@ -13,6 +13,7 @@ mod queries;
 mod revisions;
 mod sources;
 mod status;
+mod waiting;
 mod watch;
 
 use std::sync::Arc;

@@ -19,14 +19,17 @@ use cutwater_api::{
     },
 };
 use cutwater_protocol::{
-    Cut, Waiting, log,
+    Cut, log,
     log::NodeStatus,
     report::{Cause, Progress, SourceReport},
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
 
-use super::queries::{describe_columns, describe_view};
+use super::{
+    queries::{describe_columns, describe_view},
+    waiting::Waits,
+};
 use crate::{
     Refusal, Reply, Request,
     http::{
@@ -41,8 +44,6 @@ use crate::{
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Whatever lags by more is late: it is the time within which notifications are promised.
 pub(super) const MAX_LAG: Duration = Duration::from_secs(2);
-/// Of the log servers that wait for others.
-const MAX_SERVERS_QUOTED: usize = 12;
 const REGISTRY: &str = "the registry";
 
 type Moves = [(&'static str, String); 1];
@@ -96,25 +97,23 @@ fn gateway_moves(layout: &cutwater_topology::Layout) -> Moves {
     responses((status = OK, description = "Every node, and the network that they run", body = Status)),
 )]
 pub(super) async fn read_status(State(app): State<Arc<AppState>>, _: Observer) -> Result<Json<Status>, HttpError> {
-    let refusal = match fetch(&app).await {
-        Ok(status) => return Ok(Json(describe_cluster(&app.catalog(), &status))),
+    let (fetched, catalog) = (fetch(&app).await, app.catalog());
+    let refusal = match fetched {
+        Ok(reported) => {
+            let mut status = describe_cluster(&catalog, &reported);
+            if status.nodes.iter().any(|it| it.role == "log" && matches!(it.health, Health::Loading | Health::Silent)) {
+                Waits::ask(&app).await?.add_to(&mut status, &catalog.layout);
+            }
+            return Ok(Json(status));
+        }
         Err(refusal) => refusal,
     };
-    let Reply::Waiting(reasons) = app.role.call(Request::Waiting).await else { return Err(refusal.into()) };
-    let text = |(Waiting::ForOperator(why) | Waiting::ForServers(why)): &Waiting| why.clone();
-    match reasons.first() {
-        Some(Waiting::ForOperator(_)) => {
-            let waiting = reasons.iter().filter(|it| matches!(it, Waiting::ForOperator(_))).map(text).collect();
-            Ok(Json(Status { waiting, ..describe_cluster(&app.catalog(), &log::Status::default()) }))
-        }
-        // Another gateway may reach those servers.
-        Some(Waiting::ForServers(_)) => {
-            let whys = Vec::from_iter(reasons.iter().take(MAX_SERVERS_QUOTED).map(text));
-            Err(Refusal::new(ErrorCode::Unavailable, format!("{}. {}", whys.join("; "), Waiting::FOR_SERVERS_ADVICE))
-                .into())
-        }
-        None => Err(refusal.into()),
+    let waits = Waits::ask(&app).await?;
+    let waiting = waits.for_operator(|_| true);
+    if waiting.is_empty() {
+        return Err(waits.for_servers(&catalog.layout).unwrap_or(refusal).into());
     }
+    Ok(Json(Status { waiting, ..describe_cluster(&catalog, &log::Status::default()) }))
 }
 
 pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {
@@ -253,6 +252,7 @@ fn describe_node(
         cut: reported.and_then(|reported| Some(reported.report.progress?.cut.0)),
         lag_ms: lag.map(|lag| lag.as_millis() as u64),
         waiting_for: awaited.and_then(|publisher| Some(name_of(catalog, publisher)?.into())),
+        why: None,
         shares_zone_with: Vec::new(),
         version: match node.kind {
             NodeKind::Program { program, .. } if catalog.span(program).is_staged => Some(Version::Staged),

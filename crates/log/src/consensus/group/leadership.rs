@@ -97,6 +97,7 @@ impl Group {
         }
         self.reclaim_leadership(server_is_caught_up, disk_is_slow);
         self.resign_if(disk_has_stalled);
+        self.resign_if_stopping();
         self.tick_handover(peers);
         self.expire_snapshot_in_flight();
     }
@@ -201,7 +202,7 @@ impl Group {
     /// Asks for a leadership transfer to the preferred replica, which spreads the logs evenly again after a failure; or away from
     /// a leader that is to move.
     fn reclaim_leadership(&mut self, server_is_caught_up: bool, disk_is_slow: bool) {
-        let able = server_is_caught_up && self.is_electable && self.is_following();
+        let able = server_is_caught_up && self.is_electable && self.is_following() && !self.is_stopping;
         let keeping_up = able && self.raft.raft_log.last_index() >= self.leader_commit;
         self.ticks_kept_up = if keeping_up { (self.ticks_kept_up + 1) % KEPT_UP_TICKS } else { 0 };
         let is_due = if self.leaver() == Some(self.raft.leader_id) {

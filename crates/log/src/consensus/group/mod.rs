@@ -28,6 +28,7 @@
 mod handover;
 mod leadership;
 mod snapshots;
+mod stopping;
 
 use std::{cell::Cell, collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -93,6 +94,8 @@ pub(crate) struct Group {
     probe: Probe,
     ticks_kept_up: u32,
     ticks_resigning: u32,
+    /// Whether its host is about to stop.
+    is_stopping: bool,
     /// The last term in which it knew a leader, or was recovering.
     stable_term: u64,
     ticks_skipped: u64,
@@ -163,6 +166,7 @@ impl Group {
             probe: Probe::Done,
             ticks_kept_up: 0,
             ticks_resigning: 0,
+            is_stopping: false,
             stable_term: 0,
             ticks_skipped: 0,
             peer_is_ready: 0,
