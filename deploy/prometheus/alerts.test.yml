@@ -265,3 +265,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="CutwaterProgramFailed"}', value: 1 }
       - { eval_time: 17m, expr: *firing, exp_samples: [] }
+
+  - name: "a cluster of several hosts should outlast any one"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_single_point_of_failure{job="cutwater", kind="host", name="a1"}'
+        values: 5x40
+      - series: 'cutwater_hosts{job="cutwater"}'
+        values: 1x19 2x20
+    promql_expr_test:
+      - { eval_time: 29m, expr: *firing, exp_samples: [] }
+      - eval_time: 31m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="CutwaterSinglePointOfFailure"}', value: 1 }

@@ -92,6 +92,14 @@ groups:
           summary: "{{ $labels.node }} is down, so its logs are one fault from stopping"
           description: "Restart or replace its host now."
 
+      - alert: CutwaterSinglePointOfFailure
+        expr: max by (job, kind, name) (cutwater_single_point_of_failure) and on (job) max by (job) (cutwater_hosts) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster would not outlast the loss of the {{ $labels.kind }} {{ $labels.name }}"
+          description: "`cutwater status` says what would stop. Have hosts join, until there are three, in three zones."
+
       - alert: CutwaterNodeDown
         expr: max by (job, node) (cutwater_node_up{role!="log"}) == 0
         for: 5m

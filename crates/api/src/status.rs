@@ -50,6 +50,9 @@ pub struct Status {
     pub wanted_shards: u32,
     /// Every machine.
     pub hosts: Vec<Host>,
+    /// The hosts and zones that the cluster would not outlast, as its nodes are placed now.
+    #[serde(default)]
+    pub single_points_of_failure: Vec<SinglePointOfFailure>,
     /// Every process.
     pub nodes: Vec<Node>,
     /// Every source.
@@ -82,6 +85,17 @@ pub struct Host {
     pub processes: Option<usize>,
     /// What it ran when it was last heard. That of a host without nodes is known only during an upgrade.
     pub build: Option<Build>,
+}
+
+/// A host or a zone whose loss would stop something, though all else is well.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SinglePointOfFailure {
+    /// `host` or `zone`.
+    pub kind: String,
+    /// Its name.
+    pub name: String,
+    /// What would stop, in words, such as `the gateways` or `the program reach`.
+    pub takes_down: Vec<String>,
 }
 
 /// A version of Cutwater.

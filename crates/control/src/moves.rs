@@ -5,7 +5,7 @@
 //! 1. Every node leaves a host that is draining. Programs and evaluators leave one that is [avoided](super::hosts). A log
 //!    server leaves if it or its host is dead, since its logs would stop at the next restart of another replica.
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent,
-//!    loading or trailing leaves a host whose disk is failing.
+//!    loading or trailing leaves a host whose disk is failing. Log servers, gateways and workers [leave their siblings](separation).
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //!    Relays are added if the network has too few.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled unless many are in use.
@@ -18,6 +18,8 @@
 //! A log server moves in two steps. It is marked as leaving, and moves once both others report that they have taken over from it, so
 //! that it has no write's second copy. The mark is taken back as soon as it could not move, as its logs may be doing without it.
 //! So it is while another replica's disk hangs. It goes only to a disk with room for it, as one that is short refuses all its logs' writes.
+
+mod separation;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -45,6 +47,8 @@ pub(super) struct Mover {
     /// For how long all must be calm before nodes move for balance, by which time their costs have settled.
     calm_needed: Duration,
     calm_since: Instant,
+    /// Whether more copies had to be parted than may rebuild at once. The rest wait for no costs to settle.
+    is_separating: bool,
     /// When CPU was last not short.
     last_ample: Instant,
     /// The version of the catalog, and since when it has been that.
@@ -63,6 +67,7 @@ impl Mover {
             hosts: Hosts::new(timeout),
             calm_needed: timeout / 2,
             calm_since: Instant::START,
+            is_separating: false,
             last_ample: Instant::START,
             version: (0, Instant::START),
             next_look: Instant::START,
@@ -119,9 +124,9 @@ impl Mover {
             if let Some(step) = plan.reshard(unchanged_for).or_else(|| catalog.add_relays()) {
                 return or_log(step);
             }
-            if now - self.calm_since >= self.calm_needed {
+            if now - self.calm_since >= if self.is_separating { INTERVAL } else { self.calm_needed } {
                 self.calm_since = now;
-                plan.balance(now - self.last_ample >= self.calm_needed);
+                self.is_separating = plan.balance(now - self.last_ample >= self.calm_needed);
             }
         }
         for &(node, host) in &plan.moves {
@@ -206,6 +211,7 @@ impl<'a> Plan<'a> {
         for Family { copies } in families {
             let before = self.moves.len() + self.leaving.len();
             let marked = copies.iter().map(|copy| copy[0]).find(|id| self.catalog.leaving.contains(id));
+            let crowded = self.copy_to_separate(copies, marked);
             for (copy, workers) in copies.iter().enumerate() {
                 let has_another_moved = self.moves.len() + self.leaving.len() > before;
                 for ((worker, &id), index) in workers.iter().enumerate().zip(&mut indexes) {
@@ -217,10 +223,11 @@ impl<'a> Plan<'a> {
                         && unchanged_for >= FRESH
                         && self.hosts.is_held_up_by_disk(self.now, self.layout, id);
                     let is_to_leave = draining.contains(&host) || self.leaves_unasked(id) || lacks_port || lacks_disk;
-                    if is_to_leave && !must_wait && self.can_spare(copies, copy, worker) {
+                    if (is_to_leave || crowded == Some(copy)) && !must_wait && self.can_spare(copies, copy, worker) {
+                        let suited = self.hosts_for(id, copies, is_to_leave);
                         match kind {
-                            NodeKind::Log { .. } => self.hand_over(index, copies, is_unsettled),
-                            _ => self.move_away(index, copies),
+                            NodeKind::Log { .. } => self.hand_over(index, copies, suited, is_unsettled),
+                            _ => self.move_away(index, suited),
                         }
                     }
                 }
@@ -237,12 +244,12 @@ impl<'a> Plan<'a> {
     }
 
     /// Takes a log server that could move through its two steps. The others must have the catalog, unless that `is_new`.
-    fn hand_over(&mut self, index: usize, copies: &[Vec<NodeId>], is_new: bool) {
+    fn hand_over(&mut self, index: usize, copies: &[Vec<NodeId>], suited: Vec<usize>, is_new: bool) {
         let id = self.nodes[index];
         let others = copies.iter().filter(|copy| copy[0] != id);
         let others = Vec::from_iter(others.filter_map(|copy| self.hosts.seen(self.now, self.layout, copy[0])));
         let both_know = others.iter().all(|seen| seen.catalog >= self.catalog.version);
-        let Some(host) = (both_know || is_new).then(|| self.destination(index, copies)).flatten() else { return };
+        let Some(host) = (both_know || is_new).then(|| self.destination(index, suited)).flatten() else { return };
         if self.catalog.leaving.contains(&id) && both_know && !others.iter().any(|seen| seen.is_taking_over) {
             self.moves.push((id, host));
         } else {
@@ -297,18 +304,16 @@ impl<'a> Plan<'a> {
         available >= self.catalog.network().limits.log_low_watermark.saturating_add(needed)
     }
 
-    fn move_away(&mut self, index: usize, copies: &[Vec<NodeId>]) {
-        let host = self.destination(index, copies);
+    fn move_away(&mut self, index: usize, suited: Vec<usize>) {
+        let host = self.destination(index, suited);
         self.moves.extend(host.map(|host| (self.nodes[index], host)));
     }
 
+    /// Where a node may go. Unless it `must_leave`, that is only further from its siblings.
+    ///
     /// A log's replicas share a host or a zone only for want of others, and not as one of those is down for a while.
-    fn destination(&mut self, index: usize, copies: &[Vec<NodeId>]) -> Option<usize> {
-        let (id, layout) = (self.nodes[index], self.layout);
-        let own = layout.host_index(&layout.node(id).host).filter(|&own| !layout.hosts[own].is_draining);
-        if own.is_some() && self.hosts.wanted_port(self.now, layout, id).is_some() {
-            return own;
-        }
+    fn hosts_for(&self, id: NodeId, copies: &[Vec<NodeId>], must_leave: bool) -> Vec<usize> {
+        let (layout, separates) = (self.layout, self.separates(id, copies));
         let siblings = || copies.iter().filter(|copy| copy[0] != id).map(|copy| layout.node(copy[0]));
         let shares = |host: usize| {
             let Host { name, zone } = &layout.hosts[host].host;
@@ -317,13 +322,23 @@ impl<'a> Plan<'a> {
         let least = (0..layout.hosts.len()).filter(|&host| !layout.hosts[host].is_draining).map(shares).min();
         let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
         let is_apart = |&host: &usize| self.is_open[host] && (!is_log || Some(shares(host)) == least);
-        let (suited, small): (BTreeSet<_>, _) =
-            (0..layout.hosts.len()).filter(is_apart).partition(|&host| !is_log || self.fits(id, host));
+        (0..layout.hosts.len()).filter(is_apart).filter(|&host| must_leave || separates(host)).collect()
+    }
+
+    fn destination(&mut self, index: usize, suited: Vec<usize>) -> Option<usize> {
+        let (id, layout) = (self.nodes[index], self.layout);
+        let own = layout.host_index(&layout.node(id).host).filter(|&own| !layout.hosts[own].is_draining);
+        if own.is_some() && self.hosts.wanted_port(self.now, layout, id).is_some() {
+            return own;
+        }
+        let is_log = matches!(layout.node(id).kind, NodeKind::Log { .. });
+        let (suited, small): (BTreeSet<_>, _) = suited.into_iter().partition(|&host| !is_log || self.fits(id, host));
         self.unfitting.extend((suited.is_empty() && !small.is_empty()).then_some(id));
         self.balancer.destination(index, |host| suited.contains(&host))
     }
 
-    fn balance(&mut self, is_short_of_cpu: bool) {
+    /// Says whether copies may be left to part.
+    fn balance(&mut self, is_short_of_cpu: bool) -> bool {
         let (is_open, mut is_spare) = (self.is_open.clone(), self.balancer.underused(|host| self.is_open[host]));
         // These have hosts to themselves for the sake of storms, however little they do now.
         for server in self.layout.nodes.values().filter(|it| !it.kind.moves_by_itself() || it.kind.shards().is_some()) {
@@ -337,11 +352,12 @@ impl<'a> Plan<'a> {
             let separation = if are_apart { None } else { self.balancer.next_separation(|host| is_open[host]) };
             are_apart = separation.is_none();
             let Some((index, host)) = separation.or_else(|| self.balancer.next_move(relieves)) else {
-                return;
+                return false;
             };
             self.balancer.pin_family(index);
             self.moves.push((self.nodes[index], host));
         }
+        !are_apart
     }
 
     fn has_room(&self) -> bool {

@@ -250,3 +250,17 @@ fn replicas_that_share_a_zone_are_named_only_if_there_are_three() {
     let layout = Layout::plan(&network(1), &on(6, 2)).unwrap();
     assert!(layout.iter().all(|(id, _)| layout.replicas_in_zone_of(id).is_empty()));
 }
+
+#[test]
+fn a_host_or_a_zone_is_a_single_point_of_failure_if_it_has_a_majority_or_every_copy() {
+    let points = |hosts, zones| {
+        let catalog = Catalog::first(network(1), Layout::plan(&network(1), &on(hosts, zones)).unwrap());
+        Vec::from_iter(
+            catalog.single_points_of_failure().iter().map(|(it, lost)| format!("{it:?}: {}", lost.join(", "))),
+        )
+    };
+    assert!([(3, 1), (3, 3), (12, 3), (100, 3)].iter().all(|&(hosts, zones)| points(hosts, zones).is_empty()));
+    assert_eq!(points(6, 2), [r#"Zone("z0"): the logs of log-0/log-1/log-2"#]);
+    assert_eq!(points(2, 1), [r#"Host("h0"): the logs of log-0/log-1/log-2"#]);
+    assert!(matches!(&points(1, 1)[..], [only] if only.contains("the gateways") && only.contains("the program p0_4")));
+}

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, io, io::Write};
 use anyhow::{Result, bail};
 use cutwater_api::{
     RolloutState, Subject,
-    status::{Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, Status as Cluster},
+    status::{
+        Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, SinglePointOfFailure, Status as Cluster,
+    },
 };
 use cutwater_topology::{ByteSize, FORMAT};
 use serde_json::Value;
@@ -39,6 +41,7 @@ impl Status {
         let Cluster {
             waiting,
             hosts,
+            single_points_of_failure,
             shards,
             wanted_shards,
             format,
@@ -86,15 +89,9 @@ impl Status {
         }
         nodes.iter().filter_map(|node| node.why.as_ref()).try_for_each(|why| writeln!(out, "{why}"))?;
         hosts.iter().filter_map(describe_host).try_for_each(|line| writeln!(out, "{line}"))?;
-        for Node { name, shares_zone_with, .. } in &nodes {
-            if shares_zone_with.iter().min().is_some_and(|other| name < other) {
-                let remedy = "have a host join in a zone that has none of them, and drain the host of one";
-                writeln!(
-                    out,
-                    "{name} shares its zone with {}, and their logs stop if that is lost; {remedy}",
-                    some_of(shares_zone_with)
-                )?;
-            }
+        for SinglePointOfFailure { kind, name, takes_down } in &single_points_of_failure {
+            let lost = if hosts.len() == 1 { "everything".to_owned() } else { some_of(takes_down) };
+            writeln!(out, "the loss of the {kind} {name} would take down {lost}")?;
         }
         if shards != wanted_shards {
             writeln!(out, "the tenants are going from {shards} shards to {wanted_shards}")?;

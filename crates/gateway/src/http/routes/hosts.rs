@@ -10,7 +10,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::{ErrorCode, Join, Membership, Shards, status};
 use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
 use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, Host, HostChange, HostError, Layout, Member};
+use cutwater_topology::{Catalog, FailureDomain, Host, HostChange, HostError, Layout, Member};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -141,6 +141,17 @@ pub(super) fn describe_hosts(catalog: &Catalog, reported: &log::Status) -> Vec<s
         }
     };
     layout.hosts.iter().map(describe).collect()
+}
+
+pub(super) fn describe_single_points(catalog: &Catalog) -> Vec<status::SinglePointOfFailure> {
+    let describe = |(domain, takes_down)| {
+        let (kind, name) = match domain {
+            FailureDomain::Host(name) => ("host", name),
+            FailureDomain::Zone(name) => ("zone", name),
+        };
+        status::SinglePointOfFailure { kind: kind.to_owned(), name: name.to_owned(), takes_down }
+    };
+    catalog.single_points_of_failure().into_iter().map(describe).collect()
 }
 
 /// What each host ran when it was last heard, as far as that is known.

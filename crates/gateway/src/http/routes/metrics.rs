@@ -84,6 +84,7 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
         let status = describe_cluster(&catalog, &reported);
         add_progress(&cluster, &status);
         add_failures(&cluster, &status);
+        add_hosts(&cluster, &status);
         add_sources(&cluster, catalog.network(), &reported);
         add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
     }
@@ -141,6 +142,17 @@ fn add_sources(registry: &Registry, network: &Network, status: &log::Status) {
         for (family, value) in [(&positions, report.position.0), (&rows, report.rows), (&bytes, report.stored_bytes)] {
             family.with_label_values(&[&source.name]).set(value as f64);
         }
+    }
+}
+
+/// How many hosts there are, and a series for each host or zone that the cluster would not outlast.
+fn add_hosts(registry: &Registry, status: &Status) {
+    let hosts = status.hosts.iter().filter(|host| !host.draining).count();
+    gauge(registry, "hosts", "Hosts that are not draining or drained.", hosts as f64);
+    let help = "Sets of log servers, programs and evaluators, and the gateways, that would stop with one host or zone.";
+    let family = register(registry, GaugeVec::new(Opts::new("single_point_of_failure", help), &["kind", "name"]));
+    for point in &status.single_points_of_failure {
+        family.with_label_values(&[&point.kind, &point.name]).set(point.takes_down.len() as f64);
     }
 }
 

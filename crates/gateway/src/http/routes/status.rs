@@ -189,6 +189,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         shards: layout.shards,
         wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
         hosts: super::hosts::describe_hosts(catalog, status),
+        single_points_of_failure: super::hosts::describe_single_points(catalog),
         sources: network.sources.iter().enumerate().filter(|(_, source)| !source.is_removed).map(source).collect(),
         views: network.views.values().map(view).collect(),
         programs: programs.into_values().collect(),
