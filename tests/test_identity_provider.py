@@ -91,6 +91,10 @@ def test_a_user_signs_in_and_sees_what_a_service_writes_for_her_tenant(provider,
             assert set(wait_for(lambda: ann.answer("mine").rows)) == set(acme.answer("mine").rows)
         line = json.loads(wait_for(audit.read_text).splitlines()[0])
         assert (line["action"], line["subject"], line["user"]) == ("register", "tenant:acme", "ann")
+        earlier = provider.sign_in("ann")
+        cluster.request("POST", "/v1/revocations", cluster.token("operator"), json={"subject": "tenant:acme"})
+        assert outcome(cluster, earlier).startswith("401 token_expired: the token has been revoked")
+        assert outcome(cluster, provider.sign_in("ann")) == "200"
 
 
 def test_another_issuer_audience_or_algorithm_is_refused(provider, tmp_path, port):

@@ -159,9 +159,9 @@ class Cluster:
     def urls(self) -> list[str]:
         return [node["url"] for node in self.nodes("gateway")]
 
-    def token(self, subject: str, seconds: float = 3600) -> str:
+    def token(self, subject: str, seconds: float = 3600, **more: object) -> str:
         """A token for a subject such as `operator`, `tenant:t` or `source:s`."""
-        claims = {"sub": subject, "exp": int(time.time() + seconds)}
+        claims = {"sub": subject, "exp": int(time.time() + seconds)} | more
         signed = _base64(b'{"alg":"HS256","typ":"JWT"}') + b"." + _base64(json.dumps(claims).encode())
         return (signed + b"." + _base64(hmac.digest(self.secret, signed, "sha256"))).decode()
 

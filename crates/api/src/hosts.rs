@@ -1,4 +1,4 @@
-//! The documents by which an operator changes a cluster's hosts, and the number of its shards.
+//! The documents by which an operator changes a cluster's hosts and the numbers of its nodes, and revokes tokens.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -30,4 +30,12 @@ pub struct Membership {
 pub struct Shards {
     /// Among how many shards, each with evaluators of its own.
     pub shards: u32,
+}
+
+/// Whose tokens are to be void.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    /// `tenant:NAME`, `source:NAME`, `operator` or `monitor`.
+    pub subject: String,
 }

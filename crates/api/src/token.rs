@@ -84,6 +84,9 @@ pub enum TokenError {
     /// Its `exp` has passed.
     #[error("the token has expired; get a new one")]
     Expired,
+    /// It was issued before a revocation of its subject.
+    #[error("the token has been revoked; get a new one, which must have `iat`")]
+    Revoked,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,13 +94,18 @@ struct Claims {
     sub: String,
     /// In seconds since 1970. RFC 7519 allows a fraction.
     exp: serde_json::Number,
+    /// Likewise. Anything but a number counts as missing.
+    #[serde(default)]
+    iat: serde_json::Value,
 }
 
 /// Makes a token that is valid until `expires`, rounded down to a second.
 pub fn mint(secret: &[u8], subject: &Subject, expires: SystemTime) -> Result<String, TokenError> {
     let key = EncodingKey::from_secret(secret).map_err(|_| TokenError::EmptySecret)?;
     let exp = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().into();
-    let claims = Claims { sub: subject.to_string(), exp };
+    // To the millisecond, so that a token which replaces a revoked one within the same second is good.
+    let iat = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as f64 / 1e3).into();
+    let claims = Claims { sub: subject.to_string(), iat, exp };
     Ok(jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key).expect("a secret can sign any claims"))
 }
 
@@ -108,16 +116,23 @@ pub struct Grant {
     pub subject: Subject,
     /// When it expires.
     pub expires: SystemTime,
+    /// When it was issued, if it says so.
+    pub issued: Option<SystemTime>,
     /// The `sub` of a token from an identity provider: the person or the service behind the subject.
     pub user: Option<Arc<str>>,
 }
 
 impl Grant {
-    /// A grant until the time in an `exp` claim.
-    pub fn new(subject: Subject, exp: f64, now: SystemTime) -> Grant {
-        let stated = Duration::try_from_secs_f64(exp.max(0.0)).ok().and_then(|since| UNIX_EPOCH.checked_add(since));
+    /// A grant from the time in an `iat` claim until that in an `exp`.
+    pub fn new(subject: Subject, iat: Option<f64>, exp: f64, now: SystemTime) -> Grant {
+        let time = |seconds: f64| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
         let latest = now + MAX_LIFETIME;
-        Grant { subject, expires: stated.map_or(latest, |stated| stated.min(latest)), user: None }
+        Grant {
+            subject,
+            issued: iat.and_then(time),
+            expires: time(exp).map_or(latest, |stated| stated.min(latest)),
+            user: None,
+        }
     }
 }
 
@@ -153,7 +168,8 @@ impl Verifier {
     fn decode(&mut self, token: &[u8], now: SystemTime) -> Result<Grant, TokenError> {
         let decoded = self.keys.iter().find_map(|key| jsonwebtoken::decode(token, key, &self.validation).ok());
         let claims: Claims = decoded.ok_or(TokenError::Invalid)?.claims;
-        let grant = Grant::new(claims.sub.parse()?, claims.exp.as_f64().ok_or(TokenError::Invalid)?, now);
+        let grant =
+            Grant::new(claims.sub.parse()?, claims.iat.as_f64(), claims.exp.as_f64().ok_or(TokenError::Invalid)?, now);
         if self.cache.len() == CACHED_TOKENS {
             self.cache.clear();
         }

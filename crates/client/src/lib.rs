@@ -26,7 +26,7 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::{
-    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Shards, mint, programs::Profile,
+    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Revocation, Shards, mint, programs::Profile,
     status::Relation,
 };
 pub use cutwater_api::{
@@ -319,6 +319,13 @@ impl Client {
     /// Has the tenants divided among so many shards. [`Client::status`] shows when they are.
     pub fn set_shards(&self, shards: u32) -> Result<(), Error> {
         self.change_hosts(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
+    }
+
+    /// Voids the tokens that a subject has been issued so far. It is for the operator.
+    pub fn revoke(&self, subject: &Subject) -> Result<(), Error> {
+        let revocation = Revocation { subject: subject.to_string() };
+        self.change(Method::POST, &["revocations"], &mut Trail::default(), |request| request.json(&revocation))
+            .map(drop)
     }
 
     /// Each node's health, cut and lag. It is for the operator.

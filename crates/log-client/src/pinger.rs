@@ -20,6 +20,8 @@ pub struct Pinger {
     due: Instant,
     /// The latest answer, and when it came.
     latest: Option<(Pong, Instant)>,
+    /// The highest [`Pong::revoked_in`] of any answer.
+    pub revoked_in: u64,
 }
 
 impl Pinger {
@@ -27,7 +29,7 @@ impl Pinger {
     pub fn new(layout: &Layout) -> Self {
         let replica = |node| (ReconnectingLink::new(node, Service::Ping), Pings::new(layout.slack));
         let replicas = layout.copies(Publisher::Cuts).into_iter().map(replica).collect();
-        Pinger { slack: layout.slack, replicas, due: Instant::START, latest: None }
+        Pinger { slack: layout.slack, replicas, due: Instant::START, latest: None, revoked_in: 0 }
     }
 
     /// Takes an event on a link of `Service::Ping`.
@@ -38,7 +40,8 @@ impl Pinger {
         match event {
             Event::Received(message) => {
                 pings.hear_answer(now);
-                self.latest = Some((decode(&message)?, now));
+                let (pong, _) = self.latest.insert((decode(&message)?, now));
+                self.revoked_in = self.revoked_in.max(pong.revoked_in);
             }
             Event::Closed => {
                 dialer.on_closed();

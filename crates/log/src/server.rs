@@ -469,7 +469,7 @@ impl Role for LogServer {
                 io.send(link, &doubts);
             }
             (Service::Waiting, false, _) => self.announcer.handle(io, link, &event),
-            (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
+            (Service::Ping, ..) => self.gateways.handle(io, link, event, self.catalog.revocations.version)?,
             (Service::Catalog, _, cutter) => {
                 let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
                 let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));

@@ -30,7 +30,8 @@ mod wiring;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Catalog, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Span, StageError, StageOptions, Staged,
+    Catalog, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Revocations, Span, StageError,
+    StageOptions, Staged, TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};

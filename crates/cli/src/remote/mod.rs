@@ -15,6 +15,7 @@ mod preview;
 mod profile;
 mod query;
 mod read;
+mod revoke;
 mod row_file;
 mod show;
 mod status;
@@ -44,6 +45,7 @@ pub use self::{
     profile::ShowProfile,
     query::Query,
     read::{Answer, Watch},
+    revoke::Revoke,
     show::Show,
     status::{Status, some_of},
     token::Token,

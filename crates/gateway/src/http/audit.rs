@@ -46,6 +46,7 @@ const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::PUT, "/v1/hosts/{name}", "join"),
     (Method::POST, "/v1/hosts/{name}/drain", "drain"),
     (Method::PUT, "/v1/shards", "reshard"),
+    (Method::POST, "/v1/revocations", "revoke"),
     (Method::POST, "/v1/previews", "preview"),
 ];
 /// Any other request is recorded only if it is refused with one of these, as the action `access`.

@@ -8,8 +8,9 @@ use axum::{
     http::{header, request::Parts},
 };
 use cutwater_api::{EXPECTED_SUBJECT, ErrorCode, Subject, TokenError};
-use cutwater_topology::Shard;
+use cutwater_topology::{Catalog, Shard};
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use super::{
     AppState,
@@ -30,14 +31,32 @@ pub(crate) fn connection(parts: &Parts) -> &Arc<Connection> {
     parts.extensions.get().expect("the listener gives every request its connection")
 }
 
-/// When a request's token expires. Whatever waits checks it again before it goes on, so nothing new is served or
-/// changed on an expired token. What is left of a response by then has until its connection is closed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Expiry(pub(crate) SystemTime);
+/// When a request's token expires, unless it is revoked before. Whatever waits checks it again before it goes on, so nothing new is
+/// served or changed on a token that is void. What is left of a response by then has until its connection is closed.
+#[derive(Clone)]
+pub(crate) struct Expiry {
+    pub(crate) at: SystemTime,
+    /// The token's subject and its time of issue, and where a revocation will show.
+    pub(crate) revocable: Option<(Subject, Option<SystemTime>, watch::Receiver<Arc<Catalog>>)>,
+}
 
 impl Expiry {
-    pub(crate) fn check(self) -> Result<(), Refusal> {
-        if SystemTime::now() < self.0 { Ok(()) } else { Err(TokenError::Expired.into()) }
+    pub(crate) fn check(&self) -> Result<(), Refusal> {
+        if self.is_revoked() {
+            return Err(TokenError::Revoked.into());
+        }
+        if SystemTime::now() < self.at { Ok(()) } else { Err(TokenError::Expired.into()) }
+    }
+
+    pub(crate) fn is_revoked(&self) -> bool {
+        let revocable = self.revocable.as_ref();
+        revocable.is_some_and(|(subject, issued, catalog)| catalog.borrow().revocations.include(subject, *issued))
+    }
+
+    /// Whether it has been revoked since it was last checked. That takes no lock, and so suits each event of a stream.
+    pub(crate) fn is_newly_revoked(&mut self) -> bool {
+        let changed = self.revocable.as_mut().filter(|(.., catalog)| catalog.has_changed().unwrap_or(false));
+        changed.map(|(.., catalog)| catalog.mark_unchanged()).is_some() && self.is_revoked()
     }
 }
 
@@ -82,12 +101,17 @@ impl Caller {
         if let Some(Identity(identity)) = parts.extensions.get() {
             identity.get_or_init(|| grant.clone());
         }
+        let revocable = Some((grant.subject.clone(), grant.issued, app.catalog.clone()));
+        let expiry = Expiry { at: grant.expires, revocable };
+        if expiry.is_revoked() {
+            return Err(Refusal::from(TokenError::Revoked).into());
+        }
         if parts.headers.get(EXPECTED_SUBJECT).is_some_and(|expected| *expected != grant.subject.to_header()) {
             let why = format!("a token acts as its own subject, `{}`, and this request is for another", grant.subject);
             return Err(Refusal::new(ErrorCode::Forbidden, why).into());
         }
-        let (subject, expiry) = (acting_as(grant.subject), Expiry(grant.expires));
-        let account = connection(parts).authenticate(&subject, expiry, &app.accounts)?;
+        let subject = acting_as(grant.subject);
+        let account = connection(parts).authenticate(&subject, expiry.clone(), &app.accounts)?;
         connection(parts).count_buffer(head_bytes(&parts.uri, &parts.headers))?;
         account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len())).await?;
         expiry.check()?;

@@ -31,7 +31,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, copy, sink},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
-    time::{Instant, sleep, timeout},
+    time::{Instant, interval_at, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
@@ -47,6 +47,8 @@ use super::{
 const BACKLOG: u32 = 65_535;
 /// How long a connection may be idle, or take to send the head of a request.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(75);
+/// A reader that has stopped never comes to the end of its stream, so its connection looks for a revocation this often.
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the rest of a request is read and dropped, before its connection is closed (a lingering close).
 const LINGER: Duration = Duration::from_secs(5);
 /// What hyper may buffer, each way.
@@ -144,12 +146,16 @@ impl Listener {
     /// The deadline counts from the connection's start, and then from the expiry of its latest token.
     async fn within_token_deadline<T>(&self, connection: &Connection, serving: impl Future<Output = T>) -> Option<T> {
         let (mut serving, mut deadline, mut known) = (pin!(serving), pin!(sleep(self.token_deadline)), None);
+        let mut revocation_checks = interval_at(Instant::now() + REVOCATION_CHECK_INTERVAL, REVOCATION_CHECK_INTERVAL);
         poll_fn(|context| {
             if let Poll::Ready(outcome) = serving.as_mut().poll(context) {
                 return Poll::Ready(Some(outcome));
             }
-            if let Some(expiry) = connection.expiry().filter(|&expiry| known.replace(expiry) != Some(expiry)) {
-                let left = expiry.0.duration_since(SystemTime::now()).unwrap_or_default();
+            while revocation_checks.poll_tick(context).is_ready() {
+                connection.expire_if_revoked();
+            }
+            if let Some(expiry) = connection.expires().filter(|&expiry| known.replace(expiry) != Some(expiry)) {
+                let left = expiry.duration_since(SystemTime::now()).unwrap_or_default();
                 deadline.as_mut().reset(Instant::now() + left + self.token_deadline);
             }
             deadline.as_mut().poll(context).map(|()| None)
@@ -267,7 +273,9 @@ mod tests {
         let held = Arc::new(std::sync::Mutex::new(Some(held)));
         let endless = move |Extension(connection): Extension<Arc<Connection>>| {
             let (accounts, held) = (Accounts::new(&Default::default(), 32), held.lock().unwrap().take());
-            connection.authenticate(&Subject::Operator, Expiry(SystemTime::now()), &accounts).unwrap();
+            connection
+                .authenticate(&Subject::Operator, Expiry { at: SystemTime::now(), revocable: None }, &accounts)
+                .unwrap();
             let parts = stream::repeat(&[b' '; 1024][..]).inspect(move |_| assert!(held.is_some()));
             ready(Body::from_stream(parts.map(io::Result::Ok)))
         };

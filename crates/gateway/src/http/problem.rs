@@ -116,7 +116,12 @@ pub(crate) fn rule_error(diagnostic: Diagnostic) -> RuleError {
 
 impl From<TokenError> for Refusal {
     fn from(error: TokenError) -> Self {
-        let code = if error == TokenError::Expired { ErrorCode::TokenExpired } else { ErrorCode::BadToken };
+        // For both, clients are to get a new token and go on.
+        let code = if matches!(error, TokenError::Expired | TokenError::Revoked) {
+            ErrorCode::TokenExpired
+        } else {
+            ErrorCode::BadToken
+        };
         Refusal::new(code, error.to_string())
     }
 }

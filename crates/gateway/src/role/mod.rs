@@ -54,6 +54,8 @@ use crate::Refusal;
 /// Gateways hear of an election, or of one another's health, within this time of each other.
 const REACH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A gateway that has heard of a revocation serves for no longer than this without the catalog that has it.
+pub(crate) const REVOCATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A gateway whose host stops takes requests for this long after it has begun to fail `/readyz`, which busy clients have seen by then.
 const STOPPING_NOTICE: Duration = Duration::from_millis(300);
 /// And it lasts for this long after its last reply, which is then written.
@@ -79,6 +81,8 @@ pub struct Gateway {
     receives_cuts: bool,
     /// While it stops, when it last took requests or had one under way.
     last_busy: Instant,
+    /// The version of a catalog with a revocation that it lacks, and since when it has known of that.
+    missed_revocation: Option<(u64, Instant)>,
 }
 
 struct Ack {
@@ -112,6 +116,7 @@ impl Gateway {
             out_of_reach_since: None,
             receives_cuts: false,
             last_busy: Instant::START,
+            missed_revocation: None,
             shared: Shared {
                 catalog,
                 cuts,
@@ -169,6 +174,7 @@ impl Gateway {
 
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
         let (ready, is_cut_off) = (self.is_ready(), self.is_partly_cut_off(io.now()));
+        self.check_revocations(io.now())?;
         let shared = &mut self.shared;
         let stopping_for = self.shedder.stopping_since.map(|since| io.now() - since);
         match request {
@@ -297,10 +303,24 @@ impl Gateway {
         if self.receives_cuts { until } else { Instant::NEVER }
     }
 
+    /// Refuses if it cannot tell which tokens are void, as when its host's supervisor hangs.
+    fn check_revocations(&mut self, now: Instant) -> Result<(), Refusal> {
+        let (own, needed) = (self.shared.catalog.version, self.shedder.pinger.revoked_in);
+        let still_missed = self.missed_revocation.filter(|&(version, _)| version > own);
+        self.missed_revocation = still_missed.or((needed > own).then_some((needed, now)));
+        if self.missed_revocation.is_some_and(|(_, since)| now - since >= REVOCATION_TIMEOUT) {
+            return Err(Refusal::new(ErrorCode::Unavailable, "this gateway lacks the latest revocations; try another"));
+        }
+        Ok(())
+    }
+
     /// Sheds load while this gateway is slow. Returns when to check again.
     fn shed(&mut self, io: &mut dyn Io) -> Instant {
         if !self.has_discovered_all || io.now() >= self.shedder.pinger.due() {
             self.check_reach(io.now());
+            if let Err(refusal) = self.check_revocations(io.now()) {
+                self.watches.end_all(io, &mut self.shared, &refusal);
+            }
         }
         if self.shedder.poll(io, self.is_ready() && self.out_of_reach_since.is_none())
             && let Some(since) = self.shedder.since

@@ -110,7 +110,7 @@ impl LoadShedder {
         if is_slow {
             self.penalty.impose(now);
         }
-        let Pong { well: mut healthy, calm } = self.pinger.latest(now);
+        let Pong { well: mut healthy, calm, .. } = self.pinger.latest(now);
         // The pong may still count this gateway, by an earlier ping.
         let calm = calm.saturating_sub(healthy.extract_if(.., |gateway| *gateway == self.me).count());
         if self.stopping_since.is_some() && !healthy.is_empty() {

@@ -10,7 +10,7 @@ use super::{Catalog, Revision, RevisionId};
 use crate::{Definition, NodeKind, Output, ProgramId, Publisher};
 
 impl Catalog {
-    /// Equal for two catalogs of a cluster that have the same revisions, programs and evaluators, wherever those run. Nodes
+    /// Equal for two catalogs of a cluster that have the same revisions, revocations, programs and evaluators, wherever those run. Nodes
     /// compare it in their handshake, so every build must come to the same.
     pub fn ids_digest(&self) -> u64 {
         self.ids_digest_by(|network| &network.definition)
@@ -52,6 +52,10 @@ impl<N> Catalog<N> {
             if matches!(node.kind, NodeKind::Program { .. } | NodeKind::Query { .. }) {
                 add(&mut digest, &(id, &node.kind));
             }
+        }
+        // So a gateway that starts by a catalog from before a revocation serves nothing.
+        if self.revocations.version > 0 {
+            add(&mut digest, &self.revocations.version);
         }
         finish(digest)
     }

@@ -19,6 +19,7 @@ mod hosts;
 mod numbering;
 mod recovering;
 mod restoring;
+mod revocations;
 mod stored;
 
 use std::{
@@ -30,8 +31,11 @@ use std::{
 use cutwater_runtime::{Build, Fatal, Io, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-pub use self::hosts::{HostChange, HostError};
 use self::numbering::{NextIds, SourceTable};
+pub use self::{
+    hosts::{HostChange, HostError},
+    revocations::{Revocations, TooManyRevocations},
+};
 use crate::{
     Cut, Declaration, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId,
     QuotaTable, SourceId, packed,
@@ -73,6 +77,9 @@ pub struct Catalog<N = Arc<Network>> {
     /// The log servers that are about to move, from which the other replicas of their logs are to take over. At most one of a log.
     #[serde(default)]
     pub leaving: BTreeSet<NodeId>,
+    /// The tokens that no gateway takes.
+    #[serde(default)]
+    pub revocations: Arc<Revocations>,
     /// From the revision in force at the floor to the present one. There is at least one.
     pub revisions: Vec<Revision<N>>,
     /// The revision that is being built.
@@ -231,6 +238,7 @@ impl Catalog {
             retention: None,
             layout,
             leaving,
+            revocations: Arc::default(),
             revisions,
             staged: None,
             is_unsaved: false,
@@ -538,6 +546,7 @@ impl<N> Catalog<N> {
             retention: self.retention,
             layout,
             leaving: self.leaving.clone(),
+            revocations: self.revocations.clone(),
             revisions,
             staged,
             is_unsaved: self.is_unsaved,

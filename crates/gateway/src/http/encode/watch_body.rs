@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Refusal, Reply, Watch,
-    http::{AppState, limits::Window, role_handle::PendingRequest},
+    http::{AppState, extract::Expiry, limits::Window, role_handle::PendingRequest},
 };
 
 /// An idle stream gets a comment this often: well within the 5 s that clients are promised.
@@ -127,11 +127,12 @@ impl Body for AnswerBody {
     }
 }
 
-/// A stream of server-sent events, which ends when its token expires.
+/// A stream of server-sent events, which ends when its token expires or is revoked.
 pub(crate) struct EventBody {
     receiver: WatchReceiver,
     encoder: EventEncoder,
     expires: Instant,
+    expiry: Expiry,
     /// For the next keep-alive, or the token's expiry.
     timer: Pin<Box<Sleep>>,
     /// Diffs of earlier cuts are a backlog, whose delay says nothing about the cluster.
@@ -144,16 +145,16 @@ impl EventBody {
         app: Arc<AppState>,
         watch: Watch,
         window: Window,
-        expires: SystemTime,
+        expiry: Expiry,
     ) -> Result<Self, Refusal> {
         let queries = watch.queries.clone();
         let (receiver, headers) = WatchReceiver::open(&app, watch, window).await?;
         let (now, opened) = (Instant::now(), SystemTime::now());
-        let expires = now + expires.duration_since(opened).unwrap_or_default();
+        let expires = now + expiry.at.duration_since(opened).unwrap_or_default();
         let timer = Box::pin(sleep_until(expires.min(now + KEEP_ALIVE)));
         app.metrics.streams.inc();
         let encoder = EventEncoder::new(headers, queries);
-        Ok(EventBody { receiver, encoder, expires, timer, opened, has_ended: false })
+        Ok(EventBody { receiver, encoder, expires, expiry, timer, opened, has_ended: false })
     }
 
     fn end(&mut self, refusal: &Refusal) -> Option<Bytes> {
@@ -177,6 +178,7 @@ impl EventBody {
         self.timer.as_mut().reset(self.expires.min(now + KEEP_ALIVE));
         Poll::Ready(match reply {
             _ if now >= self.expires => self.end(&TokenError::Expired.into()),
+            _ if self.expiry.is_newly_revoked() => self.end(&TokenError::Revoked.into()),
             Poll::Pending => Some(Bytes::from_static(self.encoder.comment())),
             Poll::Ready(Reply::Piece(header, piece)) => {
                 if piece.last && piece.kind == PieceKind::Diff && header.taken() > self.opened {

@@ -6,7 +6,7 @@
 use std::{
     net::IpAddr,
     sync::{Arc, Mutex, MutexGuard},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use cutwater_api::Subject;
@@ -111,7 +111,19 @@ impl Connection {
 
     /// That of its latest valid token.
     pub(crate) fn expiry(&self) -> Option<Expiry> {
-        self.owner().as_ref().map(|owner| owner.expiry)
+        self.owner().as_ref().map(|owner| owner.expiry.clone())
+    }
+
+    /// When that token expires.
+    pub(crate) fn expires(&self) -> Option<SystemTime> {
+        self.owner().as_ref().map(|owner| owner.expiry.at)
+    }
+
+    /// Has that token expire now, if it has been revoked.
+    pub(crate) fn expire_if_revoked(&self) {
+        if let Some(Owner { expiry, .. }) = self.owner().as_mut().filter(|owner| owner.expiry.is_revoked()) {
+            expiry.at = expiry.at.min(SystemTime::now());
+        }
     }
 
     fn owner(&self) -> MutexGuard<'_, Option<Owner>> {

@@ -19,7 +19,7 @@ use crate::{
     Refusal, Reply, Request,
     http::{
         AppState,
-        extract::{Operator, PathParameter, QueryString},
+        extract::{Expiry, Operator, PathParameter, QueryString},
         problem::HttpError,
     },
 };
@@ -41,9 +41,10 @@ pub(super) async fn join(
     operator: Operator,
     PathParameter(name): PathParameter<String>,
     QueryString(condition): QueryString<Condition>,
+    expiry: Expiry,
     body: Body,
 ) -> Result<Json<Membership>, HttpError> {
-    let Join { zone, port } = read(&operator, body).await?;
+    let Join { zone, port } = read(&operator, &expiry, body).await?;
     let host = Host { name, zone };
     if host.to_string().parse().as_ref() != Ok(&host) || port == Some(0) {
         return Err(Refusal::new(ErrorCode::BadRequest, "that is no host's name, zone or port").into());
@@ -108,9 +109,10 @@ pub(super) async fn set_shards(
     State(app): State<Arc<AppState>>,
     operator: Operator,
     QueryString(condition): QueryString<Condition>,
+    expiry: Expiry,
     body: Body,
 ) -> Result<StatusCode, HttpError> {
-    let Shards { shards } = read(&operator, body).await?;
+    let Shards { shards } = read(&operator, &expiry, body).await?;
     change(&app, &operator, condition, |_| HostChange::Shards(shards)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -162,22 +164,39 @@ pub(super) fn builds<'a>(catalog: &'a Catalog, reported: &'a log::Status) -> BTr
     catalog.builds.iter().chain(heard.into_iter().map(|(host, node)| (host, &node.report.build))).collect()
 }
 
-async fn read<T: DeserializeOwned>(Operator(account): &Operator, body: Body) -> Result<T, HttpError> {
+pub(super) async fn read<T: DeserializeOwned>(
+    Operator(account): &Operator,
+    expiry: &Expiry,
+    body: Body,
+) -> Result<T, HttpError> {
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    expiry.check()?;
     Ok(serde_json::from_slice(&body).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))?)
 }
 
 /// Records a change, and gives a catalog that has it.
 async fn change(
     app: &AppState,
-    Operator(account): &Operator,
+    operator: &Operator,
     condition: Condition,
     wanted: impl Fn(&Layout) -> HostChange,
 ) -> Result<Arc<Catalog>, Refusal> {
+    let step = |catalog: &Catalog| {
+        let next = catalog.change_hosts(&wanted(&catalog.layout)).map_err(refusal)?;
+        next.map(|next| condition.check(catalog).map(|()| next)).transpose()
+    };
+    change_catalog(app, operator, step).await
+}
+
+/// Replaces the latest catalog with what a `step` makes of it, if anything, and gives the result.
+pub(super) async fn change_catalog(
+    app: &AppState,
+    Operator(account): &Operator,
+    step: impl Fn(&Catalog) -> Result<Option<Catalog>, Refusal>,
+) -> Result<Arc<Catalog>, Refusal> {
     for _ in 0..ATTEMPTS {
         let catalog = latest_catalog(app).await?;
-        let Some(next) = catalog.change_hosts(&wanted(&catalog.layout)).map_err(refusal)? else { return Ok(catalog) };
-        condition.check(&catalog)?;
+        let Some(next) = step(&catalog)? else { return Ok(catalog) };
         let (change, next) = account.run_blocking(move || (CatalogChange::to(&next), next)).await;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Arc::new(next)),

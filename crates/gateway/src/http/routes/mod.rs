@@ -11,6 +11,7 @@ mod openapi;
 mod programs;
 mod queries;
 mod revisions;
+mod revocations;
 mod sources;
 mod status;
 mod waiting;
@@ -55,6 +56,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(hosts::join, hosts::read_membership))
         .routes(routes!(hosts::drain))
         .routes(routes!(hosts::set_shards))
+        .routes(routes!(revocations::revoke))
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))
         .routes(routes!(status::read_status))

@@ -158,7 +158,7 @@ pub(super) async fn watch_queries(
     let (window, progress) = (account.admit_stream(queries.len())?, Duration::from_millis(progress_ms));
     let (stale_ok, notices) = (parameters.stale.is_some(), parameters.notices.unwrap_or_default());
     let watch = Watch { tenant, queries, begin, stale_ok, notices, progress, window: window.bytes };
-    let body = EventBody::open(app, watch, window.clone(), expiry.0).await?;
+    let body = EventBody::open(app, watch, window.clone(), expiry).await?;
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, coding.respond(window, body)).into_response())
 }

@@ -1,0 +1,54 @@
+"""`cutwater revoke` voids a subject's earlier tokens, at every gateway and for good."""
+
+import os
+import signal
+import time
+
+import httpx
+from harness import Cluster, events, eventually
+from harness.operated import FILES, QUERY, Operated
+from harness.steps import run
+
+
+def codes(urls, token):
+    headers = {"Authorization": f"Bearer {token}"}
+    return {httpx.get(f"{url}/v1/queries", headers=headers, timeout=40, trust_env=False).status_code for url in urls}
+
+
+def test_earlier_tokens_are_void_through_a_restart_and_a_restore():
+    with Cluster(FILES, "--shards", 1) as cluster:
+        cluster.register("t", "q", QUERY)
+        void = [cluster.token("tenant:t"), cluster.cli("token", "tenant:t").stdout.strip()]
+        stream = events(cluster.open("tenant:t", "GET", "/v1/watch?queries=q"))
+        assert next(stream)[0] == "snapshot"
+        assert cluster.call("tenant:u", "POST", "/v1/revocations", {"subject": "tenant:t"})[0] == 403
+        assert cluster.call("operator", "POST", "/v1/revocations", {"subject": "t"})[0] == 400
+
+        run(cluster, "revoke", "tenant:t")
+        good = [cluster.token("tenant:t", iat=int(time.time())), cluster.token("tenant:u")]
+        assert codes(cluster.urls(), void[1]) <= {401, 503}
+        cluster.write("s", insert={"item": [[1]]})
+        ((kind, _, error),) = (event for event in stream if event[0] not in ("comment", "progress"))
+        assert (kind, error["code"]) == ("error", "token_expired")
+
+        run(cluster, "backup", cluster.folder / "backup")
+        for step in (
+            lambda: None,
+            lambda: (cluster.crash(), cluster.start()),
+            lambda: cluster.restore(cluster.folder / "backup"),
+        ):
+            step()
+            eventually(lambda: all(cluster.once(None, "GET", "/readyz", url=url)[0] == 200 for url in cluster.urls()))
+            assert [codes(cluster.urls(), token) for token in void] == [{401}, {401}]
+            eventually(lambda: all(codes(cluster.urls(), token) == {200} for token in good))
+
+
+def test_a_gateway_that_cannot_get_the_revocation_serves_nobody():
+    with Operated("--shards", 1) as cluster:
+        token, (first, _, third) = cluster.token("tenant:t"), cluster.urls()
+        eventually(lambda: codes([third], token) == {200})
+        os.kill(cluster.ups[3].pid, signal.SIGSTOP)
+        cluster.ok("operator", "POST", "/v1/revocations", {"subject": "tenant:t"}, url=first)
+        assert codes([third], token) == {503}
+        os.kill(cluster.ups[3].pid, signal.SIGCONT)
+        eventually(lambda: codes([third], token) == {401})
