@@ -18,3 +18,8 @@ The balancer parted at most eight copies for each host, and then waited 15 s for
 ## One rule for what stops
 
 `topology/src/redundancy.rs` says whether a log, program, shard or the gateways would stop with a host or a zone. `status` asks it with every copy taken to serve, so the alert is about placement and does not fire at each restart. `/stoppable` asks it with the copies that do.
+
+## More gateways
+
+`scale --gateways` records a number, and the leader adds or removes nodes. Three things had taken the list for fixed. A redirect looked up whatever gateway a ping's answer named, which would end the process for one that its catalog lacked.
+Shedding counted the others once. And the header by which clients notice a change was the sum of the gateways' incarnations, which falls when one is removed; it is now the version of the catalog that made the last change.

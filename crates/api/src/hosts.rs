@@ -39,3 +39,11 @@ pub struct Revocation {
     /// `tenant:NAME`, `source:NAME`, `operator` or `monitor`.
     pub subject: String,
 }
+
+/// How many nodes there are to be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Scale {
+    /// The gateways.
+    pub gateways: u32,
+}

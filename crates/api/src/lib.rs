@@ -18,7 +18,7 @@ mod token;
 
 pub use ask::{Ask, Asked, QueryChange, Supposed};
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
-pub use hosts::{Join, Membership, Revocation, Shards};
+pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
 pub use queries::{
     Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings, Waiting,

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::Rollout;
 
-/// The header of `/readyz` and `/v1/gateways` that says how many times gateways have moved. When it rises, the list has changed.
+/// The header of `/readyz` and `/v1/gateways` with a number that rises whenever a gateway comes, goes or moves.
 pub const GATEWAY_MOVES: &str = "cutwater-gateway-moves";
 
 /// A gateway.
@@ -48,6 +48,9 @@ pub struct Status {
     pub shards: u32,
     /// Among how many they are to be.
     pub wanted_shards: u32,
+    /// How many gateways there are to be.
+    #[serde(default)]
+    pub wanted_gateways: u32,
     /// Every machine.
     pub hosts: Vec<Host>,
     /// The hosts and zones that the cluster would not outlast, as its nodes are placed now.

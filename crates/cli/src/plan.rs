@@ -99,8 +99,8 @@ impl PlacementFlags {
     }
 
     /// Refuses flags that a cluster cannot follow, as its layout is in its catalog. This host began with the `first`.
-    pub fn check_against(&self, first: &Layout, layout: &Layout) -> Result<()> {
-        let host = self.this_host()?;
+    pub fn check_against(&self, first: &Layout, catalog: &Catalog) -> Result<()> {
+        let (host, layout) = (self.this_host()?, &catalog.layout);
         let hosts = || Vec::from_iter(layout.hosts.iter().map(|member| &*member.host.name)).join(", ");
         let member = layout.hosts.iter().find(|member| member.host.name == host);
         let member = member.with_context(|| format!("{host} is none of the cluster's hosts, which are {}", hosts()))?;
@@ -109,11 +109,12 @@ impl PlacementFlags {
             let has = layout.slack / SLACK_ROUND_TRIPS;
             tracing::warn!("the cluster keeps --round-trip {has:?}; for another, restore a backup into a new cluster");
         }
-        self.check_numbers(first, layout)
+        self.check_numbers(first, catalog)
     }
 
-    /// Refuses a number of nodes that the cluster neither began with nor has. After a `reshard`, it may have had any number of shards.
-    fn check_numbers(&self, first: &Layout, layout: &Layout) -> Result<()> {
+    /// Refuses a number of nodes that the cluster neither began with nor has. After a `reshard` or a `scale`, it may have had any number of those.
+    fn check_numbers(&self, first: &Layout, catalog: &Catalog) -> Result<()> {
+        let layout = &catalog.layout;
         let numbers = |layout: &Layout| {
             let count = |wanted: fn(&NodeKind) -> bool| layout.nodes.values().filter(|it| wanted(&it.kind)).count();
             let (logs, gateways) =
@@ -126,9 +127,13 @@ impl PlacementFlags {
         let flags = [("replicas", replicas), ("log-servers", log_servers), ("gateways", gateways), ("shards", shards)];
         for (((flag, given), began), has) in flags.into_iter().zip(numbers(first)).zip(numbers(layout)) {
             let Some(given) = given.filter(|given| ![began, has].contains(given)) else { continue };
-            let way = if flag == "shards" { "run `cutwater reshard`" } else { "restore a backup into a new cluster" };
+            let (way, has_changed) = match flag {
+                "shards" => ("run `cutwater reshard`", layout.wanted_shards.is_some()),
+                "gateways" => ("run `cutwater scale`", catalog.wanted_gateways.is_some()),
+                _ => ("restore a backup into a new cluster", false),
+            };
             let refusal = format!("the cluster keeps --{flag} {has}: give that; for {given}, then {way}");
-            ensure!(flag == "shards" && layout.wanted_shards.is_some(), refusal);
+            ensure!(has_changed, refusal);
             tracing::warn!("{refusal}");
         }
         Ok(())

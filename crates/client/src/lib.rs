@@ -26,8 +26,8 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::{
-    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Revocation, Shards, mint, programs::Profile,
-    status::Relation,
+    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Revocation, Scale, Shards, mint,
+    programs::Profile, status::Relation,
 };
 pub use cutwater_api::{
     Answer, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, QueryChange,
@@ -319,6 +319,11 @@ impl Client {
     /// Has the tenants divided among so many shards. [`Client::status`] shows when they are.
     pub fn set_shards(&self, shards: u32) -> Result<(), Error> {
         self.change_hosts(Method::PUT, &["shards"], |request| request.json(&Shards { shards })).map(drop)
+    }
+
+    /// Has gateways come or go until there are so many. [`Client::status`] shows when there are.
+    pub fn set_gateways(&self, gateways: u32) -> Result<(), Error> {
+        self.change_hosts(Method::PUT, &["scale"], |request| request.json(&Scale { gateways })).map(drop)
     }
 
     /// Voids the tokens that a subject has been issued so far. It is for the operator.

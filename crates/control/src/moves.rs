@@ -7,7 +7,7 @@
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent,
 //!    loading or trailing leaves a host whose disk is failing. Log servers, gateways and workers [leave their siblings](separation).
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
-//!    Relays are added if the network has too few.
+//!    Relays are added if the network has too few, and gateways come or go as the operator wants.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled unless many are in use.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
@@ -19,6 +19,7 @@
 //! that it has no write's second copy. The mark is taken back as soon as it could not move, as its logs may be doing without it.
 //! So it is while another replica's disk hangs. It goes only to a disk with room for it, as one that is short refuses all its logs' writes.
 
+mod gateways;
 mod separation;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -121,7 +122,8 @@ impl Mover {
         }
         self.unfitting = std::mem::take(&mut plan.unfitting);
         if plan.moves.is_empty() && plan.leaving == catalog.leaving {
-            if let Some(step) = plan.reshard(unchanged_for).or_else(|| catalog.add_relays()) {
+            let step = plan.scale_gateways(&families, unchanged_for).or_else(|| plan.reshard(unchanged_for));
+            if let Some(step) = step.or_else(|| catalog.add_relays()) {
                 return or_log(step);
             }
             if now - self.calm_since >= if self.is_separating { INTERVAL } else { self.calm_needed } {

@@ -2,10 +2,7 @@
 
 from harness import eventually
 from harness.operated import Operated, Traffic
-
-
-def status(cluster):
-    return cluster.ok("operator", "GET", "/v1/status")
+from harness.steps import run, status
 
 
 def test_a_cluster_that_has_grown_from_one_host_outlasts_it():
@@ -28,3 +25,22 @@ def test_a_cluster_that_has_grown_from_one_host_outlasts_it():
         cluster.await_probe(1, "/stoppable")
         traffic.await_diffs()
         cluster.crash(1)
+
+
+def test_gateways_come_and_go_under_a_watch():
+    with Operated("--shards", 1, "--gateways", 2) as cluster, Traffic(cluster) as traffic:
+        assert "from 1 to 256" in cluster.cli("scale", "--gateways", 0).stderr
+        cursor = cluster.ok("tenant:t", "GET", "/v1/queries/q/answer")["cursor"]
+        changes = [0]
+        for count, hosts in ((5, 3), (3, 3), (1, 1), (4, 3)):
+            run(cluster, "scale", "--gateways", count)
+            eventually(lambda count=count: len(cluster.urls()) == count)
+            assert len({node["host"] for node in cluster.nodes("gateway")}) == hosts
+            traffic.await_diffs()
+            for url in cluster.urls():
+                cluster.ok("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": cursor}, url=url)
+                cluster.ok("operator", "GET", "/v1/programs/p/profile", url=url)
+            changes.append(int(cluster.open(None, "GET", "/readyz").getheader("cutwater-gateway-moves")))
+        assert changes == sorted(set(changes))
+        cluster.restart_by_probes(1)
+        assert not any("panicked" in cluster.log(host) for host in (1, 2, 3))

@@ -1,4 +1,4 @@
-//! `cutwater drain` and `cutwater reshard`: change where a running cluster's nodes are, and wait until that is done.
+//! `cutwater drain`, `reshard` and `scale`: change where a running cluster's nodes are, and wait until that is done.
 //!
 //! The cluster carries the change out by itself. If the command is interrupted, running it again waits for the same one.
 
@@ -43,6 +43,16 @@ pub struct Drain {
 pub struct Reshard {
     /// How many shards there are to be
     shards: u32,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// Add or remove gateways while the cluster serves, and wait until there are so many
+#[derive(clap::Args)]
+pub struct Scale {
+    /// How many gateways there are to be
+    #[arg(long, value_name = "N")]
+    gateways: u32,
     #[command(flatten)]
     access: Access,
 }
@@ -104,6 +114,32 @@ impl Reshard {
         })?;
         eprintln!("the tenants are divided among {}", counted(self.shards as usize, "shard"));
         print_json(&json!({"shards": self.shards}))
+    }
+}
+
+impl Scale {
+    pub fn run(self) -> Result<()> {
+        let client = self.access.client(Subject::Operator)?;
+        client.set_gateways(self.gateways)?;
+        let (mut has_been_wanted, began, mut places) = (false, Instant::now(), Vec::new());
+        wait(&client, |status| {
+            ensure!(
+                status.wanted_gateways == self.gateways || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
+                "another number of gateways has been asked for"
+            );
+            has_been_wanted = status.wanted_gateways == self.gateways;
+            let gateways = || status.nodes.iter().filter(|node| node.role == "gateway");
+            places = gateways().map(|node| format!("{}:{}", node.host, node.port)).collect();
+            if !has_been_wanted || places.len() != self.gateways as usize {
+                return Ok(vec![counted(self.gateways as usize, "gateway")]);
+            }
+            let is_up = |name| status.hosts.iter().any(|host| host.name == name && host.processes.is_some());
+            let starting =
+                gateways().filter(|it| matches!(it.health, Health::Silent | Health::Loading) && is_up(&*it.host));
+            Ok(starting.map(|node| node.name.clone()).collect())
+        })?;
+        eprintln!("the gateways are at {}", places.join(" "));
+        print_json(&json!({"gateways": self.gateways}))
     }
 }
 

@@ -41,7 +41,7 @@ pub use self::{
     ask::Ask,
     backup::{TakeBackup, folder_of, save_backup},
     feed::Feed,
-    hosts::{Drain, Reshard},
+    hosts::{Drain, Reshard, Scale},
     profile::ShowProfile,
     query::Query,
     read::{Answer, Watch},

@@ -166,7 +166,7 @@ impl Up {
             held.as_ref().map_or_else(|| network_file::announce(network, catalog), |_| Ok(()))?;
             (founds || held.is_some()).then(|| preflight::admit(network, data)).transpose()?;
             let first = record.as_ref().map_or(&*catalog.layout, |record| &record.layout);
-            (!is_planned).then(|| self.placement.check_against(first, &catalog.layout)).transpose()?;
+            (!is_planned).then(|| self.placement.check_against(first, catalog)).transpose()?;
         }
         log_folders.belong_to(catalog, host)?;
         let format = record.as_ref().map_or(0, |record| record.format).max(catalog.format);

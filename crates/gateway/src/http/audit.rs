@@ -46,6 +46,7 @@ const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::PUT, "/v1/hosts/{name}", "join"),
     (Method::POST, "/v1/hosts/{name}/drain", "drain"),
     (Method::PUT, "/v1/shards", "reshard"),
+    (Method::PUT, "/v1/scale", "scale"),
     (Method::POST, "/v1/revocations", "revoke"),
     (Method::POST, "/v1/previews", "preview"),
 ];

@@ -119,23 +119,25 @@ impl RedirectCheck {
     pub(crate) fn target(self, app: &AppState, source: SourceId, endpoint: &str) -> Option<Redirect> {
         let (connection, reason) = self.0?;
         let (state, redirector) = (&connection.redirects, &app.redirector);
-        let (healthy, tried) = (&redirector.policy.borrow().healthy, state.tried.load(Relaxed));
+        let (mut healthy, tried) = (redirector.policy.borrow().healthy.clone(), state.tried.load(Relaxed));
+        let layout = app.layout();
+        // This gateway may have yet to hear of one that has been added, or know of one that is gone.
+        healthy.retain(|gateway| layout.nodes.contains_key(gateway));
         let (gateways, tried) = match reason {
             Reason::Far => {
-                let next = Zones::new(&app.layout())
-                    .next(redirector.me, source, tried, |gateway| healthy.contains(&gateway))?;
+                let next =
+                    Zones::new(&layout).next(redirector.me, source, tried, |gateway| healthy.contains(&gateway))?;
                 state.settle();
                 next
             }
             Reason::Slow => {
                 state.was_shed.store(true, Relaxed);
-                let near = Vec::from_iter(
-                    healthy.iter().copied().filter(|&other| app.layout().are_near(other, redirector.me)),
-                );
-                (if near.is_empty() { healthy.clone() } else { near }, tried)
+                let near =
+                    Vec::from_iter(healthy.iter().copied().filter(|&other| layout.are_near(other, redirector.me)));
+                (if near.is_empty() { healthy } else { near }, tried)
             }
         };
-        let url = app.layout().node(fastrand::choice(gateways)?).url(redirector.tls);
+        let url = layout.node(fastrand::choice(gateways)?).url(redirector.tls);
         let name = app.network().sources[source.0].name.clone();
         Some(Redirect::temporary(&format!("{url}/v1/sources/{name}/{endpoint}?tried={tried}")))
     }

@@ -103,7 +103,7 @@ impl Reconfigure for RoleDriver {
         self.gateway.reconfigure(io, catalog)?;
         self.accounts.set_quotas(&catalog.network().quotas);
         self.accounts.reserve_files(catalog);
-        self.catalog.send_replace(catalog.clone());
+        self.catalog.send_replace(self.gateway.catalog().clone());
         Ok(())
     }
 

@@ -381,6 +381,11 @@ impl Gateway {
 
 impl Reconfigure for Gateway {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        if !catalog.layout.nodes.contains_key(&self.shedder.me) {
+            // Its supervisor is about to end it.
+            return Ok(());
+        }
+        self.shedder.reconfigure(&catalog.layout);
         self.shared.cuts.keep_revisions(&self.shared.catalog, catalog);
         self.shared.catalog = catalog.clone();
         self.shared.logs.reconfigure(catalog.layout.clone());

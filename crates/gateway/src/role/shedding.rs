@@ -17,7 +17,7 @@ use std::time::Duration;
 use cutwater_log_client::Pinger;
 use cutwater_protocol::ping::Pong;
 use cutwater_runtime::{Instant, Io, NodeId, slowness::Penalty};
-use cutwater_topology::{Layout, NodeKind};
+use cutwater_topology::Layout;
 
 /// Into how many groups the clients are divided.
 const GROUPS: u64 = 4;
@@ -76,7 +76,7 @@ pub(super) struct LoadShedder {
     pub(super) rush: RushDetector,
     pub(super) pinger: Pinger,
     pub(super) policy: RedirectPolicy,
-    me: NodeId,
+    pub(super) me: NodeId,
     other_gateways: usize,
     penalty: Penalty,
     /// When it began to shed, if it does.
@@ -92,11 +92,15 @@ impl LoadShedder {
             pinger: Pinger::new(layout),
             policy: RedirectPolicy::default(),
             me,
-            other_gateways: layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway).count() - 1,
+            other_gateways: layout.gateways().len() - 1,
             penalty: Penalty::new(FIRST_PENALTY),
             since: None,
             stopping_since: None,
         }
+    }
+
+    pub(super) fn reconfigure(&mut self, layout: &Layout) {
+        self.other_gateways = layout.gateways().len() - 1;
     }
 
     /// Pings and brings the policy up to date, if that is due. Returns whether the streams that it names are to end now.

@@ -1,6 +1,6 @@
 //! The steps of a catalog that change its hosts, and what runs on them.
 //!
-//! The operator says only what is wanted: that a host joins or drains, or how many shards there are to be. The cut log's leader
+//! The operator says only what is wanted: that a host joins or drains, or how many shards or gateways there are to be. The cut log's leader
 //! then takes the other steps, each when it is safe.
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -12,6 +12,7 @@ use crate::{Layout, Member, Node, NodeKind, PlacementError, Shard};
 
 /// The most shards that tenants can be divided among.
 const MAX_SHARDS: u32 = 1024;
+const MAX_GATEWAYS: u32 = 256;
 
 /// What an operator asks of the hosts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +23,8 @@ pub enum HostChange {
     Drain(String),
     /// The tenants are to be divided among so many shards.
     Shards(u32),
+    /// There are to be so many gateways.
+    Gateways(u32),
 }
 
 /// Why the hosts cannot be changed so.
@@ -39,6 +42,9 @@ pub enum HostError {
     /// The number is out of range.
     #[error("the number of shards must be from 1 to {MAX_SHARDS}")]
     Shards,
+    /// Likewise.
+    #[error("the number of gateways must be from 1 to {MAX_GATEWAYS}")]
+    Gateways,
 }
 
 impl Catalog {
@@ -60,8 +66,10 @@ impl Catalog {
             }
             &HostChange::Shards(shards @ 1..=MAX_SHARDS) => layout.wanted_shards = Some(shards),
             HostChange::Shards(_) => return Err(HostError::Shards),
+            &HostChange::Gateways(count @ 1..=MAX_GATEWAYS) => next.wanted_gateways = Some(count),
+            HostChange::Gateways(_) => return Err(HostError::Gateways),
         }
-        Ok((next.layout != self.layout).then_some(next))
+        Ok((next.layout != self.layout || next.wanted_gateways != self.wanted_gateways).then_some(next))
     }
 
     /// Gives nodes their next incarnation, each on the host of some index.
@@ -72,6 +80,9 @@ impl Catalog {
             let Node { name, host: from, incarnation, kind, .. } = layout.node(id).clone();
             if layout.host_index(&from).is_some_and(|index| layout.hosts[index].is_draining) {
                 next.past.drained.entry(from).or_default().insert(id);
+            }
+            if kind == NodeKind::Gateway {
+                next.gateways_changed_in = next.version;
             }
             let moved = Node { incarnation: Incarnation(incarnation.0 + 1), ..layout.new_node(name, kind, host)? };
             layout.nodes.insert(id, moved);

@@ -15,6 +15,7 @@
 
 mod digests;
 mod extension;
+mod gateways;
 mod hosts;
 mod numbering;
 mod recovering;
@@ -77,6 +78,12 @@ pub struct Catalog<N = Arc<Network>> {
     /// The log servers that are about to move, from which the other replicas of their logs are to take over. At most one of a log.
     #[serde(default)]
     pub leaving: BTreeSet<NodeId>,
+    /// How many gateways the operator wants, if that was ever changed.
+    #[serde(default)]
+    pub wanted_gateways: Option<u32>,
+    /// The version that has last added, removed or moved a gateway. Clients tell by it that their list is old.
+    #[serde(default)]
+    pub gateways_changed_in: u64,
     /// The tokens that no gateway takes.
     #[serde(default)]
     pub revocations: Arc<Revocations>,
@@ -239,6 +246,8 @@ impl Catalog {
             layout,
             leaving,
             revocations: Arc::default(),
+            wanted_gateways: None,
+            gateways_changed_in: 0,
             revisions,
             staged: None,
             is_unsaved: false,
@@ -547,6 +556,8 @@ impl<N> Catalog<N> {
             layout,
             leaving: self.leaving.clone(),
             revocations: self.revocations.clone(),
+            wanted_gateways: self.wanted_gateways,
+            gateways_changed_in: self.gateways_changed_in,
             revisions,
             staged,
             is_unsaved: self.is_unsaved,

@@ -33,6 +33,7 @@ impl Catalog {
         next.leaving.clear();
         next.builds.clear();
         next.retention = None;
+        next.wanted_gateways = None;
         let digest =
             Sha256::new_with_prefix(packed::digest(&present.network, &layout)).chain_update(backup.to_le_bytes());
         Catalog { cluster: digest.finalize().into(), layout: Arc::new(layout), ..next }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, http::StatusCode};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use cutwater_api::{ErrorCode, Join, Membership, Shards, status};
+use cutwater_api::{ErrorCode, Join, Membership, Scale, Shards, status};
 use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
 use cutwater_runtime::Build;
 use cutwater_topology::{Catalog, FailureDomain, Host, HostChange, HostError, Layout, Member};
@@ -114,6 +114,25 @@ pub(super) async fn set_shards(
 ) -> Result<StatusCode, HttpError> {
     let Shards { shards } = read(&operator, &expiry, body).await?;
     change(&app, &operator, condition, |_| HostChange::Shards(shards)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Change the number of gateways
+///
+/// New ones go to the hosts and zones that have fewest. `/v1/gateways` lists those that there are.
+#[utoipa::path(
+    put, path = "/v1/scale", tag = "hosts", request_body = Scale, params(Condition),
+    responses((status = NO_CONTENT, description = "That number is wanted from now on")),
+)]
+pub(super) async fn scale(
+    State(app): State<Arc<AppState>>,
+    operator: Operator,
+    QueryString(condition): QueryString<Condition>,
+    expiry: Expiry,
+    body: Body,
+) -> Result<StatusCode, HttpError> {
+    let Scale { gateways } = read(&operator, &expiry, body).await?;
+    change(&app, &operator, condition, |_| HostChange::Gateways(gateways)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -235,7 +254,7 @@ fn refusal(error: HostError) -> Refusal {
     let code = match error {
         HostError::Unknown(_) => ErrorCode::UnknownHost,
         HostError::Taken(_) | HostError::Last(_) => ErrorCode::HostConflict,
-        HostError::Shards => ErrorCode::BadBody,
+        HostError::Shards | HostError::Gateways => ErrorCode::BadBody,
     };
     Refusal::new(code, error.to_string())
 }

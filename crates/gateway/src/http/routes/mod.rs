@@ -56,6 +56,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(hosts::join, hosts::read_membership))
         .routes(routes!(hosts::drain))
         .routes(routes!(hosts::set_shards))
+        .routes(routes!(hosts::scale))
         .routes(routes!(revocations::revoke))
         .routes(routes!(status::ready))
         .routes(routes!(status::list_gateways))

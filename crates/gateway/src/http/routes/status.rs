@@ -59,7 +59,7 @@ type Programs = BTreeMap<ProgramId, Program>;
 )]
 pub(super) async fn ready(State(app): State<Arc<AppState>>, _: Anonymous) -> Result<(Moves, &'static str), HttpError> {
     app.role.execute(Request::Ready).await?;
-    Ok((gateway_moves(&app.layout()), "ready\n"))
+    Ok((gateway_moves(&app.catalog()), "ready\n"))
 }
 
 /// List the gateways
@@ -76,17 +76,14 @@ pub(super) async fn list_gateways(
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
-    let layout = app.layout();
-    let nodes = layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
+    let catalog = app.catalog();
+    let nodes = catalog.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
     let gateways = nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() });
-    Ok((gateway_moves(&layout), Json(gateways.collect())))
+    Ok((gateway_moves(&catalog), Json(gateways.collect())))
 }
 
-/// The gateways' ids come before those of the many programs, so this looks at few nodes.
-fn gateway_moves(layout: &cutwater_topology::Layout) -> Moves {
-    let is_gateway = |node: &&cutwater_topology::Node| node.kind == NodeKind::Gateway;
-    let gateways = layout.nodes.values().skip_while(|node| !is_gateway(node)).take_while(is_gateway);
-    [(GATEWAY_MOVES, gateways.map(|node| node.incarnation.0).sum::<u32>().to_string())]
+fn gateway_moves(catalog: &Catalog) -> Moves {
+    [(GATEWAY_MOVES, catalog.gateways_changed_in.to_string())]
 }
 
 /// Read the state of the cluster
@@ -188,6 +185,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         overloaded: status.lagging,
         shards: layout.shards,
         wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
+        wanted_gateways: catalog.wanted_gateways.unwrap_or_else(|| layout.gateways().len() as u32),
         hosts: super::hosts::describe_hosts(catalog, status),
         single_points_of_failure: super::hosts::describe_single_points(catalog),
         sources: network.sources.iter().enumerate().filter(|(_, source)| !source.is_removed).map(source).collect(),
