@@ -23,3 +23,8 @@ The balancer parted at most eight copies for each host, and then waited 15 s for
 
 `scale --gateways` records a number, and the leader adds or removes nodes. Three things had taken the list for fixed. A redirect looked up whatever gateway a ping's answer named, which would end the process for one that its catalog lacked.
 Shedding counted the others once. And the header by which clients notice a change was the sum of the gateways' incarnations, which falls when one is removed; it is now the version of the catalog that made the last change.
+
+## A run
+
+Eleven hosts in three zones joined a cluster of one, under about 25 writes a second. After 30 s no host or zone was a single point of failure. The gateways were then doubled, and the first host was killed. Every diff was right, and none took over 140 ms.
+A copy with workers had gone to the first host to join, in its own zone, so the other had to move too. Parting now waits until the catalog has stood for 3 s.

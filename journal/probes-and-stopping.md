@@ -24,7 +24,18 @@ Readiness is latched. Standbys defer work for up to 4 s in a storm, and every po
 A log server transfers each leadership and answers what it has accepted. A gateway sheds all clients by the way that a slow one does. Programs and evaluators are killed as before, since a closed link is the fastest word that their readers can get.
 The systemd unit needed `KillMode=mixed`: by default every node gets SIGTERM too, and would be dead before it is asked.
 
-FIGURES
+`bench/rolling-restart` restarts twelve hosts in three zones, as processes on one quiet machine of 32 cores. One producer writes some 200 rows a second through one program to one watch, and every diff is checked.
+The two ways took turns, nine times each, both guided by the probes:
+
+| a host ends by | longest write | longest diff | p99 of diffs |
+|---|---|---|---|
+| SIGTERM, handing over | 11 to 25 ms | 78 to 118 ms | 35 to 58 ms |
+| SIGKILL | 9 to 39 ms | 82 to 265 ms | 48 to 162 ms |
+
+So the probes alone keep the 500 ms. The guess that handing over would mainly help writes was wrong on loopback, where a closed link already starts an election at once. It halves the worst diff.
+Neither the reference workload nor real distances were timed.
+
+The first form was worse than a crash, with longest diffs of 177 to 254 ms against 106 to 140, on a busy machine. The stopping gateway still took new watches, so a client could resume there and be cut off a second time. It now refuses them at once.
 
 ## While the cluster waits
 

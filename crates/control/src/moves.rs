@@ -213,7 +213,8 @@ impl<'a> Plan<'a> {
         for Family { copies } in families {
             let before = self.moves.len() + self.leaving.len();
             let marked = copies.iter().map(|copy| copy[0]).find(|id| self.catalog.leaving.contains(id));
-            let crowded = self.copy_to_separate(copies, marked);
+            // Hosts that join together have all been heard by then, so no node moves twice.
+            let crowded = self.copy_to_separate(copies, marked).filter(|_| marked.is_some() || unchanged_for >= FRESH);
             for (copy, workers) in copies.iter().enumerate() {
                 let has_another_moved = self.moves.len() + self.leaving.len() > before;
                 for ((worker, &id), index) in workers.iter().enumerate().zip(&mut indexes) {
