@@ -49,10 +49,10 @@ impl Probes {
         let serving = |id| health.fresh(now, id).filter(|last| self.links.contains_key(&id) && can_serve(&last.report));
         let mut result = ProbeResult::default();
         for component in catalog.components() {
-            let lag = |copy: &Vec<_>| copy.iter().try_fold(Duration::ZERO, |lag, &id| Some(lag.max(serving(id)?.lag)));
-            let limit = component.copies.iter().filter_map(lag).min().unwrap_or_default() + CAUGHT_UP + layout.slack;
+            let best = component.copies.iter().filter_map(|&id| Some(serving(id)?.lag)).min();
+            let limit = best.unwrap_or_default() + CAUGHT_UP + layout.slack;
             let abreast = |id| serving(id).filter(|last| last.lag <= limit);
-            for &id in component.copies.iter().flatten().filter(|&&id| layout.node(id).host == host) {
+            for &id in component.copies.iter().filter(|&&id| layout.node(id).host == host) {
                 self.caught_up.extend(abreast(id).map(|_| id));
                 if serving(id).is_none() || !self.caught_up.contains(&id) {
                     result.unready.push(layout.node(id).name.clone());
@@ -61,11 +61,12 @@ impl Probes {
             // The other replicas may have shut out a log server that is about to move.
             let stays = |id| !catalog.leaving.contains(&id) && !stopping.contains(&layout.node(id).host);
             let is_punctual = |last: &LastReport| now - last.at < PUNCTUAL;
-            let takes_over = |copy: &[NodeId]| copy.iter().all(|&id| stays(id) && abreast(id).is_some_and(is_punctual));
+            let takes_over = |id| stays(id) && abreast(id).is_some_and(is_punctual);
             if component.stops_with(FailureDomain::Host(host), takes_over) {
                 result.would_stop.push(component.name);
             }
         }
+        result.would_stop.dedup();
         result
     }
 }

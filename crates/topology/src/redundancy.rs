@@ -23,12 +23,12 @@ impl FailureDomain<'_> {
     }
 }
 
-/// A [`Family`] without which some writes or diffs wait.
+/// A [`Family`], or the workers of one partition in it, without which some writes or diffs wait.
 pub struct Component<'a> {
     /// For the operator, as in `the program reach`.
     pub name: String,
-    /// Each is one node, or the workers of one copy.
-    pub copies: Vec<Vec<NodeId>>,
+    /// The nodes that stand in for one another.
+    pub copies: Vec<NodeId>,
     /// How many of those it takes.
     needed: usize,
     layout: &'a Layout,
@@ -36,10 +36,10 @@ pub struct Component<'a> {
 
 impl Component<'_> {
     /// Whether it has a node in a domain, and too few copies outside that which `serve`.
-    pub fn stops_with(&self, domain: FailureDomain, serves: impl Fn(&[NodeId]) -> bool) -> bool {
+    pub fn stops_with(&self, domain: FailureDomain, serves: impl Fn(NodeId) -> bool) -> bool {
         let is_within = |&node: &NodeId| FailureDomain::of(self.layout.node(node)).any(|it| it == domain);
-        let (lost, left): (Vec<_>, Vec<_>) = self.copies.iter().partition(|copy| copy.iter().any(is_within));
-        !lost.is_empty() && left.into_iter().filter(|copy| serves(copy)).count() < self.needed
+        let (lost, left): (Vec<_>, Vec<_>) = self.copies.iter().copied().partition(is_within);
+        !lost.is_empty() && left.into_iter().filter(|&copy| serves(copy)).count() < self.needed
     }
 }
 
@@ -56,10 +56,13 @@ impl Catalog {
     /// Each set of log servers, the gateways, and the evaluators and programs that are in use.
     pub fn components(&self) -> impl Iterator<Item = Component<'_>> {
         let layout = &*self.layout;
-        layout.families().into_iter().filter_map(move |Family { copies }| {
-            let (name, needed) = match &layout.node(copies[0][0]).kind {
+        let by_partition = |Family { copies }| {
+            (0..copies[0].len()).map(move |worker| Vec::from_iter(copies.iter().map(|copy| copy[worker])))
+        };
+        layout.families().into_iter().flat_map(by_partition).filter_map(move |copies| {
+            let (name, needed) = match &layout.node(copies[0]).kind {
                 NodeKind::Log { .. } => {
-                    let servers = Vec::from_iter(copies.iter().map(|copy| &*layout.node(copy[0]).name));
+                    let servers = Vec::from_iter(copies.iter().map(|&copy| &*layout.node(copy).name));
                     (format!("the logs of {}", servers.join("/")), copies.len() / 2 + 1)
                 }
                 NodeKind::Gateway => ("the gateways".to_owned(), 1),
@@ -79,13 +82,14 @@ impl Catalog {
     pub fn single_points_of_failure(&self) -> BTreeMap<FailureDomain<'_>, Vec<String>> {
         let mut points = BTreeMap::<_, Vec<_>>::new();
         for component in self.components() {
-            let nodes = component.copies.iter().flatten().map(|&id| self.layout.node(id));
+            let nodes = component.copies.iter().map(|&id| self.layout.node(id));
             for domain in BTreeSet::from_iter(nodes.flat_map(FailureDomain::of)) {
                 if component.stops_with(domain, |_| true) {
                     points.entry(domain).or_default().push(component.name.clone());
                 }
             }
         }
+        points.values_mut().for_each(Vec::dedup);
         let hosts = || self.layout.hosts.iter().filter(|member| !self.layout.is_drained(member));
         points.retain(|domain, _| match domain {
             FailureDomain::Host(_) => true,
