@@ -241,6 +241,23 @@ tests:
         exp_samples:
           - { labels: '{alertname="CutwaterCertificateNotLoaded", instance="a"}', value: 1 }
 
+  - name: "the operator's subscription holds a diff, and then lags"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_subscription_held{job="cutwater", instance="a", subscription="quarantine"}'
+        values: 0x9 1x30
+      - series: 'cutwater_subscription_lag_seconds{job="cutwater", instance="a", subscription="quarantine"}'
+        values: 1x9 1+60x30
+      - series: 'cutwater_subscription_lag_seconds{job="cutwater", instance="a", subscription="s", tenant="acme"}'
+        values: 0+60x40
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing, exp_samples: [] }
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="CutwaterSubscriptionHeld"}', value: 1 }
+          - { labels: '{alertname="CutwaterSubscriptionLags"}', value: 1 }
+
   - name: "lines of the audit log are lost"
     interval: 1m
     input_series:

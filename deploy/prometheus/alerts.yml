@@ -148,6 +148,22 @@ groups:
           summary: "A query exceeded a quota, and was stopped"
           description: "Its tenant has been told which quota."
 
+      # The operator's subscriptions. A tenant's consumer is that tenant's to watch.
+      - alert: CutwaterSubscriptionLags
+        expr: max by (job, subscription) (cutwater_subscription_lag_seconds{tenant=""}) > 30
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The reader of the subscription {{ $labels.subscription }} has died, or lags"
+          description: "Look at its log, and at `cutwater subscription show`."
+
+      - alert: CutwaterSubscriptionHeld
+        expr: max by (job, subscription) (cutwater_subscription_held{tenant=""}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The subscription {{ $labels.subscription }} holds a large diff back"
+          description: "Nothing is acted on until it is released."
+
       - alert: CutwaterIdentityProviderDown
         expr: max by (job) (cutwater_identity_provider_up) == 0
         for: 10m

@@ -160,8 +160,9 @@ class Cluster:
         return [node["url"] for node in self.nodes("gateway")]
 
     def token(self, subject: str, seconds: float = 3600, **more: object) -> str:
-        """A token for a subject such as `operator`, `tenant:t` or `source:s`."""
-        claims = {"sub": subject, "exp": int(time.time() + seconds)} | more
+        """A token for a subject such as `operator`, `tenant:t` or `source:s`. With `#NAME`, for that subscription."""
+        subject, _, name = subject.partition("#")
+        claims = {"sub": subject, "exp": int(time.time() + seconds)} | ({"subscription": name} if name else {}) | more
         signed = _base64(b'{"alg":"HS256","typ":"JWT"}') + b"." + _base64(json.dumps(claims).encode())
         return (signed + b"." + _base64(hmac.digest(self.secret, signed, "sha256"))).decode()
 

@@ -38,6 +38,8 @@ pub enum ErrorCode {
     UnknownProducer,
     /// The tenant has no such query.
     UnknownQuery,
+    /// The tenant has no such subscription, or it was deleted while it was read.
+    UnknownSubscription,
     /// There is no such source, program or relation to look into.
     UnknownRelation,
     /// The row to explain does not hold at that cut.
@@ -72,6 +74,8 @@ pub enum ErrorCode {
     QueryDeleted,
     /// The queries do not all have the same acknowledged cursor.
     NotAcked,
+    /// Another reader has the subscription's lease, or has had a later one.
+    LeaseConflict,
     /// What follows the cursor cannot be served exactly.
     CursorGone,
     /// A restore has undone a position in `at_least` or `follows`, as its `history` shows.

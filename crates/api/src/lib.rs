@@ -14,6 +14,7 @@ mod revisions;
 mod row;
 mod sources;
 pub mod status;
+pub mod subscriptions;
 mod token;
 
 pub use ask::{Ask, Asked, QueryChange, Supposed};
@@ -28,4 +29,4 @@ pub use row::{Positions, Row};
 pub use sources::{
     Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
 };
-pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint};
+pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription};

@@ -33,7 +33,7 @@ pub struct QueryWarnings {
 }
 
 /// A cut, and what it stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(as = Cut)]
 pub struct CutInfo {
     /// Its number.
@@ -66,7 +66,7 @@ pub struct Answer {
 }
 
 /// One cut of a watch: a `snapshot`, a `diff` or `progress`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     /// What kind it is. This and the cursor come beside an event's data, not within it.
     #[serde(rename = "event", default)]
@@ -82,6 +82,18 @@ pub struct Event {
     /// Whether it stands for several diffs that are no longer kept apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub merged: bool,
+    /// The number of the reader's lease on a subscription.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease: Option<u64>,
+    /// In a subscription's snapshot: all its queries.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub queries: Vec<String>,
+    /// The queries that a subscription has from this cut on. Their whole answers are among the inserts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added: Vec<String>,
+    /// Those that it has no more. Forget their answers first, as another query of the same name may be added.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<String>,
     /// By the name of the query. One that did not change may be missing.
     pub changes: BTreeMap<String, Change>,
 }
@@ -102,19 +114,25 @@ pub enum EventKind {
 /// The notice that a watch waits. Its stream goes on, and its next event ends the wait.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Waiting {
-    /// What it waits for: `program_failed`. Later releases may have more codes.
+    /// What it waits for: `program_failed`, or in a subscription `query_failed` or `held`. Later releases may have more codes.
     pub code: String,
     /// The same, for a person.
     pub detail: String,
-    /// The first cut at which one of its queries has no answer.
+    /// The first cut at which one of its queries has no answer, or whose diff is held.
     pub since_cut: u64,
+    /// With `held`: the cursor to release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    /// With `held`: how many rows the diff has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows: Option<u64>,
 }
 
 impl Waiting {
     /// That of a gap which began at a cut.
     pub fn for_program(since_cut: u64) -> Waiting {
         let detail = "a program cannot evaluate the facts that these queries depend on; the stream goes on once it can";
-        Waiting { code: "program_failed".to_owned(), detail: detail.to_owned(), since_cut }
+        Waiting { code: "program_failed".to_owned(), detail: detail.to_owned(), since_cut, cursor: None, rows: None }
     }
 }
 

@@ -97,15 +97,27 @@ struct Claims {
     /// Likewise. Anything but a number counts as missing.
     #[serde(default)]
     iat: serde_json::Value,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    subscription: Option<String>,
 }
 
 /// Makes a token that is valid until `expires`, rounded down to a second.
 pub fn mint(secret: &[u8], subject: &Subject, expires: SystemTime) -> Result<String, TokenError> {
+    mint_for_subscription(secret, subject, None, expires)
+}
+
+/// The same. With a subscription's name, the token may only read and acknowledge that.
+pub fn mint_for_subscription(
+    secret: &[u8],
+    subject: &Subject,
+    subscription: Option<String>,
+    expires: SystemTime,
+) -> Result<String, TokenError> {
     let key = EncodingKey::from_secret(secret).map_err(|_| TokenError::EmptySecret)?;
     let exp = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().into();
     // To the millisecond, so that a token which replaces a revoked one within the same second is good.
     let iat = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as f64 / 1e3).into();
-    let claims = Claims { sub: subject.to_string(), iat, exp };
+    let claims = Claims { sub: subject.to_string(), iat, exp, subscription };
     Ok(jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key).expect("a secret can sign any claims"))
 }
 
@@ -120,6 +132,8 @@ pub struct Grant {
     pub issued: Option<SystemTime>,
     /// The `sub` of a token from an identity provider: the person or the service behind the subject.
     pub user: Option<Arc<str>>,
+    /// If it may only read and acknowledge one subscription, its name.
+    pub subscription: Option<Arc<str>>,
 }
 
 impl Grant {
@@ -132,6 +146,7 @@ impl Grant {
             issued: iat.and_then(time),
             expires: time(exp).map_or(latest, |stated| stated.min(latest)),
             user: None,
+            subscription: None,
         }
     }
 }
@@ -170,6 +185,7 @@ impl Verifier {
         let claims: Claims = decoded.ok_or(TokenError::Invalid)?.claims;
         let grant =
             Grant::new(claims.sub.parse()?, claims.iat.as_f64(), claims.exp.as_f64().ok_or(TokenError::Invalid)?, now);
+        let grant = Grant { subscription: claims.subscription.map(Into::into), ..grant };
         if self.cache.len() == CACHED_TOKENS {
             self.cache.clear();
         }

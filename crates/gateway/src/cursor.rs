@@ -63,6 +63,12 @@ impl CursorKey {
         sign(&self.current, epoch, lineage, cut)
     }
 
+    /// As [`CursorKey::check`], with the refusal.
+    pub(crate) fn resolve(&self, tip: &Tip, cursor: Cursor) -> Result<Cut, Refusal> {
+        let why = "the cursor is of another cluster, or of a history that was undone; start from a snapshot";
+        self.check(tip, cursor).ok_or_else(|| Refusal::new(ErrorCode::CursorGone, why))
+    }
+
     /// The cut that a cursor names, if it is of this cluster and of the history that leads to `tip`.
     pub(crate) fn check(&self, tip: &Tip, cursor: Cursor) -> Option<Cut> {
         let has_signed = |key| sign(key, tip.epoch, &tip.lineage, cursor.cut) == cursor;

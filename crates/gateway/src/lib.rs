@@ -19,4 +19,6 @@ mod role;
 pub use cursor::Cursor;
 pub use http::{AuditFile, IdentityProvider, Options, Tls, openapi, serve};
 pub use refusal::Refusal;
-pub use role::{EventHeader, Examine, Gateway, RedirectPolicy, Reply, Request, RequestId, Watch, WatchStart};
+pub use role::{
+    EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Reply, Request, RequestId, Watch, WatchStart,
+};

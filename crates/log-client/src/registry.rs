@@ -65,12 +65,14 @@ pub enum QueryAttribute<'a> {
         /// Its rules.
         text: &'a str,
     },
-    /// Its acknowledged cursor. One of an earlier epoch is to be ignored, and is deleted with the next seal.
+    /// An acknowledged cursor: its own or a subscription's. One of an earlier epoch is to be ignored, and is deleted with the next seal.
     /// So is one that expires, at once.
     Acked(Epoch, Cut),
     /// It has failed, for this reason.
     Failed(&'a str),
-    /// Its answer at its acknowledged cut has been saved whole, and has so many bytes.
+    /// It has been deleted, and is evaluated only so that subscriptions can be replayed.
+    Deleted,
+    /// Its answer at an acknowledged cut has been saved whole, and has so many bytes.
     Saved(Cut, u64),
     /// What formats 8 and 9 have recorded of its work. It is to be ignored.
     Work(u64),
@@ -106,6 +108,7 @@ impl<'a> RegistryRow<'a> {
                 QueryAttribute::Acked(Epoch { began: columns.number(), nonce: columns.number() }, Cut(columns.number()))
             }
             // Some share a relation, so that a reader asks for the same relations in every format.
+            FAILED if row.values().count() == 2 => QueryAttribute::Deleted,
             FAILED if matches!(row.values().last(), Some(Value::Number(_))) => QueryAttribute::Work(columns.number()),
             FAILED => QueryAttribute::Failed(columns.text()),
             SAVED => match (Cut(columns.number()), row.values().count() - 3) {
@@ -133,6 +136,7 @@ impl<'a> RegistryRow<'a> {
             QueryAttribute::Registered { name, text } => (QUERY, &[name.into(), text.into()]),
             QueryAttribute::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
             QueryAttribute::Failed(reason) => (FAILED, &[reason.into()]),
+            QueryAttribute::Deleted => (FAILED, &[]),
             QueryAttribute::Work(work) => (FAILED, &[number(work)]),
             QueryAttribute::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),
             QueryAttribute::Postponed(cut) => (SAVED, &[number(cut.0)]),

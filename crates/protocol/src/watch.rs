@@ -86,6 +86,23 @@ pub struct Subscription {
     pub min_piece_bytes: usize,
     /// Whether the gateway has room to hold a coded chunk for it. If not, it is sent only plain rows.
     pub takes_chunks: bool,
+    /// Only for the reader of a named subscription.
+    pub span: Option<Box<Span>>,
+}
+
+/// The cuts for which a named subscription has the same queries. Its stream is one watch for each span, one after another.
+///
+/// Such a watch goes on when one of its queries is deleted, for as long as that is evaluated. It may have no query at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// With [`Start::After`], if the client has other queries. The first event is then at this cut, or the first after it that can be served.
+    pub change: Option<Cut>,
+    /// That event has the whole answers of the last so many queries.
+    pub added: usize,
+    /// The first cut of the next span, which is no later than `known`. Before it the watch ends, with [`EndReason::Reached`].
+    pub until: Option<Cut>,
+    /// In place of a diff that has more than so many rows and is after this cut, [`Reply::Held`].
+    pub hold: Option<(u64, Cut)>,
 }
 
 /// How a watch begins.
@@ -121,6 +138,8 @@ pub enum Reply {
     Probed(Option<(Epoch, Cut)>),
     /// Between events: the watch has had all that comes before an open gap, which begins at this cut.
     Suspended(WatchId, Cut),
+    /// The next diff is of this cut, and is held for having so many rows. Nothing follows.
+    Held(WatchId, Cut, u64),
 }
 
 /// For each watch of a link, a cut at which its queries have answers, and up to which all its events have been sent. Or else
@@ -212,7 +231,7 @@ pub enum PieceKind {
     Diff,
     /// The net effect of all cuts up to this one: from the acknowledged one, or across a gap.
     Merged,
-    /// Nothing has changed up to this cut. Only a gateway makes one.
+    /// Nothing has changed up to this cut. A gateway makes those of a watch that has queries.
     Progress,
 }
 
@@ -265,4 +284,7 @@ pub enum EndReason {
     Checked,
     /// The query had another meaning in the release that served the cursor.
     Reinterpreted(usize),
+    /// All events of its [`Span`] have been sent, and the answers are still the same at this cut. A span without queries ends so
+    /// at once, with progress up to the evaluator's latest cut.
+    Reached(Cut),
 }

@@ -38,6 +38,8 @@ pub(crate) enum ReadRequest {
     /// For each of some queries, the net effect of its diffs after this cut, up to the requested one. If some of those are
     /// gone, only the notice that the cut has been reached.
     Sum(Arc<[QueryId]>, Cut),
+    /// That for the first so many queries, and [`ReadRequest::AsOf`] for the others, at one cut.
+    Change(Arc<[QueryId]>, Cut, usize),
 }
 
 impl ReadRequest {
@@ -46,6 +48,7 @@ impl ReadRequest {
             ReadRequest::Progress(queries)
             | ReadRequest::Latest(queries)
             | ReadRequest::AsOf(queries, _)
+            | ReadRequest::Change(queries, ..)
             | ReadRequest::Sum(queries, _) => queries,
         }
     }
@@ -59,6 +62,8 @@ pub(crate) enum TenantEvent {
     Changed(QueryId),
     /// A query has been deleted or given up.
     Ended(QueryId),
+    /// A query has been deleted, and goes on for named subscriptions alone.
+    Deleted(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     Failed { tenant: Arc<str>, query: QueryId, reason: String },
     /// These answers are to be saved, for one reason.

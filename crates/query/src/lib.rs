@@ -170,6 +170,7 @@ impl QueryEvaluator {
                     watches.ended(io, query, tenants);
                     registry_client.forget(query);
                 }
+                TenantEvent::Deleted(query) => watches.ended(io, query, tenants),
                 TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
                 TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
                 TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),

@@ -207,9 +207,10 @@ impl RegistryClient {
         self.review_stalled(now, limit, tenants);
         for (answer, mut since) in std::mem::take(&mut self.awaited) {
             let Some(query) = tenants.query(answer.tenant, answer.query) else { continue };
-            let (is_postponed, is_stalled) = (query.is_postponed, self.stalled.contains_key(&answer.tenant));
+            let (is_postponed, is_stalled) =
+                (query.is_postponed(answer.cut), self.stalled.contains_key(&answer.tenant));
             let readable = answer.cut.max(tenants.history.start);
-            if query.unsaved() != Some(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= readable {
+            if !query.is_unsaved(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= readable {
                 self.unsaved.insert((Reason::Acked, answer));
                 continue;
             }
@@ -283,7 +284,9 @@ impl RegistryClient {
         {
             let reading = self.reading.get(&(query, cut)).map(|reading| reading.reason);
             let is_needed = match reason {
-                Reason::Acked => is_still_needed(answer, tenants, |query| query.savable().or(query.unsavable())),
+                Reason::Acked => is_still_needed(answer, tenants, |query, cut| {
+                    query.savable().any(|acked| acked == cut) || query.is_unsavable(cut)
+                }),
                 Reason::Gap => gap_answer_since(answer, tenants).is_some(),
             };
             if !is_needed || reading == Some(reason) || self.sending.contains(&(reason, answer)) {
@@ -320,10 +323,13 @@ impl RegistryClient {
             PendingRequest::Tip => return Some(Request::Tip),
             PendingRequest::Fail(ref command) => command.clone(),
             PendingRequest::Save(Reason::Acked, answer, ref bytes, None) => {
-                return Some(Request::BeginSaving { answer: acked(answer, Query::unsaved)?, size: bytes.len() as u64 });
+                return Some(Request::BeginSaving {
+                    answer: acked(answer, Query::is_unsaved)?,
+                    size: bytes.len() as u64,
+                });
             }
             PendingRequest::Save(Reason::Acked, answer, ref bytes, Some(offset)) => {
-                Command::Save { answer: acked(answer, Query::unsaved)?, offset, piece: piece(bytes, offset) }
+                Command::Save { answer: acked(answer, Query::is_unsaved)?, offset, piece: piece(bytes, offset) }
             }
             PendingRequest::Save(Reason::Gap, answer, ref bytes, offset) => {
                 let (since, size, offset) =
@@ -332,8 +338,8 @@ impl RegistryClient {
                 Command::SaveGapAnswer(GapAnswerPiece { answer, since, size, offset, bytes, quota: 0, capacity: 0 })
             }
             // A history that is short for another reason is a fault of this copy alone, which must not expire a cursor.
-            PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::unsavable)?),
-            PendingRequest::Postpone(answer) => Command::Postpone(acked(answer, Query::unsaved)?),
+            PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::is_unsavable)?),
+            PendingRequest::Postpone(answer) => Command::Postpone(acked(answer, Query::is_unsaved)?),
             PendingRequest::Forgo(answer) => Command::Postpone(id(answer)?),
             PendingRequest::Fetch(answer, ref bytes) => {
                 tenants.query(answer.tenant, answer.query)?.unfetched(answer.cut)?;
@@ -389,14 +395,14 @@ impl RegistryClient {
             }
             (PendingRequest::Seal(tenant, cuts), Reply::Sealed { settled }) => {
                 let unsaved = |&(query, seal): &(QueryId, Cut)| {
-                    let cut = tenants.query(tenant, query)?.unsaved().filter(|&acked| acked < seal)?;
-                    Some(SavedAnswer { tenant, query, cut })
+                    let cuts = tenants.query(tenant, query).into_iter().flat_map(Query::unsaved);
+                    cuts.filter(move |&acked| acked < seal).map(move |cut| SavedAnswer { tenant, query, cut })
                 };
                 if settled {
                     tenants.trim(tenant, &cuts);
                     self.complete(&PendingRequest::Seal(tenant, cuts));
                 } else {
-                    self.queue_saves(Reason::Acked, cuts.iter().filter_map(unsaved));
+                    self.queue_saves(Reason::Acked, cuts.iter().flat_map(unsaved));
                     self.schedule(now + RETRY, PendingRequest::Seal(tenant, cuts));
                 }
             }
@@ -435,7 +441,7 @@ fn gap_answer_since(SavedAnswer { tenant, query, cut }: SavedAnswer, tenants: &T
     tenants.get(tenant).filter(|tenant| tenant.live(query).is_some())?.gap_answers.due.get(&(cut, query)).copied()
 }
 
-/// Whether an answer is the acknowledged one that its query has yet to have saved.
-fn is_still_needed(answer: SavedAnswer, tenants: &Tenants, wanted: fn(&Query) -> Option<Cut>) -> bool {
-    tenants.query(answer.tenant, answer.query).and_then(wanted) == Some(answer.cut)
+/// Whether an answer is an acknowledged one that its query has yet to have saved.
+fn is_still_needed(answer: SavedAnswer, tenants: &Tenants, wanted: fn(&Query, Cut) -> bool) -> bool {
+    tenants.query(answer.tenant, answer.query).is_some_and(|query| wanted(query, answer.cut))
 }

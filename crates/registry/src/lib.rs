@@ -1,29 +1,23 @@
-//! The registry: every tenant's queries, with their acknowledgements, failures and saved answers; and the catalog.
+//! The registry: every tenant's queries and subscriptions, with their cursors, failures and saved answers; and the catalog.
 //!
-//! An acknowledged cut stays good beyond the retention, but the floor must move on. So the cut log first seals a cut here, after
-//! which nothing is acknowledged below it, and waits until each cursor that already is has had its answer saved, or has
-//! expired. All are entries of this one log, so an acknowledgement is either refused or waited for. An evaluator
-//! seals a single query in the same way, before it drops diffs ahead of the floor. The answer of a tenant that is far behind is
-//! *postponed*: nothing waits for it any more, and it is saved once the tenant has come to the cut.
-//!
-//! A cursor expires if its answer does not fit. Its query lives on, and still has that cursor, but the stream no longer says
-//! so: an evaluator treats it like any other. A limit comes in the entry that is held to it, so all replicas decide alike.
+//! A limit or a time comes in the entry that is held to it, so all replicas decide alike.
 
 mod answers;
 mod catalog;
+mod cursors;
 mod format3_limits;
 mod gap_answers;
 pub mod positional;
+mod subscriptions;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange},
-    log::{AnswerId, Command, GapAnswerPiece, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
+    log::{Command, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
 };
 use cutwater_rows::{Effects, Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
@@ -31,9 +25,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::catalog::CatalogState;
 use self::{
-    answers::{Answer, Saving, Usage},
+    answers::{Saving, Usage},
     catalog::are_among,
+    cursors::Cursors,
     gap_answers::GapAnswers,
+    subscriptions::Subscriptions,
     versions::Versions,
 };
 
@@ -62,19 +58,16 @@ pub struct Registry {
     /// The bytes of each tenant's texts, once they have been added up.
     #[serde(skip)]
     texts: Option<Usage>,
-    lasting: LastingCursors,
-    /// What formats 8 and 9 have recorded of some queries. It decides which of their entries take a position.
-    work: BTreeMap<QueryId, u64>,
-}
-
-/// What keeps cursors good through a trimmed history, a slow tenant and a gap.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct LastingCursors {
+    cursors: Cursors,
     /// The seals of single queries, while they are above that of all.
     seals: BTreeMap<QueryId, Cursor>,
-    /// The queries whose acknowledged answers are yet to be saved, and are not waited for.
-    postponed: BTreeSet<QueryId>,
     gap_answers: GapAnswers,
+    subscriptions: Subscriptions,
+    /// The position that the entry which is being applied would take.
+    #[serde(skip)]
+    next: Position,
+    /// What formats 8 and 9 have recorded of some queries. It decides which of their entries take a position.
+    work: BTreeMap<QueryId, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,14 +76,19 @@ struct Registered {
     name: String,
     text: String,
     known: Query,
-    answer: Saving,
 }
 
 impl Registry {
     /// A command takes a position only if it changes something.
     pub fn apply(&mut self, command: Command, position: &mut Position, effects: &mut Effects) -> Reply {
         let next = QueryId(position.0 + 1);
+        self.next = Position::from(next);
         let reply = match command {
+            Command::Subscription(command) => self.apply_to_subscription(command, effects),
+            Command::SealAbove { epoch, cut, floor } => {
+                self.forget_members(floor, effects);
+                self.seal((epoch, cut), true, effects)
+            }
             Command::RegisterWithin { registration, quota } => self.register(next, registration, quota, effects),
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
             Command::RegisterAt { registration, version, quota, memory } => {
@@ -113,7 +111,7 @@ impl Registry {
             Command::SaveGapAnswer(piece) => self.save_gap_answer(piece, effects),
             Command::DropGapAnswers { tenant, cut } => {
                 for &id in self.names.get(&tenant).into_iter().flat_map(BTreeMap::values) {
-                    self.lasting.gap_answers.drop_of(id, |at| at == cut, effects);
+                    self.gap_answers.drop_of(id, |at| at == cut, effects);
                 }
                 Reply::Done
             }
@@ -131,7 +129,7 @@ impl Registry {
                 }
             }
         };
-        if effects.entry_had_effect() {
+        if effects.entry_had_effect() || self.subscriptions.have_changed_at(self.next) {
             position.0 += 1;
         }
         reply
@@ -145,12 +143,6 @@ impl Registry {
     /// The version of a query's name.
     pub fn version(&self, tenant: &str, name: &str) -> QueryVersion {
         QueryVersion { requests: self.versions.requests(tenant), query: self.find(tenant, name).map(|it| it.known.id) }
-    }
-
-    /// How much is missing of an answer that has been granted.
-    pub fn bytes_to_come(&self, id: &AnswerId) -> Option<u64> {
-        let Saving::Granted(answer) = &self.queries.get(&id.query)?.answer else { return None };
-        Some(answer.size - answer.end())
     }
 
     /// The reply to `Request::Lookup`.
@@ -186,18 +178,14 @@ impl Registry {
         Reply::Scanned { queries, next: rest.next().map(|query| (query.tenant.clone(), query.name.clone())) }
     }
 
-    /// The reply to `Request::Fetch`.
-    pub fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
-        let answer = self.sealed(id).and_then(|_| self.queries[&id.query].saved());
-        answer
-            .or_else(|| self.lasting.gap_answers.get(id))
-            .map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
-    }
-
     /// About what its snapshot and its stream's take together. The answers are not in the stream.
     pub fn snapshot_bytes(&self) -> u64 {
-        let answers = self.saved.total + self.lasting.gap_answers.bytes();
-        2 * self.query_bytes + answers + self.catalog.stored.bytes.len() as u64 + self.versions.bytes()
+        let answers = self.saved.total + self.gap_answers.bytes();
+        2 * self.query_bytes
+            + answers
+            + self.catalog.stored.bytes.len() as u64
+            + self.versions.bytes()
+            + self.subscriptions.bytes()
     }
 
     /// About what its rows take of its stream.
@@ -214,8 +202,11 @@ impl Registry {
         for query in self.queries.values() {
             query.emit_all(rows, Sign::Insert);
         }
-        self.lasting.postponed.iter().for_each(|id| self.queries[id].emit_postponed(rows, Sign::Insert));
-        self.lasting.gap_answers.list_rows(rows);
+        self.cursors.keys().for_each(|&(id, cursor)| self.emit_cursor(id, cursor, rows, Sign::Insert));
+        for id in self.subscriptions.deleted.values().flatten() {
+            self.queries[id].emit(rows, Sign::Insert, QueryAttribute::Deleted);
+        }
+        self.gap_answers.list_rows(rows);
         self.work.iter().for_each(|(id, &work)| self.queries[id].emit(rows, Sign::Insert, QueryAttribute::Work(work)));
     }
 
@@ -258,12 +249,15 @@ impl Registry {
         if !self.catalog.has_views(&views) {
             return Reply::NoSuchView;
         }
-        if self.names.get(&tenant).map_or(0, BTreeMap::len) as u64 >= quota {
+        let named = self.names.get(&tenant).map_or(0, BTreeMap::len);
+        let deleted = self.subscriptions.deleted.get(&tenant).map_or(0, BTreeSet::len);
+        if named.max((named + deleted) / 2) as u64 >= quota {
             return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::Queries, limit: quota });
         }
         self.names.entry(tenant.clone()).or_default().insert(name.clone(), id);
+        self.subscriptions.on_registered(&tenant, &name, id);
         let known = Query { id, views, acked: None, failure: None };
-        let query = Registered { tenant, name, text, known, answer: Saving::NotBegun };
+        let query = Registered { tenant, name, text, known };
         query.emit_all(effects, Sign::Insert);
         self.query_bytes += query.bytes();
         if let Some(texts) = &mut self.texts {
@@ -276,9 +270,10 @@ impl Registry {
     /// A new revision and the failures of the queries that it breaks are one entry, and so take effect at one cut.
     fn set_catalog(&mut self, change: CatalogChange, effects: &mut Effects) -> Reply {
         if let Some(views) = &change.spares_queries_of
-            && let count @ 1.. = self.broken_by(views).count()
+            && let spared = (|| self.broken_by(views).filter(|query| !self.is_deleted(query)))
+            && let count @ 1.. = spared().count()
         {
-            let first = self.broken_by(views).take(BrokenQueries::NAMED).map(|it| (it.tenant.clone(), it.name.clone()));
+            let first = spared().take(BrokenQueries::NAMED).map(|it| (it.tenant.clone(), it.name.clone()));
             return Reply::WouldBreak(BrokenQueries { first: first.collect(), count });
         }
         if change.revision == self.catalog.revision {
@@ -296,7 +291,12 @@ impl Registry {
 
     /// For a catalog with other ids: gives each live query the views that `bind` finds for its tenant and its text, or else ends it.
     /// Returns how many queries there are, and those that it has ended.
-    pub fn bind_views(&mut self, bind: impl Fn(&str, &str) -> Option<Vec<ViewId>>) -> (usize, Vec<QueryName>) {
+    pub fn bind_views(
+        &mut self,
+        position: Position,
+        bind: impl Fn(&str, &str) -> Option<Vec<ViewId>>,
+    ) -> (usize, Vec<QueryName>) {
+        self.next = position;
         let mut ended = Vec::new();
         for id in Vec::from_iter(self.queries.keys().copied()) {
             let query = self.queries.get_mut(&id).expect("a query that exists");
@@ -314,6 +314,10 @@ impl Registry {
     /// The live queries that read any but these views.
     fn broken_by(&self, views: &[ViewId]) -> impl Iterator<Item = &Registered> {
         self.queries.values().filter(|query| query.known.failure.is_none() && !are_among(&query.known.views, views))
+    }
+
+    fn is_deleted(&self, query: &Registered) -> bool {
+        self.subscriptions.deleted.get(&query.tenant).is_some_and(|deleted| deleted.contains(&query.known.id))
     }
 
     fn emit_revision(&self, effects: &mut Effects, sign: Sign) {
@@ -342,9 +346,23 @@ impl Registry {
         if self.names[tenant].is_empty() {
             self.names.remove(tenant);
         }
-        self.move_cursor(id, None, effects);
-        self.lasting.seals.remove(&id);
-        self.lasting.gap_answers.drop_of(id, |_| true, effects);
+        if self.subscriptions.on_deleted(tenant, id, self.next) && self.queries[&id].known.failure.is_none() {
+            self.subscriptions.deleted.entry(tenant.to_owned()).or_default().insert(id);
+            self.queries[&id].emit(effects, Sign::Insert, QueryAttribute::Deleted);
+        } else {
+            self.drop_query(id, effects);
+        }
+        Reply::Done
+    }
+
+    /// Forgets a query that has no name any more.
+    fn drop_query(&mut self, id: QueryId, effects: &mut Effects) {
+        for cursor in self.cursors_of(id) {
+            self.reset_cursor(id, cursor, Saving::Expired, effects);
+            self.cursors.remove(&(id, cursor));
+        }
+        self.seals.remove(&id);
+        self.gap_answers.drop_of(id, |_| true, effects);
         let query = self.queries.remove(&id).expect("a query that has a name");
         query.emit_all(effects, Sign::Delete);
         if let Some(work) = self.work.remove(&id) {
@@ -352,9 +370,8 @@ impl Registry {
         }
         self.query_bytes -= query.bytes();
         if let Some(texts) = &mut self.texts {
-            texts.subtract(tenant, query.text.len() as u64);
+            texts.subtract(&query.tenant, query.text.len() as u64);
         }
-        Reply::Done
     }
 
     fn acknowledge(
@@ -385,9 +402,11 @@ impl Registry {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant)) {
             query.emit(effects, Sign::Insert, QueryAttribute::Failed(&reason));
             query.known.failure = Some(reason);
-            let acked = query.known.acked;
-            self.move_cursor(id, acked, effects);
-            self.lasting.gap_answers.drop_of(id, |_| true, effects);
+            for cursor in self.cursors_of(id) {
+                self.reset_cursor(id, cursor, Saving::NotBegun, effects);
+            }
+            self.subscriptions.on_failed(tenant, id, self.next);
+            self.gap_answers.drop_of(id, |_| true, effects);
         }
         Reply::Done
     }
@@ -402,159 +421,6 @@ impl Registry {
         }
         Reply::Done
     }
-
-    /// Whether a cursor is below the seal of all queries, or of this one.
-    fn is_sealed(&self, id: QueryId, cursor: Cursor) -> bool {
-        Some(cursor) < self.seal.max(self.lasting.seals.get(&id).copied())
-    }
-
-    /// The cursor of an answer, if its query is live and is acknowledged there, below the seal.
-    fn sealed(&self, id: &AnswerId) -> Option<Cursor> {
-        let query = self.queries.get(&id.query).filter(|query| query.is_live_for(&id.tenant))?;
-        query.known.acked.filter(|&acked| acked == (id.epoch, id.cut) && self.is_sealed(id.query, acked))
-    }
-
-    /// The same, if it has yet to be saved.
-    fn awaited(&self, id: &AnswerId) -> Option<Cursor> {
-        let is_postponed = self.lasting.postponed.contains(&id.query);
-        self.sealed(id).filter(|&acked| is_postponed || self.unsaved.contains(&(acked, id.query)))
-    }
-
-    /// Whether such an answer has yet to be granted.
-    fn is_new(&self, id: &AnswerId) -> bool {
-        self.awaited(id).is_some() && self.bytes_to_come(id).is_none()
-    }
-
-    fn grant_within(&mut self, id: &AnswerId, size: u64, quota: u64, capacity: u64, effects: &mut Effects) -> Reply {
-        let needs_room = size > 0 && self.is_new(id);
-        if needs_room && self.saved.of(&id.tenant) + size > quota {
-            self.expire(id, Reply::QuotaExceeded(QuotaExceeded { quota: Quota::SavedAnswers, limit: quota }), effects)
-        } else if needs_room && self.saved.total + size > capacity {
-            self.expire(id, Reply::Gone, effects)
-        } else {
-            self.grant(id, size, effects)
-        }
-    }
-
-    fn grant(&mut self, id: &AnswerId, size: u64, effects: &mut Effects) -> Reply {
-        let Some(acked) = self.awaited(id) else { return Reply::Done };
-        let query = self.queries.get_mut(&id.query).expect("a query that is awaited");
-        if let Saving::NotBegun = query.answer {
-            query.answer = Saving::Granted(Answer::new(size));
-            self.saved.add(&id.tenant, size);
-            self.shares.grant(&id.tenant, size);
-        }
-        self.continue_saving(id.query, acked, effects)
-    }
-
-    fn save(&mut self, id: &AnswerId, offset: u64, piece: Bytes, effects: &mut Effects) -> Reply {
-        let Some(acked) = self.awaited(id) else { return Reply::Done };
-        let query = self.queries.get_mut(&id.query).expect("a query that is awaited");
-        let Saving::Granted(answer) = &mut query.answer else { return Reply::Conflict };
-        if answer.extend(offset, piece) { self.continue_saving(id.query, acked, effects) } else { Reply::Conflict }
-    }
-
-    /// Lets the floor pass an answer unsaved, and replies with the `reason`, unless the floor does not wait for it anyway.
-    fn expire(&mut self, id: &AnswerId, reason: Reply, effects: &mut Effects) -> Reply {
-        let Some(acked) = self.awaited(id) else { return Reply::Done };
-        self.expire_cursor(id.query, acked, effects);
-        reason
-    }
-
-    fn expire_cursor(&mut self, id: QueryId, acked: Cursor, effects: &mut Effects) {
-        self.move_cursor(id, None, effects);
-        let query = self.queries.get_mut(&id).expect("a query that has a cursor");
-        query.known.acked = Some(acked);
-        query.answer = Saving::Expired;
-    }
-
-    fn postpone(&mut self, id: &AnswerId, effects: &mut Effects) -> Reply {
-        if self.sealed(id).is_some_and(|acked| self.unsaved.remove(&(acked, id.query))) {
-            self.lasting.postponed.insert(id.query);
-            self.queries[&id.query].emit_postponed(effects, Sign::Insert);
-        }
-        Reply::Done
-    }
-
-    fn save_gap_answer(&mut self, piece: GapAnswerPiece, effects: &mut Effects) -> Reply {
-        let AnswerId { ref tenant, query, epoch, cut } = piece.answer;
-        let is_live = self.queries.get(&query).is_some_and(|query| query.is_live_for(tenant));
-        if is_live && Some((epoch, cut)) >= self.seal {
-            self.lasting.gap_answers.save(piece, effects)
-        } else {
-            Reply::Gone
-        }
-    }
-
-    /// Says where an answer goes on, or lets the floor pass it.
-    fn continue_saving(&mut self, id: QueryId, acked: Cursor, effects: &mut Effects) -> Reply {
-        let query = &self.queries[&id];
-        let Saving::Granted(answer) = &query.answer else { panic!("an answer is granted before it is saved") };
-        if !answer.is_whole() {
-            return Reply::Saving(answer.end());
-        }
-        if self.lasting.postponed.remove(&id) {
-            query.emit_postponed(effects, Sign::Delete);
-        }
-        query.emit(effects, Sign::Insert, QueryAttribute::Saved(acked.1, answer.size));
-        self.unsaved.remove(&(acked, id));
-        Reply::Done
-    }
-
-    /// The cursors of an earlier epoch expire, or before format 8 are forgotten.
-    fn seal(&mut self, cursor: Cursor, expires: bool, effects: &mut Effects) -> Reply {
-        let (epoch, cut) = cursor;
-        if self.seal.is_none_or(|(sealed, _)| sealed < epoch) {
-            let cursors = self.queries.iter().filter_map(|(&id, query)| Some((id, query.known.acked?)));
-            for (id, acked) in Vec::from_iter(cursors.filter(|(_, acked)| acked.0 < epoch)) {
-                if expires { self.expire_cursor(id, acked, effects) } else { self.move_cursor(id, None, effects) }
-            }
-        }
-        if self.seal < Some(cursor) {
-            if let Some((_, old)) = self.seal.replace(cursor) {
-                emit(effects, Sign::Delete, RegistryRow::Seal(old));
-            }
-            emit(effects, Sign::Insert, RegistryRow::Seal(cut));
-            self.shares.note_seal();
-            self.lasting.seals.retain(|_, own| *own > cursor);
-            self.lasting.gap_answers.seal(cursor, effects);
-        }
-        Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
-    }
-
-    fn seal_queries(&mut self, tenant: &str, epoch: Epoch, cuts: Vec<(QueryId, Cut)>) -> Reply {
-        let mut settled = true;
-        for (id, cut) in cuts {
-            let Some(query) = self.queries.get(&id).filter(|query| query.is_live_for(tenant)) else { continue };
-            let own = self.lasting.seals.entry(id).or_insert((epoch, cut));
-            *own = (epoch, cut).max(*own);
-            settled &=
-                query.known.acked.is_none_or(|acked| acked >= (epoch, cut) || !self.unsaved.contains(&(acked, id)));
-        }
-        Reply::Sealed { settled }
-    }
-
-    /// Sets a query's acknowledged cursor, and drops what was saved for the old one.
-    fn move_cursor(&mut self, id: QueryId, cursor: Option<Cursor>, effects: &mut Effects) {
-        let query = self.queries.get_mut(&id).expect("a query that exists");
-        query.emit_cursor(effects, Sign::Delete);
-        if self.lasting.postponed.remove(&id) {
-            query.emit_postponed(effects, Sign::Delete);
-        }
-        if let Some(old) = std::mem::replace(&mut query.known.acked, cursor) {
-            self.unsaved.remove(&(old, id));
-        }
-        if let Saving::Granted(answer) = std::mem::take(&mut query.answer) {
-            self.saved.subtract(&query.tenant, answer.size);
-            self.shares.release(&query.tenant, &answer);
-        }
-        query.emit_cursor(effects, Sign::Insert);
-        if let Some(cursor) = cursor
-            && query.known.failure.is_none()
-        {
-            self.unsaved.insert((cursor, id));
-        }
-    }
 }
 
 impl Registered {
@@ -566,31 +432,11 @@ impl Registered {
         self.tenant == tenant && self.known.failure.is_none()
     }
 
-    /// Its answer, if all of that has come.
-    fn saved(&self) -> Option<&Answer> {
-        let Saving::Granted(answer) = &self.answer else { return None };
-        answer.is_whole().then_some(answer)
-    }
-
     fn emit_all(&self, effects: &mut Effects, sign: Sign) {
         self.emit(effects, sign, QueryAttribute::Registered { name: &self.name, text: &self.text });
         if let Some(reason) = &self.known.failure {
             self.emit(effects, sign, QueryAttribute::Failed(reason));
         }
-        self.emit_cursor(effects, sign);
-    }
-
-    fn emit_cursor(&self, effects: &mut Effects, sign: Sign) {
-        let Some((epoch, cut)) = self.known.acked.filter(|_| !matches!(self.answer, Saving::Expired)) else { return };
-        self.emit(effects, sign, QueryAttribute::Acked(epoch, cut));
-        if let Some(answer) = self.saved() {
-            self.emit(effects, sign, QueryAttribute::Saved(cut, answer.size));
-        }
-    }
-
-    fn emit_postponed(&self, effects: &mut Effects, sign: Sign) {
-        let (_, cut) = self.known.acked.expect("only an acknowledged answer is postponed");
-        self.emit(effects, sign, QueryAttribute::Postponed(cut));
     }
 
     fn emit(&self, effects: &mut Effects, sign: Sign, about: QueryAttribute<'_>) {

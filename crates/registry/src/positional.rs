@@ -5,11 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_protocol::{Cut, Epoch, QueryId};
+use cutwater_protocol::{Cut, Epoch, QueryId, log::Query};
 use serde::Deserialize;
 
 use crate::{
-    LastingCursors, Registered, Registry, answers::Usage, catalog::CatalogState, format3_limits::Shares,
+    Registered, Registry,
+    answers::{Saving, Usage},
+    catalog::CatalogState,
+    cursors::KeptCursor,
+    format3_limits::Shares,
+    gap_answers::GapAnswers,
     versions::Versions,
 };
 
@@ -17,12 +22,21 @@ use crate::{
 #[derive(Deserialize)]
 pub struct Registry3 {
     names: BTreeMap<String, BTreeMap<String, QueryId>>,
-    queries: BTreeMap<QueryId, Registered>,
+    queries: BTreeMap<QueryId, Registered3>,
     seal: Option<(Epoch, Cut)>,
     unsaved: BTreeSet<((Epoch, Cut), QueryId)>,
     saved: Usage,
     shares: Shares,
     query_bytes: u64,
+}
+
+#[derive(Deserialize)]
+struct Registered3 {
+    tenant: String,
+    name: String,
+    text: String,
+    known: Query,
+    answer: Saving,
 }
 
 /// From format 5 on.
@@ -31,7 +45,13 @@ pub struct Registry5(Registry3, CatalogState);
 
 impl From<Registry3> for Registry {
     fn from(Registry3 { names, queries, seal, unsaved, saved, shares, query_bytes }: Registry3) -> Self {
-        Registry { names, queries, seal, unsaved, saved, shares, query_bytes, ..Registry::default() }
+        let mut registry = Registry { names, seal, unsaved, saved, shares, query_bytes, ..Registry::default() };
+        for (id, Registered3 { tenant, name, text, known, answer }) in queries {
+            let kept = KeptCursor { references: 1, answer, is_postponed: false };
+            registry.cursors.extend(known.acked.map(|acked| ((id, acked), kept)));
+            registry.queries.insert(id, Registered { tenant, name, text, known });
+        }
+        registry
     }
 }
 
@@ -47,9 +67,16 @@ pub struct Additions7(Versions);
 
 /// And format 8 after that.
 #[derive(Default, Deserialize)]
-pub struct Additions8(LastingCursors, BTreeMap<QueryId, u64>);
+pub struct Additions8 {
+    seals: BTreeMap<QueryId, (Epoch, Cut)>,
+    postponed: BTreeSet<QueryId>,
+    gap_answers: GapAnswers,
+    work: BTreeMap<QueryId, u64>,
+}
 
 /// Gives a registry what was stored apart from it.
-pub fn add(registry: &mut Registry, Additions7(versions): Additions7, Additions8(lasting, work): Additions8) {
-    (registry.versions, registry.lasting, registry.work) = (versions, lasting, work);
+pub fn add(registry: &mut Registry, Additions7(versions): Additions7, later: Additions8) {
+    let Additions8 { seals, postponed, gap_answers, work } = later;
+    (registry.versions, registry.seals, registry.gap_answers, registry.work) = (versions, seals, gap_answers, work);
+    registry.cursors.iter_mut().for_each(|((id, _), kept)| kept.is_postponed = postponed.contains(id));
 }

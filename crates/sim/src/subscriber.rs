@@ -281,10 +281,10 @@ impl<'a> Subscriber<'a> {
     /// Takes one reply, if one comes in time, and says whether the stream goes on.
     async fn take(&mut self, stream: &mut Stream<'a>, deadline: Duration, expected: &[ErrorCode]) -> Option<bool> {
         let reply = stream.exchange.next(deadline).await?;
-        let goes_on = matches!(reply, Reply::Opened(_) | Reply::Sources(_) | Reply::Piece(..) | Reply::Suspended(_));
+        let goes_on = matches!(reply, Reply::Opened(_) | Reply::Sources(_) | Reply::Piece(..) | Reply::Notice(_));
         match reply {
             Reply::Opened(sources) | Reply::Sources(sources) => stream.sources = sources,
-            Reply::Suspended(_) => assert!(stream.pieces.is_empty(), "a notice within an event"),
+            Reply::Notice(_) => assert!(stream.pieces.is_empty(), "a notice within an event"),
             Reply::Piece(event_header, piece) => {
                 assert!(
                     piece.cut == event_header.cut && stream.pieces.iter().all(|first| first.cut == piece.cut),

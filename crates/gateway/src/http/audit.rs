@@ -37,6 +37,9 @@ use super::{extract::connection, metrics::Metrics};
 const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::PUT, "/v1/queries/{name}", "register"),
     (Method::DELETE, "/v1/queries/{name}", "delete"),
+    (Method::PUT, "/v1/subscriptions/{name}", "subscribe"),
+    (Method::DELETE, "/v1/subscriptions/{name}", "unsubscribe"),
+    (Method::POST, "/v1/subscriptions/{name}/release", "release"),
     (Method::POST, "/v1/queries/{name}/why", "why"),
     (Method::POST, "/v1/ask", "ask"),
     (Method::GET, "/v1/relations/{node}/{relation}", "show"),

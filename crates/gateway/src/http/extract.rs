@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::SystemTime};
 use axum::{
     body::Bytes,
     extract::{FromRequest, FromRequestParts, Path, Request},
-    http::{header, request::Parts},
+    http::{Method, header, request::Parts},
 };
 use cutwater_api::{EXPECTED_SUBJECT, ErrorCode, Subject, TokenError};
 use cutwater_topology::{Catalog, Shard};
@@ -110,6 +110,10 @@ impl Caller {
             let why = format!("a token acts as its own subject, `{}`, and this request is for another", grant.subject);
             return Err(Refusal::new(ErrorCode::Forbidden, why).into());
         }
+        if let Some(own) = grant.subscription.as_deref().filter(|own| !reads_subscription(parts, own)) {
+            let why = format!("this token may only read and acknowledge the subscription `{own}`");
+            return Err(Refusal::new(ErrorCode::Forbidden, why).into());
+        }
         let subject = acting_as(grant.subject);
         let account = connection(parts).authenticate(&subject, expiry.clone(), &app.accounts)?;
         connection(parts).count_buffer(head_bytes(&parts.uri, &parts.headers))?;
@@ -118,6 +122,17 @@ impl Caller {
         parameters::check(parts)?;
         Ok(Caller { subject, expiry, account })
     }
+}
+
+/// Whether a request is one that the reader of a subscription makes.
+fn reads_subscription(parts: &Parts, own: &str) -> bool {
+    let path = Vec::from_iter(parts.uri.path().split('/'));
+    let ["", "v1", "subscriptions", name, ref rest @ ..] = path[..] else { return false };
+    name == own
+        && matches!(
+            (&parts.method, rest),
+            (&Method::GET, [] | ["events" | "columns"]) | (&Method::POST, ["acks"]) | (&Method::DELETE, ["leases", _])
+        )
 }
 
 /// The sender of a request that needs no token.
@@ -223,9 +238,13 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryString<T>
 }
 
 pub(crate) fn query_name(name: &str) -> Result<String, Refusal> {
+    name_of("query", name)
+}
+
+pub(crate) fn name_of(kind: &str, name: &str) -> Result<String, Refusal> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_.-".contains(&byte);
     if !(1..=NAME_BYTES).contains(&name.len()) || !name.bytes().all(allowed) {
-        let rule = format!("a query's name is 1 to {NAME_BYTES} letters, digits, `_`, `.` or `-`, unlike {name:?}");
+        let rule = format!("a {kind}'s name is 1 to {NAME_BYTES} letters, digits, `_`, `.` or `-`, unlike {name:?}");
         return Err(Refusal::new(ErrorCode::BadRequest, rule));
     }
     Ok(name.into())

@@ -62,7 +62,7 @@ use self::{
     redirects::Redirector,
     role_handle::{RoleDriver, RoleHandle},
 };
-use crate::Gateway;
+use crate::{Gateway, cursor::CursorKey};
 
 /// How many cores there are for each HTTP thread.
 const CORES_PER_THREAD: usize = 4;
@@ -100,6 +100,7 @@ struct AppState {
     verifier: Mutex<Verifier>,
     oidc: Option<Arc<OidcVerifier>>,
     role: RoleHandle,
+    cursors: CursorKey,
     headers: HeaderEncoders,
     redirector: Redirector,
 }
@@ -155,6 +156,7 @@ pub fn serve(
             verifier: Mutex::new(verifier.clone()),
             oidc: oidc.clone(),
             role,
+            cursors: CursorKey::new(&options.secrets),
             headers: HeaderEncoders::default(),
             redirector: Redirector::new(me, tls.is_some(), driver.policy.subscribe()),
         };

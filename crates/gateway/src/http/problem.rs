@@ -39,6 +39,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::UnknownSource
         | ErrorCode::UnknownProducer
         | ErrorCode::UnknownQuery
+        | ErrorCode::UnknownSubscription
         | ErrorCode::UnknownProgram
         | ErrorCode::UnknownRelation
         | ErrorCode::UnknownRow
@@ -54,6 +55,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::QueryFailed
         | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked
+        | ErrorCode::LeaseConflict
         | ErrorCode::RevisionConflict
         | ErrorCode::HostConflict
         | ErrorCode::BreaksQueries => StatusCode::CONFLICT,

@@ -5,7 +5,11 @@ use std::time::Duration;
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
     log,
-    log::{FOLLOWS_TIMEOUT, batch::Batch},
+    log::{
+        FOLLOWS_TIMEOUT,
+        batch::Batch,
+        subscriptions::{Action, Outcome, SubscriptionCommand, SubscriptionName},
+    },
 };
 
 use super::{Reply, RequestId};
@@ -37,6 +41,12 @@ pub(super) enum Purpose {
     Confirm,
     /// The tip and then the catalog's version, which settle the cut of an examination and its revision.
     Examine,
+    /// The tip, for a client, if the gateway's history is the present one.
+    Tip,
+    /// Which subscriptions have changed. It is for no single request.
+    Changes,
+    /// Nobody waits for the reply.
+    Unanswered,
 }
 
 pub(super) fn timeout(batch: &Batch) -> Duration {
@@ -63,6 +73,9 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::CatalogVersion(version) => Reply::CatalogVersion(version),
         log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
         log::Reply::Exported(exported) => Reply::Exported(exported),
+        log::Reply::Subscriptions(outcome) if !matches!(outcome, Outcome::NoSuchSubscription | Outcome::Leased) => {
+            Reply::Subscriptions(outcome)
+        }
         refused => Reply::Refused(refusal(purpose, refused)),
     }
 }
@@ -97,6 +110,8 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         }
         log::Reply::WouldBreak(broken) => Refusal::new(ErrorCode::BreaksQueries, broken.to_string()),
         log::Reply::NoSuchQuery(name) => unknown_query(&name),
+        log::Reply::Subscriptions(Outcome::NoSuchSubscription) => unknown_subscription(),
+        log::Reply::Subscriptions(Outcome::Leased) => leased(),
         log::Reply::Overloaded(why) => {
             let limit = match why {
                 log::Overload::InFlight => "in_flight_bytes",
@@ -122,4 +137,16 @@ pub(super) fn new_epoch() -> Refusal {
 
 pub(super) fn unknown_query(name: &str) -> Refusal {
     Refusal::new(ErrorCode::UnknownQuery, format!("there is no query `{name}`"))
+}
+
+pub(crate) fn unknown_subscription() -> Refusal {
+    Refusal::new(ErrorCode::UnknownSubscription, "there is no subscription of this name, or it has been deleted")
+}
+
+pub(crate) fn leased() -> Refusal {
+    Refusal::new(ErrorCode::LeaseConflict, "another reader has the subscription's lease, or has had a later one")
+}
+
+pub(super) fn change_subscription(name: SubscriptionName, action: Action) -> log::Request {
+    log::Request::Change(log::Command::Subscription(SubscriptionCommand { name, action, now: 0, quotas: (0, 0) }))
 }

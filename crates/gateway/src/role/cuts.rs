@@ -129,8 +129,12 @@ impl Cuts {
 
     /// The cut that a cursor names, if that is `tip` or leads to it. The gateway may have yet to hear of it.
     pub(super) fn resolve(&self, tip: &Tip, cursor: Cursor) -> Result<Cut, Refusal> {
-        let why = "the cursor is of another cluster, or of a history that was undone; start from a snapshot";
-        self.key.check(tip, cursor).ok_or_else(|| Refusal::new(ErrorCode::CursorGone, why))
+        self.key.resolve(tip, cursor)
+    }
+
+    /// The cursor of a cut that has been heard of.
+    pub(super) fn name(&self, cut: Cut) -> Cursor {
+        self.key.name(self.epoch(), self.follower.lineage(), cut)
     }
 
     /// The header of a cut at which the revision of this number is in force. `None` if the cut is yet to be heard of, or below the floor and forgotten.
@@ -138,7 +142,7 @@ impl Cuts {
         let slot = cut.0 as usize % CACHED_HEADERS;
         if self.headers[slot].as_ref().is_none_or(|event_header| event_header.cut != cut) {
             let vector = self.follower.at(cut)?;
-            let cursor = self.key.name(self.epoch(), self.follower.lineage(), cut).to_string();
+            let cursor = self.name(cut).to_string();
             let (time, epoch) = (format_time(vector.time), self.epoch().digest());
             self.headers[slot] = Some(Arc::new(EventHeader { cut, revision, cursor, time, epoch, vector }));
         }

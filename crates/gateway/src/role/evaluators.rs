@@ -229,9 +229,11 @@ impl Evaluators {
                 evaluator.selector.receive(index, io.now(), heartbeat);
                 Some(EvaluatorEvent::Failovers(evaluator.failovers()))
             }
-            reply @ (Reply::Accepted(id, _) | Reply::Piece(id, _) | Reply::Ended(id, _) | Reply::Suspended(id, _)) => {
-                copy.watches.get(&id).map(|&request_id| EvaluatorEvent::Reply(request_id, reply))
-            }
+            reply @ (Reply::Accepted(id, _)
+            | Reply::Piece(id, _)
+            | Reply::Ended(id, _)
+            | Reply::Suspended(id, _)
+            | Reply::Held(id, ..)) => copy.watches.get(&id).map(|&request_id| EvaluatorEvent::Reply(request_id, reply)),
         }
     }
 

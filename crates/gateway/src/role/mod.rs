@@ -17,6 +17,7 @@ mod progress_timers;
 mod request;
 mod shedding;
 mod stoppage;
+mod subscription_changes;
 mod wait_queue;
 mod watch;
 mod watches;
@@ -27,7 +28,7 @@ use cutwater_api::ErrorCode;
 use cutwater_log_client::{Client, CutFollower, Reporter};
 use cutwater_protocol::{
     Cut, Epoch, Position, log,
-    log::{Command, Tip},
+    log::{Command, Tip, subscriptions::Action},
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Service};
@@ -40,15 +41,20 @@ use self::{
     profiles::Profiles,
     shedding::LoadShedder,
     stoppage::Stoppage,
+    subscription_changes::SubscriptionChanges,
     watches::Watches,
+};
+pub(crate) use self::{
+    calls::{leased, unknown_subscription},
+    cuts::format_time,
+    examinations::EXAMINER_LINKS,
 };
 pub use self::{
     cuts::EventHeader,
     examinations::Examine,
-    request::{Reply, Request, RequestId, Watch, WatchStart},
+    request::{QueryChange, Reading, Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
 };
-pub(crate) use self::{cuts::format_time, examinations::EXAMINER_LINKS};
 use crate::Refusal;
 
 /// Gateways hear of an election, or of one another's health, within this time of each other.
@@ -97,6 +103,7 @@ struct Shared {
     logs: Client<CallTag>,
     /// The acknowledgements whose cursors have been checked, and whose cuts this gateway may have yet to receive.
     checked_acks: BTreeMap<(Cut, RequestId), Ack>,
+    subscription_changes: SubscriptionChanges,
     replies: Vec<(RequestId, Reply)>,
 }
 
@@ -122,6 +129,7 @@ impl Gateway {
                 cuts,
                 logs: Client::new(io, layout),
                 checked_acks: BTreeMap::new(),
+                subscription_changes: SubscriptionChanges::default(),
                 replies: Vec::new(),
             },
         })
@@ -163,7 +171,7 @@ impl Gateway {
 
     /// Ends a watch, an examination, or the check of an acknowledgement. Any other request runs to its end, and its reply may be ignored.
     pub fn cancel(&mut self, io: &mut dyn Io, request_id: RequestId) {
-        self.watches.remove(io, request_id);
+        self.watches.remove(io, &mut self.shared, request_id);
         self.examinations.remove(io, request_id);
     }
 
@@ -239,7 +247,26 @@ impl Gateway {
             }
             Request::Watch(watch) => {
                 self.shedder.rush.arrivals += u32::from(!matches!(watch.begin, WatchStart::Answer { .. }));
-                self.watches.open(io, shared, request_id, watch);
+                self.watches.open(io, shared, request_id, watch, None);
+            }
+            Request::ReadSubscription(watch, reading) => {
+                self.shedder.rush.arrivals += 1;
+                self.watches.open(io, shared, request_id, watch, Some(*reading));
+            }
+            Request::Subscriptions(question) => {
+                shared.call(io, request_id, Purpose::Registry, log::Request::Subscriptions(question));
+            }
+            Request::ChangeSubscription(name, action) => {
+                let has_cursor = matches!(action, Action::Acknowledge(Some(_), _) | Action::Release(..));
+                let purpose = if has_cursor { Purpose::Acknowledge } else { Purpose::Registry };
+                shared.call(io, request_id, purpose, calls::change_subscription(name, action));
+            }
+            Request::ConfirmedTip => shared.call(io, request_id, Purpose::Tip, log::Request::Tip),
+            Request::FirstCut(position) => {
+                let first = shared.cuts.follower.first_where(|vector| vector.registry() >= position);
+                shared
+                    .replies
+                    .push((request_id, Reply::Cuts(first.map(|cut| shared.cuts.list(cut, 1)).unwrap_or_default())));
             }
             Request::Scan { from, bytes } => {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Scan { from, bytes });
@@ -346,6 +373,15 @@ impl Gateway {
                 Purpose::Acknowledge if reply == log::Reply::Done => {
                     self.shared.call(io, request_id, Purpose::Confirm, log::Request::Tip);
                     progressed = true;
+                }
+                Purpose::Changes => {
+                    self.watches.on_changes(&mut self.shared, reply);
+                    progressed = true;
+                }
+                Purpose::Unanswered => {}
+                Purpose::Tip => {
+                    let reply = self.shared.confirm(reply).map_or_else(Reply::Refused, Reply::Tip);
+                    self.shared.replies.push((request_id, reply));
                 }
                 Purpose::Confirm => {
                     let reply = self.shared.confirm(reply).map_or_else(Reply::Refused, |_| Reply::Done);

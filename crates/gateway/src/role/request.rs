@@ -12,6 +12,7 @@ use cutwater_protocol::{
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
+        subscriptions::{Action, Outcome, Question, SubscriptionName},
     },
     watch::Piece,
 };
@@ -139,6 +140,16 @@ pub enum Request {
     SetCatalog(CatalogChange),
     /// Reads a log's state for a backup: [`Reply::Exported`].
     Export(Export),
+    /// As [`Request::Watch`], of the queries that a named subscription has at each cut. [`Reply::Queries`] names them.
+    ReadSubscription(Watch, Box<Reading>),
+    /// Asks about named subscriptions: [`Reply::Subscriptions`] or [`Reply::Version`].
+    Subscriptions(Question),
+    /// Changes one: [`Reply::Subscriptions`] or [`Reply::Done`].
+    ChangeSubscription(SubscriptionName, Action),
+    /// As [`Request::Tip`], but refused unless this gateway's cuts lead to that.
+    ConfirmedTip,
+    /// Asks for the first cut that this gateway knows to include a position of the registry: [`Reply::Cuts`].
+    FirstCut(Position),
 }
 
 impl Request {
@@ -163,7 +174,7 @@ impl Request {
 pub struct Watch {
     /// Whose queries they are.
     pub tenant: String,
-    /// Their names: at least one, and each once.
+    /// Their names: each once, and at least one unless it reads a named subscription.
     pub queries: Vec<String>,
     /// The first event.
     pub begin: WatchStart,
@@ -175,6 +186,28 @@ pub struct Watch {
     pub progress: Duration,
     /// The weight of the pieces that may be on their way to the client.
     pub window: usize,
+}
+
+/// Which named subscription a watch reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reading {
+    /// Its name.
+    pub name: String,
+    /// The number of the reader's lease. The watch ends once another is taken.
+    pub lease: Option<u64>,
+    /// The lease's duration, if the gateway is to renew it.
+    pub renews: Option<Duration>,
+}
+
+/// The queries of a named subscription, from one event on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QueryChange {
+    /// They take the place of [`Watch::queries`].
+    pub names: Vec<String>,
+    /// That event has the whole answers of the last so many.
+    pub added: usize,
+    /// Those that the client had, and has no more.
+    pub removed: Vec<String>,
 }
 
 /// How a watch begins.
@@ -270,8 +303,12 @@ pub enum Reply {
     CatalogIsStale,
     /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.
     Piece(Arc<EventHeader>, Piece),
-    /// Between events: the watch waits for the end of a gap that began at this cut.
-    Suspended(Cut),
+    /// Between events: why the watch waits.
+    Notice(Box<cutwater_api::Waiting>),
+    /// The next event of a named subscription, and those after it, are of these queries.
+    Queries(Box<QueryChange>),
+    /// What has come of a request about named subscriptions.
+    Subscriptions(Outcome),
     /// The watch is over through no fault of its own: resume it after its last whole event, at any gateway.
     Interrupted,
     /// The request is refused, or the watch is over for good.

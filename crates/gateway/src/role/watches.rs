@@ -11,7 +11,8 @@ use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
 use super::{
-    Ack, RedirectPolicy, Reply, RequestId, Shared, Watch,
+    Ack, Reading, RedirectPolicy, Reply, RequestId, Shared, Watch,
+    calls::Purpose,
     evaluators::{EvaluatorEvent, Evaluators},
     progress_timers::ProgressTimers,
     wait_queue::WaitQueue,
@@ -55,9 +56,16 @@ impl Watches {
         self.evaluators.are_within_reach()
     }
 
-    pub(super) fn open(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, watch: Watch) {
+    pub(super) fn open(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        request_id: RequestId,
+        watch: Watch,
+        reading: Option<Reading>,
+    ) {
         let context = &mut Context { io, shared, evaluators: &mut self.evaluators };
-        self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch)));
+        self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch, reading)));
     }
 
     /// Checks the cursor of an acknowledgement as a watch's would be. One that passes joins `Shared::checked_acks`.
@@ -79,9 +87,15 @@ impl Watches {
         }
     }
 
-    pub(super) fn remove(&mut self, io: &mut dyn Io, request_id: RequestId) -> Option<Box<WatchState>> {
+    pub(super) fn remove(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        request_id: RequestId,
+    ) -> Option<Box<WatchState>> {
         let mut watch = self.watches.swap_remove(&request_id)?;
         watch.unsubscribe(io, &mut self.evaluators);
+        watch.subscription().into_iter().for_each(|name| shared.subscription_changes.remove(name, request_id));
         self.waiting_for_cuts.set(request_id, None);
         self.deadlines.set(request_id, None);
         Some(watch)
@@ -98,7 +112,7 @@ impl Watches {
         let named = self.watches.iter().filter(|(request_id, _)| policy.sheds(request_id.0));
         let going = named.filter(|(_, watch)| watch.began < since && watch.is_between_events());
         for request_id in Vec::from_iter(going.map(|(&request_id, _)| request_id)) {
-            self.remove(io, request_id);
+            self.remove(io, shared, request_id);
             shared.replies.push((request_id, Reply::Interrupted));
         }
     }
@@ -112,6 +126,14 @@ impl Watches {
 
     pub(super) fn on_lookup(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         self.update(io, shared, request_id, |watch, context| watch.on_lookup(context, reply));
+    }
+
+    /// The registry has said which subscriptions have changed.
+    pub(super) fn on_changes(&mut self, shared: &mut Shared, reply: log::Reply) {
+        for (request_id, position) in shared.subscription_changes.on_reply(reply) {
+            self.watches[&request_id].notice(position);
+            self.due.push(request_id);
+        }
     }
 
     pub(super) fn handle(
@@ -151,6 +173,9 @@ impl Watches {
 
     pub(super) fn poll(&mut self, io: &mut dyn Io, shared: &mut Shared) -> Instant {
         self.wake_for_cuts(shared);
+        if let Some(request) = shared.subscription_changes.poll(&shared.cuts) {
+            shared.call(io, RequestId(u64::MAX), Purpose::Changes, request);
+        }
         if std::mem::replace(&mut self.floor, shared.cuts.follower.floor()) != self.floor {
             shared.cuts.forget_below_floor(self.watches.values().filter_map(|watch| watch.needs_cuts_from).min());
         }
@@ -226,7 +251,7 @@ impl Watches {
     }
 
     fn end(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, over: WatchEnd) {
-        let opened = self.remove(io, request_id).is_some_and(|watch| watch.opened);
+        let opened = self.remove(io, shared, request_id).is_some_and(|watch| watch.opened);
         let reply = match over {
             WatchEnd::Answered => return,
             WatchEnd::Checked(cut, ack) => {

@@ -18,7 +18,10 @@ use bytes::Bytes;
 use cutwater_control::FLOOR_STEPS;
 use cutwater_protocol::{
     Cut,
-    log::{Command, GapAnswerPiece, Overload, Registration, Request},
+    log::{
+        Command, GapAnswerPiece, Overload, Registration, Request,
+        subscriptions::{Action, SubscriptionCommand},
+    },
 };
 use cutwater_registry::Registry;
 use cutwater_runtime::Instant;
@@ -59,6 +62,10 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
         Request::Change(Command::SaveGapAnswer(piece)) => {
             let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
             Command::SaveGapAnswer(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece })
+        }
+        Request::Change(Command::Subscription(command)) => {
+            let quotas = network.quotas.of(&command.name.0);
+            Command::Subscription(SubscriptionCommand { quotas: (quotas.queries, quotas.watched_queries), ..command })
         }
         other => return other,
     })
@@ -210,6 +217,7 @@ fn tenant_of(request: &Request) -> Option<&String> {
             Command::RegisterWithin { registration: Registration { tenant, .. }, .. }
             | Command::RegisterAt { registration: Registration { tenant, .. }, .. }
             | Command::Acknowledge { tenant, .. }
+            | Command::Subscription(SubscriptionCommand { name: (tenant, _), .. })
             | Command::Delete { tenant, .. }
             | Command::DeleteAt { tenant, .. },
         ) => Some(tenant),
@@ -231,6 +239,11 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(Command::SetCatalog(_) | Command::ResumeCatalog(_)) => None,
         Request::Change(Command::Delete { tenant, name } | Command::DeleteAt { tenant, name, .. })
             if registry.is_some_and(|all| all.has(tenant, name)) =>
+        {
+            None
+        }
+        Request::Change(Command::Subscription(SubscriptionCommand { action: Action::Delete(version), .. }))
+            if version.query.is_some() =>
         {
             None
         }

@@ -7,6 +7,7 @@
 
 mod format7;
 mod format8;
+mod subscriptions;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -190,6 +191,9 @@ fn commands(format: u32) -> Vec<Command> {
     }
     if format >= 8 {
         commands.extend(format8::commands());
+    }
+    if format >= 10 {
+        commands.extend(subscriptions::commands());
     }
     commands
 }

@@ -135,7 +135,7 @@ impl Recovery<'_> {
         let version = machine.catalog.stored.tag.version + 1;
         let catalog = Catalog::recovered(self.network, tables, latest.as_ref(), (version, at))?;
         let network = catalog.network();
-        let (queries, broken) = machine.bind_views(|tenant, text| {
+        let (queries, broken) = machine.bind_views(registry.head.position, |tenant, text| {
             let is_operator = tenant == Shard::OPERATOR;
             network.compile_query(text, is_operator).ok().map(|_| network.views_named_in(text, is_operator))
         });

@@ -30,7 +30,7 @@ pub(crate) use boundaries::CutBoundaries;
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
     Cut, Epoch,
-    log::{Hold, Overload, Reply, Request, batch},
+    log::{Command, Hold, Overload, Reply, Request, batch, subscriptions::SubscriptionCommand},
     report::SourceReport,
 };
 use cutwater_runtime::{Fatal, Io, Job};
@@ -213,12 +213,29 @@ impl Replica {
                     self.check_follows(io, latest);
                 }
             }
-            Request::Change(command) => self.requests.command(io, reply_to, encode_entry(&command)),
+            Request::Change(command) => {
+                let entry = encode_entry(&self.stamp(io, command));
+                self.requests.command(io, reply_to, entry);
+            }
             Request::Declare { table, .. } if self.requests.declared.has(table.digest()) => {
                 reply_to.reply(io, Reply::Done)
             }
             Request::Declare { table, .. } => self.requests.command(io, reply_to, declaration(&table)),
             read => self.requests.read(io, reply_to, read),
+        }
+    }
+
+    /// Puts into a command what only the leader knows, so that a replay decides as it did.
+    fn stamp(&self, io: &dyn Io, command: Command) -> Command {
+        match command {
+            Command::SealAndExpire { epoch, cut } => {
+                let floor = self.boundaries.as_ref().map(|it| it.floor.head.position).unwrap_or_default();
+                Command::SealAbove { epoch, cut, floor }
+            }
+            Command::Subscription(command) => {
+                Command::Subscription(SubscriptionCommand { now: milliseconds(io), ..command })
+            }
+            command => command,
         }
     }
 
@@ -464,6 +481,7 @@ impl Replica {
                     | Request::Scan { .. }
                     | Request::Fetch { .. }
                     | Request::Lookup { .. }
+                    | Request::Subscriptions(_)
                     | Request::Catalog,
                     _,
                 ) if io.unsent(reply_to.link) >= UNSENT_BYTES => Reply::Overloaded(Overload::InFlight),
@@ -481,6 +499,9 @@ impl Replica {
                 }
                 (Request::Lookup { tenant, names }, Some(StateMachine::Registry(registry))) => {
                     registry.lookup(&tenant, &names)
+                }
+                (Request::Subscriptions(question), Some(StateMachine::Registry(registry))) => {
+                    registry.ask(question, self.head().position, milliseconds(io))
                 }
                 (Request::Version { tenant, name }, Some(StateMachine::Registry(registry))) => {
                     Reply::Version(registry.version(&tenant, &name))
@@ -506,6 +527,11 @@ impl Replica {
         }
         Ok(())
     }
+}
+
+/// The wall clock, since 1970.
+fn milliseconds(io: &dyn Io) -> u64 {
+    io.wall_clock().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// The cuts that can be published from a resume point on, given the later cuts whose entries this log has, and the last index that

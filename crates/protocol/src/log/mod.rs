@@ -6,6 +6,7 @@ pub mod backup;
 pub mod batch;
 pub mod envelope;
 pub mod pages;
+pub mod subscriptions;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,6 +23,7 @@ use crate::{
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
+        subscriptions::{Action, Outcome, Question, SubscriptionCommand},
     },
     report::HostStatus,
     report::{Failure, Report},
@@ -135,6 +137,8 @@ pub enum Request {
         /// All that it has had, and those that are staged.
         table: RelationTable,
     },
+    /// Asks about named subscriptions.
+    Subscriptions(Question),
 }
 
 /// A tenant, and the name of one of its queries.
@@ -153,6 +157,7 @@ impl Request {
             Request::Change(_)
             | Request::BeginSaving { .. }
             | Request::Lookup { .. }
+            | Request::Subscriptions(_)
             | Request::Version { .. }
             | Request::List { .. }
             | Request::Scan { .. }
@@ -177,6 +182,9 @@ impl Request {
             Request::Change(
                 Command::Register(_) | Command::Delete { .. } | Command::RegisterAt { .. } | Command::DeleteAt { .. },
             ) => false,
+            Request::Change(Command::Subscription(SubscriptionCommand { action, .. })) => {
+                !matches!(action, Action::Define { .. } | Action::Delete(_))
+            }
             _ => true,
         }
     }
@@ -445,6 +453,17 @@ pub enum Command {
     },
     /// As [`Command::SetCatalog`], but of any version, and only for a registry that has no catalog.
     ResumeCatalog(CatalogChange),
+    /// Changes a named subscription.
+    Subscription(SubscriptionCommand),
+    /// What a leader makes of [`Command::SealAndExpire`].
+    SealAbove {
+        /// The cut's epoch.
+        epoch: Epoch,
+        /// The floor to be.
+        cut: Cut,
+        /// The registry's position at the present floor.
+        floor: Position,
+    },
 }
 
 /// The answer to a [`Request`].
@@ -535,6 +554,8 @@ pub enum Reply {
     },
     /// Nothing was declared: the log has other relations, for this reason.
     Contradicted(String),
+    /// What has come of a request about named subscriptions.
+    Subscriptions(Outcome),
 }
 
 /// How far a source can be cut, and what must be in a cut before it can be cut further.

@@ -157,7 +157,7 @@ impl Recomputations {
                 kept.remove(&*io.disk())?;
                 continue;
             };
-            let lost = Arc::from_iter(unsaved(tenant, cut).filter(|id| tenant.queries[id].savable().is_none()));
+            let lost = Arc::from_iter(unsaved(tenant, cut).filter(|id| cut < tenant.queries[id].since));
             let (tenant, requests) = (tenant.id, &mut tenants.history.recomputed);
             let request = Request { tenant, purpose: Purpose::Save(lost.clone()), cut };
             match if lost.is_empty() || client.is_saving(tenant) { Poll::Pending } else { requests.ask(request) } {
@@ -260,5 +260,5 @@ impl Request {
 
 /// The queries that are acknowledged at a cut, and whose answers there the registry lacks.
 fn unsaved(tenant: &Tenant, cut: Cut) -> impl Iterator<Item = QueryId> {
-    tenant.queries.iter().filter(move |(_, query)| query.unsaved() == Some(cut)).map(|(&id, _)| id)
+    tenant.queries.iter().filter(move |(_, query)| query.is_unsaved(cut)).map(|(&id, _)| id)
 }

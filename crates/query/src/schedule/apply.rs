@@ -168,6 +168,7 @@ impl Tenants {
             (Sign::Insert, QueryAttribute::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
             (_, _, Some(query)) => {
                 query.apply_attribute(sign, about);
+                self.events.extend((about == QueryAttribute::Deleted).then_some(TenantEvent::Deleted(id)));
                 tenant.gap_answers.are_saved |= matches!(about, QueryAttribute::GapAnswer { .. });
                 false
             }
@@ -188,7 +189,7 @@ impl Tenants {
         let mut unsaved = Vec::new();
         for (&id, tenant) in &self.tenants {
             for (&query, state) in &tenant.queries {
-                if let Some(cut) = state.unsaved().filter(|&acked| acked < seal) {
+                for cut in state.unsaved().filter(|&acked| acked < seal) {
                     unsaved.push(SavedAnswer { tenant: id, query, cut });
                 }
             }

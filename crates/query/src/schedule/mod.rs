@@ -191,7 +191,7 @@ impl Tenants {
         self.events.extend(ids.iter().filter_map(wanted));
         // The quota may have trimmed only some of them. Nothing else would have the rest saved before the floor comes.
         if ids.iter().any(|id| cut < queries[id].sealed) {
-            let unsaved = ids.iter().filter(|id| queries[id].unsaved() == Some(cut));
+            let unsaved = ids.iter().filter(|id| queries[id].is_unsaved(cut));
             let cuts = Vec::from_iter(unsaved.map(|&id| (id, cut.next())));
             self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant, cuts)));
         }

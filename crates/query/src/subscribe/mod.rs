@@ -134,8 +134,9 @@ impl Watches {
         let mut keys = Vec::new();
         self.subscribers.for_each(query, |key, _| keys.push(key));
         for key in keys {
-            let end_reason = self.watches[&key].end_reason(tenants).expect("one of its queries has ended");
-            self.end(io, key, end_reason, tenants);
+            if let Some(end_reason) = self.watches[&key].end_reason(tenants) {
+                self.end(io, key, end_reason, tenants);
+            }
         }
     }
 
@@ -158,6 +159,8 @@ impl Watches {
     pub(crate) fn suspend_read(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &mut Tenants) {
         if self.watches.get(&key).is_some_and(|watch| watch.start == Start::StaleAnswer) {
             self.end(io, key, EndReason::InGap, tenants);
+        } else if let Some(end_reason) = self.watches.get(&key).and_then(|watch| watch.give_up_span()) {
+            self.end(io, key, end_reason, tenants);
         }
         self.tell_of_gap(io, key, tenants);
     }
@@ -246,6 +249,10 @@ impl Watches {
             match admission {
                 Admission::Defer => self.defer(key, read.next(), subscription),
                 Admission::Reject(end_reason) => self.end(io, key, end_reason, tenants),
+                Admission::Serve(event, reached) => {
+                    event.into_iter().for_each(|piece| self.gateway(key).send(io, Reply::Piece(key.id, piece)));
+                    self.end(io, key, EndReason::Reached(reached), tenants);
+                }
                 Admission::Accept(mut watch, request) => {
                     self.gateway(key).accept(io, key.id, &watch);
                     self.subscribers.insert(key, &watch.queries);
@@ -300,6 +307,7 @@ impl Watches {
             Next::Nothing => {}
             Next::AwaitCut(cut) => watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants),
             Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),
+            Next::Held(cut, rows) => gateway.send(io, Reply::Held(key.id, cut, rows)),
             Next::Ended(end_reason) => self.end(io, key, end_reason, tenants),
             Next::Over => self.remove(key, tenants),
         }

@@ -50,6 +50,12 @@ impl NextDiffs {
         self.first
     }
 
+    /// The queries that have a diff at a cut, in no order.
+    pub(super) fn queries_at(&self, cut: Cut) -> impl Iterator<Item = QueryId> {
+        let all = self.first.iter().chain(self.others.iter().map(|Reverse(diff)| diff));
+        all.filter(move |diff| diff.cut == cut).map(|diff| diff.query)
+    }
+
     /// That diff has been sent, and its query's next is at this cut.
     pub(super) fn advance(&mut self, next: Option<Cut>) {
         let sent = self.first.expect("a diff that has been sent");

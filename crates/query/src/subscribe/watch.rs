@@ -10,12 +10,14 @@
 //! No event is of a cut at which one of its queries is in a gap. The first cut after a gap brings one merged diff, even
 //! an empty one.
 
+mod span;
+
 use std::{collections::VecDeque, io, sync::Arc, task::Poll, time::Duration};
 
 use bytes::{Buf, Bytes};
 use cutwater_protocol::{
     Cut, Gaps, QueryId,
-    watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Start, Subscription},
+    watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Span, Start, Subscription},
 };
 use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
@@ -58,6 +60,7 @@ pub(crate) struct Watch {
     state: State,
     /// Only if its gateway takes no chunks.
     expander: Option<Expander>,
+    span: Option<Box<Span>>,
 }
 
 enum State {
@@ -71,6 +74,8 @@ enum State {
     Following,
     /// It is sending a diff, and goes on at this offset.
     SendingDiff(DiffOffset),
+    /// Its next diff is held. Until it has said so, this is the cut and the number of rows.
+    Held(Option<(Cut, u64)>),
 }
 
 /// The next event that a watch has after its cut, as far as its tenant has come.
@@ -102,6 +107,8 @@ pub(crate) enum Admission {
     /// Serve it, starting with the result of this read if there is one.
     Accept(Box<Watch>, Option<(Cut, ReadRequest)>),
     Reject(EndReason),
+    /// Send this event, if any, and end it: a span without queries has been served up to this cut.
+    Serve(Option<Piece>, Cut),
     /// Validate it again after the registry's next cut.
     Defer,
 }
@@ -115,6 +122,8 @@ pub(crate) enum Next {
     AwaitCut(Cut),
     /// A merged diff at this cut, once it has been read.
     Read(Cut, ReadRequest),
+    /// That the diff of this cut is held, for so many rows.
+    Held(Cut, u64),
     Ended(EndReason),
     /// It has sent the one answer that was asked for.
     Over,
@@ -123,11 +132,15 @@ pub(crate) enum Next {
 impl Watch {
     /// Validates a subscription of this epoch, once the registry has been read as far as the gateway knew it.
     pub(crate) fn validate(subscription: &Subscription, start: Cut, tenants: &mut Tenants) -> io::Result<Admission> {
+        let span = subscription.span.as_deref().copied().unwrap_or_default();
+        if subscription.queries.is_empty() {
+            return Ok(span::without_queries(subscription, span, tenants));
+        }
         let Some(tenant) = tenants.find(&subscription.tenant) else {
             return Ok(Admission::Reject(EndReason::Deleted(0)));
         };
         let reached = tenants.cut_of(tenant, &subscription.queries);
-        let queries = match live(tenants, tenant, &subscription.queries) {
+        let queries = match live(tenants, tenant, &subscription.queries, subscription.span.is_some()) {
             Ok(queries) => queries,
             Err(end_reason) => return Ok(Admission::Reject(end_reason)),
         };
@@ -150,9 +163,12 @@ impl Watch {
             start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
             expander: (!subscription.takes_chunks).then(Expander::default),
+            span: subscription.span.clone(),
         });
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
-        let mut first = since.max(subscription.not_before);
+        let mut first = since.max(subscription.not_before).max(span.change.unwrap_or_default());
+        // A first read waits out any gap. Only at the span's end is it known whether that outlasts the span.
+        let may_read = span.until.is_none_or(|until| until <= reached.next());
         let (from, is_cursor) =
             if let Start::After(cursor) = subscription.start { (cursor, true) } else { (reached.max(first), false) };
         // A subscriber at such a cut has rows that no diff leads on from. So no new one is left there.
@@ -168,6 +184,10 @@ impl Watch {
         let ids = watch.queries.clone();
         let cursor = match subscription.start {
             Start::After(cursor) => cursor,
+            Start::Snapshot if !may_read => return Ok(Admission::Defer),
+            Start::Snapshot if span.until.is_some() => {
+                return Ok(Admission::Accept(watch, Some((first, ReadRequest::AsOf(ids, Vec::new())))));
+            }
             Start::Snapshot | Start::Answer | Start::StaleAnswer => {
                 return Ok(Admission::Accept(watch, Some((first, ReadRequest::Latest(ids)))));
             }
@@ -176,30 +196,38 @@ impl Watch {
                 return Ok(Admission::Accept(watch, Some((cut, ReadRequest::Progress(ids)))));
             }
         };
+        // The client has no answers of those that are added.
+        let (kept, queries) = (&ids[..ids.len() - span.added], &queries[..ids.len() - span.added]);
         // A query that is there from the start may be much older.
         if let Some(younger) = queries.iter().position(|query| query.first_cut > cursor.max(start)) {
             return Ok(Admission::Reject(EndReason::Younger(younger)));
         }
         watch.cut = cursor;
         watch.state = State::Following;
-        if watch.is_in_gap(tenants) {
+        if watch.is_in_gap(kept, tenants) {
             return Ok(Admission::Reject(EndReason::Gone));
         }
         let is_kept = |(NextEvent::Diff(cut) | NextEvent::Merged(cut))| cut >= subscription.not_before;
-        if cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
+        if span.change.is_none() && cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });
         }
+        if !may_read {
+            return Ok(Admission::Defer);
+        } else if span.change.is_some() && queries.iter().all(|query| cursor >= query.since) {
+            watch.state = State::Reading(PieceKind::Diff);
+            return Ok(Admission::Accept(watch, Some((first, ReadRequest::Change(ids.clone(), cursor, kept.len())))));
+        }
         let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
         let has_rows = tenants.history.recomputed.has_rows(&subscription.tenant, cursor);
-        let is_saved = queries.iter().all(|it| it.has_saved(cursor) || has_rows && it.unsaved() == Some(cursor));
+        let is_saved = queries.iter().all(|it| it.has_saved(cursor) || has_rows && it.is_unsaved(cursor));
         // A history that is at its quota loses more diffs every second, so its start would be gone before the client got there.
         let is_at_quota = queries.iter().any(|query| query.trimmed > tenants.history.floor);
         let first = if is_at_quota { first.max(reached) } else { first };
         let saved = match is_saved {
-            true => tenants.saved(tenant, &ids, cursor).map_or(Poll::Pending, |saved| Poll::Ready(Some(saved))),
+            true => tenants.saved(tenant, kept, cursor).map_or(Poll::Pending, |saved| Poll::Ready(Some(saved))),
             false if is_trimmed && cursor >= tenants.history.floor => {
-                tenants.history.recomputed.answers(tenant, &ids, cursor)
+                tenants.history.recomputed.answers(tenant, &kept.into(), cursor)
             }
             false => Poll::Ready(None),
         };
@@ -223,6 +251,14 @@ impl Watch {
     /// changed.
     pub(crate) fn receive(&mut self, ReadResult { cut, parts, .. }: ReadResult) {
         let State::Reading(kind) = self.state else { panic!("rows for a watch that requested none") };
+        let kind = if kind == PieceKind::Diff && cut > self.cut.next() { PieceKind::Merged } else { kind };
+        if let Some(limit) = self.row_limit(cut).filter(|_| kind != PieceKind::Snapshot)
+            && let rows = parts.iter().map(|part| part.rows.len() as u64).sum()
+            && limit < rows
+        {
+            self.state = State::Held(Some((cut, rows)));
+            return;
+        }
         let run = |SignedRows { query, sign, rows }: &SignedRows| RowRun {
             query: *query,
             sign: *sign,
@@ -283,7 +319,7 @@ impl Watch {
 
     /// Why it cannot go on, if one of its queries has ended.
     pub(crate) fn end_reason(&self, tenants: &Tenants) -> Option<EndReason> {
-        live(tenants, self.tenant, &self.queries).err()
+        live(tenants, self.tenant, &self.queries, self.span.is_some()).err()
     }
 
     /// Whether its queries have gaps, and it has no event left to send.
@@ -298,6 +334,11 @@ impl Watch {
 
     /// The next thing to send, as far as its credit allows.
     pub(crate) fn next(&mut self, tenants: &mut Tenants) -> io::Result<Next> {
+        if self.span.is_some()
+            && let Some(next) = self.next_of_span(tenants)?
+        {
+            return Ok(next);
+        }
         let room = (self.credit.max(0) as usize).clamp(self.min_piece_bytes, PIECE_BYTES);
         let piece = match self.state {
             State::Following if matches!(self.start, Start::Answer | Start::StaleAnswer) => return Ok(Next::Over),
@@ -310,6 +351,9 @@ impl Watch {
             }
             State::Checking(cut) if self.gaps(tenants).contains(cut) => return Ok(Next::Ended(EndReason::InGap)),
             State::Checking(_) => return Ok(Next::Ended(EndReason::Checked)),
+            State::Held(ref mut untold) => {
+                return Ok(untold.take().map_or(Next::Nothing, |(cut, rows)| Next::Held(cut, rows)));
+            }
             _ if self.credit <= 0 => return Ok(Next::Nothing),
             State::Sending { kind, cut, ref mut runs, .. } => Piece {
                 cut,
@@ -318,7 +362,7 @@ impl Watch {
                 runs: split_front(runs, room, &mut self.expander),
                 last: runs.is_empty(),
             },
-            State::Following if self.has_lost_diffs(tenants) || self.is_in_gap(tenants) => {
+            State::Following if self.has_lost_diffs(tenants) || self.is_in_gap(&self.queries, tenants) => {
                 return Ok(Next::Ended(EndReason::Gone));
             }
             State::Following => match self.next_event(tenants)? {
@@ -346,7 +390,8 @@ impl Watch {
         if piece.last {
             self.cut = piece.cut;
             self.state = State::Following;
-            self.is_current = !self.is_stale && !self.has_gaps && self.next_diffs.first().is_none();
+            self.is_current =
+                !self.is_stale && !self.has_gaps && self.until().is_none() && self.next_diffs.first().is_none();
         }
         Ok(Next::Piece(piece))
     }
@@ -364,8 +409,9 @@ impl Watch {
     }
 
     /// Whether its cut has turned out to be within a gap. Only an evaluator that missed the gap can have served that.
-    fn is_in_gap(&self, tenants: &Tenants) -> bool {
-        self.gaps(tenants).contains(self.cut) && self.cut <= tenants.foremost(self.tenant, &self.queries).cut
+    fn is_in_gap(&self, queries: &[QueryId], tenants: &Tenants) -> bool {
+        let foremost = tenants.foremost(self.tenant, queries);
+        foremost.suspensions.gaps_of(queries).contains(self.cut) && self.cut <= foremost.cut
     }
 
     fn next_event(&mut self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
@@ -426,8 +472,13 @@ impl Watch {
     }
 }
 
-fn live<'a>(tenants: &'a Tenants, tenant: TenantId, queries: &[QueryId]) -> Result<Vec<&'a Query>, EndReason> {
-    let find = |(index, &query)| match tenants.query(tenant, query) {
+fn live<'a>(
+    tenants: &'a Tenants,
+    tenant: TenantId,
+    queries: &[QueryId],
+    takes_deleted: bool,
+) -> Result<Vec<&'a Query>, EndReason> {
+    let find = |(index, &query)| match tenants.query(tenant, query).filter(|it| takes_deleted || !it.is_deleted) {
         None => Err(EndReason::Deleted(index)),
         Some(Query { failure: Some(reason), .. }) => Err(EndReason::Failed(index, reason.clone())),
         Some(query) => Ok(query),

@@ -273,18 +273,18 @@ impl Tenant {
                 return;
             };
             let ((requested, requester), request) = due.remove_entry();
+            let has_diffs = |ids: &[_], after| ids.iter().all(|&id| self.live(id).is_some_and(|it| it.since <= after));
             let (ids, not_before, less) = match &request {
                 ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
                 ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
-                ReadRequest::Sum(ids, after)
-                    if ids.iter().all(|&id| self.live(id).is_some_and(|it| it.since <= *after)) =>
-                {
+                ReadRequest::Change(ids, after, kept) if has_diffs(&ids[..*kept], *after) => (ids, requested, &[][..]),
+                ReadRequest::Sum(ids, after) if has_diffs(ids, *after) => {
                     let diffs = Vec::from_iter(ids.iter().map(|&id| history.diffs.reader(id, after.next(), requested)));
                     input.read_bytes += diffs.iter().map(DiffReader::size).sum::<usize>();
                     input.sums.push((requester, requested, diffs));
                     continue;
                 }
-                ReadRequest::Progress(_) | ReadRequest::Sum(..) => {
+                ReadRequest::Progress(_) | ReadRequest::Sum(..) | ReadRequest::Change(..) => {
                     if let Requester::Watch(key) = requester {
                         events.push(TenantEvent::CutReached(key));
                     }
@@ -316,8 +316,12 @@ impl Tenant {
                 self.suspensions.reads.insert((requested, requester), request);
                 continue;
             };
-            let mut read = AsOfRead { requester, cut, queries: Vec::with_capacity(ids.len()) };
-            for (index, (&id, query)) in ids.iter().zip(queries).enumerate() {
+            let mut read = AsOfRead { requester, cut, sums: Vec::new(), queries: Vec::with_capacity(ids.len()) };
+            if let ReadRequest::Change(_, after, kept) = request {
+                read.sums.extend(ids[..kept].iter().map(|&id| history.diffs.reader(id, after.next(), cut)));
+                input.read_bytes += read.sums.iter().map(DiffReader::size).sum::<usize>();
+            }
+            for (index, (&id, query)) in ids.iter().zip(queries).enumerate().skip(read.sums.len()) {
                 let since = history.diffs.reader(id, cut.next(), self.cut);
                 let earlier = less.get(index).cloned().unwrap_or_default();
                 if let Some(answer) = self.suspensions.answers.get(&id).cloned().or_else(|| query.answer.upgrade()) {

@@ -1,5 +1,5 @@
 //! What a tenant knows of a query besides its answer: the extent of its history, its failure, and its acknowledged
-//! cursor.
+//! cursors.
 
 use std::{collections::BTreeMap, sync::Weak};
 
@@ -24,11 +24,10 @@ pub(crate) struct Query {
     /// The registry waits for no answer that is acknowledged below this cut, and takes no such acknowledgement.
     pub(crate) sealed: Cut,
     pub(crate) failure: Option<String>,
-    pub(crate) acked: Option<Cut>,
-    /// Whether the floor may pass the acknowledged cut before the answer there has been saved.
-    pub(crate) is_postponed: bool,
-    /// That answer, once the registry has it.
-    pub(super) saved: Option<Box<Saved>>,
+    /// Whether it is evaluated only for named subscriptions, as it has been deleted.
+    pub(crate) is_deleted: bool,
+    /// Its own cursor and those of named subscriptions, in no order.
+    pub(super) acked: Vec<Acked>,
     /// The registry's gap answers, by their cuts.
     pub(super) gap_answers: BTreeMap<Cut, Saved>,
     /// Its rules while it is live, from which it starts again after a gap.
@@ -37,6 +36,15 @@ pub(crate) struct Query {
     pub(super) plan_bytes: usize,
     /// The present answer, for as long as somebody is reading it.
     pub(super) answer: Weak<Changes>,
+}
+
+/// An acknowledged cursor.
+pub(super) struct Acked {
+    cut: Cut,
+    /// Whether the floor may pass it before the answer there has been saved.
+    is_postponed: bool,
+    /// That answer, once the registry has it.
+    saved: Option<Box<Saved>>,
 }
 
 /// An answer that the registry has.
@@ -63,63 +71,72 @@ impl Query {
             .is_some_and(|text| network.depends_on_negated_range(&text.rules.join(), text.compiler.is_operator))
     }
 
-    /// The acknowledged cut, unless the answer there has been saved.
-    pub(crate) fn unsaved(&self) -> Option<Cut> {
-        self.acked.filter(|_| self.saved.is_none() && self.failure.is_none())
+    /// The acknowledged cuts whose answers have not been saved.
+    pub(crate) fn unsaved(&self) -> impl Iterator<Item = Cut> {
+        self.acked.iter().filter(|acked| acked.saved.is_none() && self.failure.is_none()).map(|acked| acked.cut)
     }
 
-    /// The same, if the history leads back to that answer, and so has to go on doing so.
-    pub(crate) fn savable(&self) -> Option<Cut> {
+    /// The same, if the history leads back to them, and so has to go on doing so.
+    pub(crate) fn savable(&self) -> impl Iterator<Item = Cut> {
         self.unsaved().filter(|&acked| acked >= self.since)
     }
 
-    /// The same, if the diffs that lead back to that answer are lacking without a seal, as in an evaluator that has missed a gap.
-    pub(crate) fn unsavable(&self) -> Option<Cut> {
-        self.unsaved().filter(|acked| (self.sealed..self.trimmed).contains(acked))
+    pub(crate) fn is_unsaved(&self, cut: Cut) -> bool {
+        self.unsaved().any(|acked| acked == cut)
+    }
+
+    /// Whether the diffs that lead back to an unsaved answer are lacking without a seal, as in an evaluator that has missed a gap.
+    pub(crate) fn is_unsavable(&self, cut: Cut) -> bool {
+        self.is_unsaved(cut) && (self.sealed..self.trimmed).contains(&cut)
+    }
+
+    pub(crate) fn is_postponed(&self, cut: Cut) -> bool {
+        self.acked.iter().any(|acked| acked.cut == cut && acked.is_postponed)
     }
 
     /// Whether the registry has its answer at a cut that the history has passed, or is about to show that it has.
     pub(crate) fn has_saved(&self, cut: Cut) -> bool {
-        let is_lost = self.unsavable().is_some() || self.is_postponed && self.savable().is_none();
-        self.saved_at(cut).is_some() || self.acked == Some(cut) && !is_lost
+        let is_lost = self.is_unsavable(cut) || self.is_postponed(cut) && self.savable().all(|acked| acked != cut);
+        self.saved_at(cut).is_some() || self.acked.iter().any(|acked| acked.cut == cut) && !is_lost
     }
 
     /// Its answer at a cut, if the registry has that.
     pub(crate) fn saved_at(&self, cut: Cut) -> Option<&Saved> {
-        self.saved
-            .as_deref()
-            .into_iter()
-            .chain(self.gap_answers.values())
-            .find(|saved| (saved.since..=saved.cut).contains(&cut))
+        self.all_saved().find(|saved| (saved.since..=saved.cut).contains(&cut))
     }
 
     /// The answer that the registry knows by this cut, unless it is in memory.
     pub(crate) fn unfetched(&self, cut: Cut) -> Option<&Saved> {
-        self.saved
-            .as_deref()
-            .into_iter()
-            .chain(self.gap_answers.get(&cut))
-            .find(|saved| saved.cut == cut && saved.rows.is_none())
+        self.all_saved().find(|saved| saved.cut == cut && saved.rows.is_none())
+    }
+
+    fn all_saved(&self) -> impl Iterator<Item = &Saved> {
+        self.acked.iter().filter_map(|acked| acked.saved.as_deref()).chain(self.gap_answers.values())
     }
 
     /// That answer has been fetched.
     pub(crate) fn set_fetched(&mut self, cut: Cut, rows: &Changes) {
-        let both = self.saved.as_deref_mut().into_iter().chain(self.gap_answers.get_mut(&cut));
+        let acked = self.acked.iter_mut().filter_map(|acked| acked.saved.as_deref_mut());
+        let both = acked.chain(self.gap_answers.get_mut(&cut));
         both.filter(|saved| saved.cut == cut).for_each(|saved| saved.rows = Some(rows.clone()));
     }
 
-    /// Applies a row of the registry about its acknowledgement, its saved answers or its work.
+    /// Applies a row of the registry about its acknowledgements, its saved answers or its work.
     pub(crate) fn apply_attribute(&mut self, sign: Sign, about: QueryAttribute<'_>) {
+        let acked = self.acked.iter_mut();
         match (sign, about) {
-            (Sign::Delete, QueryAttribute::Acked(..)) => {
-                self.acked = None;
-                self.saved = None;
+            (Sign::Delete, QueryAttribute::Acked(_, cut)) => self.acked.retain(|acked| acked.cut != cut),
+            (Sign::Insert, QueryAttribute::Acked(_, cut)) => {
+                self.acked.reserve_exact(1);
+                self.acked.push(Acked { cut, is_postponed: false, saved: None });
             }
-            (Sign::Insert, QueryAttribute::Acked(_, cut)) => self.acked = Some(cut),
-            (Sign::Insert, QueryAttribute::Saved(cut, size)) if self.acked == Some(cut) => {
-                self.saved = Some(Box::new(Saved::new(cut, cut, size)));
+            (Sign::Insert, QueryAttribute::Saved(cut, size)) => {
+                acked.filter(|it| it.cut == cut).for_each(|it| it.saved = Some(Box::new(Saved::new(cut, cut, size))));
             }
-            (_, QueryAttribute::Postponed(_)) => self.is_postponed = sign == Sign::Insert,
+            (_, QueryAttribute::Postponed(cut)) => {
+                acked.filter(|it| it.cut == cut).for_each(|it| it.is_postponed = sign == Sign::Insert);
+            }
+            (Sign::Insert, QueryAttribute::Deleted) => self.is_deleted = true,
             (Sign::Insert, QueryAttribute::GapAnswer { since, cut, size, .. }) => {
                 self.gap_answers.insert(cut, Saved::new(since, cut, size));
             }

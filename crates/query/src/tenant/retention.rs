@@ -84,7 +84,7 @@ impl Tenant {
 
     /// The last cut up to the floor to which it may skip, as no answer before that has yet to be saved.
     pub(super) fn skip_limit(&self, floor: Cut) -> Cut {
-        self.queries.values().filter_map(|query| query.savable()).fold(floor, Cut::min)
+        self.queries.values().flat_map(|query| query.savable()).fold(floor, Cut::min)
     }
 
     /// Up to which cut each query is to lose its diffs, for the tenant's quota. Those that the floor has passed go first, and
@@ -119,7 +119,7 @@ impl Tenant {
     pub(crate) fn trim(&mut self, id: QueryId, cut: Cut, history: &mut History) {
         let Some(query) = self.queries.get_mut(&id) else { return };
         let gap = self.gap_answers.due.keys().next().map(|&(cut, _)| cut);
-        let through = query.savable().filter(|_| query.is_postponed).into_iter().chain(gap).fold(cut, Cut::min);
+        let through = query.savable().filter(|&acked| query.is_postponed(acked)).chain(gap).fold(cut, Cut::min);
         query.sealed = query.sealed.max(cut);
         if let Some(lost) = history.diffs.drop_through(id, through) {
             query.trimmed = query.trimmed.max(lost);

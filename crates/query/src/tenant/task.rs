@@ -145,6 +145,8 @@ pub(crate) struct AsOfRead {
     pub(crate) cut: Cut,
     /// Each query, its diffs since that cut, and an earlier answer to subtract from the result.
     pub(crate) queries: Vec<(QueryId, DiffReader, Changes)>,
+    /// The diffs to sum up for the queries that come before those.
+    pub(super) sums: Vec<DiffReader>,
 }
 
 impl Task {
@@ -256,13 +258,7 @@ impl Task {
         }
         self.read_all()?;
         for (requester, cut, diffs) in std::mem::take(&mut self.input.sums) {
-            let mut parts = Vec::new();
-            for (index, diffs) in diffs.into_iter().enumerate() {
-                let mut net = Tally::default();
-                diffs.drain(|diff| net.add_all(diff))?;
-                parts.extend(signed_rows(index, &net));
-            }
-            self.output.read_results.push(ReadResult { requester, cut, parts });
+            self.output.read_results.push(ReadResult { requester, cut, parts: sum(diffs)? });
         }
         if !self.input.texts.is_empty() {
             return Ok(false);
@@ -302,9 +298,9 @@ impl Task {
         std::mem::take(&mut self.input.reads).into_iter().try_for_each(|read| self.read(read))
     }
 
-    fn read(&mut self, AsOfRead { requester, cut, queries }: AsOfRead) -> io::Result<()> {
-        let mut parts = Vec::new();
-        for (index, (query, since, earlier)) in queries.into_iter().enumerate() {
+    fn read(&mut self, AsOfRead { requester, cut, sums, queries }: AsOfRead) -> io::Result<()> {
+        let (indexes, mut parts) = (sums.len().., sum(sums)?);
+        for (index, (query, since, earlier)) in indexes.zip(queries) {
             let present = &self.output.answers.get(&query).cloned().unwrap_or_else(|| self.answer_before(query));
             self.output.answers.insert(query, present.clone());
             if since.size() == 0 && earlier.is_empty() {
@@ -462,6 +458,17 @@ impl TaskInput {
             Mode::Fork(_) => assert!(commits_nothing && changes.is_empty(), "a fork begins at its tenant's cut"),
         }
     }
+}
+
+/// The net effect of each query's diffs.
+fn sum(queries: Vec<DiffReader>) -> io::Result<Vec<SignedRows>> {
+    let mut parts = Vec::new();
+    for (index, diffs) in queries.into_iter().enumerate() {
+        let mut net = Tally::default();
+        diffs.drain(|diff| net.add_all(diff))?;
+        parts.extend(signed_rows(index, &net));
+    }
+    Ok(parts)
 }
 
 /// The difference of two answers of one query, the inserts first.

@@ -312,6 +312,7 @@ impl Harness {
             credit: 1,
             min_piece_bytes: PIECE_BYTES,
             takes_chunks: true,
+            span: None,
         }
     }
 

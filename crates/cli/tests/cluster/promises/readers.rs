@@ -202,7 +202,7 @@ fn read_answer(caller: &mut RawClient, name: &str, test_query: TestQuery) -> Opt
     caller.expect(&reply, &[200], &path);
     let Answer { cursor, cut_info, rows } = serde_json::from_value(caller.load.lanes.narrow(&reply.body)).ok()?;
     let changes = [(name.to_owned(), Change { insert: rows, delete: Vec::new() })].into();
-    let event = Event { kind: EventKind::Snapshot, cursor, cut_info, merged: false, changes };
+    let event = Event { kind: EventKind::Snapshot, cursor, cut_info, changes, ..Event::default() };
     let (cursor, events) = (Cursor::of(&event), vec![(SystemTime::now(), event)]);
     let (subject, queries) = (caller.subject, vec![(name.to_owned(), test_query)]);
     caller.load.history().streams.push(Stream { subject, queries, base: Base::AtLeast(written), events, gone: None });

@@ -6,17 +6,14 @@
 use std::{io::Write, sync::Arc, vec};
 
 use cutwater_api::{StreamError, Waiting};
-use cutwater_protocol::{
-    Cut,
-    watch::{Piece, PieceKind, RowRun},
-};
+use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
 use cutwater_rows::Sign;
 
 use super::{
     headers::HeaderEncoder,
     json::{RowEncoder, put_json, put_key},
 };
-use crate::{EventHeader, Refusal};
+use crate::{EventHeader, QueryChange, Refusal};
 
 /// What an idle stream carries. It has no blank line, which would end an event that is under way.
 const COMMENT: &[u8] = b": idle\n";
@@ -52,6 +49,9 @@ impl PartialPiece {
 pub(crate) struct EventEncoder {
     pub(crate) headers: Arc<HeaderEncoder>,
     queries: Vec<String>,
+    /// For the next event: how many of the last queries are added, and which are removed.
+    change: Option<Box<(usize, Vec<String>)>>,
+    pub(crate) lease: Option<u64>,
     /// Whether an event has begun and not ended.
     is_within_event: bool,
     /// The query and the sign of the last run of that event.
@@ -61,7 +61,15 @@ pub(crate) struct EventEncoder {
 
 impl EventEncoder {
     pub(crate) fn new(headers: Arc<HeaderEncoder>, queries: Vec<String>) -> Self {
-        EventEncoder { headers, queries, is_within_event: false, list: None, rows: RowEncoder::default() }
+        EventEncoder {
+            headers,
+            queries,
+            change: None,
+            lease: None,
+            is_within_event: false,
+            list: None,
+            rows: RowEncoder::default(),
+        }
     }
 
     /// Renders a piece until that is done, or the text is long enough.
@@ -111,13 +119,17 @@ impl EventEncoder {
         (!self.is_within_event).then(|| event_without_id("error", &StreamError::from(refusal)))
     }
 
-    /// The notice of a gap that began at a cut.
-    pub(crate) fn render_waiting(&self, since: Cut) -> Vec<u8> {
+    pub(crate) fn render_waiting(&self, notice: &Waiting) -> Vec<u8> {
         assert!(!self.is_within_event, "a notice comes between events");
-        event_without_id("waiting", &Waiting::for_program(since.0))
+        event_without_id("waiting", notice)
     }
 
-    fn begin_event(&self, out: &mut Vec<u8>, header: &EventHeader, kind: PieceKind) {
+    /// The next event of a named subscription is the first of these queries.
+    pub(crate) fn change_queries(&mut self, QueryChange { names, added, removed }: QueryChange) {
+        (self.queries, self.change) = (names, Some(Box::new((added, removed))));
+    }
+
+    fn begin_event(&mut self, out: &mut Vec<u8>, header: &EventHeader, kind: PieceKind) {
         out.extend_from_slice(match kind {
             PieceKind::Snapshot => b"event: snapshot\nid: ",
             PieceKind::Diff | PieceKind::Merged => b"event: diff\nid: ",
@@ -128,6 +140,17 @@ impl EventEncoder {
         self.headers.put(out, header);
         if kind == PieceKind::Merged {
             out.extend_from_slice(b",\"merged\":true");
+        }
+        if let Some(lease) = self.lease {
+            put_member(out, "lease", &lease);
+        }
+        match self.change.take().map(|change| *change) {
+            Some(_) if kind == PieceKind::Snapshot => put_member(out, "queries", &self.queries),
+            Some((added, removed)) if added + removed.len() > 0 => {
+                put_member(out, "added", &&self.queries[self.queries.len() - added..]);
+                put_member(out, "removed", &removed);
+            }
+            _ => {}
         }
         out.extend_from_slice(b",\"changes\":{");
     }
@@ -157,6 +180,12 @@ impl EventEncoder {
         out.extend_from_slice(if sign == Sign::Insert { b"],\"delete\":[]}" } else { b"]}" });
         true
     }
+}
+
+fn put_member(out: &mut Vec<u8>, key: &str, value: &impl serde::Serialize) {
+    out.push(b',');
+    put_key(out, key);
+    put_json(out, value);
 }
 
 fn event_without_id(kind: &str, data: &impl serde::Serialize) -> Vec<u8> {

@@ -26,7 +26,7 @@ use super::{
     headers::HeaderEncoder,
 };
 use crate::{
-    Refusal, Reply, Watch,
+    Reading, Refusal, Reply, Request, Watch,
     http::{AppState, extract::Expiry, limits::Window, role_handle::PendingRequest},
 };
 
@@ -48,8 +48,18 @@ struct WatchReceiver {
 }
 
 impl WatchReceiver {
-    async fn open(app: &Arc<AppState>, watch: Watch, window: Window) -> Result<(Self, Arc<HeaderEncoder>), Refusal> {
-        let (request, mut replies) = app.role.stream(&watch.tenant.clone(), crate::Request::Watch(watch));
+    async fn open(
+        app: &Arc<AppState>,
+        watch: Watch,
+        reading: Option<Reading>,
+        window: Window,
+    ) -> Result<(Self, Arc<HeaderEncoder>), Refusal> {
+        let tenant = watch.tenant.clone();
+        let request = match reading {
+            Some(reading) => Request::ReadSubscription(watch, reading.into()),
+            None => Request::Watch(watch),
+        };
+        let (request, mut replies) = app.role.stream(&tenant, request);
         match replies.recv().await.unwrap_or(Reply::Interrupted) {
             Reply::Opened(sources) => Ok((
                 WatchReceiver { app: app.clone(), request, replies, window, partial: None, consumed: 0 },
@@ -102,7 +112,7 @@ pub(crate) struct AnswerBody {
 
 impl AnswerBody {
     pub(crate) async fn open(app: &Arc<AppState>, watch: Watch, window: Window) -> Result<Self, Refusal> {
-        let (receiver, headers) = WatchReceiver::open(app, watch, window).await?;
+        let (receiver, headers) = WatchReceiver::open(app, watch, None, window).await?;
         Ok(AnswerBody { receiver, encoder: AnswerEncoder::new(headers), has_last_piece: false })
     }
 }
@@ -144,16 +154,18 @@ impl EventBody {
     pub(crate) async fn open(
         app: Arc<AppState>,
         watch: Watch,
+        reading: Option<Reading>,
         window: Window,
         expiry: Expiry,
     ) -> Result<Self, Refusal> {
-        let queries = watch.queries.clone();
-        let (receiver, headers) = WatchReceiver::open(&app, watch, window).await?;
+        let (queries, lease) = (watch.queries.clone(), reading.as_ref().and_then(|reading| reading.lease));
+        let (receiver, headers) = WatchReceiver::open(&app, watch, reading, window).await?;
         let (now, opened) = (Instant::now(), SystemTime::now());
         let expires = now + expiry.at.duration_since(opened).unwrap_or_default();
         let timer = Box::pin(sleep_until(expires.min(now + KEEP_ALIVE)));
         app.metrics.streams.inc();
-        let encoder = EventEncoder::new(headers, queries);
+        let mut encoder = EventEncoder::new(headers, queries);
+        encoder.lease = lease;
         Ok(EventBody { receiver, encoder, expires, expiry, timer, opened, has_ended: false })
     }
 
@@ -186,7 +198,11 @@ impl EventBody {
                 }
                 self.render(PartialPiece::new(header, piece))
             }
-            Poll::Ready(Reply::Suspended(since)) => Some(self.encoder.render_waiting(since).into()),
+            Poll::Ready(Reply::Notice(notice)) => Some(self.encoder.render_waiting(&notice).into()),
+            Poll::Ready(Reply::Queries(change)) => {
+                self.encoder.change_queries(*change);
+                return self.poll_text(context);
+            }
             Poll::Ready(Reply::Refused(refusal)) => self.end(&refusal),
             Poll::Ready(_) => None,
         })

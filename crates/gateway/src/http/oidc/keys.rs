@@ -184,7 +184,12 @@ fn grant(provider: &IdentityProvider, claims: &Value, now: SystemTime) -> Result
     let subject = claims[subject_claim].as_str().and_then(|value| format!("{subject_prefix}{value}").parse().ok());
     let subject = subject.ok_or_else(|| Rejection::Subject(subject_claim.clone()))?;
     let exp = claims["exp"].as_f64().ok_or(Rejection::Invalid)?;
-    Ok(Grant { user: claims["sub"].as_str().map(Into::into), ..Grant::new(subject, claims["iat"].as_f64(), exp, now) })
+    let subscription = claims.get("subscription").map(|name| name.as_str().unwrap_or_default().into());
+    Ok(Grant {
+        subscription,
+        user: claims["sub"].as_str().map(Into::into),
+        ..Grant::new(subject, claims["iat"].as_f64(), exp, now)
+    })
 }
 
 #[cfg(test)]

@@ -10,14 +10,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::status::{Health, Node, Status};
-use cutwater_protocol::{log, report::Report};
+use cutwater_protocol::{log, log::subscriptions::Summary, report::Report};
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Network, SourceId};
+use cutwater_topology::{Network, Shard, SourceId};
 use prometheus::{CounterVec, Gauge, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 
 use super::{
     status,
     status::{describe_cluster, source_reports},
+    subscriptions,
 };
 use crate::http::{
     AppState,
@@ -61,6 +62,10 @@ const REPORTED: &[(&str, &str)] = &[
     ("skipped_cuts_total", "Cuts at which a relay has answered for a program, which was not woken."),
     ("examinations_total", "Requests that an examiner has worked on, such as `why` and `show`."),
 ];
+/// The series of subscriptions are left out if the registry takes longer.
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Of all tenants' subscriptions, only so many have series: those that lag most.
+const TENANTS_SUBSCRIPTIONS: usize = 100;
 const NODE_LABELS: [&str; 2] = ["node", "role"];
 
 /// Read the metrics
@@ -85,6 +90,9 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
         add_progress(&cluster, &status);
         add_failures(&cluster, &status);
         add_hosts(&cluster, &status);
+        if let Ok(Ok(all)) = tokio::time::timeout(REGISTRY_TIMEOUT, subscriptions::summaries(&app, None)).await {
+            add_subscriptions(&cluster, all);
+        }
         add_sources(&cluster, catalog.network(), &reported);
         add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
     }
@@ -153,6 +161,21 @@ fn add_hosts(registry: &Registry, status: &Status) {
     let family = register(registry, GaugeVec::new(Opts::new("single_point_of_failure", help), &["kind", "name"]));
     for point in &status.single_points_of_failure {
         family.with_label_values(&[&point.kind, &point.name]).set(point.takes_down.len() as f64);
+    }
+}
+
+/// How far the reader of each named subscription has come. The operator's have an empty `tenant`.
+fn add_subscriptions(registry: &Registry, all: Vec<Summary>) {
+    let (operators, mut tenants): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.name.0 == Shard::OPERATOR);
+    tenants.sort_by_cached_key(subscriptions::lag);
+    let family = |name, help| register(registry, GaugeVec::new(Opts::new(name, help), &["tenant", "subscription"]));
+    let lags = family("subscription_lag_seconds", "Age of the cut that a subscription's reader has acknowledged.");
+    let held = family("subscription_held", "Whether a subscription holds a diff back for its size (1 or 0).");
+    for summary @ Summary { name: (tenant, name), .. } in
+        operators.iter().chain(tenants.iter().rev().take(TENANTS_SUBSCRIPTIONS))
+    {
+        lags.with_label_values(&[tenant, name]).set(subscriptions::lag(summary).as_secs_f64());
+        held.with_label_values(&[tenant, name]).set(summary.held.is_some().into());
     }
 }
 

@@ -14,6 +14,7 @@ mod revisions;
 mod revocations;
 mod sources;
 mod status;
+mod subscriptions;
 mod waiting;
 mod watch;
 
@@ -43,6 +44,19 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(watch::read_answer))
         .routes(routes!(watch::watch_queries))
         .routes(routes!(ask::ask))
+        .routes(routes!(
+            subscriptions::define_subscription,
+            subscriptions::read_subscription,
+            subscriptions::delete_subscription
+        ))
+        .routes(routes!(subscriptions::read_subscription_version))
+        .routes(routes!(subscriptions::list_subscriptions))
+        .routes(routes!(subscriptions::list_all_subscriptions))
+        .routes(routes!(subscriptions::read_events))
+        .routes(routes!(subscriptions::read_columns))
+        .routes(routes!(subscriptions::acknowledge_subscription))
+        .routes(routes!(subscriptions::release_diff))
+        .routes(routes!(subscriptions::end_lease))
         .routes(routes!(inside::explain_row))
         .routes(routes!(inside::read_relation))
         .routes(routes!(inside::list_all_queries))

@@ -26,6 +26,7 @@ use crate::http::{extract::Anonymous, problem};
     tags(
         (name = "sources", description = "With the token of a source"),
         (name = "queries", description = "With the token of a tenant, or of the operator"),
+        (name = "subscriptions", description = "The same. A token with the claim `subscription` may only read and acknowledge that"),
         (name = "revisions", description = "With the token of the operator"),
         (name = "hosts", description = "With the token of the operator"),
         (name = "operations", description = "With the token of a monitor or of the operator, if any"),

@@ -64,33 +64,35 @@ pub(super) async fn read_version(
     Owner { tenant, .. }: Owner,
     PathParameter(name): PathParameter,
 ) -> Result<Json<NameVersion>, HttpError> {
-    let QueryVersion { requests, query } = version(&app, &tenant, &query_name(&name)?).await?;
-    Ok(Json(NameVersion { version: format!("{requests}.{}", query.map_or(0, |id| id.0)), exists: query.is_some() }))
+    Ok(describe_version(version(&app, Request::Version { tenant, name: query_name(&name)? }).await?))
 }
 
-async fn version(app: &AppState, tenant: &str, name: &str) -> Result<QueryVersion, Refusal> {
-    match app.role.call(Request::Version { tenant: tenant.into(), name: name.into() }).await {
+pub(super) fn describe_version(QueryVersion { requests, query }: QueryVersion) -> Json<NameVersion> {
+    Json(NameVersion { version: format!("{requests}.{}", query.map_or(0, |id| id.0)), exists: query.is_some() })
+}
+
+pub(super) async fn version(app: &AppState, of_name: Request) -> Result<QueryVersion, Refusal> {
+    match app.role.call(of_name).await {
         Reply::Version(version) => Ok(version),
         other => Err(other.into_refusal()),
     }
 }
 
-/// Registers or deletes a query, at the version that the client gives or else at the present one.
+/// Changes a query or a subscription, at the version that the client gives or else at the present one.
 ///
 /// The second protects against a stall behind the gateway: a request is dropped when its client hangs up, so one that
 /// stalls before the version has come is never sent, and one that stalls later has a version from before the client's retry.
-async fn change(
+pub(super) async fn change(
     app: &AppState,
-    tenant: &str,
-    name: &str,
+    of_name: Request,
     condition: Condition,
-    request: Request,
+    request: impl FnOnce(QueryVersion) -> Request,
 ) -> Result<Reply, Refusal> {
     if let Some(given) = condition.parse()? {
-        return Ok(app.role.call(request.at(Some(given))).await);
+        return Ok(app.role.call(request(given)).await);
     }
-    let present = version(app, tenant, name).await?;
-    match app.role.call(request.at(Some(present))).await {
+    let present = version(app, of_name).await?;
+    match app.role.call(request(present)).await {
         // Only the client can tell whether it still means it.
         Reply::Refused(refusal) if refusal.code == ErrorCode::VersionConflict => {
             Err(Refusal::new(ErrorCode::Unavailable, "another request for this name came between; send this one again"))
@@ -132,7 +134,8 @@ pub(super) async fn register_query(
         Err(error) => return Err(confirm_refusal((&app, &owner.account), &seen, error).await),
     };
     owner.expiry.check()?;
-    let status = match change(&app, &owner.tenant, &name, condition?.0, request).await? {
+    let of_name = Request::Version { tenant: owner.tenant.clone(), name: name.clone() };
+    let status = match change(&app, of_name, condition?.0, |version| request.at(Some(version))).await? {
         Reply::Registered { created: true } => {
             tracing::info!(tenant = owner.tenant, query = name, "a query is registered");
             StatusCode::CREATED
@@ -170,7 +173,8 @@ pub(super) async fn delete_query(
     QueryString(condition): QueryString<Condition>,
 ) -> Result<StatusCode, HttpError> {
     let request = Request::Delete { tenant: tenant.clone(), name: query_name(&name)?, version: None };
-    match change(&app, &tenant, &name, condition, request).await? {
+    let of_name = Request::Version { tenant: tenant.clone(), name: name.clone() };
+    match change(&app, of_name, condition, |version| request.at(Some(version))).await? {
         Reply::Done => {
             tracing::info!(tenant, query = name, "a query is deleted");
             Ok(StatusCode::NO_CONTENT)

@@ -15,13 +15,13 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::revisions::confirm_refusal;
 use crate::{
-    Refusal, Watch, WatchStart,
+    Reading, Refusal, Watch, WatchStart,
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
-        extract::{Owner, PathParameter, QueryString, query_name, query_names},
+        extract::{Expiry, Owner, PathParameter, QueryString, query_name, query_names},
         gzip, history,
-        limits::Account,
+        limits::{Account, Window},
         problem::HttpError,
     },
 };
@@ -85,6 +85,12 @@ pub(super) struct WatchParameters {
     /// The names of the queries, with commas between them.
     #[param(value_type = Vec<String>, explode = false)]
     queries: String,
+}
+
+/// Those that a watch shares with the events of a named subscription.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StreamParameters {
     /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot.
     after: Option<String>,
     /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
@@ -104,7 +110,7 @@ pub(super) struct WatchParameters {
     progress_ms: Option<u64>,
     /// Whether a `waiting` event says when the queries wait for a failed program. A snapshot then waits for that without a limit.
     #[param(default = false)]
-    notices: Option<bool>,
+    pub(super) notices: Option<bool>,
 }
 
 /// Watch queries
@@ -116,7 +122,7 @@ pub(super) struct WatchParameters {
 #[utoipa::path(
     get, path = "/v1/watch", tag = "queries",
     params(
-        WatchParameters,
+        WatchParameters, StreamParameters,
         ("Last-Event-ID" = Option<String>, Header, description = "The same as `after`, which it overrides"),
     ),
     responses((
@@ -126,39 +132,71 @@ pub(super) struct WatchParameters {
 )]
 pub(super) async fn watch_queries(
     State(app): State<Arc<AppState>>,
-    Owner { tenant, expiry, account }: Owner,
-    QueryString(parameters): QueryString<WatchParameters>,
+    owner: Owner,
+    QueryString(watched): QueryString<WatchParameters>,
+    QueryString(parameters): QueryString<StreamParameters>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
-    let queries = query_names(parameters.queries.split(','))?;
-    let progress_ms = parameters.progress_ms.unwrap_or(DEFAULT_PROGRESS_MS);
-    if progress_ms < MIN_PROGRESS_MS {
-        return Err(
-            Refusal::new(ErrorCode::BadRequest, format!("`progress_ms` must be {MIN_PROGRESS_MS} or more")).into()
-        );
-    }
-    let at_least = confirmed_at_least(&app, &account, parameters.at_least.as_deref()).await?;
-    // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
-    let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
-    let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
-    let begin = match last_event.as_deref().or(parameters.after.as_deref()) {
-        None => {
-            history::check(&app, &at_least, parameters.history.as_deref(), true).await?;
-            WatchStart::Snapshot { at_least }
+    let stream = parameters.check(&app, &owner, query_names(watched.queries.split(','))?, headers).await?;
+    let window = owner.account.admit_stream(stream.watch.queries.len())?;
+    respond(app, stream, None, window, owner.expiry).await
+}
+
+/// A stream that has been asked for.
+pub(super) struct Stream {
+    watch: Watch,
+    coding: gzip::Coding,
+}
+
+impl StreamParameters {
+    pub(super) async fn check(
+        self,
+        app: &Arc<AppState>,
+        owner: &Owner,
+        queries: Vec<String>,
+        headers: HeaderMap,
+    ) -> Result<Stream, HttpError> {
+        let progress_ms = self.progress_ms.unwrap_or(DEFAULT_PROGRESS_MS);
+        if progress_ms < MIN_PROGRESS_MS {
+            return Err(Refusal::new(
+                ErrorCode::BadRequest,
+                format!("`progress_ms` must be {MIN_PROGRESS_MS} or more"),
+            )
+            .into());
         }
-        Some("acked") => WatchStart::Acked,
-        Some(cursor) => match parameters.unchanged_since.as_deref().filter(|_| last_event.is_none()) {
-            None => WatchStart::After(cursor.parse()?),
-            Some("acked") => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: None },
-            Some(since) => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: Some(since.parse()?) },
-        },
-    };
-    let coding = gzip::Coding::accepted_by(&headers);
-    drop(headers);
-    let (window, progress) = (account.admit_stream(queries.len())?, Duration::from_millis(progress_ms));
-    let (stale_ok, notices) = (parameters.stale.is_some(), parameters.notices.unwrap_or_default());
-    let watch = Watch { tenant, queries, begin, stale_ok, notices, progress, window: window.bytes };
-    let body = EventBody::open(app, watch, window.clone(), expiry).await?;
+        let at_least = confirmed_at_least(app, &owner.account, self.at_least.as_deref()).await?;
+        // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
+        let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
+        let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
+        let begin = match last_event.as_deref().or(self.after.as_deref()) {
+            None => {
+                history::check(app, &at_least, self.history.as_deref(), true).await?;
+                WatchStart::Snapshot { at_least }
+            }
+            Some("acked") => WatchStart::Acked,
+            Some(cursor) => match self.unchanged_since.as_deref().filter(|_| last_event.is_none()) {
+                None => WatchStart::After(cursor.parse()?),
+                Some("acked") => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: None },
+                Some(since) => {
+                    WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: Some(since.parse()?) }
+                }
+            },
+        };
+        let (stale_ok, notices) = (self.stale.is_some(), self.notices.unwrap_or_default());
+        let (tenant, progress) = (owner.tenant.clone(), Duration::from_millis(progress_ms));
+        let watch = Watch { tenant, queries, begin, stale_ok, notices, progress, window: 0 };
+        Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers) })
+    }
+}
+
+pub(super) async fn respond(
+    app: Arc<AppState>,
+    Stream { watch, coding }: Stream,
+    reading: Option<Reading>,
+    window: Window,
+    expiry: Expiry,
+) -> Result<Response, HttpError> {
+    let body = EventBody::open(app, Watch { window: window.bytes, ..watch }, reading, window.clone(), expiry).await?;
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, coding.respond(window, body)).into_response())
 }

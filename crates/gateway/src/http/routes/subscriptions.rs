@@ -1,0 +1,460 @@
+//! Named subscriptions: defining, reading, acknowledging and releasing them.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+    response::Response,
+};
+use cutwater_api::{
+    ErrorCode, NameVersion,
+    status::Column,
+    subscriptions::{
+        Defined, LEASE, Queries, Release, Subscription, SubscriptionAck, SubscriptionDefinition, SubscriptionState,
+    },
+};
+use cutwater_log_client::CutVector;
+use cutwater_protocol::{
+    Cut, Epoch, Position,
+    log::{
+        Tip,
+        subscriptions::{Acknowledged, Action, Outcome, Question, Record, SubscriptionName, Summary},
+    },
+};
+use cutwater_topology::Shard;
+use serde::{Deserialize, de::DeserializeOwned};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    queries::{Condition, change, describe_columns, describe_version, version},
+    watch::{StreamParameters, respond},
+};
+use crate::{
+    Reading, Refusal, Reply, Request,
+    http::{
+        AppState,
+        extract::{Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
+        problem::HttpError,
+    },
+    role::{leased, unknown_subscription},
+};
+
+const LEASES: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(1);
+/// How many subscriptions are fetched at a time.
+const PAGE: usize = 500;
+/// How long a request waits for this gateway to hear of a cut, and how often it looks.
+const CUT_TIMEOUT: Duration = Duration::from_secs(5);
+const CUT_INTERVAL: Duration = Duration::from_millis(5);
+
+fn key(owner: &Owner, name: &str) -> Result<SubscriptionName, Refusal> {
+    Ok((owner.tenant.clone(), name_of("subscription", name)?))
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
+    serde_json::from_slice(body).map_err(|error| Refusal::new(ErrorCode::BadBody, error.to_string()))
+}
+
+/// Make or change a subscription
+///
+/// A change of its queries takes effect at one cut, for every reader and every replay.
+#[utoipa::path(
+    put, path = "/v1/subscriptions/{name}", tag = "subscriptions",
+    params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$"), Condition),
+    request_body = SubscriptionDefinition,
+    responses(
+        (status = CREATED, description = "The subscription is new", body = Defined),
+        (status = OK, description = "It was there already", body = Defined),
+    ),
+)]
+pub(super) async fn define_subscription(
+    State(app): State<Arc<AppState>>,
+    name: Result<PathParameter, HttpError>,
+    condition: Result<QueryString<Condition>, HttpError>,
+    OwnerWithBody(owner, body): OwnerWithBody,
+) -> Result<(StatusCode, Json<Defined>), HttpError> {
+    let name = key(&owner, &name?.0)?;
+    let SubscriptionDefinition { queries, hold_above } = parse(&body)?;
+    let queries = match queries {
+        Queries::Named(names) => Some(names.iter().map(|name| query_name(name)).collect::<Result<_, _>>()?),
+        Queries::All(_) => None,
+    };
+    let define = |version| Request::ChangeSubscription(name.clone(), Action::Define { queries, hold_above, version });
+    match change(&app, Request::Subscriptions(Question::Version(name.clone())), condition?.0, define).await? {
+        Reply::Subscriptions(Outcome::Defined { created, since }) => {
+            let (Cut(cut), _) = await_cut(&app, Request::FirstCut(since)).await?;
+            Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(Defined { cut })))
+        }
+        other => Err(other.into_refusal().into()),
+    }
+}
+
+/// Delete a subscription
+///
+/// Its streams end with an `error` event. Its queries stay.
+#[utoipa::path(
+    delete, path = "/v1/subscriptions/{name}", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name"), Condition),
+    responses((status = NO_CONTENT, description = "The subscription is gone")),
+)]
+pub(super) async fn delete_subscription(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter(name): PathParameter,
+    QueryString(condition): QueryString<Condition>,
+) -> Result<StatusCode, HttpError> {
+    let name = key(&owner, &name)?;
+    let delete = |version| Request::ChangeSubscription(name.clone(), Action::Delete(version));
+    match change(&app, Request::Subscriptions(Question::Version(name.clone())), condition, delete).await? {
+        Reply::Done => Ok(StatusCode::NO_CONTENT),
+        other => Err(other.into_refusal().into()),
+    }
+}
+
+/// Read the version of a subscription's name
+///
+/// It is used like that of a query's name.
+#[utoipa::path(
+    get, path = "/v1/subscriptions/{name}/version", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name")),
+    responses((status = OK, description = "It includes every request that was answered before", body = NameVersion)),
+)]
+pub(super) async fn read_subscription_version(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter(name): PathParameter,
+) -> Result<Json<NameVersion>, HttpError> {
+    Ok(describe_version(version(&app, Request::Subscriptions(Question::Version(key(&owner, &name)?))).await?))
+}
+
+/// Read a subscription's queries, cursor and lag
+#[utoipa::path(
+    get, path = "/v1/subscriptions/{name}", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name")),
+    responses((status = OK, description = "The subscription", body = Subscription)),
+)]
+pub(super) async fn read_subscription(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter(name): PathParameter,
+) -> Result<Json<Subscription>, HttpError> {
+    let record = look_up(&app, key(&owner, &name)?).await?;
+    let mut queries = Vec::from_iter(record.members_at(record.read_at).map(|member| member.name.clone()));
+    queries.sort_unstable();
+    Ok(Json(Subscription { queries, state: describe(&app, &tip(&app).await?, record.summary) }))
+}
+
+/// List the tenant's subscriptions
+#[utoipa::path(
+    get, path = "/v1/subscriptions", tag = "subscriptions",
+    responses((status = OK, description = "In the order of their names", body = Vec<SubscriptionState>)),
+)]
+pub(super) async fn list_subscriptions(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+) -> Result<Json<Vec<SubscriptionState>>, HttpError> {
+    describe_all(&app, Some(&owner.tenant)).await
+}
+
+/// List all tenants' subscriptions
+#[utoipa::path(
+    get, path = "/v1/tenants/subscriptions", tag = "operations",
+    responses((status = OK, description = "In the order of their tenants and names", body = Vec<SubscriptionState>)),
+)]
+pub(super) async fn list_all_subscriptions(
+    State(app): State<Arc<AppState>>,
+    _: Operator,
+) -> Result<Json<Vec<SubscriptionState>>, HttpError> {
+    describe_all(&app, None).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LeaseParameters {
+    /// Takes the lease, for this long after each renewal: from `1s` to `1h`.
+    lease: Option<String>,
+    /// The number of a lease that this reader had. If no other has been taken since, it goes on.
+    lease_number: Option<u64>,
+    /// An open stream renews its lease, and so does an acknowledgement. With `acks` only those do, so a reader that hangs loses it.
+    #[param(inline)]
+    renew: Option<Renew>,
+}
+
+/// The one value of the parameter `renew`.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Renew {
+    Acks,
+}
+
+impl LeaseParameters {
+    fn duration(&self) -> Result<Option<Duration>, Refusal> {
+        let refuse = |why| Refusal::new(ErrorCode::BadRequest, why);
+        if self.lease.is_none() && (self.lease_number.is_some() || self.renew.is_some()) {
+            return Err(refuse("`lease_number` and `renew` need `lease`"));
+        }
+        let parse = |text: &str| {
+            jiff::fmt::friendly::SpanParser::new()
+                .parse_unsigned_duration(text)
+                .ok()
+                .filter(|lasts| LEASES.contains(lasts))
+        };
+        let lasts = self.lease.as_deref().map(parse);
+        lasts.map(|lasts| lasts.ok_or_else(|| refuse("`lease` is a duration from `1s` to `1h`"))).transpose()
+    }
+}
+
+/// Read a subscription's events
+///
+/// As a watch of its queries, with notices unless `notices=false`. The event of a cut at which the queries change has `added`, with
+/// those whole answers as inserts, and `removed`. While another reader has the lease, it is refused.
+#[utoipa::path(
+    get, path = "/v1/subscriptions/{name}/events", tag = "subscriptions",
+    params(
+        ("name" = String, Path, description = "The subscription's name"), StreamParameters, LeaseParameters,
+        ("Last-Event-ID" = Option<String>, Header, description = "The same as `after`, which it overrides"),
+    ),
+    responses((
+        status = OK, description = "Server-sent events, each with this as its data",
+        content_type = "text/event-stream", body = cutwater_api::Event,
+        headers(("Cutwater-Lease" = u64, description = "The number of the lease")),
+    )),
+)]
+pub(super) async fn read_events(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter(name): PathParameter,
+    QueryString(mut parameters): QueryString<StreamParameters>,
+    QueryString(leasing): QueryString<LeaseParameters>,
+    headers: HeaderMap,
+) -> Result<Response, HttpError> {
+    let (key, lasts) = (key(&owner, &name)?, leasing.duration()?);
+    parameters.notices.get_or_insert(true);
+    let stream = parameters.check(&app, &owner, Vec::new(), headers).await?;
+    // A standby asks several times a second, which must cost neither an entry nor all the queries.
+    let summary =
+        list(&app, key.clone(), 1).await?.pop().filter(|it| it.name == key).ok_or_else(unknown_subscription)?;
+    if summary.is_leased && summary.lease != leasing.lease_number {
+        return Err(leased().into());
+    }
+    let queries = look_up(&app, key.clone()).await.map(|record| record.members_at(record.read_at).count())?;
+    let window = owner.account.admit_stream(queries)?;
+    let lease = match lasts {
+        Some(lasts) => Some(take_lease(&app, &key, lasts, leasing.lease_number).await?),
+        None => None,
+    };
+    let reading = Reading { name, lease, renews: lasts.filter(|_| leasing.renew.is_none()) };
+    let mut response = respond(app.clone(), stream, Some(reading), window, owner.expiry).await;
+    match (&mut response, lease) {
+        (Ok(response), Some(number)) => _ = response.headers_mut().insert(LEASE, number.into()),
+        // Its client never learns the number, and would have to wait it out.
+        (Err(_), Some(_)) if lease != leasing.lease_number => _ = take_lease(&app, &key, Duration::ZERO, lease).await,
+        _ => {}
+    }
+    response
+}
+
+async fn take_lease(
+    app: &AppState,
+    name: &SubscriptionName,
+    lasts: Duration,
+    number: Option<u64>,
+) -> Result<u64, Refusal> {
+    let action = Action::Lease { lasts, number, attempt: fastrand::u64(..) };
+    match app.role.call(Request::ChangeSubscription(name.clone(), action)).await {
+        Reply::Subscriptions(Outcome::Granted(number)) => Ok(number),
+        other => Err(other.into_refusal()),
+    }
+}
+
+/// Give a lease up
+///
+/// A standby can then take over at once.
+#[utoipa::path(
+    delete, path = "/v1/subscriptions/{name}/leases/{number}", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name"), ("number" = u64, Path, description = "The lease's")),
+    responses((status = NO_CONTENT, description = "The lease has ended")),
+)]
+pub(super) async fn end_lease(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter((name, number)): PathParameter<(String, u64)>,
+) -> Result<StatusCode, HttpError> {
+    take_lease(&app, &key(&owner, &name)?, Duration::ZERO, Some(number)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Acknowledge a subscription's cursor
+///
+/// `after=acked` resumes there, beyond the retention too, and the lag is counted from there. An older cursor changes nothing.
+/// While a lease lasts, this needs its number.
+#[utoipa::path(
+    post, path = "/v1/subscriptions/{name}/acks", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name")),
+    request_body = SubscriptionAck,
+    responses((status = NO_CONTENT, description = "The acknowledgement is durable")),
+)]
+pub(super) async fn acknowledge_subscription(
+    State(app): State<Arc<AppState>>,
+    name: Result<PathParameter, HttpError>,
+    OwnerWithBody(owner, body): OwnerWithBody,
+) -> Result<StatusCode, HttpError> {
+    let name = key(&owner, &name?.0)?;
+    let SubscriptionAck { cursor, unchanged_since, lease } = parse(&body)?;
+    let acked = match cursor {
+        None if lease.is_some() && unchanged_since.is_none() => None,
+        None => return Err(Refusal::new(ErrorCode::BadBody, "missing field `cursor`").into()),
+        Some(cursor) => {
+            let tip = tip(&app).await?;
+            let cut = resolve(&app, &tip, &cursor)?;
+            let unchanged_since = unchanged_since.map_or(Ok(cut), |since| resolve(&app, &tip, &since))?.min(cut);
+            let (position, time) = vector_at(&app, cut).await?.map_or((Position(0), 0), |it| (it.registry(), it.time));
+            Some(Acknowledged { cursor: (tip.epoch, cut), position, time, unchanged_since })
+        }
+    };
+    app.role.execute(Request::ChangeSubscription(name, Action::Acknowledge(acked, lease))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Release a diff that is held for its size
+#[utoipa::path(
+    post, path = "/v1/subscriptions/{name}/release", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name")),
+    request_body = Release,
+    responses((status = NO_CONTENT, description = "No diff up to this cursor is held any more")),
+)]
+pub(super) async fn release_diff(
+    State(app): State<Arc<AppState>>,
+    name: Result<PathParameter, HttpError>,
+    OwnerWithBody(owner, body): OwnerWithBody,
+) -> Result<StatusCode, HttpError> {
+    let (name, Release { cursor }) = (key(&owner, &name?.0)?, parse(&body)?);
+    let tip = tip(&app).await?;
+    let release = Action::Release(tip.epoch, resolve(&app, &tip, &cursor)?);
+    app.role.execute(Request::ChangeSubscription(name, release)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ColumnParameters {
+    /// The query's name.
+    query: String,
+    /// At which cut the subscription had it. By default, now.
+    cursor: Option<String>,
+}
+
+/// Read the columns of one of a subscription's queries
+#[utoipa::path(
+    get, path = "/v1/subscriptions/{name}/columns", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name"), ColumnParameters),
+    responses((status = OK, description = "Those of its answer, in order", body = Vec<Column>)),
+)]
+pub(super) async fn read_columns(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter(name): PathParameter,
+    QueryString(ColumnParameters { query, cursor }): QueryString<ColumnParameters>,
+) -> Result<Json<Vec<Column>>, HttpError> {
+    let position = match cursor {
+        Some(cursor) => vector_at(&app, resolve(&app, &tip(&app).await?, &cursor)?).await?.map(|it| it.registry()),
+        None => None,
+    };
+    let question = Question::Rules(key(&owner, &name)?, query_name(&query)?, position);
+    let text = match app.role.call(Request::Subscriptions(question)).await {
+        Reply::Subscriptions(Outcome::Rules(text)) => text,
+        other => return Err(other.into_refusal().into()),
+    };
+    let text =
+        text.ok_or_else(|| Refusal::new(ErrorCode::UnknownQuery, format!("the subscription has no query `{query}`")))?;
+    let (network, is_operator) = (app.network(), owner.tenant == Shard::OPERATOR);
+    let compiled = owner.account.run_blocking(move || network.compile_query(&text, is_operator)).await;
+    let broken = |_| Refusal::new(ErrorCode::QueryFailed, format!("a revision has broken the query `{query}`"));
+    let (plan, _) = compiled.map_err(broken)?;
+    let (_, answer) = plan.outputs().next().expect("a query has an output");
+    Ok(Json(describe_columns(&answer.columns)))
+}
+
+async fn look_up(app: &AppState, name: SubscriptionName) -> Result<Box<Record>, Refusal> {
+    match app.role.call(Request::Subscriptions(Question::Lookup(name))).await {
+        Reply::Subscriptions(Outcome::Found(record)) => Ok(record),
+        other => Err(other.into_refusal()),
+    }
+}
+
+async fn list(app: &AppState, from: SubscriptionName, limit: usize) -> Result<Vec<Summary>, Refusal> {
+    match app.role.call(Request::Subscriptions(Question::List { from, limit })).await {
+        Reply::Subscriptions(Outcome::Listed(page)) => Ok(page),
+        other => Err(other.into_refusal()),
+    }
+}
+
+/// The subscriptions of a tenant, or of all.
+pub(super) async fn summaries(app: &AppState, tenant: Option<&str>) -> Result<Vec<Summary>, Refusal> {
+    let (mut all, mut from) = (Vec::new(), Some((tenant.unwrap_or_default().to_owned(), String::new())));
+    while let Some(first) = from {
+        let mut page = list(app, first, PAGE + 1).await?;
+        page.retain(|summary| tenant.is_none_or(|tenant| summary.name.0 == tenant));
+        from = page.drain(PAGE.min(page.len())..).next().map(|next| next.name);
+        all.extend(page);
+    }
+    Ok(all)
+}
+
+pub(super) fn lag(summary: &Summary) -> Duration {
+    let time = summary.acked.map_or(summary.created.1, |acked| acked.time);
+    SystemTime::now().duration_since(UNIX_EPOCH + Duration::from_millis(time)).unwrap_or_default()
+}
+
+async fn describe_all(app: &AppState, tenant: Option<&str>) -> Result<Json<Vec<SubscriptionState>>, HttpError> {
+    let (summaries, tip) = (summaries(app, tenant).await?, tip(app).await?);
+    Ok(Json(summaries.into_iter().map(|summary| describe(app, &tip, summary)).collect()))
+}
+
+fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
+    let cursor = |(epoch, cut): (Epoch, Cut)| app.cursors.name(epoch, &tip.lineage, cut).to_string();
+    SubscriptionState {
+        all: summary.has_all,
+        hold_above: summary.hold_above,
+        held: summary.held.map(cursor),
+        acked: summary.acked.map(|acked| cursor(acked.cursor)),
+        unchanged_since: summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since))),
+        lag_ms: lag(&summary).as_millis() as u64,
+        lease: summary.lease.filter(|_| summary.is_leased),
+        tenant: Some(summary.name.0).filter(|tenant| tenant != Shard::OPERATOR),
+        name: summary.name.1,
+    }
+}
+
+async fn tip(app: &AppState) -> Result<Tip, Refusal> {
+    match app.role.call(Request::ConfirmedTip).await {
+        Reply::Tip(tip) => Ok(tip),
+        other => Err(other.into_refusal()),
+    }
+}
+
+fn resolve(app: &AppState, tip: &Tip, cursor: &str) -> Result<Cut, Refusal> {
+    app.cursors.resolve(tip, cursor.parse()?)
+}
+
+/// What a cut names, unless it is below the floor.
+async fn vector_at(app: &AppState, cut: Cut) -> Result<Option<Arc<CutVector>>, Refusal> {
+    let (first, vector) = await_cut(app, Request::Cuts { from: cut, limit: 1 }).await?;
+    Ok((first == cut).then_some(vector))
+}
+
+/// Asks the role for a cut until it has heard of that. As a rule it has, or will within milliseconds.
+async fn await_cut(app: &AppState, request: Request) -> Result<(Cut, Arc<CutVector>), Refusal> {
+    for _ in 0..CUT_TIMEOUT.div_duration_f32(CUT_INTERVAL) as u32 {
+        match app.role.call(request.clone()).await {
+            Reply::Cuts(cuts) if cuts.is_empty() => tokio::time::sleep(CUT_INTERVAL).await,
+            Reply::Cuts(mut cuts) => return Ok(cuts.swap_remove(0)),
+            other => return Err(other.into_refusal()),
+        }
+    }
+    Err(Refusal::new(ErrorCode::Unavailable, "this gateway is behind the cut log; send the request again"))
+}

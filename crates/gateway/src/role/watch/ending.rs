@@ -1,0 +1,112 @@
+//! What a watch does when its evaluator ends it.
+//!
+//! One copy's refusal of a cursor is not final. That copy may have restarted, or may have yet to read the acknowledgement. So the
+//! watch begins again with its lookup, which gives it a later tip, and asks the other copy.
+//!
+//! The cursor of a `progress` event expires with the retention. If both copies refuse it, the watch *falls back* to the acknowledged
+//! cursor, provided that its client has had only progress from there on.
+
+use cutwater_api::ErrorCode;
+use cutwater_protocol::watch::{EndReason, Start};
+use cutwater_topology::{Quota, QuotaExceeded};
+
+use super::{Context, Stage, WatchState};
+use crate::{
+    Refusal,
+    role::{
+        WatchStart,
+        calls::{new_epoch, unknown_query},
+        evaluators::FailoverReason,
+    },
+};
+
+impl WatchState {
+    /// The evaluator has ended the subscription. The watch ends too, unless it has somewhere to go on.
+    pub(super) fn on_ended(&mut self, context: &mut Context, ending: EndReason) -> Result<(), Refusal> {
+        let is_check = matches!(self.start, Start::Check(_));
+        let may_fall_back = matches!(self.request.begin, WatchStart::AfterProgress { .. })
+            && self.fell_back_from.is_none()
+            && !self.opened;
+        if let (EndReason::Gone | EndReason::Trimmed, Start::After(cut)) = (&ending, self.start)
+            && let Stage::Subscribed { handle: Some(handle), .. } = self.stage
+            && (self.refused_by.is_none() || may_fall_back)
+        {
+            match self.refused_by.take() {
+                None => self.refused_by = Some(handle.copy()),
+                Some(_) => self.fell_back_from = Some(cut),
+            }
+            self.unsubscribe(context.io, context.evaluators);
+            self.stage = Stage::LookingUp;
+            self.look_up(context);
+            return Ok(());
+        }
+        match ending {
+            EndReason::InGap if is_check => Err(Refusal::new(
+                ErrorCode::CursorGone,
+                "one of the queries has no answer at this cursor, as a program that it reads had failed; acknowledge \
+                 each query at a cursor of its own stream",
+            )),
+            EndReason::InGap => Err(Refusal::new(
+                ErrorCode::Unavailable,
+                "a program that the query reads has failed, and no earlier answer is within the retention",
+            )),
+            EndReason::Reinterpreted(query) => Err(gone(&format!(
+                "the cursor is from before the upgrade, and the query `{}` depends on a negated `range`, whose meaning has been corrected",
+                self.request.queries[query]
+            ))),
+            EndReason::Checked | EndReason::Reached(_) => unreachable!("that is no refusal"),
+            _ if is_check => {
+                Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))
+            }
+            EndReason::Deleted(query) => Err(self.deleted(query)),
+            EndReason::Younger(query) => {
+                Err(gone(&format!("the cursor is older than the query `{}`", self.request.queries[query])))
+            }
+            // Its cut may be past the client's cursor, by progress that was withheld. If that cursor is
+            // acknowledged, it is still good: that is for the client's next request to find.
+            EndReason::Gone | EndReason::Trimmed if self.opened => {
+                Err(Refusal::new(ErrorCode::Unavailable, "the watch has fallen below the floor"))
+            }
+            EndReason::Gone if matches!(self.start, Start::After(_)) => Err(beyond_retention()),
+            EndReason::Gone => Err(new_epoch()),
+            EndReason::Trimmed => {
+                let limit = context.shared.catalog.network().quotas.of(&self.request.tenant).history;
+                let exceeded = QuotaExceeded { quota: Quota::History, limit };
+                Err(expired(Quota::History.key(), &format!("what comes next is no longer kept: {exceeded}")))
+            }
+            EndReason::Stalled => self.fail_over(context, FailoverReason::Lost),
+            // A client that is told of a failure must find it when it reads the query, at any gateway.
+            EndReason::Failed(..) => {
+                self.unsubscribe(context.io, context.evaluators);
+                self.stage = Stage::Failing { since: context.io.now(), next_lookup: context.io.now() };
+                Ok(())
+            }
+        }
+    }
+
+    pub(super) fn deleted(&self, query: usize) -> Refusal {
+        let name = &self.request.queries[query];
+        if self.opened {
+            Refusal::new(ErrorCode::QueryDeleted, format!("the query `{name}` was deleted"))
+        } else {
+            unknown_query(name)
+        }
+    }
+}
+
+pub(super) fn beyond_retention() -> Refusal {
+    expired(
+        "retention",
+        "what comes next is no longer kept; beyond the retention a cursor lasts only if it is acknowledged, and its \
+                 answer fits the tenant's quota `saved_answers` and the logs' disks",
+    )
+}
+
+pub(super) fn gone(why: &str) -> Refusal {
+    Refusal::new(ErrorCode::CursorGone, format!("{why}; start from a snapshot"))
+}
+
+/// By its `limit` a client tells this from a cursor that was undone, after which it must not go on from an earlier one.
+fn expired(limit: &'static str, why: &str) -> Refusal {
+    Refusal { limit: Some(limit), ..gone(why) }
+}

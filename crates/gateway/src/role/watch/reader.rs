@@ -1,0 +1,373 @@
+//! A watch that reads a named subscription, whose queries change from one cut to another.
+//!
+//! ```text
+//!   cuts      … 17  18 │ 19  20  21 │ 22 …
+//!   queries       a, b │ a, c       │ a
+//!                      └ a's diff and c's whole answer: "added": ["c"], "removed": ["b"]
+//! ```
+//!
+//! Each [`Span`] is one subscription at an evaluator. It is planned from the registry's record, the client's cut and the queries
+//! that the client has there, so every reader and every replay has the same events. No event goes out before the record is known
+//! to hold at its cut.
+//!
+//! A span in which a query has failed has no events. The reader waits there, and its next event is merged across it.
+
+use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
+
+use cutwater_api::Waiting;
+use cutwater_protocol::{
+    Cut, Position, QueryId, log,
+    log::{
+        Tip,
+        subscriptions::{Action, Member, Question, Record, SubscriptionName},
+    },
+    watch,
+    watch::{EndReason, PieceKind, Span, Start},
+};
+use cutwater_runtime::Instant;
+use cutwater_topology::{Publisher, ViewId};
+
+use super::{Context, LogPosition, Stage, WatchState, ending};
+use crate::{
+    Refusal,
+    role::{QueryChange, Reading, Reply, calls, calls::Purpose, cuts::Cuts},
+};
+
+/// A lease is renewed so many times within its duration.
+const RENEWALS: u32 = 3;
+/// How long a reader waits for the registry to show why an evaluator has ended one of its queries, before it asks that again.
+const RETRY: Duration = Duration::from_secs(1);
+
+pub(super) struct Reader {
+    pub(super) name: SubscriptionName,
+    lease: Option<u64>,
+    /// If the gateway renews the lease: its duration, and when.
+    renewal: Option<(Duration, Instant)>,
+    record: Option<Box<Record>>,
+    /// The last position at which the subscription is known to have changed.
+    noticed: Position,
+    is_looking_up: bool,
+    /// Whether the span was planned from an earlier record.
+    needs_review: bool,
+    /// The queries that the client has.
+    has: Vec<(QueryId, String)>,
+    /// Whether it has been told those of the span.
+    is_announced: bool,
+    /// The spans before this position are over.
+    position: Position,
+    pub(super) span: Span,
+    /// The position at which that ends.
+    until: Option<Position>,
+    /// The notice that the client has had since its last event.
+    told: Option<Waiting>,
+}
+
+/// The next span that can be served.
+struct Plan {
+    /// Those that are added come last.
+    queries: Vec<(QueryId, String)>,
+    views: BTreeSet<ViewId>,
+    span: Span,
+    until: Option<Position>,
+}
+
+/// Why there is none.
+enum Obstacle {
+    Cuts(LogPosition),
+    /// A query has failed, as this says, and has not been removed.
+    Failure(String),
+}
+
+impl Reader {
+    pub(super) fn new(tenant: &str, Reading { name, lease, renews }: Reading, now: Instant) -> Self {
+        Reader {
+            name: (tenant.to_owned(), name),
+            lease,
+            renewal: renews.map(|lasts| (lasts, now + lasts / RENEWALS)),
+            record: None,
+            noticed: Position(0),
+            is_looking_up: false,
+            needs_review: false,
+            has: Vec::new(),
+            is_announced: false,
+            position: Position(0),
+            span: Span::default(),
+            until: None,
+            told: None,
+        }
+    }
+
+    pub(super) fn lookup(&mut self) -> log::Request {
+        self.is_looking_up = true;
+        log::Request::Subscriptions(Question::Lookup(self.name.clone()))
+    }
+
+    fn record(&self) -> &Record {
+        self.record.as_ref().expect("a reader begins with its lookup")
+    }
+
+    /// For a client that is at the cut `after`, or else wants a snapshot.
+    fn plan(&self, cuts: &Cuts, after: Option<Cut>, not_before: Cut) -> Result<Plan, Obstacle> {
+        let record = self.record();
+        let first_with = |from, position: Position| {
+            let cut = cuts.follower.first_from(from, |vector| vector.registry() >= position);
+            cut.ok_or(Obstacle::Cuts((Publisher::Registry, position.0)))
+        };
+        let mut cut = not_before.max(after.unwrap_or_default());
+        let mut position = self.position.max(record.complete_from);
+        let until = loop {
+            cut = first_with(cut, position)?;
+            position = cuts.follower.at(cut).ok_or(Obstacle::Cuts((Publisher::Cuts, cut.0)))?.registry();
+            match (record.members_at(position).find_map(failure), record.next_change(position)) {
+                (None, until) => break until,
+                (Some(_), Some(next)) => position = next,
+                (Some(why), None) => return Err(Obstacle::Failure(why)),
+            }
+        };
+        let members = record.members_at(position);
+        let has = BTreeSet::from_iter(self.has.iter().map(|&(id, _)| id));
+        let (kept, added): (Vec<_>, Vec<_>) = members.clone().partition(|member| has.contains(&member.id));
+        let is_changed = after.is_some() && (kept.len() < has.len() || !added.is_empty());
+        let released = record.summary.released.filter(|&(epoch, _)| epoch == cuts.epoch());
+        let span = Span {
+            change: is_changed.then_some(cut),
+            added: added.len(),
+            until: until.map(|position| first_with(cut, position)).transpose()?,
+            hold: record.summary.hold_above.map(|rows| (rows, released.map_or(Cut(0), |(_, cut)| cut))),
+        };
+        let queries = kept.into_iter().chain(added).map(|member| (member.id, member.name.clone())).collect();
+        let views = members.flat_map(|member| &member.query).flat_map(|query| &query.views).copied().collect();
+        Ok(Plan { queries, views, span, until })
+    }
+}
+
+fn cut_of(reply: &watch::Reply) -> Option<Cut> {
+    use watch::Reply::{Ended, Held, Piece, Suspended};
+    match *reply {
+        Piece(_, watch::Piece { cut, .. })
+        | Held(_, cut, _)
+        | Suspended(_, cut)
+        | Ended(_, EndReason::Reached(cut)) => Some(cut),
+        _ => None,
+    }
+}
+
+/// Why a member has no answers, if it has none.
+fn failure(Member { name, query, .. }: &Member) -> Option<String> {
+    let reason = query.as_ref().map_or(Some("it was deleted"), |query| query.failure.as_deref())?;
+    Some(format!(
+        "the query `{name}` has failed: {reason}; the stream goes on once it is deleted or taken out of the subscription"
+    ))
+}
+
+impl WatchState {
+    /// Its subscription has changed at a position, or may have.
+    pub(in crate::role) fn notice(&mut self, position: Position) {
+        self.reader().noticed = self.reader().noticed.max(position);
+    }
+
+    pub(in crate::role) fn subscription(&self) -> Option<&SubscriptionName> {
+        Some(&self.reader.as_ref()?.name)
+    }
+
+    fn reader(&mut self) -> &mut Reader {
+        self.reader.as_mut().expect("the watch of a subscription")
+    }
+
+    fn after(&self) -> Option<Cut> {
+        if let Start::After(cut) = self.start { Some(cut) } else { None }
+    }
+
+    /// Takes the reply to any of its lookups.
+    pub(super) fn on_record(&mut self, record: Box<Record>) -> Result<(), Refusal> {
+        let reader = self.reader();
+        reader.is_looking_up = false;
+        match &reader.record {
+            Some(known) if known.read_at > record.read_at => return Ok(()),
+            Some(known) if known.summary.created != record.summary.created => return Err(calls::unknown_subscription()),
+            _ => {}
+        }
+        if reader.lease.map_or(record.summary.is_leased, |own| record.summary.lease != Some(own)) {
+            return Err(calls::leased());
+        }
+        (reader.record, reader.needs_review) = (Some(record), true);
+        Ok(())
+    }
+
+    /// Finds where the client is, and which queries it has there. Returns the acknowledged cut.
+    pub(super) fn find_start(&mut self, cuts: &Cuts, tip: &Tip) -> Result<Option<Cut>, Refusal> {
+        let acked = self.reader().record().summary.acked;
+        let is_forgotten = |cut: &Cut| *cut < cuts.follower.floor() && cuts.follower.at(*cut).is_none();
+        let present = acked.filter(|acked| acked.cursor.0 == tip.epoch);
+        if !self.opened
+            && let Some((cut, acked)) = self.after().filter(is_forgotten).zip(present)
+        {
+            if (acked.unchanged_since..=acked.cursor.1).contains(&cut) {
+                self.start = Start::After(acked.cursor.1);
+            } else {
+                self.fell_back_from = Some(cut);
+            }
+        }
+        self.use_acked(cuts, tip, acked.map(|acked| acked.cursor))?;
+        if self.opened {
+            return Ok(None);
+        }
+        let (after, reader) = (self.after(), self.reader());
+        let record = reader.record();
+        let position = match (after, present) {
+            (None, _) => record.changed,
+            (Some(cut), Some(acked)) if cut == acked.cursor.1 => acked.position,
+            (Some(cut), _) => match cuts.follower.at(cut).map(|vector| vector.registry()) {
+                Some(position) if position >= record.complete_from => position,
+                Some(position) if position < record.summary.created.0 => {
+                    return Err(ending::gone("the cursor is older than the subscription"));
+                }
+                _ => return Err(ending::beyond_retention()),
+            },
+        };
+        let has = record.members_at(position).filter(|_| after.is_some());
+        (reader.has, reader.position) = (has.map(|member| (member.id, member.name.clone())).collect(), position);
+        Ok(present.map(|acked| acked.cursor.1))
+    }
+
+    /// Takes the queries of the next span. Returns false if it has to wait for the subscription to change.
+    pub(super) fn begin_span(&mut self, context: &mut Context, not_before: Cut) -> Result<bool, LogPosition> {
+        let (after, reader) = (self.after(), self.reader());
+        reader.needs_review = false;
+        match reader.plan(&context.shared.cuts, after, not_before) {
+            Ok(Plan { queries, views, span, until }) => {
+                (reader.span, reader.until, reader.is_announced) = (span, until, false);
+                (self.ids, self.request.queries) = queries.into_iter().unzip();
+                self.views = views.into_iter().collect();
+                Ok(true)
+            }
+            Err(Obstacle::Cuts(position)) => Err(position),
+            Err(Obstacle::Failure(detail)) => {
+                self.stage = Stage::Idle { until: Instant::NEVER };
+                let since_cut = after.map_or(not_before, Cut::next).0;
+                self.tell(
+                    context,
+                    Waiting { code: "query_failed".into(), detail, since_cut, cursor: None, rows: None },
+                );
+                Ok(false)
+            }
+        }
+    }
+
+    /// Renews the lease, and follows the changes of the subscription. Returns when it has to do so again.
+    pub(super) fn maintain(&mut self, context: &mut Context) -> Instant {
+        let (now, reader) = (context.io.now(), self.reader());
+        if !reader.is_looking_up && reader.noticed > reader.record().read_at {
+            self.look_up(context);
+        }
+        let Reader { renewal: Some((lasts, due)), lease, .. } = self.reader() else { return Instant::NEVER };
+        if now < *due {
+            return *due;
+        }
+        *due = now + *lasts / RENEWALS;
+        let (due, renew) = (*due, Action::Acknowledge(None, *lease));
+        self.log(context, renew);
+        due
+    }
+
+    /// Gives up a span that a later record has changed. Returns the position that the cuts must reach first, if any.
+    fn review(&mut self, context: &mut Context) -> Option<LogPosition> {
+        let is_planned = matches!(self.stage, Stage::Subscribed { .. } | Stage::Idle { .. });
+        let reader = self.reader.as_ref().filter(|reader| reader.needs_review && is_planned)?;
+        match reader.plan(&context.shared.cuts, self.after(), self.needs_cuts_from.unwrap_or_default()) {
+            Err(Obstacle::Cuts(position)) => return Some(position),
+            Ok(Plan { queries, span, until, .. })
+                if (until, span.hold) == (reader.until, reader.span.hold)
+                    && queries.len() == self.ids.len()
+                    && BTreeSet::from_iter(queries.iter().map(|(id, _)| id)) == BTreeSet::from_iter(&self.ids)
+                    && matches!(self.stage, Stage::Subscribed { .. }) => {}
+            _ => {
+                self.unsubscribe(context.io, context.evaluators);
+                self.stage = Stage::Resolved;
+            }
+        }
+        self.reader().needs_review = false;
+        None
+    }
+
+    /// Lets the next reply pass once the span is known to hold at its cut. Otherwise gives what the cuts must reach, if anything.
+    pub(super) fn admit_reply(&mut self, context: &mut Context) -> ControlFlow<Option<LogPosition>> {
+        if self.is_within_event {
+            return ControlFlow::Continue(());
+        } else if let Some(position) = self.review(context) {
+            return ControlFlow::Break(Some(position));
+        }
+        let until = self.reader().span.until.unwrap_or(Cut(u64::MAX));
+        while let Some(reply) = self.inbox.pop_front_if(|reply| cut_of(reply) >= Some(until)) {
+            let has_rows = matches!(reply, watch::Reply::Piece(_, piece) if piece.kind != PieceKind::Progress);
+            assert!(!has_rows, "only progress and notices go beyond a span");
+        }
+        let Some(cut) = self.inbox.front().and_then(cut_of) else { return ControlFlow::Continue(()) };
+        let (cuts, changes) = (&context.shared.cuts, &mut context.shared.subscription_changes);
+        let read_at = self.reader().record().read_at;
+        let known = if self.reader().noticed > read_at { read_at } else { read_at.max(changes.through) };
+        if !cuts.has_reached(cut) {
+            return ControlFlow::Break(Some((Publisher::Cuts, cut.0)));
+        } else if cuts.follower.at(cut).is_some_and(|vector| vector.registry() > known) {
+            changes.waiting.insert(self.request_id);
+            return ControlFlow::Break(None);
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// What the client has to know before the first event of a span.
+    pub(super) fn announce(&mut self) -> Option<Box<QueryChange>> {
+        let reader = self.reader.as_mut()?;
+        reader.told = None;
+        if std::mem::replace(&mut reader.is_announced, true) {
+            return None;
+        }
+        let (ids, names) = (BTreeSet::from_iter(&self.ids), self.request.queries.clone());
+        let had = std::mem::replace(&mut reader.has, self.ids.iter().copied().zip(names.clone()).collect());
+        let removed = had.into_iter().filter(|(id, _)| !ids.contains(id)).map(|(_, name)| name).collect();
+        Some(QueryChange { names, added: reader.span.added, removed }.into())
+    }
+
+    /// The evaluator has ended the span, or one of its queries. Returns false for any other reason.
+    pub(super) fn end_span(&mut self, context: &mut Context, ending: &EndReason) -> bool {
+        let pause = match (ending, self.reader().until) {
+            (EndReason::Reached(_), Some(until)) => {
+                self.reader().position = until;
+                Duration::ZERO
+            }
+            (EndReason::Reached(_), None) => self.progress_interval(),
+            (EndReason::Deleted(_) | EndReason::Failed(..), _) => RETRY,
+            _ => return false,
+        };
+        if let (&EndReason::Reached(reached), Some(cut)) = (ending, self.after()) {
+            self.start = Start::After(cut.max(reached));
+            self.open(context.shared);
+        }
+        self.unsubscribe(context.io, context.evaluators);
+        self.stage = Stage::Idle { until: context.io.now() + pause };
+        true
+    }
+
+    pub(super) fn on_held(&mut self, context: &mut Context, cut: Cut, rows: u64) {
+        let (epoch, cursor) = (context.shared.cuts.epoch(), context.shared.cuts.name(cut).to_string());
+        let detail =
+            format!("the next diff has {rows} rows, more than `hold_above`; release the cursor {cursor} to let it go");
+        self.log(context, Action::Hold(epoch, cut));
+        self.tell(
+            context,
+            Waiting { code: "held".into(), detail, since_cut: cut.0, cursor: Some(cursor), rows: Some(rows) },
+        );
+    }
+
+    fn tell(&mut self, context: &mut Context, notice: Waiting) {
+        self.open(context.shared);
+        if self.request.notices && self.reader().told.replace(notice.clone()).as_ref() != Some(&notice) {
+            context.shared.replies.push((self.request_id, Reply::Notice(notice.into())));
+        }
+    }
+
+    fn log(&mut self, context: &mut Context, action: Action) {
+        let request = calls::change_subscription(self.reader().name.clone(), action);
+        context.shared.call(context.io, self.request_id, Purpose::Unanswered, request);
+    }
+}

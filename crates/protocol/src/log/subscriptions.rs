@@ -1,0 +1,187 @@
+//! Named subscriptions, as the registry keeps them.
+//!
+//! A change of a subscription's queries takes a position of the registry, and so takes effect at the first cut that includes that.
+//! Times are in milliseconds since 1970.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Query, QueryVersion};
+use crate::{Cut, Epoch, Position, QueryId};
+
+/// A tenant, and the name of one of its subscriptions.
+pub type SubscriptionName = (String, String);
+
+/// What can be asked about subscriptions. Each reply includes every change that was answered before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// [`Outcome::Found`] or [`Outcome::NoSuchSubscription`].
+    Lookup(SubscriptionName),
+    /// [`Outcome::Listed`].
+    List {
+        /// The first that is wanted, which need not exist.
+        from: SubscriptionName,
+        /// How many.
+        limit: usize,
+    },
+    /// [`Reply::Version`](super::Reply::Version), whose `query` is the subscription's `created`.
+    Version(SubscriptionName),
+    /// Which have changed after a position: [`Outcome::Changed`].
+    ChangedAfter(Position),
+    /// The rules of the query that had a name in a subscription at a position, or else has it now: [`Outcome::Rules`].
+    Rules(SubscriptionName, String, Option<Position>),
+}
+
+/// An entry of the registry about one subscription. Any may be answered with [`Outcome::NoSuchSubscription`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubscriptionCommand {
+    /// Which.
+    pub name: SubscriptionName,
+    /// What to do.
+    pub action: Action,
+    /// The time. The leader sets it.
+    pub now: u64,
+    /// The tenant's quotas `queries` and `watched_queries`. The leader sets them too.
+    pub quotas: (u64, u64),
+}
+
+/// What a [`SubscriptionCommand`] does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Makes or changes it: [`Outcome::Defined`], or a `Stale`, `NoSuchQuery` or `QuotaExceeded` reply.
+    Define {
+        /// `None` for all that its tenant has, at any time.
+        queries: Option<Vec<String>>,
+        /// A diff of more rows is held.
+        hold_above: Option<u64>,
+        /// That of its name.
+        version: QueryVersion,
+    },
+    /// Deletes it: a `Done` or `Stale` reply.
+    Delete(QueryVersion),
+    /// Renews the lease of this number, and moves the cursor: a `Done` or `Gone` reply, or [`Outcome::Leased`].
+    Acknowledge(Option<Acknowledged>, Option<u64>),
+    /// Takes the lease: [`Outcome::Granted`] or [`Outcome::Leased`].
+    Lease {
+        /// For how long after each renewal. With zero, its holder gives it up.
+        lasts: Duration,
+        /// If this is still the latest number, that lease goes on.
+        number: Option<u64>,
+        /// Random, so that a retry is recognised.
+        attempt: u64,
+    },
+    /// Notes that the diff of a cut is held: a `Done` reply.
+    Hold(Epoch, Cut),
+    /// Lets the diffs up to a cut go: a `Done` reply.
+    Release(Epoch, Cut),
+}
+
+/// How far a subscription's reader has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledged {
+    /// The cursor.
+    pub cursor: (Epoch, Cut),
+    /// The registry's position at that cut; 0 if the cut is below the floor.
+    pub position: Position,
+    /// The cut's time.
+    pub time: u64,
+    /// The reader has had only progress after this cut.
+    pub unchanged_since: Cut,
+}
+
+/// What the registry says about subscriptions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Nothing changed: the tenant has none of this name.
+    NoSuchSubscription,
+    /// All about one.
+    Found(Box<Record>),
+    /// Some, in the order of their tenants and names.
+    Listed(Vec<Summary>),
+    /// Those whose readers have to look at them again.
+    Changed {
+        /// The registry's position.
+        through: Position,
+        /// `None` if that is no longer known.
+        names: Option<Vec<(Position, SubscriptionName)>>,
+    },
+    /// The text of a query, unless it is gone.
+    Rules(Option<String>),
+    /// It is as it was asked for.
+    Defined {
+        /// Whether it is new.
+        created: bool,
+        /// It has had those queries since this position.
+        since: Position,
+    },
+    /// The lease has this number.
+    Granted(u64),
+    /// Nothing changed: another reader has the lease, or has had a later one.
+    Leased,
+}
+
+/// A subscription without its queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Which.
+    pub name: SubscriptionName,
+    /// The position and the time at which it was made.
+    pub created: (Position, u64),
+    /// Whether it has all its tenant's queries.
+    pub has_all: bool,
+    /// A diff of more rows is held.
+    pub hold_above: Option<u64>,
+    /// Unless it is of this cursor or an earlier one.
+    pub released: Option<(Epoch, Cut)>,
+    /// The diff that is held, as far as a reader has found.
+    pub held: Option<(Epoch, Cut)>,
+    /// Its cursor, which may have expired.
+    pub acked: Option<Acknowledged>,
+    /// The number of its latest lease.
+    pub lease: Option<u64>,
+    /// Whether that still lasts.
+    pub is_leased: bool,
+}
+
+/// A subscription, with the history of its queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The registry's position when this was read.
+    pub read_at: Position,
+    /// All but the queries.
+    pub summary: Summary,
+    /// The position at which they last changed.
+    pub changed: Position,
+    /// `members` lacks none that it had from this position on, or at its acknowledged cursor.
+    pub complete_from: Position,
+    /// In the order of their ids.
+    pub members: Vec<Member>,
+}
+
+/// A query, for the time that it is in a subscription.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Which.
+    pub id: QueryId,
+    /// Its name.
+    pub name: String,
+    /// The position that added it.
+    pub from: Position,
+    /// The one that removed it.
+    pub until: Option<Position>,
+    /// `None` once it is no longer evaluated, as it was deleted over a retention ago.
+    pub query: Option<Query>,
+}
+
+impl Record {
+    /// The queries that it has at a position.
+    pub fn members_at(&self, position: Position) -> impl Iterator<Item = &Member> + Clone {
+        self.members.iter().filter(move |it| it.from <= position && it.until.is_none_or(|until| position < until))
+    }
+
+    /// The first position after this one at which they change.
+    pub fn next_change(&self, after: Position) -> Option<Position> {
+        self.members.iter().flat_map(|it| it.until.into_iter().chain([it.from])).filter(|&at| at > after).min()
+    }
+}
