@@ -186,6 +186,12 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The pace and the balancer on many hosts](pace-and-balance-on-many-hosts.md)
 - [Bare progress goes through a relay, and rows do not](relays.md)
 - [A source's rows in files, and logs that start near the head](rows-on-disk.md)
+- [Growing from one host](growing-from-one-host.md)
+- [Asking once, and previewing a write](previewing-a-write.md)
+- [Probes, and a host that hands over](probes-and-stopping.md)
+- [Revoking tokens](revoking-tokens.md)
+- [Time in rules](time-in-rules.md)
+- [Workers that exchange nothing](workers-in-parts.md)
 
 ## Bugs
 

@@ -70,6 +70,7 @@ export type Step = { readonly relation: string; readonly program?: string } & Re
   | { kind: "rule"; row: Row; premises: readonly number[]; file?: string; line: number; text: string; subsumed?: true }
   | { kind: "view"; row: Row; premises?: readonly number[] }
   | { kind: "fact"; row: Row; source: string; position: number | null }
+  | { kind: "time"; row: Row }
   | { kind: "absent"; row: Pattern }
   | { kind: "aggregate"; row: Pattern; text: string; value: Value; premises?: readonly number[]; rows?: readonly Row[] }
   | { kind: "truncated"; row: Row }

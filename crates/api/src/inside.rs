@@ -78,6 +78,8 @@ pub enum StepKind {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         subsumed: bool,
     },
+    /// `now()` has the row's one value.
+    Time,
     /// A view has it.
     View {
         /// For the operator, the row of a program or a source that the view has it from.
@@ -120,7 +122,7 @@ impl StepKind {
             StepKind::Rule { premises, .. } | StepKind::View { premises } | StepKind::Aggregate { premises, .. } => {
                 premises
             }
-            StepKind::Fact { .. } | StepKind::Absent | StepKind::Truncated => &[],
+            StepKind::Fact { .. } | StepKind::Time | StepKind::Absent | StepKind::Truncated => &[],
         }
     }
 }

@@ -10,6 +10,7 @@
 pub mod ambiguity;
 mod check;
 mod cidr;
+pub mod clock;
 mod diagnostic;
 pub mod earlier;
 mod explain;

@@ -62,7 +62,7 @@ impl<'r> Uses<'r> {
             self.addresses.extend((test == Some(Test::CidrContains)).then_some(argument));
             match &argument.form {
                 Form::Variable(name) => self.variables.entry(name).or_default().push(argument.span),
-                Form::Wildcard | Form::Constant(_) => {}
+                Form::Wildcard | Form::Now | Form::Constant(_) => {}
                 Form::Apply(_, inner) | Form::Range(inner) => self.arguments(None, inner),
                 Form::Cast(inner, _) => self.arguments(test, std::slice::from_ref(inner)),
                 Form::Aggregate(aggregate) => {

@@ -460,6 +460,8 @@ pub enum Functor {
     KeyHash,
     /// Of the hash of a key, and a number of partitions: the index of the one that has it.
     PartitionIndex,
+    /// Of the time and a constant: their sum, which cannot overflow. Lowering replaces it.
+    Offset,
 }
 
 /// One of the arguments of `cidr_contains`.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Plan,
+    Plan, clock,
     plan::{Atom, Literal, RelationId, Rule, Term},
 };
 
@@ -42,7 +42,8 @@ impl<'a> Analysis<'a> {
     pub fn new(plan: &'a Plan) -> Self {
         let (readers, writers) = (vec![Vec::new(); plan.relations.len()], vec![Vec::new(); plan.relations.len()]);
         let mut analysis = Analysis { plan, readers, writers, dropped: BTreeMap::new() };
-        for rule in plan.strata.iter().flat_map(|stratum| &stratum.rules) {
+        let rules = plan.strata.iter().flat_map(|stratum| &stratum.rules);
+        for rule in rules.filter(|rule| !clock::is_of_deadlines(&plan.relations[rule.head.relation.0].name)) {
             analysis.writers[rule.head.relation.0].push(rule);
             atoms(rule).for_each(|atom| analysis.readers[atom.relation.0].push((rule, atom)));
         }

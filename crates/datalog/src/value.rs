@@ -97,7 +97,7 @@ impl Functor {
     pub fn apply_to_numbers(self, a: i64, b: i64) -> Option<i64> {
         match self {
             Functor::Negate => a.checked_neg(),
-            Functor::Add => a.checked_add(b),
+            Functor::Add | Functor::Offset => a.checked_add(b),
             Functor::Subtract => a.checked_sub(b),
             Functor::Multiply => a.checked_mul(b),
             Functor::Divide => a.checked_div(b),

@@ -15,6 +15,7 @@ use cutwater_api::{
     CutInfo,
     history::{self, Claim},
 };
+use cutwater_datalog::clock;
 use cutwater_engine::Patience;
 use cutwater_protocol::{
     Cut,
@@ -137,7 +138,7 @@ impl Cluster {
         wanted: impl IntoIterator<Item = Wanted<'t>>,
         bytes: u64,
     ) -> Option<BTreeMap<Wanted<'t>, Changes>> {
-        self.fetch(wanted, |selections| Need::Rows(selections, bytes)).await.ok()
+        self.fetch(wanted, self.at.cut, |selections| Need::Rows(selections, bytes)).await.ok()
     }
 
     /// The rows of each at any cut, or why there are none. It waits for a program that is on its way to failing.
@@ -146,22 +147,26 @@ impl Cluster {
         wanted: impl IntoIterator<Item = Wanted<'t>>,
         cut: Cut,
     ) -> Result<BTreeMap<Wanted<'t>, Changes>, Failure> {
-        self.fetch(wanted, |selections| Need::RowsAt(selections, cut)).await
+        self.fetch(wanted, cut, |selections| Need::RowsAt(selections, cut)).await
     }
 
     async fn fetch<'t>(
         &self,
         wanted: impl IntoIterator<Item = Wanted<'t>>,
+        cut: Cut,
         need: impl FnOnce(Vec<(Publisher, Selection)>) -> Need,
     ) -> Result<BTreeMap<Wanted<'t>, Changes>, Failure> {
         let mut loaded = BTreeMap::from_iter(wanted.into_iter().map(|wanted| (wanted, Changes::default())));
+        // The cut log's stream would be read from the floor.
+        let known = loaded.extract_if(.., |wanted, _| wanted.output == Output::CLOCK && cut == self.at.cut);
+        let mut known = BTreeMap::from_iter(known.map(|(wanted, _)| (wanted, clock::rows(self.at.seconds))));
         let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
             // A shard so small that it has hardly another symbol.
             let tenants = having.map(|(column, symbol)| (column, Shard::of(symbol.as_bytes(), u32::MAX)));
             (output.publisher, Selection { tenants, ..Selection::all(output.relation, label) })
         };
         if loaded.is_empty() {
-            return Ok(loaded);
+            return Ok(known);
         }
         let parts = match self.wait(need(loaded.keys().enumerate().map(selection).collect())).await {
             Supply::Rows(parts) => parts,
@@ -179,6 +184,7 @@ impl Cluster {
                 None => list.finish(),
             };
         }
+        loaded.append(&mut known);
         Ok(loaded)
     }
 

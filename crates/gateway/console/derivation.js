@@ -73,6 +73,8 @@ function describe(node) {
       const place = node.program ? `${node.program} · ${node.file}:${node.line}` : `the query, line ${node.line}`;
       return [claim(atom(node.row)), note(place + (node.subsumed ? " · since subsumed" : "")), rule(node.text)];
     }
+    case "time":
+      return [claim(`now() = ${node.row[0]}`), note("the time of the cut")];
     case "view":
       return [claim(atom(node.row)), note("view")];
     case "fact": {

@@ -227,9 +227,10 @@ impl LogServer {
     }
 
     /// Tells the peers how it is: at each tick, and at once when its suspects or the cut log's leader have changed.
-    fn send_gossip(&mut self) {
+    fn send_gossip(&mut self, io: &dyn Io) {
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
         let gossip = Gossip {
+            clock: cutwater_sequencer::own_clock(io),
             heads: others.iter().map(|replica| (replica.log, replica.last_stable)).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
             available_bytes: self.disk.space.available(),
@@ -279,7 +280,7 @@ impl LogServer {
             for &link in self.clients.keys() {
                 io.send(link, &notice);
             }
-            self.send_gossip();
+            self.send_gossip(io);
         }
         self.wal.flush(io);
         self.peers.flush(io);
@@ -493,7 +494,7 @@ impl Role for LogServer {
             self.tick(io)?;
         }
         if self.slow_peers.poll(io.now(), self.next_tick, &mut self.peers) || ticked {
-            self.send_gossip();
+            self.send_gossip(io);
             self.avoid_slow_replicas();
         }
         let known = self.cut_dispatcher.progress();

@@ -54,6 +54,8 @@ pub struct ExaminedCut {
     pub cursor: String,
     /// When it was taken, as in RFC 3339.
     pub time: String,
+    /// The same in whole seconds since 1970.
+    pub seconds: u64,
     /// The registry's position.
     pub registry: Position,
     /// Each source's.

@@ -35,5 +35,5 @@ impl From<CatalogChange> for CatalogState {
 
 /// Whether some views are all in a list that is in order.
 pub(super) fn are_among(read: &[ViewId], views: &[ViewId]) -> bool {
-    read.iter().all(|view| views.binary_search(view).is_ok())
+    read.iter().all(|view| *view == ViewId::CLOCK || views.binary_search(view).is_ok())
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use cutwater_datalog::clock;
 use cutwater_log_client::cut_follower::{HEAD, LAGGING, TIME, numbers};
 use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position,
@@ -12,7 +13,7 @@ use cutwater_protocol::{
     report::Failure,
 };
 use cutwater_rows::{Effects, Row, Sign, Value};
-use cutwater_topology::ProgramId;
+use cutwater_topology::{Output, ProgramId};
 use serde::{Deserialize, Serialize};
 
 /// An entry of the cut log.
@@ -100,6 +101,7 @@ impl Cuts {
     /// Applies the entry with this id.
     pub fn apply(&mut self, entry: CutEntry, end: EntryId, effects: &mut Effects) -> Reply {
         self.emit_time(effects, Sign::Delete);
+        let second = self.second();
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
         let begins_epoch = matches!(entry.begins, Begins::Epoch(_));
         match entry.begins {
@@ -133,6 +135,7 @@ impl Cuts {
         });
         self.lagging = entry.lagging;
         self.emit_time(effects, Sign::Insert);
+        self.emit_clock(effects, second);
         Reply::Done
     }
 
@@ -177,6 +180,7 @@ impl Cuts {
     /// Records every row that its stream has, as an insert.
     pub fn list_rows(&self, rows: &mut Effects) {
         self.emit_time(rows, Sign::Insert);
+        self.emit_clock(rows, None);
         for slot in 0..self.heads.len() {
             self.emit_head(rows, Sign::Insert, slot);
         }
@@ -188,6 +192,19 @@ impl Cuts {
         }
         if self.lagging {
             emit(effects, LAGGING, sign, []);
+        }
+    }
+
+    /// What `now()` is.
+    fn second(&self) -> Option<u64> {
+        self.epoch.map(|_| self.time / 1000)
+    }
+
+    fn emit_clock(&self, effects: &mut Effects, before: Option<u64>) {
+        if let Some(second) = self.second().filter(|&second| Some(second) != before) {
+            clock::changes(before, second)
+                .iter()
+                .for_each(|(sign, row)| effects.push(Output::CLOCK.relation, sign, row));
         }
     }
 

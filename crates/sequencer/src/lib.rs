@@ -8,13 +8,15 @@
 //! committed entries are ever observed. Several cuts may be in flight, so replicas that are far apart make them no fewer.
 //! One that begins an epoch, a term or a gap, or ends a gap, waits until all before it have been applied.
 
+mod clocks;
 mod contention;
 mod cuts;
 mod pace;
 pub mod positional;
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+pub use clocks::{Clocks, own_clock};
 pub use cuts::{Begins, CutEntry, Cuts, ProgramGaps, head_of};
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{BranchId, Cut, EntryId, Head, report::Report};
@@ -49,6 +51,8 @@ pub struct Signals<F> {
 
 /// One replica's sequencer.
 pub struct Sequencer {
+    /// Those of the cut log's other servers.
+    pub clocks: Clocks,
     /// How far each source and the registry are known to have come, by slot.
     observed: Vec<Head>,
     /// The pace that the operator has chosen.
@@ -66,6 +70,7 @@ impl Sequencer {
         let (network, layout) = (catalog.network(), &catalog.layout);
         let (pace, contention) = (Pace::new(chosen, network, layout), Contention::new(network, layout));
         let mut sequencer = Sequencer {
+            clocks: Clocks::default(),
             observed: Vec::new(),
             chosen,
             pace,
@@ -128,7 +133,10 @@ impl Sequencer {
     /// When the leader of a term is to take the cut after these. Reads wait for its first.
     pub fn due(&self, cuts: &Cuts, term: u64, has_verdict: bool) -> Instant {
         let in_flight = self.in_flight(cuts, term);
-        if in_flight >= MAX_IN_FLIGHT || in_flight > 0 && (has_verdict || !cuts.has_branch_of(term)) {
+        if !self.clocks.has_any()
+            || in_flight >= MAX_IN_FLIGHT
+            || in_flight > 0 && (has_verdict || !cuts.has_branch_of(term))
+        {
             return Instant::NEVER;
         }
         self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_verdict || cuts.entry.term != term)
@@ -144,7 +152,7 @@ impl Sequencer {
     ) -> CutEntry {
         let has_branch = cuts.has_branch_of(term);
         assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
-        let time = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let time = self.clocks.time(io.now(), own_clock(io));
         if cuts.epoch.is_none() {
             return CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() };
         }

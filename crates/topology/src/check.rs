@@ -9,13 +9,13 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Diagnostics, File, Plan,
+    Diagnostics, File, Plan, clock,
     plan::{Column, Relation, RelationId},
 };
 use cutwater_rows::Type;
 
 use crate::{
-    Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId,
+    Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId, Views,
     errors::{Errors, suggest},
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
@@ -147,7 +147,9 @@ fn wire<'a>(
         }
     }
     for (id, input) in plan.into_iter().flat_map(Plan::inputs) {
-        if !wired.inputs.iter().any(|(wired, _)| *wired == id) {
+        if input.name == clock::NAME {
+            wired.inputs.push((id, vec![Output::CLOCK]));
+        } else if !wired.inputs.iter().any(|(wired, _)| *wired == id) {
             let message = format!("nothing feeds the input `{}` of `{}`", input.name, program.name);
             report.error(program.name.span(), message, format!("add `inputs.{} = [\"SOURCE.RELATION\"]`", input.name));
         }
@@ -234,7 +236,7 @@ fn assemble(sources: Vec<Source>, programs: Vec<Program>, mut views: Vec<View>, 
         view.sources = sources_behind(view.from.iter(), &programs);
     }
     let (programs, views) = ((0..).map(ProgramId).zip(programs).collect(), (0..).map(ViewId).zip(views).collect());
-    Network { sources, programs, views, ..Network::default() }
+    Network { sources, programs, views: Views(views), ..Network::default() }
 }
 
 fn sources_behind<'a>(outputs: impl Iterator<Item = &'a Output>, programs: &[Program]) -> Vec<SourceId> {
@@ -243,7 +245,7 @@ fn sources_behind<'a>(outputs: impl Iterator<Item = &'a Output>, programs: &[Pro
         match output.publisher {
             Publisher::Source(source) => sources.extend([source]),
             Publisher::Program(program) => sources.extend(&programs[program.0].sources),
-            Publisher::Cuts | Publisher::Registry => unreachable!("no pattern matches a built-in log"),
+            Publisher::Cuts | Publisher::Registry => {}
         }
     }
     sources.into_iter().collect()

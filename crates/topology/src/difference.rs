@@ -100,13 +100,13 @@ impl Network {
     }
 
     /// Numbers shift when something is added, so relations are compared by their publisher's name and their own.
-    fn names(&self, outputs: &[Output]) -> BTreeSet<(&str, &str)> {
+    pub(crate) fn names(&self, outputs: &[Output]) -> BTreeSet<(&str, &str)> {
         let name = |output: &Output| match output.publisher {
             Publisher::Source(id) => (&*self.sources[id.0].name, &*self.sources[id.0].relations[output.relation].name),
             Publisher::Program(id) => {
                 (&*self.programs[&id].name, &*self.programs[&id].plan.relations[output.relation].name)
             }
-            Publisher::Cuts | Publisher::Registry => unreachable!("no pattern matches a built-in log"),
+            Publisher::Cuts | Publisher::Registry => ("", cutwater_datalog::clock::NAME),
         };
         outputs.iter().map(name).collect()
     }

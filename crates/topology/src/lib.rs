@@ -26,6 +26,7 @@ mod relation_table;
 mod relays;
 mod size;
 mod versions;
+mod views;
 mod wiring;
 
 pub use balance::{Balancer, Placed};
@@ -47,3 +48,4 @@ pub use redundancy::{Component, FailureDomain};
 pub use relation_table::{Declaration, RelationTable, TableDigest};
 pub use size::ByteSize;
 pub use versions::{FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, VERSION, this_build};
+pub use views::Views;

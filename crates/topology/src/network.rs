@@ -6,13 +6,13 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Diagnostics, ambiguity, earlier,
+    Diagnostics, ambiguity, clock, earlier,
     plan::{Column, Plan, Relation, RelationId},
     provenance::Rules,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Definition, Limits, QuotaTable, TableDigest};
+use crate::{Definition, Limits, QuotaTable, TableDigest, Views};
 
 /// A source's index in [`Network::sources`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub struct Network {
     /// Each comes after those that it reads.
     pub programs: BTreeMap<ProgramId, Program>,
     /// At first in the order of their names.
-    pub views: BTreeMap<ViewId, View>,
+    pub views: Views,
     /// What each tenant may use.
     pub quotas: QuotaTable,
     /// What each node takes on. The network file has no say in these.
@@ -79,7 +79,8 @@ impl Network {
 
     /// The view of this name, if a tenant, or the operator, may use it in a query.
     pub fn readable_view(&self, name: &str, is_operator: bool) -> Option<ViewId> {
-        self.view_named(name).filter(|view| self.views[view].audience.admits(is_operator))
+        let view = if name == clock::NAME { Some(ViewId::CLOCK) } else { self.view_named(name) };
+        view.filter(|view| self.views[view].audience.admits(is_operator))
     }
 
     /// Compiles a query against the views that its owner may read. Also gives the view behind each of its inputs.

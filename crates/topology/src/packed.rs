@@ -17,8 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Catalog, Definition, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, View,
-    ViewId,
+    Catalog, Definition, Layout, Limits, Network, Output, Program, ProgramId, QuotaTable, Source, SourceId, Views,
 };
 
 /// A catalog, after a checksum of it.
@@ -35,7 +34,7 @@ struct Shared {
 struct PackedNetwork {
     sources: Vec<PackedSource>,
     programs: BTreeMap<ProgramId, PackedProgram>,
-    views: BTreeMap<ViewId, View>,
+    views: Views,
     quotas: QuotaTable,
     definition: Arc<Definition>,
 }

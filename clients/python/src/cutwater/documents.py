@@ -79,7 +79,7 @@ class Supposed(Stamp):
 class Step:
     """One node of an explanation. Which of the optional fields it has depends on its kind."""
 
-    kind: Literal["rule", "view", "fact", "absent", "aggregate", "truncated"]
+    kind: Literal["rule", "view", "fact", "time", "absent", "aggregate", "truncated"]
     relation: str
     row: tuple[str | int | None, ...]
     """In an `absent` row or an `aggregate`, `None` stands for any value."""

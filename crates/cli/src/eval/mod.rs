@@ -8,11 +8,12 @@ use std::{
     fs, io,
     io::Write,
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result};
 use cutwater_datalog::{
-    Diagnostics, Plan,
+    Diagnostics, Plan, clock,
     plan::{Relation, RelationId},
     transfer::{Direction, Transfer},
 };
@@ -36,6 +37,9 @@ pub struct Eval {
     /// Where each output or view R is written, as R.csv
     #[arg(short = 'D', long, value_name = "DIR", default_value = ".")]
     output_dir: PathBuf,
+    /// What `now()` is: seconds since 1970, or a time like 2027-01-04T09:30:00Z [default: the present]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    now: Option<u64>,
 }
 
 impl Eval {
@@ -52,7 +56,8 @@ impl Eval {
         let network = Network::load_new(path)?;
         let facts = network::read_facts(&network, &self.fact_dir)?;
         self.make_output_dir()?;
-        let database = Database::derive(&network, facts.into_iter().map(|(relation, rows)| (relation.output, rows)))?;
+        let database =
+            Database::derive(&network, self.now()?, facts.into_iter().map(|(relation, rows)| (relation.output, rows)))?;
         network.views.values().try_for_each(|view| {
             let path = self.output_dir.join(format!("{}.csv", view.name));
             write_file(&path, database.view(view, None), &view.columns, Format::PLAIN)
@@ -82,12 +87,19 @@ impl Eval {
         Ok(())
     }
 
+    fn now(&self) -> Result<u64> {
+        self.now.map_or_else(|| Ok(UNIX_EPOCH.elapsed()?.as_secs()), Ok)
+    }
+
     fn make_output_dir(&self) -> Result<()> {
         fs::create_dir_all(&self.output_dir).with_context(|| format!("cannot make {}", self.output_dir.display()))
     }
 
     fn read_inputs(&self, plan: &Plan, transfers: &[&Transfer]) -> Result<Transaction> {
         let (mut facts, mut errors) = (Vec::new(), Vec::new());
+        if let Some((id, _)) = plan.inputs().find(|(_, input)| input.name == clock::NAME) {
+            facts.push((id, clock::rows(self.now()?)));
+        }
         for transfer in transfers {
             let (id, input) = named(plan.inputs(), transfer);
             let format = Format::of(transfer);
@@ -99,6 +111,12 @@ impl Eval {
         }
         if errors.is_empty() { Ok(facts) } else { Err(Diagnostics(errors).into()) }
     }
+}
+
+/// In seconds since 1970.
+pub fn parse_time(text: &str) -> Result<u64, &'static str> {
+    let date = || Some(humantime::parse_rfc3339_weak(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs());
+    text.parse().ok().or_else(date).ok_or("write seconds since 1970, or a time in UTC like 2027-01-04T09:30:00Z")
 }
 
 /// A plan's outputs over these inputs, in which a row may be repeated.

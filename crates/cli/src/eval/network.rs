@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_datalog::{Diagnostics, plan::Relation};
+use cutwater_datalog::{Diagnostics, clock, plan::Relation};
 use cutwater_rows::{Changes, Row, Value};
 use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, View, suggest};
 
@@ -20,9 +20,10 @@ use super::{
 pub struct Database(BTreeMap<Output, Vec<Changes>>);
 
 impl Database {
-    /// Evaluates every program, given the rows of the sources.
-    pub fn derive(network: &Network, facts: impl IntoIterator<Item = (Output, Changes)>) -> Result<Database> {
+    /// Evaluates every program, given the time and the rows of the sources.
+    pub fn derive(network: &Network, now: u64, facts: impl IntoIterator<Item = (Output, Changes)>) -> Result<Database> {
         let mut database = Database(facts.into_iter().map(|(output, rows)| (output, vec![rows])).collect());
+        database.0.insert(Output::CLOCK, vec![clock::rows(now)]);
         for (&id, program) in &network.programs {
             let inputs = program.inputs.iter();
             let inputs = inputs.flat_map(|(input, from)| database.lists(from).map(|rows| (*input, rows.clone())));

@@ -136,6 +136,7 @@ impl Drawing<'_> {
                 writeln!(out, "{atom}{MARK}{remark}{MARK:#}")?;
                 writeln!(out, "{inner}{}:{line}  {}{NOTE:#}", file.as_deref().unwrap_or("query"), show_text(text))?;
             }
+            StepKind::Time => writeln!(out, "now() = {}  {NOTE}the time of the cut{NOTE:#}", node.row[0])?,
             StepKind::View { .. } => writeln!(out, "{atom}  {NOTE}a view{NOTE:#}")?,
             StepKind::Fact { source, position: Some(position) } => {
                 writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{NOTE:#}")?;

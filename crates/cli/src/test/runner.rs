@@ -33,6 +33,7 @@ pub struct Runner<'a> {
     network: &'a Network,
     script: &'a File,
     sources: Sources,
+    now: u64,
 }
 
 /// The rows that a view, a query or an output has.
@@ -44,7 +45,7 @@ struct Found {
 
 impl<'a> Runner<'a> {
     pub fn new(network: &'a Network, script: &'a File) -> Runner<'a> {
-        Runner { network, script, sources: Sources::default() }
+        Runner { network, script, sources: Sources::default(), now: 0 }
     }
 
     /// Stops at the first step that fails.
@@ -52,13 +53,18 @@ impl<'a> Runner<'a> {
         let mut derived = None;
         for Line { content: step, bytes } in steps {
             let changed = match step {
+                Step::At { seconds } => {
+                    self.now = *seconds;
+                    Ok(())
+                }
                 Step::Load { folder } => self.load(folder),
                 Step::Write { source, file } => self.write(source, file),
                 Step::Change { sign, relation, row } => SourceRelation::find(self.network, relation)
                     .and_then(|relation| self.sources.change(&relation, *sign, row)),
                 Step::Expect { what, tenant, rows } => {
-                    let database =
-                        derived.take().map_or_else(|| Database::derive(self.network, self.sources.facts()), Ok);
+                    let database = derived
+                        .take()
+                        .map_or_else(|| Database::derive(self.network, self.now, self.sources.facts()), Ok);
                     let database = derived.insert(database.map_err(|error| self.failure(bytes, error))?);
                     let found = self.find(database, what, *tenant).map_err(|error| self.failure(bytes, error))?;
                     self.compare(bytes, &found, rows)?;

@@ -6,9 +6,9 @@ use cutwater_client::Row;
 use cutwater_datalog::{Diagnostic, File};
 use cutwater_rows::Sign;
 
-use crate::remote::notation::parse_row;
+use crate::{eval::parse_time, remote::notation::parse_row};
 
-const STEPS: &str = "a line begins with `case`, `load`, `write`, `+`, `-` or `expect`, or is an indented row";
+const STEPS: &str = "a line begins with `case`, `at`, `load`, `write`, `+`, `-` or `expect`, or is an indented row";
 
 #[derive(Default)]
 pub struct Script<'a> {
@@ -29,6 +29,8 @@ pub struct Line<T> {
 }
 
 pub enum Step<'a> {
+    /// `at TIME`
+    At { seconds: u64 },
     /// `load FOLDER`
     Load { folder: &'a str },
     /// `write SOURCE FILE`
@@ -66,6 +68,7 @@ impl<'a> Script<'a> {
                 self.cases.push(Case { name: text["case".len()..].trim(), steps: Vec::new() });
                 return Ok(());
             }
+            ["at", ..] => Step::At { seconds: parse_time(text["at".len()..].trim())? },
             ["load", folder] => Step::Load { folder },
             ["write", source, file] => Step::Write { source, file },
             ["expect", what] => Step::Expect { what, tenant: None, rows: Vec::new() },

@@ -6,6 +6,7 @@ use cutwater_rows::Type;
 
 use super::{Atom, Clause, Expression, Form, Literal, Ranges, Role};
 use crate::{
+    clock,
     limits::Budget,
     plan::{Column, Relation, RelationId, Variable},
     problem::{Problem, Report, Span},
@@ -178,6 +179,11 @@ impl<'t, 'v> Declarations<'t, 'v> {
         };
         report.add(Problem::new(name.span, format!("there is no {what} `{}`", name.text)).help(help));
         None
+    }
+
+    /// The built-in input, which a text has only if it reads the time.
+    pub fn clock(&mut self) -> RelationId {
+        self.ids.get(clock::NAME).copied().unwrap_or_else(|| self.add(clock::NAME, clock::COLUMNS.to_vec(), true))
     }
 
     /// Whether there is a declared relation or a view of this name.

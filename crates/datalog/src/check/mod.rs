@@ -21,7 +21,7 @@ pub(crate) use subsumption::Subsumptions;
 pub(crate) use termination::warnings;
 
 use crate::{
-    limits,
+    clock, limits,
     limits::{Budget, Limits},
     plan::{Column, Relation, RelationId},
     problem::{Problem, Report, Span},
@@ -155,7 +155,10 @@ fn stratify(relations: &[Relation], clauses: &[Clause], report: &mut Report) -> 
     }
     let strata = Strata::new(relations.len(), &reads);
     for clause in clauses {
+        let (mut time, mut is_recursive) = (None, false);
         clause.visit_reads(&mut |atom, through| {
+            time = time.or((relations[atom.relation.0].name == clock::NAME).then_some(atom.span));
+            is_recursive |= strata.together(clause.head.relation, atom.relation);
             if let Some(through) = through
                 && strata.together(clause.head.relation, atom.relation)
                 && !report.is_full()
@@ -163,6 +166,10 @@ fn stratify(relations: &[Relation], clauses: &[Clause], report: &mut Report) -> 
                 report.add(unstratified(relations, clause.head.relation, atom, through));
             }
         });
+        if let Some(span) = time.filter(|_| is_recursive) {
+            let help = "derive the rows that hold now in a relation of their own, and use that here";
+            report.add(Problem::new(span, "`now()` cannot be used in a recursion").help(help));
+        }
     }
     strata
 }

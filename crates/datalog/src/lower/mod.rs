@@ -15,6 +15,7 @@ mod products;
 mod ranges;
 mod simplify;
 mod subsumption;
+mod time;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -233,6 +234,7 @@ impl Lowering<'_> {
             let message = format!("the text comes to more than {} rules and facts", self.limits.rules);
             return Err(Problem::new(self.span, message).help("put rows in a source"));
         }
+        self.look_up_deadlines(&mut body)?;
         simplify::unify(&mut head, &mut body, self.types.len());
         simplify::drop_unused(&head, &mut body, self.types.len());
         self.detach_conditions(&head, &mut body)?;
@@ -258,7 +260,7 @@ impl Lowering<'_> {
 }
 
 /// Arithmetic on constants is done here, if it has a value.
-fn expression(checked: &check::Expression) -> Expression {
+pub(crate) fn expression(checked: &check::Expression) -> Expression {
     match &checked.form {
         check::Form::Variable(variable) => Expression::Variable(*variable),
         check::Form::Constant(constant) => Expression::Constant(constant.clone()),

@@ -57,7 +57,7 @@ impl<'t> Parser<'t> {
     /// The expression that began at `start` and has just ended.
     fn node(&mut self, start: Span, form: Form<'t>) -> Parsed<Expression<'t>> {
         let depth = 1 + match &form {
-            Form::Variable(_) | Form::Wildcard | Form::Constant(_) => 0,
+            Form::Variable(_) | Form::Wildcard | Form::Now | Form::Constant(_) => 0,
             Form::Apply(_, parts) | Form::Range(parts) => parts.iter().map(|part| part.depth).max().unwrap_or(0),
             Form::Cast(inner, _) => inner.depth,
             Form::Aggregate(_) => self.deepest,
@@ -153,6 +153,10 @@ impl<'t> Parser<'t> {
             let kind = self.name("a type")?;
             self.expect(")")?;
             return self.node(name.span, Form::Cast(inner, kind));
+        }
+        if name.text == "now" {
+            self.expect("(").and_then(|()| self.expect(")"))?;
+            return self.node(name.span, Form::Now);
         }
         let (functor, arity) = functor(name)?;
         let arguments = self.list(Self::expression)?;

@@ -131,6 +131,8 @@ pub(crate) struct Expression<'t> {
 pub(crate) enum Form<'t> {
     Variable(&'t str),
     Wildcard,
+    /// `now()`
+    Now,
     Constant(Constant),
     Apply(Functor, Vec<Expression<'t>>),
     Cast(Box<Expression<'t>>, Name<'t>),

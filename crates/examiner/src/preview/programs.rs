@@ -21,7 +21,7 @@ impl Relations {
         let is_published = |output: &&Output| match output.publisher {
             Publisher::Source(id) => present.sources.get(id.0).is_some_and(|it| output.relation < it.relations.len()),
             Publisher::Program(id) => present.programs.contains_key(&id),
-            Publisher::Cuts | Publisher::Registry => unreachable!("no input is a built-in log"),
+            Publisher::Cuts | Publisher::Registry => true,
         };
         let missing = outputs.into_iter().filter(is_published).filter(|output| !self.0.contains_key(output));
         let missing = Vec::from_iter(missing.map(|&output| Wanted { output, having: None }));

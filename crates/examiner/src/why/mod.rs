@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::Explanation;
 use cutwater_datalog::{
+    clock,
     plan::Constant,
     provenance::{Allowance, OverLimit, Prover, Step},
 };
@@ -133,6 +134,7 @@ impl Explainer<'_> {
         while let Some(goal) = self.tree.next_goal(place) {
             match prover.step(&goal.relation, &goal.row) {
                 Ok(Some(Step::Derived(derivation))) => self.tree.settle_derived(place, goal, derivation),
+                Ok(Some(Step::Given)) if goal.relation == clock::NAME => self.tree.settle_time(goal),
                 Ok(Some(Step::Given)) => given.entry(goal.relation.clone()).or_default().push(goal),
                 Ok(None) if goal.is_root() => return Err(not_there(self.cluster, &goal.relation)),
                 Ok(None) => panic!("a premise, or a row of a program's stream, does not follow from the rules"),

@@ -110,6 +110,13 @@ impl<'n> Tree<'n> {
         }
     }
 
+    /// A goal is the row of the clock that has the time.
+    pub fn settle_time(&mut self, goal: Goal) {
+        let node = &mut self.nodes[goal.node];
+        node.row.truncate(1);
+        node.kind = StepKind::Time;
+    }
+
     pub fn begins_with_subsumed(&self) -> bool {
         matches!(self.nodes[0].kind, StepKind::Rule { subsumed: true, .. })
     }

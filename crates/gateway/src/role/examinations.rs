@@ -260,6 +260,7 @@ impl Entry {
             revision: header.revision,
             cursor: header.cursor.clone(),
             time: header.time.clone(),
+            seconds: header.vector.time / 1000,
             registry: header.vector.registry(),
             positions: (0..shared.catalog.network().sources.len())
                 .map(|it| header.vector.position(SourceId(it)))

@@ -107,6 +107,8 @@ pub(crate) enum PeerMessage {
 /// they need to know whether it leads the cut log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Gossip {
+    /// In milliseconds since 1970.
+    pub(crate) clock: u64,
     pub(crate) heads: Vec<(Publisher, Head)>,
     pub(crate) leads_cuts: bool,
     /// The space that is available on its disk.

@@ -141,6 +141,9 @@ impl LogServer {
                 }
             }
             Envelope::Gossip(mut gossip) => {
+                if let Some(cutter) = self.cutter.as_mut().filter(|_| self.replicas[0].group.members.contains(peer)) {
+                    cutter.sequencer.clocks.observe(io.now(), peer, gossip.clock);
+                }
                 self.observe_all(&std::mem::take(&mut gossip.heads));
                 if self.slow_peers.on_suspects(peer, std::mem::take(&mut gossip.suspects)) {
                     self.avoid_slow_replicas();

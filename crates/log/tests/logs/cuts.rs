@@ -43,6 +43,18 @@ fn cuts_come_every_second_when_idle_at_once_for_a_write_and_never_faster_than_th
 }
 
 #[test]
+fn one_clock_that_is_a_year_ahead_or_behind_does_not_change_the_time() {
+    const YEAR: i64 = 365 * 86_400_000;
+    for (place, error) in [(0, YEAR), (0, -YEAR), (1, YEAR), (1, -YEAR)] {
+        let mut cluster = Cluster::small();
+        let (server, before) = (cluster.leader_first(Publisher::Cuts)[place], time(cluster.client()));
+        cluster.world.set_clock_error(server, error);
+        cluster.world.run_for(10 * SECOND);
+        assert!((9000..11_000).contains(&(time(cluster.client()) - before)), "{place} {error}");
+    }
+}
+
+#[test]
 fn time_does_not_go_back_with_a_leader_whose_clock_is_behind() {
     let mut cluster = Cluster::small();
     let [leader, others @ ..] = cluster.leader_first(Publisher::Cuts);

@@ -1,5 +1,6 @@
 //! Applies what ingestion has brought: queues rows, registers and ends queries, and schedules the tenants that are concerned.
 
+use cutwater_datalog::clock;
 use cutwater_datalog::shape::Text;
 use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
@@ -150,6 +151,10 @@ impl Tenants {
         let tenant = self.tenants.get_mut(&owner).expect("just found or created");
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
+                // Queries are compiled in any order, so the tenants' clock is followed from the first that may read it.
+                if name != Shard::OPERATOR && clock::may_be_read_by(text) {
+                    self.events.push(TenantEvent::OpenView(ViewId::CLOCK, cut.max(origin.cut)));
+                }
                 let compiler = Compiler::of(self.revisions.network(), name == Shard::OPERATOR, &mut self.compiler);
                 let (restored, patience) = ((cut <= origin.cut).then_some(origin.basis), Patience::new(1));
                 let text = QueryText { rules: Text::whole(text), compiler, restored, patience };

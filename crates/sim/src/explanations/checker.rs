@@ -65,6 +65,8 @@ impl Checker<'_> {
             StepKind::Aggregate { text, .. } => self.state.units[owner(node)].text.contains(text),
             // It may be subsumed, which shows when the explanation goes on from it.
             StepKind::Truncated => true,
+            // No random rule reads it.
+            StepKind::Time => false,
         }
     }
 

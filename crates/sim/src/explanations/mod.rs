@@ -250,6 +250,7 @@ impl Run {
                     StepKind::Rule { .. } => "rule",
                     StepKind::View { .. } => "view",
                     StepKind::Fact { .. } => "fact",
+                    StepKind::Time => "time",
                     StepKind::Absent => "absent",
                     StepKind::Aggregate { .. } => "aggregate",
                     StepKind::Truncated => "truncated",

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Catalog, StageError};
 use crate::{
     Declaration, Layout, Network, Output, Program, ProgramId, Publisher, RelationTable, Source, SourceId, View, ViewId,
+    Views,
 };
 
 /// The least ids that have never been used.
@@ -216,7 +217,7 @@ fn renumber(
     mut program_id: impl FnMut(&Program) -> ProgramId,
     mut view_id: impl FnMut(&View) -> ViewId,
 ) -> Network {
-    let mut network = Network { sources, programs: BTreeMap::new(), views: BTreeMap::new(), ..checked.clone() };
+    let mut network = Network { sources, programs: BTreeMap::new(), views: Views::default(), ..checked.clone() };
     let source_id = |source: &Source| network.source_named(&source.name).expect("the table has every source");
     let source_ids = Vec::from_iter(checked.sources.iter().map(source_id));
     let translate = |outputs: &mut Vec<Output>, program_ids: &BTreeMap<ProgramId, ProgramId>| {
@@ -228,7 +229,7 @@ fn renumber(
                     *relation = network.sources[source.0].relation_named(name).expect("and every relation");
                 }
                 Publisher::Program(program) => *program = program_ids[program],
-                Publisher::Cuts | Publisher::Registry => unreachable!("no pattern matches a built-in log"),
+                Publisher::Cuts | Publisher::Registry => {}
             }
         }
         outputs.sort();

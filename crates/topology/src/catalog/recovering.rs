@@ -73,23 +73,13 @@ fn is_part_of((network, part): (&Network, &[Output]), (other, whole): (&Network,
             let mut inputs = program.inputs.iter().zip(&theirs.inputs);
             (&theirs.name, &theirs.plan) == (&program.name, &program.plan)
                 && inputs
-                    .all(|((_, own), (_, from))| are_same(own, &differing) && names(network, own) == names(other, from))
+                    .all(|((_, own), (_, from))| are_same(own, &differing) && network.names(own) == other.names(from))
         };
         if !other.programs.values().any(is_same) {
             differing.insert(Publisher::Program(id));
         }
     }
-    are_same(part, &differing) && names(network, part).is_subset(&names(other, whole))
-}
-
-/// Those of each publisher and its relation.
-fn names<'a>(network: &'a Network, outputs: &[Output]) -> BTreeSet<(&'a str, &'a str)> {
-    let name = |&Output { publisher, relation }: &Output| match publisher {
-        Publisher::Source(id) => (&*network.sources[id.0].name, &*network.sources[id.0].relations[relation].name),
-        Publisher::Program(id) => (&*network.programs[&id].name, &*network.programs[&id].plan.relations[relation].name),
-        Publisher::Cuts | Publisher::Registry => unreachable!("no pattern matches a built-in log"),
-    };
-    outputs.iter().map(name).collect()
+    are_same(part, &differing) && network.names(part).is_subset(&other.names(whole))
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Expands a rule to disjunctive normal form, a draft clause for each alternative, and resolves its names.
 
 mod negated_range;
+mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -141,7 +142,9 @@ impl<'t> Expander<'_, 't, '_> {
     }
 
     fn test(&mut self, test: Test, sides: &[syntax::Expression<'t>; 2], negated: bool) -> Result<Literal, Problem> {
-        let sides = [self.expression(&sides[0])?, self.expression(&sides[1])?];
+        let may_have_time = matches!(test, Test::Less | Test::LessOrEqual) && !sides.iter().all(time::is_time);
+        let side = if may_have_time { Self::compared } else { Self::expression };
+        let sides = [side(self, &sides[0])?, side(self, &sides[1])?];
         Ok(if negated { opposite(test, sides) } else { Literal::Test(test, sides) })
     }
 
@@ -228,6 +231,7 @@ impl<'t> Expander<'_, 't, '_> {
                 Form::Variable(variable)
             }
             syntax::Form::Wildcard => Form::Variable(self.fresh("_", span)),
+            syntax::Form::Now => return Err(time::misplaced(span)),
             syntax::Form::Constant(constant) => Form::Constant(constant.clone()),
             syntax::Form::Apply(functor, arguments) => Form::Apply(*functor, self.expressions(arguments)?),
             syntax::Form::Cast(inner, kind) => return self.cast(inner, *kind, span),

@@ -76,9 +76,11 @@ fn has_range(expression: &syntax::Expression<'_>) -> bool {
         syntax::Form::Range(_) => true,
         syntax::Form::Apply(_, arguments) => arguments.iter().any(has_range),
         syntax::Form::Cast(inner, _) => has_range(inner),
-        syntax::Form::Variable(_) | syntax::Form::Wildcard | syntax::Form::Constant(_) | syntax::Form::Aggregate(_) => {
-            false
-        }
+        syntax::Form::Variable(_)
+        | syntax::Form::Wildcard
+        | syntax::Form::Now
+        | syntax::Form::Constant(_)
+        | syntax::Form::Aggregate(_) => false,
     }
 }
 

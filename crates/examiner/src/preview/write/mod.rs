@@ -14,7 +14,7 @@ use cutwater_protocol::{
     log::{RegisteredQuery, Transaction},
 };
 use cutwater_rows::{Changes, Value};
-use cutwater_topology::{Audience, Catalog, Output, Shard, SourceId};
+use cutwater_topology::{Audience, Catalog, Output, Shard, SourceId, ViewId};
 
 use super::{
     answers::{Shares, Views, by_tenant},
@@ -63,7 +63,8 @@ pub(crate) async fn preview_write(
 /// Evaluates each tenant that has a query whose views would differ. All its queries are, as they share its quotas.
 async fn compare_answers(cluster: &Cluster, catalog: &Catalog, differences: &Differences) -> Result<Findings, Failure> {
     let (network, mut views) = (&*cluster.network, Views::default());
-    for (&id, view) in &network.views {
+    for id in network.views.keys().copied().chain([ViewId::CLOCK]) {
+        let view = &network.views[&id];
         let changes = view.from.iter().filter_map(|output| differences.get(output).cloned());
         views.differences.insert(id, Shares::new(view, changes.collect()));
     }
