@@ -2,6 +2,7 @@
 
 import signal
 import socket
+from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
@@ -13,8 +14,11 @@ def test_a_host_is_ready_only_once_the_next_can_be_lost():
         for host in (1, 2, 3):
             cluster.await_probe(host, "/readyz")
         for host in (1, 2, 3, 1):
+            processes = [Path(f"/proc/{node['pid']}") for node in cluster.nodes(host=host)]
             cluster.crash(host)
+            eventually(lambda processes=processes: not any(map(Path.exists, processes)))
             traffic.await_diffs()
+            assert cluster.probe(host % 3 + 1, "/stoppable")[0] == 503
             cluster.launch(host)
             cluster.await_probe(host, "/readyz")
 
