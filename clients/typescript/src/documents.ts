@@ -34,6 +34,17 @@ export interface Change {
   readonly delete: readonly Row[];
 }
 
+/** What a writer says of a transaction: any JSON object of up to 1 KiB. */
+export type Meta = Readonly<Record<string, unknown>>;
+
+/** The transaction of which a diff is the whole effect. */
+export interface Cause {
+  readonly source: string;
+  readonly position: number;
+  /** Only the operator is told it. */
+  readonly meta?: Meta;
+}
+
 /** One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows. */
 export interface WatchEvent<Query extends string = string> extends Cut {
   readonly kind: "snapshot" | "diff" | "progress";
@@ -41,6 +52,8 @@ export interface WatchEvent<Query extends string = string> extends Cut {
   readonly changes: Readonly<Record<Query, Change>>;
   /** Whether it stands for several diffs that were too old to be kept apart. */
   readonly merged: boolean;
+  /** In a diff, the only transaction that is new in its cut, if that was `alone`. */
+  readonly cause?: Cause;
 }
 
 /** The notice that a watch waits. Its next event ends the wait. */
@@ -69,7 +82,7 @@ export interface Explanation extends Cut {
 export type Step = { readonly relation: string; readonly program?: string } & Readonly<
   | { kind: "rule"; row: Row; premises: readonly number[]; file?: string; line: number; text: string; subsumed?: true }
   | { kind: "view"; row: Row; premises?: readonly number[] }
-  | { kind: "fact"; row: Row; source: string; position: number | null }
+  | { kind: "fact"; row: Row; source: string; position: number | null; cut?: number; time?: string; meta?: Meta }
   | { kind: "time"; row: Row }
   | { kind: "absent"; row: Pattern }
   | { kind: "aggregate"; row: Pattern; text: string; value: Value; premises?: readonly number[]; rows?: readonly Row[] }
@@ -102,7 +115,7 @@ export function readEvent<Query extends string>(
   text: string,
   queries: readonly Query[],
 ): WatchEvent<Query> {
-  const { cut, revision, time, positions, history, changes, merged = false } = parse(text) as AsSent<WatchEvent>;
+  const { cut, revision, time, positions, history, changes, merged = false, cause } = parse(text) as AsSent<WatchEvent>;
   const changed = new Map(Object.entries(changes));
   const all = Object.fromEntries(queries.map((query) => [query, { insert: [], delete: [], ...changed.get(query) }]));
   return {
@@ -115,5 +128,6 @@ export function readEvent<Query extends string>(
     history,
     changes: all as Record<Query, Change>,
     merged,
+    ...(cause && { cause }),
   };
 }

@@ -4,10 +4,12 @@ export { ACKED, Client } from "./client.js";
 export type { AskOptions, CallOptions, ClientOptions, SnapshotOptions, WatchOptions, WhyOptions } from "./client.js";
 export type {
   Answer,
+  Cause,
   Change,
   Cut,
   Explanation,
   LatestWrite,
+  Meta,
   Pattern,
   Positions,
   Row,

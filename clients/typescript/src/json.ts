@@ -6,13 +6,13 @@
 
 import type { Value } from "./documents.js";
 
-/** No name of a query, source or member can be this. */
-const TAG = "$bigint";
 /** An integer of fewer digits is exact as a `number`. */
 const MANY_DIGITS = /\d{16}/;
-const ESCAPE_QUOTE_OR_LONG_INTEGER = /\\.|"|-?\d{16,}/g;
+const ESCAPE_QUOTE_OR_LONG_INTEGER = /\\.|"|(?<![\d.eE+-])-?\d{16,}(?![\d.eE])/g;
+/** A `meta` may have any name, but no writer knows this one. */
+const TAG = `$${Math.random().toString(36).slice(2)}`;
 
-/** Reads a document whose numbers are all integers. */
+/** Reads a document. */
 export function parse(text: string): unknown {
   if (!MANY_DIGITS.test(text)) return JSON.parse(text);
   let isInString = false;
@@ -21,7 +21,7 @@ export function parse(text: string): unknown {
     else if (!isInString && !Number.isSafeInteger(Number(token))) return `{"${TAG}":"${token}"}`;
     return token;
   });
-  return JSON.parse(tagged, (_, value: { [TAG]?: string } | null) => (value?.[TAG] ? BigInt(value[TAG]) : value));
+  return JSON.parse(tagged, (_, value: Record<string, string> | null) => (value?.[TAG] ? BigInt(value[TAG]) : value));
 }
 
 /** Writes one column of a row. A `number` that may have been rounded already is an error. */

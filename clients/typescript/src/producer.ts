@@ -304,7 +304,7 @@ export class Producer {
     const entries = this.#queue.slice(start, stop);
     const end = entries.findIndex((entry, index, [first]) => {
       bytes += entry.changes.length;
-      return index > 0 && (bytes > BATCH_BYTES || entry.follows !== first?.follows);
+      return index > 0 && (bytes > BATCH_BYTES || entry.isConditional || entry.follows !== first?.follows);
     });
     return end < 0 ? entries : entries.slice(0, end);
   }

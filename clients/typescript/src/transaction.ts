@@ -1,6 +1,6 @@
 /** What a caller writes, and how that is checked and encoded. */
 
-import type { Positions, Value } from "./documents.js";
+import type { Meta, Positions, Value } from "./documents.js";
 import type { Sightings } from "./history.js";
 import { stringifyValue } from "./json.js";
 
@@ -19,34 +19,46 @@ export interface Transaction {
   insert?: Rows;
   /** No cut holds the transaction without these positions of other sources. */
   follows?: Positions;
+  /** A position of its own source. It is refused if a later transaction has changed that source. */
+  ifPositions?: Positions;
   /** That of those positions, if they come from another process. The transaction is refused if a restore has undone one. */
   history?: string | undefined;
   /** That of a producer's latest transaction is kept, for `Client.latestWrite`. */
   checkpoint?: string;
+  /** Is logged with it. Only the operator and the source see it. */
+  meta?: Meta;
+  /** Gives it a cut of its own, whose diffs name it as their cause. */
+  alone?: boolean;
 }
 
 /** Plain JavaScript has no compiler to refuse others. */
-const MEMBERS = ["clear", "delete", "insert", "follows", "history", "checkpoint"];
+const MEMBERS = ["clear", "delete", "insert", "follows", "ifPositions", "history", "checkpoint", "meta", "alone"];
 
 /** A transaction as JSON. */
 export interface Encoded {
   /** The members that a transaction of a batch has. */
   readonly changes: string;
-  /** The members `follows` and `history`. */
+  /** The members `follows`, `if_positions` and `history`. */
   readonly follows: string;
   readonly followed: Positions;
+  /** Whether it has `ifPositions`, and so shares no batch. */
+  readonly isConditional: boolean;
   readonly checkpoint: string;
 }
 
 export function encode(transaction: Transaction, sightings: Sightings): Encoded {
   check(transaction);
-  const followed = { ...transaction.follows };
+  const { follows, ifPositions, meta, alone } = transaction;
+  const followed = { ...follows, ...ifPositions };
   const history = transaction.history || sightings.historyOf(followed) || undefined;
-  const clear = transaction.clear?.length ? `"clear":${JSON.stringify(transaction.clear)},` : "";
+  const clear = transaction.clear?.length ? transaction.clear : undefined;
+  const front = JSON.stringify({ meta, alone, clear }).slice(1, -1);
+  const rows = `"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`;
   return {
-    changes: `${clear}"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`,
-    follows: JSON.stringify({ follows: followed, history }).slice(1, -1),
+    changes: front ? `${front},${rows}` : rows,
+    follows: JSON.stringify({ follows: { ...follows }, if_positions: ifPositions, history }).slice(1, -1),
     followed,
+    isConditional: Boolean(ifPositions),
     checkpoint: JSON.stringify(transaction.checkpoint ?? null),
   };
 }
@@ -95,9 +107,12 @@ function check(transaction: Transaction): void {
       "delete and insert are plain objects, with an array of rows for each relation",
     );
   }
-  const follows = transaction.follows ?? {};
-  expect(
-    isPlain(follows) && !inheritsMembers(follows) && Object.values(follows).every(Number.isInteger),
-    "follows is a plain object, with a position for each source",
-  );
+  for (const member of ["follows", "ifPositions"] as const) {
+    const positions = transaction[member] ?? {};
+    expect(
+      isPlain(positions) && !inheritsMembers(positions) && Object.values(positions).every(Number.isInteger),
+      `${member} is a plain object, with a position for each source`,
+    );
+  }
+  expect(isPlain(transaction.meta ?? {}), "meta is a plain object");
 }

@@ -99,7 +99,11 @@ test("a row is explained down to its view, and for the operator down to its tran
   const { cursor } = await acme.answer("items", { atLeast: { shop: position } });
   assert.deepEqual((await acme.why("items", row)).nodes.slice(1), [{ kind: "view", relation: "item", row }]);
   const { nodes } = await cluster.client("operator").why("items", row, { tenant: "acme", cursor });
-  assert.deepEqual(nodes.at(-1), { kind: "fact", relation: "item", row, source: "shop", position });
+  const last = nodes.at(-1);
+  assert.ok(last?.kind === "fact");
+  const { cut, time, ...fact } = last;
+  assert.ok(cut && time);
+  assert.deepEqual(fact, { kind: "fact", relation: "item", row, source: "shop", position });
   await assert.rejects(acme.why("items", ["other", 1]), { code: "unknown_row" });
 });
 

@@ -54,6 +54,8 @@ pub enum ErrorCode {
     BodyTooSlow,
     /// The producer has sent a later `seq`, or this one with other changes; or a `consecutive` write skips one.
     SeqConflict,
+    /// A transaction after the position in `if_positions` has changed the source, or the source has no such position.
+    SourceChanged,
     /// The producer holds its source, and what its write follows is held until it has released that.
     Deadlock,
     /// A query of this name has another text.

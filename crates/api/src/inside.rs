@@ -93,6 +93,17 @@ pub enum StepKind {
         /// The last transaction up to the cut that inserted it; `null` if that is no longer kept.
         #[schema(required)]
         position: Option<u64>,
+        /// The cut at which that transaction took effect, unless it is older than the retention.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cut: Option<u64>,
+        /// When that cut was taken, as in RFC 3339.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(format = DateTime)]
+        time: Option<String>,
+        /// That transaction's `meta`, if it has any.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<Object>)]
+        meta: Option<crate::Meta>,
     },
     /// The relation has no such row.
     Absent,

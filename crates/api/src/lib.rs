@@ -22,11 +22,12 @@ pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
 pub use queries::{
-    Acknowledgement, Answer, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings, Waiting,
+    Acknowledgement, Answer, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings, Waiting,
 };
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};
 pub use sources::{
-    Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
+    Batch, BatchWritten, Changes, EarlierWrite, Logged, Meta, Pipelined, ProducerState, Transaction, WriteHeader,
+    Written,
 };
 pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Positions, Row, RuleError, row::schema};
+use crate::{Meta, Positions, Row, RuleError, row::schema};
 
 /// A registered query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -94,8 +94,24 @@ pub struct Event {
     /// Those that it has no more. Forget their answers first, as another query of the same name may be added.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<String>,
+    /// In a diff, the only transaction that is new in its cut, if that was `alone`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<Cause>,
     /// By the name of the query. One that did not change may be missing.
     pub changes: BTreeMap<String, Change>,
+}
+
+/// The transaction of which a diff is the whole effect.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Cause {
+    /// Its source.
+    pub source: String,
+    /// Its position.
+    pub position: u64,
+    /// For the operator, its `meta`, if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub meta: Option<Meta>,
 }
 
 /// The kinds of event that have a cut.

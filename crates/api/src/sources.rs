@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 
 use crate::{Positions, Row, row::schema};
 
+/// What a writer says of a transaction.
+pub type Meta = serde_json::Map<String, serde_json::Value>;
+
 /// Changes to one source, which take effect together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -39,6 +42,17 @@ pub struct Transaction {
     /// Keeps it, and all after it, out of every cut until the producer writes without this.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub continued: bool,
+    /// A position of its own source. It is refused if a later transaction has changed that source.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "each_name_once")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub if_positions: Positions,
+    /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub meta: Option<Meta>,
+    /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub alone: bool,
     /// Relations to empty first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clear: Vec<String>,
@@ -112,6 +126,13 @@ pub struct WriteHeader {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Changes {
+    /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub meta: Option<Meta>,
+    /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub alone: bool,
     /// The relations to empty first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clear: Vec<String>,
@@ -141,6 +162,9 @@ pub struct Batch {
     /// Lets it be sent before the producer's earlier writes have been answered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pipeline: Option<Pipelined>,
+    /// A position of its own source. It is refused if a later transaction has changed that source.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_positions: Option<BTreeMap<String, u64>>,
     /// In order.
     #[schema(min_items = 1)]
     pub transactions: Vec<Changes>,
@@ -151,6 +175,14 @@ pub struct Batch {
 pub struct Logged {
     /// Its position.
     pub position: u64,
+    /// The cut at which it took effect, if it has `meta` or `alone`, or `cuts` were asked for. It is left out until there is
+    /// one, and once that is older than the retention.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut: Option<u64>,
+    /// When that cut was taken, as in RFC 3339.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = DateTime)]
+    pub time: Option<String>,
     /// Who sent it, and what it follows.
     #[serde(flatten)]
     pub header: WriteHeader,
@@ -168,6 +200,9 @@ pub struct Written {
     #[serde(default)]
     #[schema(required)]
     pub history: String,
+    /// Whether its source is `alone`, so that a writer should not net its changes. It is left out if not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub alone: bool,
 }
 
 /// A batch is on disk at a majority of its log's replicas.

@@ -8,7 +8,7 @@
 //! directly follows that write it is `consecutive`, and otherwise the producer's latest `seq` is read first.
 
 use bytes::Bytes;
-use cutwater_api::{EarlierWrite, ErrorCode, Pipelined, ProducerState, StreamError, Written};
+use cutwater_api::{Changes, EarlierWrite, ErrorCode, Pipelined, ProducerState, StreamError, Written};
 use reqwest::{Method, header::CONTENT_TYPE};
 use serde::Serialize;
 
@@ -19,8 +19,10 @@ use crate::{
 /// A transaction, ready to join a batch.
 pub(crate) struct Encoded {
     header: Header,
-    /// The members `clear`, `delete` and `insert`, as JSON.
+    /// The members that a transaction of a batch has, as JSON.
     changes: Vec<u8>,
+    /// Whether it ends a transaction in parts. Whatever shared its batch would appear with those.
+    pub(crate) is_last_part: bool,
 }
 
 /// What a request says of its batch as a whole.
@@ -31,6 +33,8 @@ struct Header {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     consecutive: bool,
     follows: Positions,
+    #[serde(skip_serializing_if = "Positions::is_empty")]
+    if_positions: Positions,
     #[serde(skip_serializing_if = "Option::is_none")]
     history: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -47,12 +51,22 @@ impl Encoded {
     pub(crate) fn new(transaction: Transaction, sightings: &Sightings) -> Encoded {
         let Transaction { producer, seq, consecutive, follows, history, instance, checkpoint, continued, .. } =
             transaction;
-        let Transaction { pipeline, clear, delete, insert, .. } = transaction;
-        let clear = if clear.is_empty() { Vec::new() } else { [&b"\"clear\":"[..], &to_json(&clear), b","].concat() };
-        let changes = [&clear, &b"\"delete\":"[..], &to_json(&delete), b",\"insert\":", &to_json(&insert)].concat();
-        let history = history.or_else(|| sightings.history_of(&follows));
-        let header = Header { producer, seq, consecutive, follows, history, instance, pipeline, checkpoint, continued };
-        Encoded { header, changes }
+        let Transaction { pipeline, if_positions, meta, alone, clear, delete, insert, .. } = transaction;
+        let object = to_json(&Changes { meta, alone, clear, delete, insert });
+        let history = history.or_else(|| sightings.history_of(&named(&follows, &if_positions)));
+        let header = Header {
+            producer,
+            seq,
+            consecutive,
+            follows,
+            if_positions,
+            history,
+            instance,
+            pipeline,
+            checkpoint,
+            continued,
+        };
+        Encoded { header, changes: object[1..object.len() - 1].into(), is_last_part: false }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -61,7 +75,11 @@ impl Encoded {
 
     pub(crate) fn can_share_a_batch(&self, other: &Encoded) -> bool {
         let is_alike = self.terms() == other.terms();
-        !self.has_own_idempotency_key() && !other.has_own_idempotency_key() && is_alike
+        !self.goes_by_itself() && !other.goes_by_itself() && is_alike
+    }
+
+    fn goes_by_itself(&self) -> bool {
+        self.has_own_idempotency_key() || self.is_last_part || !self.header.if_positions.is_empty()
     }
 
     fn terms(&self) -> (&Positions, &Option<String>, bool, bool) {
@@ -355,7 +373,7 @@ impl<'a> Delivery<'a> {
 
     /// Gives the position of the last.
     fn post(&mut self, batch: &[&Encoded]) -> Result<u64, Error> {
-        let Written { position, history } = self.progress.answer.take().map_or_else(|| self.call(batch), Ok)?;
+        let Written { position, history, .. } = self.progress.answer.take().map_or_else(|| self.call(batch), Ok)?;
         self.client.sightings.note(&history, batch.len() as u64);
         Ok(position)
     }
@@ -367,8 +385,14 @@ impl<'a> Delivery<'a> {
             self.client.call_within(RESPONSE_TIMEOUT, Method::POST, &path, &mut self.progress.trail, |request| {
                 request.header(CONTENT_TYPE, "application/json").body(body.clone())
             });
-        parse(answer.inspect_err(|error| self.client.sightings.note_failure(&batch[0].header.follows, error))?)
+        let Header { follows, if_positions, .. } = &batch[0].header;
+        parse(answer.inspect_err(|error| self.client.sightings.note_failure(&named(follows, if_positions), error))?)
     }
+}
+
+/// The positions for which a write's `history` is to vouch.
+pub(crate) fn named(follows: &Positions, if_positions: &Positions) -> Positions {
+    follows.clone().into_iter().chain(if_positions.clone()).collect()
 }
 
 fn conflict(detail: String) -> Error {

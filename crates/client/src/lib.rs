@@ -30,8 +30,9 @@ use cutwater_api::{
     programs::Profile, status::Relation,
 };
 pub use cutwater_api::{
-    Answer, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Positions, Problem, Query, QueryChange,
-    RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery, Transaction, Waiting, Why,
+    Answer, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Positions, Problem, Query,
+    QueryChange, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery, Transaction, Waiting,
+    Why,
 };
 use reqwest::{
     Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,

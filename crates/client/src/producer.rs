@@ -66,6 +66,8 @@ struct Queue {
     waiting_bytes: usize,
     /// The same with the batches in flight.
     bytes: usize,
+    /// Whether the last that was sent is `continued`.
+    is_between_parts: bool,
     is_closed: bool,
     has_failed: bool,
 }
@@ -109,7 +111,7 @@ impl Producer {
     /// So is one with a `producer` alone, which continues after that producer's latest write.
     pub fn send(&self, transaction: Transaction) -> Receipt {
         let receipt = Receipt { outcome: Arc::default(), news: self.shared.news.clone() };
-        let pending = Pending { transaction: Encoded::new(transaction, &self.sightings), receipt: receipt.clone() };
+        let mut pending = Pending { transaction: Encoded::new(transaction, &self.sightings), receipt: receipt.clone() };
         let is_full = |queue: &mut Queue| {
             !queue.has_failed && queue.bytes > 0 && queue.bytes + pending.weight() > self.buffer_bytes
         };
@@ -117,6 +119,8 @@ impl Producer {
         if queue.has_failed {
             receipt.complete(Err(Error::Aborted));
         } else {
+            let is_part = pending.transaction.is_part();
+            pending.transaction.is_last_part = std::mem::replace(&mut queue.is_between_parts, is_part) && !is_part;
             let was_full = queue.has_full_batch();
             queue.bytes += pending.weight();
             queue.waiting_bytes += pending.weight();

@@ -12,7 +12,7 @@ use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 
 use crate::{
     Client, Error, Trail, Transaction,
-    delivery::{Acknowledged, Delivery, Encoded, Progress},
+    delivery::{Acknowledged, Delivery, Encoded, Progress, named},
     parse,
 };
 
@@ -91,7 +91,9 @@ impl Client {
             return self.write(source, transaction.clone());
         }
         let mut transaction = Cow::Borrowed(transaction);
-        if let (None, Some(history)) = (&transaction.history, self.history_of(&transaction.follows)) {
+        if let (None, Some(history)) =
+            (&transaction.history, self.history_of(&named(&transaction.follows, &transaction.if_positions)))
+        {
             transaction.to_mut().history = Some(history);
         }
         let written = self.write_encoded(source, serde_json::to_vec(&transaction)?.into());
@@ -100,11 +102,15 @@ impl Client {
 
     /// The same for one that is JSON already, to which nothing is added. It must have its own `producer` and `seq`.
     pub fn write_encoded(&self, source: &str, json: Bytes) -> Result<u64, Error> {
+        Ok(self.post_encoded(source, json)?.position)
+    }
+
+    /// The same, with all of the gateway's answer.
+    pub fn post_encoded(&self, source: &str, json: Bytes) -> Result<Written, Error> {
         let path = ["sources", source, "transactions"];
         let complete = |request: RequestBuilder| request.header(CONTENT_TYPE, "application/json").body(json.clone());
-        let Written { position, history } =
-            parse(self.change(Method::POST, &path, &mut Trail::default(), complete)?)?;
-        self.sightings.note(&history, 1);
-        Ok(position)
+        let written: Written = parse(self.change(Method::POST, &path, &mut Trail::default(), complete)?)?;
+        self.sightings.note(&written.history, 1);
+        Ok(written)
     }
 }

@@ -4,6 +4,8 @@
 //! that outgrows one write goes in `continued` parts, which carry the checkpoint from *before* it. A feed that resumes
 //! there sends the transaction again from its start, over the parts that arrived, and only then do cuts move on.
 //!
+//! To a source that is `alone`, each transaction goes in a write of its own, as every state of it is to be seen.
+//!
 //! Each write is `consecutive`, so it succeeds only if the sink's last write is still the producer's latest: a
 //! compare-and-set. Of two sinks with one producer's name, one is therefore fenced before their writes can interleave.
 //! And nothing is written on top of a log that has been put back, which lacks some of what the sink has written. In
@@ -19,7 +21,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_api::{ProducerState, Transaction};
+use cutwater_api::{ProducerState, Transaction, Written};
 use cutwater_client::{Client, Error, ErrorCode, PIPELINE_DEPTH, Pipeline, Row};
 
 use crate::{PRODUCER, Relation, changeset::Changeset, hold};
@@ -92,6 +94,8 @@ type Guard = Box<dyn FnMut() -> anyhow::Result<()> + Send>;
 struct Queue {
     waiting: VecDeque<Write>,
     is_writing: bool,
+    /// Whether the source is, as of the last answer.
+    is_alone: bool,
     is_closed: bool,
     failure: Option<SinkError>,
     /// Those of the latest write that was acknowledged.
@@ -102,8 +106,8 @@ struct Queue {
 /// What a sink's thread does next.
 enum Task {
     Write(Write),
-    /// The first attempt at the earliest write in flight has ended, with its position if it has succeeded.
-    Finish(Box<Encoded>, Option<u64>),
+    /// The first attempt at the earliest write in flight has ended, with its answer if it has succeeded.
+    Finish(Box<Encoded>, Option<Written>),
     /// There has long been no write, which would show that the log was put back.
     Check,
     Stop,
@@ -151,7 +155,12 @@ impl Sink {
 
     fn start(writer: Writer, state: ProducerState, relations: Vec<Relation>) -> Sink {
         let ProducerState { position, checkpoint, continued, .. } = state;
-        let queue = Mutex::new(Queue { position, checkpoint: checkpoint.clone(), ..Queue::default() });
+        let queue = Mutex::new(Queue {
+            is_alone: writer.is_alone,
+            position,
+            checkpoint: checkpoint.clone(),
+            ..Queue::default()
+        });
         let shared = Arc::new(Shared { queue, ..Shared::default() });
         let given = shared.clone();
         let writer = Some(thread::spawn(move || writer.run(&given)));
@@ -259,7 +268,9 @@ impl Sink {
         self.is_held = continued;
         let write = Write { changes: std::mem::take(&mut self.open), checkpoint: self.checkpoint.clone(), continued };
         // A part joins no whole transaction, which it would keep out of the cuts.
-        let joins = |last: &Write| !continued && last.changes.bytes() < WRITE_BYTES && last.changes.can_append();
+        let is_alone = self.wait_until(|_| true)?.is_alone;
+        let joins =
+            |last: &Write| !continued && !is_alone && last.changes.bytes() < WRITE_BYTES && last.changes.can_append();
         let mut queue =
             self.wait_until(|queue| queue.waiting.len() < QUEUED_WRITES || queue.waiting.back().is_some_and(joins))?;
         match queue.waiting.back_mut().filter(|last| joins(last)) {
@@ -328,7 +339,7 @@ impl Shared {
                 return Task::Stop;
             }
             if let Some((write, attempt)) = pipeline.pop(client) {
-                return Task::Finish(write.into(), attempt.outcome.ok().map(|written| written.position));
+                return Task::Finish(write.into(), attempt.outcome.ok());
             }
             let delay = queue.waiting.front().map(|next| pipeline.delay(next.changes.bytes() >= WRITE_BYTES / 2));
             if let Some(write) = queue.waiting.pop_front_if(|_| delay == Some(Duration::ZERO)) {
@@ -352,6 +363,7 @@ struct Writer {
     /// Its latest write, and when the source was last known to have that.
     latest: ProducerState,
     confirmed: Instant,
+    is_alone: bool,
 }
 
 impl Writer {
@@ -361,7 +373,16 @@ impl Writer {
         let (latest, confirmed) = (ProducerState::default(), Instant::now());
         let mark = fastrand::u64(..);
         let pipeline = Pipeline::new(format!("{mark:016x}"));
-        Writer { client, source: source.into(), producer: producer.into(), mark, pipeline, latest, confirmed }
+        Writer {
+            client,
+            source: source.into(),
+            producer: producer.into(),
+            mark,
+            pipeline,
+            latest,
+            confirmed,
+            is_alone: false,
+        }
     }
 
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
@@ -392,9 +413,10 @@ impl Writer {
                     shared.ask_guard()?;
                     self.send_ahead(write, shared.clone())?;
                 }
-                Task::Finish(write, position) => {
-                    let (position, is_writing) = (self.finish(&write, position)?, !self.pipeline.is_empty());
+                Task::Finish(write, written) => {
+                    let (position, is_writing) = (self.finish(&write, written)?, !self.pipeline.is_empty());
                     shared.update(|it| {
+                        it.is_alone = self.is_alone;
                         (it.position, it.checkpoint, it.is_writing) = (position, write.checkpoint, is_writing)
                     });
                 }
@@ -436,12 +458,14 @@ impl Writer {
         Ok(())
     }
 
-    /// Sees the earliest write through, unless its first attempt has given its `position`.
-    fn finish(&mut self, write: &Encoded, position: Option<u64>) -> Result<u64, SinkError> {
-        if position.is_some() {
+    /// Sees the earliest write through, unless its first attempt has shown it `written`.
+    fn finish(&mut self, write: &Encoded, written: Option<Written>) -> Result<u64, SinkError> {
+        if written.is_some() {
             self.confirmed = write.encoded;
         }
-        if let Some(position) = position.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))? {
+        let written = written.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))?;
+        if let Some(Written { position, alone, .. }) = written {
+            self.is_alone = alone;
             self.latest = ProducerState { position, ..write.state.clone() };
             return Ok(position);
         }
@@ -450,16 +474,16 @@ impl Writer {
     }
 
     /// Sends a write. `None` if it does not directly follow the producer's latest.
-    fn attempt(&mut self, json: &Bytes) -> Result<Option<u64>, Error> {
+    fn attempt(&mut self, json: &Bytes) -> Result<Option<Written>, Error> {
         if self.confirmed.elapsed() >= TRUSTED_FOR && self.is_rewound()? {
             return Ok(None);
         }
         let sent = Instant::now();
-        match self.client.write_encoded(&self.source, json.clone()) {
+        match self.client.post_encoded(&self.source, json.clone()) {
             Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
-            Ok(position) => {
+            Ok(written) => {
                 self.confirmed = sent;
-                Ok(Some(position))
+                Ok(Some(written))
             }
             Err(error) => Err(error),
         }

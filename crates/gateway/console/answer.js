@@ -1,6 +1,6 @@
 // A watched query: its answer as it now is, and its latest changes with the positions that they reflect.
 
-import { ask, showValues, watch } from "./api.js";
+import { ask, showMeta, showValues, watch } from "./api.js";
 import { showDerivation } from "./derivation.js";
 import { describeCut, pluralize, find, html } from "./dom.js";
 
@@ -132,7 +132,9 @@ function showChange(name, event, change, before) {
   const deletes = lines("delete", "−", before, `Why this row was in ${name}, before it was deleted`);
   const inserts = lines("insert", "+", event.cursor, `Why this row came into ${name}`);
   const heading = html("div", { class: "faint" }, `${event.kind} at ${describeCut(event)}`);
+  const describe = ({ source, position, meta }) => `caused by ${source}:${position} ${showMeta(meta) ?? ""}`;
+  const cause = event.cause ? [html("div", { class: "faint" }, describe(event.cause))] : [];
   const list = find("#changes ol");
-  list.prepend(html("li", {}, heading, deletes, inserts));
+  list.prepend(html("li", {}, heading, cause, deletes, inserts));
   list.children[MAX_EVENTS_SHOWN]?.remove();
 }

@@ -69,6 +69,10 @@ export async function changeQuery(method, name, body) {
 export const showValues = (row) =>
   row.map((value) => (typeof value === "string" ? JSON.stringify(value) : (value ?? "_"))).join(", ");
 
+/** A transaction's `meta`, if it has any. */
+export const showMeta = (meta) =>
+  JSON.stringify(meta, (_, value) => (typeof value === "bigint" ? JSON.rawJSON(String(value)) : value));
+
 /** The answer of a query that is not registered. */
 export async function ask(rules, signal) {
   return parse(await (await request("POST", "ask", { body: JSON.stringify({ rules }), signal })).text());
@@ -139,6 +143,6 @@ async function* events(path, signal) {
 /** A `number` has 64 bits, which is more than JavaScript's have. */
 function parse(text) {
   const exact = (_, value, context) =>
-    typeof value === "number" && !Number.isSafeInteger(value) && context ? BigInt(context.source) : value;
+    !Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value;
   return JSON.parse(text, /\d{16}/.test(text) ? exact : undefined);
 }

@@ -1,6 +1,6 @@
 // Why a row is in an answer: its derivation, drawn as a tree with the row at the top and the facts at the leaves.
 
-import { explain, showValues } from "./api.js";
+import { explain, showMeta, showValues } from "./api.js";
 import { paint } from "./editor.js";
 import { describeCut, find, html } from "./dom.js";
 
@@ -79,7 +79,8 @@ function describe(node) {
       return [claim(atom(node.row)), note("view")];
     case "fact": {
       const written = node.position === null ? `in ${node.source} before the retention` : `at ${node.source}:${node.position}`;
-      return [claim(atom(node.row)), note(`written ${written}`)];
+      const more = [node.time && `cut ${node.cut}`, node.time, showMeta(node.meta)];
+      return [claim(atom(node.row)), note([`written ${written}`, ...more.filter(Boolean)].join(" · "))];
     }
     case "absent":
       return [claim(html("b", {}, "no "), atom(node.row)), note("absent")];

@@ -1,14 +1,14 @@
 //! The cuts, as a node that follows the cut log knows them: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has three relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
+//! The cut log's stream has four relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
 //! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
-//! servers are to refuse writes.
+//! servers are to refuse writes. `cause(source, meta)` has one at the cut of a transaction that is `alone`.
 //!
 //! The floor may be held for days, so all but about `CUTS_IN_MEMORY` of the cuts wait on the node's disk.
 
 use std::{cell::Cell, io, sync::Arc};
 
-use cutwater_protocol::{Cut, Epoch, Lineage, Mark, Position};
+use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position};
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_runtime::{
     Disk, Event, Fatal, Instant, Io, Link, NodeId,
@@ -24,6 +24,8 @@ pub const TIME: usize = 0;
 pub const HEAD: usize = 1;
 /// That of `lagging`.
 pub const LAGGING: usize = 2;
+/// That of `cause`. Its `meta` is empty if there is none.
+pub const CAUSE: usize = 3;
 
 /// How many pages of the latest cuts stay in memory, and how many of earlier ones that have been asked for.
 const PAGES_IN_MEMORY: usize = 8;
@@ -46,6 +48,8 @@ pub struct CutVector {
     pub time: u64,
     /// By slot, up to the last log that has had an entry.
     positions: Vec<(Position, Mark)>,
+    /// Its only new transaction, if that was `alone`.
+    pub cause: Option<Arc<Cause>>,
 }
 
 impl CutVector {
@@ -89,7 +93,7 @@ pub struct CutFollower {
 impl CutFollower {
     /// A follower that knows no cut yet.
     pub fn new(layout: &Layout, me: NodeId) -> Self {
-        CutFollower::of(&[TIME, HEAD], layout, me)
+        CutFollower::of(&[TIME, HEAD, CAUSE], layout, me)
     }
 
     /// A follower of only these relations.
@@ -199,7 +203,12 @@ impl CutFollower {
 
     fn extend(&mut self, disk: &dyn Disk, delta: &Delta) {
         let mut vector = self.latest_vector().cloned().unwrap_or_default();
+        let mut new_cause = None;
         for (relation, changes) in &delta.changes {
+            if *relation == CAUSE {
+                let inserted = changes.iter().find(|&(sign, _)| sign == Sign::Insert);
+                new_cause = Some(inserted.map(|(_, row)| Arc::new(cause_of(row))).or(new_cause.flatten()));
+            }
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
                     [vector.time] = numbers(row);
@@ -210,8 +219,16 @@ impl CutFollower {
                 }
             }
         }
+        vector.cause = new_cause.unwrap_or(vector.cause);
         self.vectors.push(disk, delta.cut, Arc::new(vector));
     }
+}
+
+fn cause_of(row: Row<'_>) -> Cause {
+    let (Some(Value::Symbol(meta)), [source]) = (row.values().nth(1), numbers(row)) else {
+        panic!("{row:?} is no cause")
+    };
+    Cause { source: SourceId(source as usize), meta: (!meta.is_empty()).then(|| String::from_utf8_lossy(meta).into()) }
 }
 
 /// The first columns of a row of numbers.

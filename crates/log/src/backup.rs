@@ -105,18 +105,19 @@ impl<R: Read> Backup<R> {
         };
         let write =
             |log, state: State| copy_pages(state.into_image().into_pages(catalog.format), &mut replicas(log)).map(drop);
-        let (mut cuts, unsaved) = self.read_rest(replicas)?;
+        let (mut cuts, mut heads) = self.read_rest(replicas)?;
         append(&mut self.registry, &Command::SetCatalog(CatalogChange::to(catalog)));
-        // The log of a source that was only staged begins anew.
-        let unsaved = unsaved.into_iter().map(|slot| (slot, Head::default()));
-        let heads = unsaved.chain([(slot(Publisher::Registry), self.registry.head)]).collect();
+        heads.push((slot(Publisher::Registry), self.registry.head));
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
         write(Publisher::Registry, self.registry)?;
         write(Publisher::Cuts, cuts)
     }
 
-    /// Copies each source to its new replicas, and returns the cut log's state, with the slots in it whose logs have no state here.
-    fn read_rest(&mut self, replicas: impl Fn(Publisher) -> Vec<NewReplica>) -> io::Result<(State, Vec<usize>)> {
+    /// Copies each source to its new replicas, and returns the cut log's state, with the slots and heads of the logs that end elsewhere than it says.
+    fn read_rest(
+        &mut self,
+        replicas: impl Fn(Publisher) -> Vec<NewReplica>,
+    ) -> io::Result<(State, Vec<(usize, Head)>)> {
         let mut saved = BTreeMap::from([(slot(Publisher::Registry), self.registry.head)]);
         for log in (0..self.header.sources).map(SourceId).map(Publisher::Source) {
             if let Some(state) = read_log(&mut self.reader, || replicas(log))? {
@@ -125,15 +126,19 @@ impl<R: Read> Backup<R> {
         }
         let state = read_state(&mut self.reader)?;
         let StateMachine::Cuts(cuts) = &state.machine else { return Err(invalid("it has no cut log")) };
-        if saved.iter().any(|(&slot, &head)| cuts.head(slot) != head) {
+        // A cut may end within a batch, which is saved whole.
+        if saved.iter().any(|(&slot, &head)| cuts.head(slot).end != head.end || cuts.head(slot) > head) {
             return Err(invalid("its logs are not of one cut"));
         }
         let unsaved = Vec::from_iter((0..cuts.heads.len()).filter(|slot| !saved.contains_key(slot)));
         if unsaved.iter().any(|&slot| cuts.head(slot).position.0 > 0) {
             return Err(invalid("it lacks a source that was added while it was taken"));
         }
+        // The log of a source that was only staged begins anew.
+        let unsaved = unsaved.into_iter().map(|slot| (slot, Head::default()));
+        let heads = unsaved.chain(saved.into_iter().filter(|&(slot, head)| cuts.head(slot) != head)).collect();
         match self.reader.read(&mut [0])? {
-            0 => Ok((state, unsaved)),
+            0 => Ok((state, heads)),
             _ => Err(invalid("it goes on after its end")),
         }
     }

@@ -130,7 +130,7 @@ impl CutDispatcher {
             for replica in replicas.iter_mut().filter(|replica| replica.log != Publisher::Cuts) {
                 let head = heads[slot(replica.log)];
                 match replica.boundaries_mut() {
-                    Some(boundaries) if !is_first => boundaries.extend(&*disk, delta.cut, head),
+                    Some(boundaries) if !is_first => boundaries.extend(&*disk, delta.cut, head, time),
                     boundaries => *boundaries = Some(CutBoundaries::new(epoch, delta.cut, head)),
                 }
             }

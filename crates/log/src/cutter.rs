@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwater_control::Controller;
 use cutwater_protocol::{log::Reply, report::Report};
 use cutwater_runtime::{Instant, Io, Link};
-use cutwater_sequencer::{Cuts, Phase, Sequencer};
+use cutwater_sequencer::{CutEntry, Cuts, Phase, Sequencer};
 use cutwater_topology::Catalog;
 
 use crate::{
@@ -48,24 +48,29 @@ impl Cutter {
         cuts_of(replica).map_or(Reply::Unknown, status)
     }
 
-    /// Lets the controller act, and proposes a cut to the cut log's `replica` if one is due. Says when the next is.
+    /// Lets the controller act, and proposes the cuts that are due to the cut log's `replica`. Says when the next is.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, replica: &mut Replica) -> Instant {
-        let Some(cuts) = cuts_of(replica) else { return Instant::NEVER };
         let term = replica.group.term();
         let phase = self.sequencer.phase(replica.is_established().then_some(term), replica.head().end);
-        let deadline = self.controller.poll(io, cuts, phase, &self.sequencer);
+        let Some((StateMachine::Cuts(cuts), group)) = replica.machine_and_group() else { return Instant::NEVER };
+        self.sequencer.trim(cuts);
+        let mut deadline = self.controller.poll(io, cuts, phase, &self.sequencer);
         let must_wait = phase == Phase::Proposing(term) && self.controller.owes_notices();
-        if phase == Phase::Following || must_wait || !replica.group.takes_proposals() {
+        if phase == Phase::Following || must_wait || !group.takes_proposals() {
             return deadline;
         }
-        let due = self.sequencer.due(cuts, term, self.controller.has_verdict());
+        // A verdict waits until no cut is in flight, and so must not have new ones put before it.
+        let has_verdict = self.controller.has_verdict();
+        let due = self.sequencer.due(cuts, term, has_verdict);
+        let mut propose = |entry: &CutEntry| group.propose([encode_entry(entry)].into_iter());
         if io.now() < due {
-            return deadline.min(due);
+            deadline = deadline.min(due);
+        } else {
+            let signals = self.controller.signals(io.now(), cuts);
+            let entry = self.sequencer.next_entry(io, cuts, term, signals);
+            self.sequencer.on_proposed(io.now(), &entry, propose(&entry));
         }
-        let signals = self.controller.signals(io.now(), cuts);
-        let entry = self.sequencer.next_entry(io, cuts, term, signals);
-        self.sequencer.on_proposed(io.now(), replica.group.propose([encode_entry(&entry)].into_iter()));
-        deadline
+        if has_verdict { deadline } else { deadline.min(self.sequencer.propose_stops(io, cuts, term, propose)) }
     }
 }
 

@@ -6,20 +6,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use cutwater_protocol::Offer;
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, NodeKind, Publisher};
 
-use crate::{
-    consensus::{Envelope, Gossip, Peers},
-    machine::Head,
-};
+use crate::consensus::{Envelope, Gossip, Peers};
 
 /// What each server that does not hold the cut log adds to the gap.
 const GAP_PER_SERVER: Duration = Duration::from_micros(400);
 
 pub(crate) struct HeadNotifier {
     gap: Duration,
-    unsent: BTreeMap<Publisher, Head>,
+    unsent: BTreeMap<Publisher, Offer>,
     /// When the gap after the last message ends.
     next: Instant,
 }
@@ -32,8 +30,8 @@ impl HeadNotifier {
     }
 
     /// A log that this server leads has come further.
-    pub(crate) fn push(&mut self, log: Publisher, head: Head) {
-        self.unsent.insert(log, head);
+    pub(crate) fn push(&mut self, log: Publisher, offer: Offer) {
+        self.unsent.entry(log).or_default().extend(offer);
     }
 
     /// Sends the heads, if it may, to the peers whose gossip says that they lead the cut log. Says when to be polled again.
@@ -45,9 +43,9 @@ impl HeadNotifier {
             return self.next;
         }
         self.next = now + self.gap;
-        while let Some((log, head)) = self.unsent.pop_first() {
+        while let Some((log, offer)) = self.unsent.pop_first() {
             for (&leader, _) in gossip.iter().filter(|(_, gossip)| gossip.leads_cuts) {
-                peers.send(leader, &Envelope::HeadAdvanced(log, head));
+                peers.send(leader, &Envelope::HeadAdvanced(log, offer.clone()));
             }
         }
         Instant::NEVER

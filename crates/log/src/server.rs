@@ -231,7 +231,7 @@ impl LogServer {
         let (cuts, others) = self.replicas.split_at(usize::from(self.cutter.is_some()));
         let gossip = Gossip {
             clock: cutwater_sequencer::own_clock(io),
-            heads: others.iter().map(|replica| (replica.log, replica.last_stable)).collect(),
+            heads: others.iter().map(|replica| (replica.log, replica.offer())).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
             available_bytes: self.disk.space.available(),
             suspects: self.slow_peers.suspects().to_vec(),
@@ -294,7 +294,6 @@ impl LogServer {
         let mut threads = self.replicas.iter().filter(|replica| replica.uses_a_thread()).count();
         let mut unfinished = false;
         for replica in &mut self.replicas {
-            let head = replica.last_stable;
             let used = usize::from(replica.uses_a_thread());
             let may_replay = threads - used < REPLAY_THREADS;
             let mut more = true;
@@ -311,11 +310,11 @@ impl LogServer {
             let uses = usize::from(replica.uses_a_thread());
             threads = threads - used + uses;
             unfinished |= more || uses < used;
-            if replica.last_stable != head && replica.log != Publisher::Cuts && replica.serving_term().is_some() {
+            if let Some(offer) = replica.next_offer() {
                 if let Some(cutter) = &mut self.cutter {
-                    cutter.sequencer.observe(replica.log, replica.last_stable);
+                    cutter.sequencer.observe(replica.log, offer.clone());
                 }
-                self.head_notifier.push(replica.log, replica.last_stable);
+                self.head_notifier.push(replica.log, offer);
             }
         }
         Ok(unfinished)

@@ -36,6 +36,8 @@ impl std::fmt::Display for ClusterId {
 }
 
 /// How far a log has come. An entry that changes nothing, such as a repeated write, takes an index but no position.
+///
+/// That of a cut may lie within a batch, at a [`Stop`](crate::Stop). It then names the batch's entry, and an earlier position than its last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Head {
     /// Its last entry.
@@ -45,4 +47,11 @@ pub struct Head {
     /// In a source, that under which the position was written.
     #[serde(default)]
     pub mark: Mark,
+}
+
+impl Head {
+    /// A number that rises with each entry and with each transaction, and so orders the heads of one log.
+    pub fn ordinal(&self) -> u64 {
+        self.end.index + self.position.0
+    }
 }

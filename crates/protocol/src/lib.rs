@@ -23,8 +23,10 @@ mod history;
 mod ids;
 mod lineage;
 pub mod log;
+mod offer;
 pub mod ping;
 pub mod report;
+mod time;
 mod waiting;
 pub mod watch;
 
@@ -34,4 +36,6 @@ pub use gap::{GapNotice, Gaps};
 pub use history::{Branch, Branches, History, LogEnd, Succession};
 pub use ids::{ClusterId, EntryId, Head, Mark};
 pub use lineage::{BranchId, Lineage};
+pub use offer::{Cause, Offer, Stop};
+pub use time::format_time;
 pub use waiting::Waiting;

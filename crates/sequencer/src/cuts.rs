@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use cutwater_datalog::clock;
-use cutwater_log_client::cut_follower::{HEAD, LAGGING, TIME, numbers};
+use cutwater_log_client::cut_follower::{CAUSE, HEAD, LAGGING, TIME, numbers};
 use cutwater_protocol::{
-    BranchId, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position,
+    BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position,
     log::{Reply, Tip},
     report::Failure,
 };
@@ -50,6 +50,8 @@ pub enum Begins {
     Recovery(ProgramId),
     /// The gap of a program that has failed at a cut which may have been served, and a branch that is its fence.
     Fence(ProgramId, Failure, BranchId),
+    /// One transaction's being in effect, and nothing else.
+    Alone(Cause),
 }
 
 /// A program's own gaps, while one of them ends above the floor.
@@ -85,6 +87,9 @@ pub struct Cuts {
     /// See [`Tip::last_earlier`].
     #[serde(default)]
     pub last_earlier: Option<Cut>,
+    /// Its only new transaction, if that was `alone`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cause: Option<Cause>,
 }
 
 impl Cuts {
@@ -104,8 +109,10 @@ impl Cuts {
         let second = self.second();
         self.cut = if self.epoch.is_some() { self.cut.next() } else { Cut(0) };
         let begins_epoch = matches!(entry.begins, Begins::Epoch(_));
+        self.cause = None;
         match entry.begins {
             Begins::Nothing => {}
+            Begins::Alone(cause) => self.cause = Some(cause),
             Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time),
             Begins::Branch(id) => self.lineage.push(self.cut, id),
             Begins::Failure(program, failure) => self.begin_gap(program, failure, entry.time),
@@ -192,6 +199,10 @@ impl Cuts {
         }
         if self.lagging {
             emit(effects, LAGGING, sign, []);
+        }
+        if let Some(Cause { source, meta }) = &self.cause {
+            let row = Row::encode([Value::Number(source.0 as i64), meta.as_deref().unwrap_or_default().into()]);
+            effects.push(CAUSE, sign, Row::from_bytes(&row));
         }
     }
 

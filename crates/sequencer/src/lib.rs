@@ -7,26 +7,32 @@
 //! It runs beside all three replicas of the cut log, so that a new leader starts with all that the old one knew. Only
 //! committed entries are ever observed. Several cuts may be in flight, so replicas that are far apart make them no fewer.
 //! One that begins an epoch, a term or a gap, or ends a gap, waits until all before it have been applied.
+//!
+//! No cut passes a [stop](cutwater_protocol::Stop). A source that has some waiting is left out of the ordinary cuts, and moves
+//! from one to the next by cuts in which nothing else does.
 
 mod clocks;
 mod contention;
 mod cuts;
 mod pace;
 pub mod positional;
+mod stops;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 pub use clocks::{Clocks, own_clock};
 pub use cuts::{Begins, CutEntry, Cuts, ProgramGaps, head_of};
 use cutwater_log_client::cut_follower::slot;
-use cutwater_protocol::{BranchId, Cut, EntryId, Head, report::Report};
+use cutwater_protocol::{BranchId, Cause, Cut, EntryId, Head, Offer, Stop, report::Report};
 use cutwater_runtime::{Instant, Io, NodeId};
-use cutwater_topology::{Catalog, Publisher};
+use cutwater_topology::{Catalog, Publisher, SourceId};
 
-use self::{contention::Contention, pace::Pace};
+use self::{contention::Contention, pace::Pace, stops::Stops};
 
-/// So many cuts may be proposed and not yet applied. Beyond that, a slow disk makes cuts fewer and not later.
-const MAX_IN_FLIGHT: u64 = 8;
+/// So many ordinary cuts may be proposed and not yet applied. Beyond that, a slow disk makes cuts fewer and not later.
+const MAX_IN_FLIGHT: usize = 8;
+/// No cut is proposed for a stop while so many of either kind are in flight.
+const MAX_IN_FLIGHT_WITH_STOPS: u64 = 256;
 
 /// What a replica of the cut log is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,13 +61,20 @@ pub struct Sequencer {
     pub clocks: Clocks,
     /// How far each source and the registry are known to have come, by slot.
     observed: Vec<Head>,
+    /// All that lie before those heads, and after the latest cut.
+    stops: Stops,
     /// The pace that the operator has chosen.
     chosen: Option<Duration>,
     pace: Pace,
     contention: Contention,
-    /// The entry of the last cut that was proposed here, and what had been observed by then.
+    /// The entry of the last cut that was proposed here, and the heads and the time that those of its term have named.
     proposed: EntryId,
     proposed_heads: Vec<Head>,
+    proposed_time: u64,
+    /// What the last of them said of overload.
+    is_lagging: bool,
+    /// The indexes of the last few ordinary cuts of that term.
+    ordinary: VecDeque<u64>,
 }
 
 impl Sequencer {
@@ -77,6 +90,10 @@ impl Sequencer {
             contention,
             proposed: EntryId::default(),
             proposed_heads: Vec::new(),
+            proposed_time: 0,
+            is_lagging: false,
+            ordinary: VecDeque::new(),
+            stops: Stops::default(),
         };
         sequencer.reconfigure(catalog);
         sequencer
@@ -89,8 +106,18 @@ impl Sequencer {
         self.pace.reconfigure(Pace::new(self.chosen, network, layout));
     }
 
-    /// A replica of a source or of the registry has applied this much. A log may be heard of before the catalog that has it.
-    pub fn observe(&mut self, log: Publisher, head: Head) {
+    /// A replica of a source or of the registry offers this much. A log may be heard of before the catalog that has it.
+    pub fn observe(&mut self, log: Publisher, Offer { head, stops, after }: Offer) {
+        let mut known = self.furthest(log);
+        if after > Some(known) {
+            return;
+        }
+        for stop in stops {
+            if stop.head > known {
+                known = stop.head;
+                self.stops.push(slot(log), stop);
+            }
+        }
         self.observed.resize(self.observed.len().max(slot(log) + 1), Head::default());
         self.observed[slot(log)] = head.max(self.furthest(log));
     }
@@ -130,13 +157,11 @@ impl Sequencer {
         }
     }
 
-    /// When the leader of a term is to take the cut after these. Reads wait for its first.
+    /// When the leader of a term is to take the next ordinary cut. Reads wait for its first.
     pub fn due(&self, cuts: &Cuts, term: u64, has_verdict: bool) -> Instant {
         let in_flight = self.in_flight(cuts, term);
-        if !self.clocks.has_any()
-            || in_flight >= MAX_IN_FLIGHT
-            || in_flight > 0 && (has_verdict || !cuts.has_branch_of(term))
-        {
+        let is_full = self.ordinary.len() == MAX_IN_FLIGHT && self.ordinary[0] > cuts.entry.index;
+        if !self.clocks.has_any() || in_flight > 0 && (is_full || has_verdict || !cuts.has_branch_of(term)) {
             return Instant::NEVER;
         }
         self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_verdict || cuts.entry.term != term)
@@ -161,11 +186,57 @@ impl Sequencer {
         CutEntry { begins, time, heads: self.moved_heads(cuts, term).collect(), floor, lagging, is_earlier: false }
     }
 
-    /// It has been proposed, as this entry.
-    pub fn on_proposed(&mut self, now: Instant, entry: EntryId) {
+    /// It has been proposed, as the entry with this id.
+    pub fn on_proposed(&mut self, now: Instant, entry: &CutEntry, id: EntryId) {
         self.pace.on_cut(now);
-        self.proposed = entry;
-        self.proposed_heads.clone_from(&self.observed);
+        self.record(entry, id);
+        self.ordinary.push_back(id.index);
+        self.ordinary.drain(..self.ordinary.len().saturating_sub(MAX_IN_FLIGHT));
+    }
+
+    /// Forgets the stops that the latest cut has reached. Every replica is to call it.
+    pub fn trim(&mut self, cuts: &Cuts) {
+        self.stops.trim(|slot| cuts.head(slot).position);
+    }
+
+    /// Has the leader of a term `propose` the cuts that are due for stops. Says when the next is.
+    pub fn propose_stops(
+        &mut self,
+        io: &mut dyn Io,
+        cuts: &Cuts,
+        term: u64,
+        mut propose: impl FnMut(&CutEntry) -> EntryId,
+    ) -> Instant {
+        while cuts.has_branch_of(term)
+            && self.clocks.has_any()
+            && self.in_flight(cuts, term) < MAX_IN_FLIGHT_WITH_STOPS
+            && let Some((slot, Stop { head, note })) = self.stops.next(|slot| self.taken(cuts, term, slot).position)
+        {
+            if io.now() < self.stops.due() {
+                return self.stops.due();
+            }
+            let time = self.clocks.time(io.now(), own_clock(io));
+            let mut entry = CutEntry { time, lagging: self.is_lagging, ..CutEntry::default() };
+            // Rules may read the time in seconds, so a new second gets a cut of its own before one that names a cause.
+            if note.is_none() || entry.time / 1000 <= cuts.time.max(self.proposed_time) / 1000 {
+                if let Some(note) = note {
+                    entry.begins = Begins::Alone(Cause { source: SourceId(slot - 1), meta: note.meta.clone() });
+                }
+                entry.heads.push((slot, *head));
+                self.stops.on_cut(io.now(), slot);
+            }
+            self.record(&entry, propose(&entry));
+        }
+        Instant::NEVER
+    }
+
+    fn record(&mut self, entry: &CutEntry, id: EntryId) {
+        if std::mem::replace(&mut self.proposed, id).term != id.term {
+            (self.proposed_heads, self.proposed_time, self.ordinary) = Default::default();
+        }
+        (self.proposed_time, self.is_lagging) = (self.proposed_time.max(entry.time), entry.lagging);
+        self.proposed_heads.resize(self.observed.len(), Head::default());
+        entry.heads.iter().for_each(|&(slot, head)| self.proposed_heads[slot] = head);
     }
 
     /// About how many cuts of a term have been proposed after these. It is exact in saying that there are none.
@@ -173,10 +244,17 @@ impl Sequencer {
         if self.proposed.term == term { self.proposed.index.saturating_sub(cuts.entry.index) } else { 0 }
     }
 
-    /// The slots of the logs that have come further than the latest cut and those in flight, with their heads.
+    /// How far the log in a slot has come in the latest cut and those in flight.
+    fn taken(&self, cuts: &Cuts, term: u64, slot: usize) -> Head {
+        let proposed = self.proposed_heads.get(slot).filter(|_| self.in_flight(cuts, term) > 0);
+        cuts.head(slot).max(proposed.copied().unwrap_or_default())
+    }
+
+    /// The slots of the logs that have come further than that, with no stop on the way, and their heads.
     fn moved_heads(&self, cuts: &Cuts, term: u64) -> impl Iterator<Item = (usize, Head)> {
-        let proposed = if self.in_flight(cuts, term) > 0 { &self.proposed_heads[..] } else { &[] };
-        let has_moved = move |&(slot, head): &(usize, Head)| head > cuts.head(slot) && Some(&head) > proposed.get(slot);
-        self.observed.iter().copied().enumerate().filter(has_moved)
+        self.observed.iter().copied().enumerate().filter(move |&(slot, head)| {
+            let taken = self.taken(cuts, term, slot);
+            head > taken && self.stops.after(slot, taken.position).is_none()
+        })
     }
 }

@@ -12,7 +12,11 @@ use std::{
 use cutwater_datalog::{plan::Constant, reference::Rows};
 use cutwater_gateway::EventHeader;
 use cutwater_log_client::CutVector;
-use cutwater_protocol::{Cut, Position, log::Transaction, watch::PieceKind};
+use cutwater_protocol::{
+    Cut, Position,
+    log::{Transaction, pages::Inclusion},
+    watch::PieceKind,
+};
 use cutwater_topology::{Publisher, SourceId};
 
 use crate::{random_network::Query, revisions::Revisions};
@@ -30,6 +34,8 @@ pub(crate) struct LogRead {
 pub(crate) struct History {
     pub(crate) writes: Vec<Write>,
     pub(crate) log_reads: Vec<LogRead>,
+    /// The cuts that those named.
+    pub(crate) inclusions: Vec<(SourceId, Inclusion)>,
     pub(crate) events: Vec<Event>,
     pub(crate) expiries: Vec<Expiry>,
     /// Every query that a subscriber has had.
@@ -188,6 +194,7 @@ impl History {
             ("batches of several", self.batches().filter(|batch| batch.len() > 1).count()),
             ("continued writes", self.writes.iter().filter(|write| write.transaction.continued).count()),
             ("cuts", self.cuts.len()),
+            ("cuts with a cause", self.cuts.values().filter(|vector| vector.cause.is_some()).count()),
             ("snapshots", events(PieceKind::Snapshot)),
             ("diffs", events(PieceKind::Diff)),
             ("merged diffs", events(PieceKind::Merged)),

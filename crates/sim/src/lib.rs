@@ -11,6 +11,7 @@
 //! After the last fault all is healed and everything must arrive; then the history is checked against each promise of
 //! the interface. A seed replays its run exactly, so a failure that was seen once can be studied at leisure.
 
+mod causes;
 mod cluster;
 #[cfg(test)]
 mod cut_off;
@@ -61,6 +62,6 @@ mod writer;
 
 pub use history::Summary;
 pub use scenario::{
-    run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions, run_with_trimming,
-    run_with_workers,
+    run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
+    run_with_trimming, run_with_workers,
 };

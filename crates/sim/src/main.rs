@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use cutwater_sim::{
-    Summary, run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
+    Summary, run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
     run_with_trimming, run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
@@ -51,6 +51,9 @@ struct Arguments {
     /// Gives tenants a quota `history` of a few diffs, in runs of several of those kinds.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts"])]
     trimming: bool,
+    /// Has transactions, and a whole source, be `alone`
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "revisions", "hosts", "trimming", "starved"])]
+    causes: bool,
     /// Has copies start with too little memory for the cuts that have been served, in runs of all kinds with failures.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming"])]
     starved: bool,
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         revisions,
         hosts,
         trimming,
+        causes,
         starved,
         keep_going,
         digests,
@@ -108,6 +112,7 @@ fn main() -> ExitCode {
         _ if workers => run_with_workers,
         _ if revisions => run_with_revisions,
         _ if hosts => run_with_hosts,
+        _ if causes => run_with_causes,
         _ if trimming => run_with_trimming,
         _ if starved => run_starved,
         _ => run,

@@ -92,6 +92,11 @@ impl<'a> Oracle<'a> {
         }
     }
 
+    /// Whether a source has other rows at a position than just before.
+    pub(crate) fn changes_at(&self, source: usize, position: usize) -> bool {
+        self.sources[source][position] != self.sources[source][position - 1]
+    }
+
     /// A query's answer.
     pub(crate) fn answer(&mut self, query: &Query, state: &State) -> &Rows {
         let key = (query.clone(), state.clone());

@@ -27,7 +27,7 @@ pub(crate) struct Record<'a> {
     /// Every cut that anyone heard of.
     pub(crate) cuts: BTreeMap<Cut, &'a CutVector>,
     /// Each source's log.
-    logs: Vec<Vec<&'a Write>>,
+    pub(crate) logs: Vec<Vec<&'a Write>>,
 }
 
 pub(crate) fn check(retention: Duration, history: &History) {
@@ -45,6 +45,8 @@ pub(crate) fn check(retention: Duration, history: &History) {
     let edits = Vec::from_iter(record.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
     let oracle = &mut Oracle::new(specs, &edits);
     record.answers_are_exact(oracle);
+    record.what_is_alone_has_its_own_cut(oracle);
+    record.the_log_names_the_right_cuts();
     record.gaps_are_crossed_alike(oracle, retention);
     record.failed_programs_are_named(oracle);
     record.cursors_last(oracle, retention);

@@ -61,6 +61,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) has_hosts: bool,
     /// Whether writers do as feeds do: they use keys, clear relations, and send transactions in parts.
     pub(crate) has_feeds: bool,
+    /// Whether transactions have `meta` and `alone`, and the first source is `alone` as a whole.
+    pub(crate) has_causes: bool,
     /// Whether all subscribers are of one tenant.
     pub(crate) has_one_tenant: bool,
     pub(crate) failures: Failures,

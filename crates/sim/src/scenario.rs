@@ -87,6 +87,16 @@ pub fn run_with_trimming(seed: u64) -> Summary {
     })
 }
 
+/// Some of those, with transactions that are `alone`.
+pub fn run_with_causes(seed: u64) -> Summary {
+    run_seed(seed, |rng| {
+        let with_feeds = |rng: &mut Rng| RandomNetwork { has_feeds: true, ..RandomNetwork::new(rng) };
+        let kinds = [RandomNetwork::new, with_feeds, RandomNetwork::with_failures, RandomNetwork::with_revisions];
+        let kind = kinds[rng.usize(..kinds.len())];
+        RandomNetwork { has_causes: true, ..kind(rng) }
+    })
+}
+
 /// Any of those with failures, in which copies may start with too little memory for the cuts that have been served.
 pub fn run_starved(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::starved)

@@ -9,7 +9,7 @@ use cutwater_protocol::{
     Position,
     log::{
         IdempotencyKey, LatestWrite, Transaction,
-        batch::{BatchBuilder, Header},
+        batch::{BatchBuilder, Header, Note},
         pages::PageToken,
     },
 };
@@ -18,6 +18,7 @@ use cutwater_topology::SourceId;
 use fastrand::Rng;
 
 use crate::{
+    causes::ALONE_SOURCE,
     cluster::Cluster,
     failures::TRIGGER,
     history::{Edit, LogRead, Write},
@@ -116,15 +117,19 @@ impl Writer<'_> {
                 checkpoint: header.checkpoint.clone().filter(|_| number + 1 == count),
                 continued,
                 clears: edit.clears.iter().map(|&relation| ids[relation]).collect(),
+                note: self.note(continued),
                 deletes: encode(Sign::Delete, &edit.deletes, ids),
                 inserts: encode(Sign::Insert, &edit.inserts, ids),
             };
             transaction.clears.iter().for_each(|&relation| batch.clear(relation));
+            batch.note = transaction.note.clone();
             batch.push_transaction(&transaction.deletes, &transaction.inserts);
             let (first_sent, acknowledged) = (cluster.now(), Vec::new());
             cluster.history().writes.push(Write { source, batch: index, edit, transaction, first_sent, acknowledged });
         }
-        let request = Request::Write { source, batch: batch.finish(header.clone()) };
+        let batch = batch.finish(header.clone());
+        let batch = if cluster.spec.has_causes && source == ALONE_SOURCE { batch.with_changes_alone() } else { batch };
+        let request = Request::Write { source, batch };
         let acknowledge = |reply| {
             let Reply::Written(last, mark) = reply else { panic!("write {index} is answered with {reply:?}") };
             let now = cluster.now();
@@ -160,6 +165,12 @@ impl Writer<'_> {
             _ => {}
         }
         Some(position)
+    }
+
+    fn note(&mut self, continued: bool) -> Note {
+        let (rng, has_causes) = (&mut self.rng, self.cluster.spec.has_causes);
+        let meta = (has_causes && rng.bool()).then(|| format!(r#"{{"ticket":{}}}"#, rng.u8(..3)));
+        Note { alone: has_causes && !continued && rng.u8(..3) == 0, meta }
     }
 
     /// What the cluster has numbered its source's [`RELATIONS`], once a revision has added that.
@@ -208,6 +219,8 @@ impl Writer<'_> {
                 Some(Reply::Page(page)) => {
                     let is_short = page.bytes.is_empty() && from.position() < end;
                     assert!(!is_short, "{source:?} ends at {from:?}, though {end:?} was acknowledged");
+                    let cuts = page.cuts.0.into_iter().map(|inclusion| (source, inclusion));
+                    self.cluster.history().inclusions.extend(cuts);
                     read.extend(page.bytes);
                     from = page.next;
                 }

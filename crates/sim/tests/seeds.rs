@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cutwater_sim::{
-    Summary, run, run_starved, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
+    Summary, run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
     run_with_trimming, run_with_workers,
 };
 use test_case::{test_case, test_matrix};
@@ -57,9 +57,15 @@ fn seeds_with_a_small_history_keep_every_promise(part: u64) {
     ten(part).for_each(|seed| _ = run_with_trimming(seed));
 }
 
+#[test_matrix(1..=3)]
+fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_causes(seed));
+}
+
 /// The tests above are worth little unless these things happen in their seeds.
 #[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays"]; "plain")]
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
+#[test_case(run_with_causes, 30, &["cuts with a cause", "continued writes"]; "causes")]
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]

@@ -57,6 +57,7 @@ impl Network {
             name: source.name.to_string(),
             relations: schema.expect(sound),
             keys: keys.expect(sound),
+            is_alone: source.alone,
             ..Source::default()
         });
         let sources = sources.map(Source::with_table_digest);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sha2::{Digest, Sha256};
 
-use crate::{ByteSize, Network, Output, Program, Publisher, Quota};
+use crate::{ByteSize, Network, Output, Program, Publisher, Quota, Source};
 
 impl Network {
     /// A sentence for each source, program and view that is not as it was in an `earlier` network.
@@ -63,6 +63,11 @@ impl Network {
             let old = ByteSize(*before.get(name).filter(|&old| old != memory)?);
             Some(format!("program `{name}` has a `memory` of {}, and not {old}", ByteSize(*memory)))
         }));
+        for Source { name, is_alone, .. } in self.sources.iter().filter(|source| !source.is_removed) {
+            if earlier.source_named(name).is_some_and(|id| earlier.sources[id.0].is_alone != *is_alone) {
+                changes.push(format!("source `{name}` has `alone` at {is_alone}, and not {}", !is_alone));
+            }
+        }
         let (old, new) = (&earlier.quotas, &self.quotas);
         let named = BTreeSet::from_iter(old.named.keys().chain(new.named.keys()));
         let named = named.into_iter().map(|name| (format!("{name:?}"), old.of(name), new.of(name)));
@@ -85,7 +90,7 @@ impl Network {
     pub(crate) fn digest(&self) -> u64 {
         let sources = BTreeMap::from_iter(self.sources.iter().filter(|source| !source.is_removed).map(|source| {
             let relations = source.schema().map(|(index, it)| (&it.name, (&it.columns, source.keys.get(&index))));
-            (&source.name, BTreeMap::from_iter(relations))
+            (&source.name, (BTreeMap::from_iter(relations), source.is_alone))
         }));
         let programs =
             self.programs.values().map(|it| (&it.name, (&it.plan, it.workers, it.memory, self.inputs_by_name(it))));

@@ -40,6 +40,7 @@ pub struct SourceEntry {
     pub schema: Vec<Text>,
     /// The name of each relation that has a key, and those of the key's columns.
     pub keys: Vec<(Text, Vec<Text>)>,
+    pub alone: bool,
 }
 
 /// `[programs.NAME]`
@@ -95,10 +96,11 @@ type Value<'a> = Spanned<DeValue<'a>>;
 
 impl SourceEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> SourceEntry {
-        let [schema, keys] = keys(fields, ["schema", "keys"], report);
+        let [schema, keys, alone] = keys(fields, ["schema", "keys", "alone"], report);
+        let alone = alone.and_then(|alone| boolean(alone, report)).unwrap_or(false);
         let keys = keys.and_then(|keys| table(keys, report)).unwrap_or_default().into_iter();
         let keys = keys.map(|(relation, columns)| (owned(relation), strings(columns, report))).collect();
-        SourceEntry { keys, schema: required(schema, &name, "schema", "\"FILE.dl\"", report), name }
+        SourceEntry { keys, alone, schema: required(schema, &name, "schema", "\"FILE.dl\"", report), name }
     }
 }
 

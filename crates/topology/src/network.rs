@@ -144,6 +144,8 @@ pub struct Source {
     pub removed_relations: BTreeSet<usize>,
     /// Whether it is no longer in the network. It keeps its log, and takes no writes.
     pub is_removed: bool,
+    /// Whether each of its transactions that changes something gets a cut of its own.
+    pub is_alone: bool,
     /// Stands for its name, relations and keys. Each write carries it to the log.
     pub table_digest: TableDigest,
 }

@@ -46,6 +46,7 @@ struct PackedSource {
     keys: BTreeMap<usize, Vec<usize>>,
     removed_relations: BTreeSet<usize>,
     is_removed: bool,
+    is_alone: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,13 +96,15 @@ pub(crate) fn digest(network: &Network, layout: &Layout) -> [u8; 32] {
 impl Shared {
     fn pack(&mut self, network: &Network) -> PackedNetwork {
         let Network { sources, programs, views, quotas, definition, .. } = network.clone();
-        let source = |Source { name, relations, keys, removed_relations, is_removed, table_digest: _ }| PackedSource {
-            name,
-            schema: index_in(&mut self.schemas, relations),
-            keys,
-            removed_relations,
-            is_removed,
-        };
+        let source =
+            |Source { name, relations, keys, removed_relations, is_removed, is_alone, table_digest: _ }| PackedSource {
+                name,
+                schema: index_in(&mut self.schemas, relations),
+                keys,
+                removed_relations,
+                is_removed,
+                is_alone,
+            };
         let sources = sources.into_iter().map(source).collect();
         let mut program = |Program { name, plan, inputs, sources, workers, memory }| PackedProgram {
             name,
@@ -127,6 +130,7 @@ impl Shared {
                     keys: packed.keys.clone(),
                     removed_relations: packed.removed_relations.clone(),
                     is_removed: packed.is_removed,
+                    is_alone: packed.is_alone,
                     ..Source::default()
                 }
                 .with_table_digest(),

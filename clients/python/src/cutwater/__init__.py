@@ -3,6 +3,7 @@
 from .client import ACKED, Client
 from .documents import (
     Answer,
+    Cause,
     Change,
     Event,
     Explanation,
@@ -21,6 +22,7 @@ __all__ = [
     "ACKED",
     "Aborted",
     "Answer",
+    "Cause",
     "Change",
     "Client",
     "Error",

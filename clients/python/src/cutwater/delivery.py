@@ -42,12 +42,15 @@ class Origin:
 @dataclass(slots=True, eq=False)
 class Transaction:
     changes: bytes
-    """The members `clear`, `delete` and `insert`, as JSON."""
+    """The members that a transaction of a batch has, as JSON."""
     follows: Positions
     history: str
     """That of the positions that it follows."""
     checkpoint: str | None
     continued: bool
+    if_positions: Positions = field(default_factory=dict)
+    is_last_part: bool = False
+    """Whether it ends a transaction in parts. Whatever shared its batch would appear with those."""
     stops_producer: bool = False
     """Whether its caller may have sent more before it hears of a refusal."""
     number: int = 0
@@ -61,13 +64,14 @@ class Transaction:
     @property
     def terms(self) -> object:
         """What it must have in common with the rest of its batch."""
-        return self.follows, self.history, self.continued
+        return self if self.if_positions or self.is_last_part else (self.follows, self.history, self.continued)
 
     def __post_init__(self) -> None:
         """What is no JSON raises here, and not in the sender, which would take it for an outage."""
         _members(
             {
                 "follows": self.follows,
+                "if_positions": self.if_positions,
                 "history": self.history,
                 "checkpoint": self.checkpoint,
                 "continued": self.continued,
@@ -267,6 +271,8 @@ class Delivery:
     def _send(self, batch: list[Transaction], seq: int, members: Mapping[str, object], doubt: Doubt) -> httpx.Response:
         first, last = batch[0], batch[-1]
         header = {"producer": self.name, "seq": seq, "follows": first.follows, "checkpoint": last.checkpoint, **members}
+        if first.if_positions:
+            header["if_positions"] = first.if_positions
         if first.history:
             header["history"] = first.history
         if self._instance:
@@ -279,7 +285,7 @@ class Delivery:
             endpoint, changes = "batches", b'"transactions":[{%b}]' % b"},{".join(each.changes for each in batch)
         body, headers = b"{%b,%b}" % (_members(header), changes), {"Content-Type": "application/json"}
         path = f"sources/{segment(self._source)}/{endpoint}"
-        with self._gateways.sightings.checking(first.follows):
+        with self._gateways.sightings.checking({**first.follows, **first.if_positions}):
             return self._gateways.send("POST", path, doubt=doubt, patience=0, content=body, headers=headers)
 
 
@@ -299,7 +305,13 @@ def latest_write(
     return LatestWrite(latest["seq"], position, latest["checkpoint"], latest.get("continued", False))
 
 
-def encode(insert: Rows | None = None, delete: Rows | None = None, clear: Sequence[str] = ()) -> bytes:
+def encode(
+    insert: Rows | None = None,
+    delete: Rows | None = None,
+    clear: Sequence[str] = (),
+    meta: Mapping[str, Any] | None = None,
+    alone: bool = False,
+) -> bytes:
     def values(row: Sequence[str | int]) -> list[str | int]:
         if type(row) not in (tuple, list) and isinstance(row, str | bytes | Mapping | Set | Iterator):
             raise TypeError(f"a row is a list or a tuple of values, unlike {row!r}")
@@ -317,7 +329,14 @@ def encode(insert: Rows | None = None, delete: Rows | None = None, clear: Sequen
     def lists(rows: Rows | None) -> dict[str, list[list[str | int]]]:
         return {relation: listed(relation, some) for relation, some in (rows or {}).items()}
 
-    return _members(({"clear": clear} if clear else {}) | {"delete": lists(delete), "insert": lists(insert)})
+    members = {
+        "meta": meta,
+        "alone": alone or None,
+        "clear": clear or None,
+        "delete": lists(delete),
+        "insert": lists(insert),
+    }
+    return _members({name: value for name, value in members.items() if value is not None})
 
 
 def _is_passing(refusal: Refused) -> bool:

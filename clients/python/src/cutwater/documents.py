@@ -1,7 +1,7 @@
 """What the cluster sends."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from datetime import datetime
 from typing import Any, Literal
 
@@ -55,6 +55,16 @@ class Change:
 
 
 @dataclass(frozen=True)
+class Cause:
+    """The transaction of which a diff is the whole effect."""
+
+    source: str
+    position: int
+    meta: Mapping[str, Any] | None = field(default=None, hash=False)
+    """Only the operator is told it."""
+
+
+@dataclass(frozen=True)
 class Event(Stamp):
     """One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows."""
 
@@ -63,6 +73,8 @@ class Event(Stamp):
     """For each watched query, whether it changed or not."""
     merged: bool
     """Whether it stands for several diffs that were too old to be kept apart."""
+    cause: Cause | None = None
+    """In a diff, the only transaction that is new in its cut, if that was `alone`."""
 
 
 @dataclass(frozen=True)
@@ -100,6 +112,11 @@ class Step:
     """An aggregate's result."""
     rows: tuple[Row, ...] = ()
     """The first few rows that a `count` or a `sum` is over."""
+    cut: int | None = None
+    """The cut at which a fact's transaction took effect, with its `time`, if that is within the retention."""
+    time: datetime | None = None
+    meta: Mapping[str, Any] | None = field(default=None, hash=False)
+    """That transaction's."""
 
 
 @dataclass(frozen=True)
@@ -145,18 +162,26 @@ def read_explanation(document: Any) -> Explanation:
     def frozen(value: Any) -> Any:
         return tuple(map(frozen, value)) if isinstance(value, list) else value
 
-    known = [field.name for field in fields(Step)]
-    nodes = (Step(**{name: frozen(node[name]) for name in known if name in node}) for node in document["nodes"])
-    return Explanation(document["cursor"], *_cut(document), tuple(nodes))
+    known = [each.name for each in fields(Step)]
+
+    def step(node: Any) -> Step:
+        node = node | {"time": _time(node["time"])} if "time" in node else node
+        return Step(**{name: frozen(node[name]) for name in known if name in node})
+
+    return Explanation(document["cursor"], *_cut(document), tuple(map(step, document["nodes"])))
 
 
 def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) -> Event:
     def change(query: str) -> Change:
         return _change(document["changes"].get(query, {}))
 
-    return Event(
-        cursor, *_cut(document), kind, {query: change(query) for query in queries}, document.get("merged", False)
-    )
+    changes, named = {query: change(query) for query in queries}, document.get("cause")
+    cause = named and Cause(named["source"], named["position"], named.get("meta"))
+    return Event(cursor, *_cut(document), kind, changes, document.get("merged", False), cause)
+
+
+def _time(text: str) -> datetime:
+    return datetime.fromisoformat(text.replace("Z", "+00:00"))
 
 
 def read_waiting(document: Any) -> Waiting:
@@ -164,7 +189,7 @@ def read_waiting(document: Any) -> Waiting:
 
 
 def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:
-    time = datetime.fromisoformat(document["time"].replace("Z", "+00:00"))
+    time = _time(document["time"])
     history = document.get("history", "")
     positions = {source: Position.of(number, history) for source, number in document["positions"].items()}
     return document["cut"], document["revision"], time, positions, history

@@ -11,9 +11,10 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
+from typing import Any
 
 from .delivery import Delivery, Origin, Rows, Transaction, encode
 from .documents import Position, Positions
@@ -132,6 +133,9 @@ class Producer:
         history: str | None = None,
         checkpoint: str | None = None,
         continued: bool = False,
+        meta: Mapping[str, Any] | None = None,
+        alone: bool = False,
+        if_positions: Positions | None = None,
     ) -> Receipt:
         """Queues a new transaction. It blocks only while the buffer is full, and if it raises, it has queued nothing.
 
@@ -139,8 +143,12 @@ class Producer:
         that it `follows`, and it is refused if a restore has undone one: give the `history` of those that come from
         another process. The `checkpoint` of a producer's latest transaction is kept, for `Client.latest_write`.
         A part that is `continued` keeps itself and all after it out of every cut, until this producer sends the last.
+
+        One that is `alone` gets a cut of its own, whose diffs name it as their cause. Its `meta` is logged with it.
+        With `if_positions`, a position of this source, it is refused if a later transaction has changed the source.
         """
-        transaction = self._transaction(encode(insert, delete, clear), follows, history, checkpoint, continued)
+        changes = encode(insert, delete, clear, meta, alone)
+        transaction = self._transaction(changes, (follows, if_positions), history, checkpoint, continued)
         transaction.stops_producer = True
         self._enqueue(transaction, time.monotonic())
         return Receipt(self, transaction)
@@ -155,13 +163,17 @@ class Producer:
         history: str | None = None,
         checkpoint: str | None = None,
         continued: bool = False,
+        meta: Mapping[str, Any] | None = None,
+        alone: bool = False,
+        if_positions: Positions | None = None,
     ) -> Position:
         """Sends a new transaction, and waits for its position. If it is refused, the producer goes on without it.
 
         After `Unavailable` it is still being tried: wait for the error's `receipt`, or `flush`. Until one of those has
         given its outcome, `write` and `send` raise `Unresolved`.
         """
-        transaction = self._transaction(encode(insert, delete, clear), follows, history, checkpoint, continued)
+        changes = encode(insert, delete, clear, meta, alone)
+        transaction = self._transaction(changes, (follows, if_positions), history, checkpoint, continued)
         began = time.monotonic()
         with self._changed:
             try:
@@ -207,11 +219,17 @@ class Producer:
             return None
 
     def _transaction(
-        self, changes: bytes, follows: Positions | None, history: str | None, checkpoint: str | None, continued: bool
+        self,
+        changes: bytes,
+        positions: Iterable[Positions | None],
+        history: str | None,
+        checkpoint: str | None,
+        continued: bool,
     ) -> Transaction:
-        follows = dict(follows or {})
-        history = (history or self._gateways.sightings.history_of(follows)) if follows else ""
-        return Transaction(changes, follows, history, checkpoint, continued)
+        follows, if_positions = (dict(each or {}) for each in positions)
+        named = follows | if_positions
+        history = (history or self._gateways.sightings.history_of(named)) if named else ""
+        return Transaction(changes, follows, history, checkpoint, continued, if_positions)
 
     def _enqueue(self, transaction: Transaction, began: float) -> None:
         size = transaction.weight
@@ -225,6 +243,7 @@ class Producer:
             if self._unresolved:
                 raise Unresolved(Receipt(self, self._unresolved[0]))
             self._count = transaction.number = self._count + 1
+            transaction.is_last_part = self._is_between_parts and not transaction.continued
             self._is_between_parts = transaction.continued
             if self._pipeline.attempts and (not self._unsent or self._unsent < BATCH_BYTES <= self._unsent + size):
                 self._changed.notify_all()

@@ -54,6 +54,11 @@ pub fn show_value(value: &Value) -> String {
     }
 }
 
+/// A transaction's `meta` after two spaces, or nothing.
+pub fn show_meta(meta: Option<&cutwater_client::Meta>) -> String {
+    meta.map(|meta| format!("  {}", show_value(&meta.clone().into()))).unwrap_or_default()
+}
+
 /// Rules on one line. They may be another's, too.
 pub fn show_text(text: &str) -> String {
     text.split_whitespace().collect::<Vec<_>>().join(" ").chars().map(escape_control).collect()

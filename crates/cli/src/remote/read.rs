@@ -14,7 +14,7 @@ use cutwater_client::{Change, Client, CutInfo, Error, Event, EventKind, Row, Sta
 
 use super::{
     access::Owner,
-    notation::{greatest, parse_position, show_row, show_stamp, show_value},
+    notation::{greatest, parse_position, show_meta, show_row, show_stamp, show_value},
     print_json, print_table,
 };
 use crate::counted;
@@ -186,6 +186,10 @@ fn print_event(event: &Event) -> io::Result<()> {
         EventKind::Progress => "progress",
     };
     writeln!(out, "{HEADING}# {kind} at {}{HEADING:#}", show_stamp(&event.cut_info))?;
+    if let Some(cause) = &event.cause {
+        let meta = show_meta(cause.meta.as_ref());
+        writeln!(out, "{HEADING}# caused by {}:{}{meta}{HEADING:#}", cause.source, cause.position)?;
+    }
     event.changes.iter().try_for_each(|(query, change)| print_change(&mut out, query, change))?;
     out.flush()
 }

@@ -15,7 +15,7 @@ use cutwater_client::{Explanation, Row, Step, StepKind};
 
 use super::{
     access::Access,
-    notation::{parse_row, show_stamp, show_text, show_value},
+    notation::{parse_row, show_meta, show_stamp, show_text, show_value},
     print_json,
 };
 
@@ -138,8 +138,10 @@ impl Drawing<'_> {
             }
             StepKind::Time => writeln!(out, "now() = {}  {NOTE}the time of the cut{NOTE:#}", node.row[0])?,
             StepKind::View { .. } => writeln!(out, "{atom}  {NOTE}a view{NOTE:#}")?,
-            StepKind::Fact { source, position: Some(position) } => {
-                writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{NOTE:#}")?;
+            StepKind::Fact { source, position: Some(position), cut, time, meta } => {
+                let when = cut.zip(time.as_ref()).map(|(cut, time)| format!(", cut {cut}, {time}")).unwrap_or_default();
+                let meta = show_meta(meta.as_ref());
+                writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{when}{meta}{NOTE:#}")?;
             }
             StepKind::Fact { .. } => writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written before the retention{NOTE:#}")?,
             StepKind::Absent => writeln!(out, "no {atom}")?,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cutwater_client::{Changes, Client, Error, Producer, Row, Subject, Transaction};
+use cutwater_client::{Changes, Client, Error, Meta, Producer, Row, Subject, Transaction};
 use serde::{
     Deserialize, Deserializer,
     de::{MapAccess, Visitor, value::MapAccessDeserializer},
@@ -48,14 +48,10 @@ pub struct WriteRows {
     /// batches, up to the first bad one [default without rows: standard input]
     #[arg(long, short, group = "rows", conflicts_with_all = ["insert", "delete"])]
     file: Vec<PathBuf>,
-    /// Keep what is written out of every cut that lacks these positions
-    #[arg(long, value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
-    follows: Vec<(String, u64)>,
-    /// Refuse those if a restore has undone one. `--json` prints this beside positions
-    #[arg(long, value_delimiter = ',', requires = "follows")]
-    history: Vec<String>,
+    #[command(flatten)]
+    terms: Terms,
     /// Write nothing, and print the diff that each query would get. It is for the operator
-    #[arg(long, conflicts_with = "follows")]
+    #[arg(long, conflicts_with = "positions")]
     preview: bool,
     /// Print JSON
     #[arg(long)]
@@ -64,6 +60,27 @@ pub struct WriteRows {
     load: Load,
     #[command(flatten)]
     access: Access,
+}
+
+/// What the command line says of each transaction.
+#[derive(Clone, Default, PartialEq, clap::Args)]
+#[command(group(clap::ArgGroup::new("positions").multiple(true)))]
+struct Terms {
+    /// Keep what is written out of every cut that lacks these positions
+    #[arg(long, group = "positions", value_name = "SOURCE:N,…", value_delimiter = ',', value_parser = parse_position)]
+    follows: Vec<(String, u64)>,
+    /// Write only if no transaction after this position has changed the source
+    #[arg(long, group = "positions", value_name = "SOURCE:N", value_parser = parse_position)]
+    if_positions: Option<(String, u64)>,
+    /// Refuse those positions if a restore has undone one. `--json` prints this beside positions
+    #[arg(long, value_delimiter = ',', requires = "positions")]
+    history: Vec<String>,
+    /// Log this JSON object with each transaction that has no `meta`. Only the operator and the source see it
+    #[arg(long, value_name = "JSON", value_parser = parse_meta)]
+    meta: Option<Meta>,
+    /// Give each transaction a cut of its own, whose diffs name it as their cause
+    #[arg(long)]
+    alone: bool,
 }
 
 /// A transaction that is given as a JSON object. By itself it would also be read from an array, such as a row, member by member.
@@ -98,15 +115,17 @@ impl WriteRows {
         // The clients of one process share the histories that they are given.
         let witness = self.json.then(connect).transpose()?;
         if self.load.applies_to(&self.file) {
-            ensure!(self.follows.is_empty(), "--follows is for transactions, and not for files of rows");
+            ensure!(self.terms.follows.is_empty(), "--follows is for transactions, and not for files of rows");
+            ensure!(self.terms == Terms::default(), "--meta, --alone and --if-positions are not for files of rows");
             return self.print(witness.as_ref(), self.load.run(connect, &self.source, &self.file)?);
         }
         let client = connect()?;
         if self.insert.is_empty() && self.delete.is_empty() {
+            ensure!(self.terms.if_positions.is_none(), "in JSON, give each transaction its own `if_positions`");
             return self.stream(witness.as_ref(), client.with_timeout(STREAM_TIMEOUT).into_producer(&self.source));
         }
         let mut transaction = self.given_rows();
-        follow(&mut transaction, &self.follows, &self.history);
+        self.terms.add_to(&mut transaction);
         self.print(witness.as_ref(), client.write(&self.source, transaction)?)
     }
 
@@ -133,7 +152,8 @@ impl WriteRows {
 
     fn preview(&self) -> Result<()> {
         let client = self.access.client(Subject::Operator)?;
-        let rows_of = |Transaction { clear, delete, insert, .. }| Changes { clear, delete, insert };
+        let rows_of =
+            |Transaction { clear, delete, insert, .. }| Changes { clear, delete, insert, ..Changes::default() };
         let changes = if self.load.applies_to(&self.file) {
             self.load.changes(&client, &self.source, &self.file)?
         } else if self.insert.is_empty() && self.delete.is_empty() {
@@ -154,11 +174,11 @@ impl WriteRows {
     /// Sends the transactions of the input. It is read on another thread, so that a pipe that is idle delays no position.
     fn stream(&self, witness: Option<&Client>, producer: Producer) -> Result<()> {
         let transactions = self.transactions()?;
-        let (follows, history) = (self.follows.clone(), self.history.clone());
+        let terms = self.terms.clone();
         let (sent, receipts) = mpsc::sync_channel(UNPRINTED_TRANSACTIONS);
         let reader = thread::spawn(move || {
             let send = |Object(mut transaction)| {
-                follow(&mut transaction, &follows, &history);
+                terms.add_to(&mut transaction);
                 producer.send(transaction)
             };
             for transaction in transactions {
@@ -197,9 +217,19 @@ impl WriteRows {
     }
 }
 
-/// Has a transaction follow the positions of the command line too.
-fn follow(transaction: &mut Transaction, positions: &[(String, u64)], history: &[String]) {
-    transaction.follows = greatest(std::mem::take(&mut transaction.follows).into_iter().chain(positions.to_vec()));
-    let items = Vec::from_iter(transaction.history.take().into_iter().chain(history.to_vec()));
-    transaction.history = (!items.is_empty()).then(|| items.join(","));
+impl Terms {
+    /// Adds them to what a transaction says itself.
+    fn add_to(&self, transaction: &mut Transaction) {
+        transaction.follows =
+            greatest(std::mem::take(&mut transaction.follows).into_iter().chain(self.follows.clone()));
+        let items = Vec::from_iter(transaction.history.take().into_iter().chain(self.history.clone()));
+        transaction.history = (!items.is_empty()).then(|| items.join(","));
+        transaction.if_positions.extend(self.if_positions.clone());
+        transaction.meta = transaction.meta.take().or_else(|| self.meta.clone());
+        transaction.alone |= self.alone;
+    }
+}
+
+fn parse_meta(text: &str) -> Result<Meta, String> {
+    serde_json::from_str(text).map_err(|why| format!(r#"give a JSON object, such as '{{"user": "ann"}}': {why}"#))
 }

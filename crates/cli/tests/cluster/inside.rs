@@ -59,6 +59,9 @@ answer(1, 4)
       │  └─ cloud.edge(acme, 2, 4)  written at cloud:2
       └─ no far.edge(acme, 1, 4)
 ";
+    assert_eq!(tree.matches(", cut ").count(), 2, "each fact has its cut");
+    let without_cut = |line: &str| format!("{}\n", line.split_once(", cut ").map_or(line, |(before, _)| before));
+    let tree = String::from_iter(tree.lines().map(without_cut));
     assert_eq!(tree.split_once("cloud:2\n").unwrap().1, expected);
 
     // Neither is missed: the examiner that is lost, nor the copy that it would rather read.
@@ -67,7 +70,10 @@ answer(1, 4)
     let json = printed(&mut cluster.command(&["why", "hops", "[1, 4]", "--tenant", "acme", "--json"]));
     let nodes = &serde_json::from_str::<Value>(&json).unwrap()["nodes"];
     assert_eq!(nodes[4], json!({"kind": "absent", "program": "far", "relation": "edge", "row": ["acme", 1, 4]}));
-    let fact = json!({"kind": "fact", "relation": "edge", "row": ["acme", 2, 4], "source": "cloud", "position": 2});
+    let (cut, time) = (nodes[6]["cut"].as_u64().unwrap(), nodes[6]["time"].as_str().unwrap());
+    let fact = json!({
+        "kind": "fact", "relation": "edge", "row": ["acme", 2, 4], "source": "cloud", "position": 2, "cut": cut, "time": time,
+    });
     assert_eq!(nodes[6], fact);
     cluster.signal(&["reach-0", "far-1"], Signal::CONT);
 }

@@ -71,9 +71,9 @@ pub(crate) async fn why(cluster: &Cluster, question: Why, is_operator: bool) -> 
         explainer.explain(place, &Scope::of_program(network, id)?).await?;
     }
     let mut tree = explainer.tree;
-    let positions = writers::find(cluster, tree.facts()).await;
+    let writers = writers::find(cluster, tree.facts()).await;
     let (cursor, cut_info) = (cluster.at.cursor.clone(), cluster.describe_cut(sources));
-    let explanation = Explanation { cursor, cut_info, nodes: tree.finish(&positions) };
+    let explanation = Explanation { cursor, cut_info, nodes: tree.finish(&writers) };
     Ok(serde_json::to_vec(&explanation).expect("every document can be encoded"))
 }
 

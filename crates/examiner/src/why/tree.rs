@@ -13,7 +13,7 @@ use cutwater_datalog::{
 use cutwater_rows::Row;
 use cutwater_topology::{Network, ProgramId, SourceId};
 
-use super::writers::{Fact, Positions};
+use super::writers::{Fact, Writers};
 use crate::scope::to_json;
 
 /// No further row is explained once the nodes have about this many bytes as JSON, or this share of the asker's memory.
@@ -126,10 +126,18 @@ impl<'n> Tree<'n> {
     }
 
     /// The nodes, numbered breadth first.
-    pub fn finish(&mut self, positions: &Positions) -> Vec<Step> {
+    pub fn finish(&mut self, writers: &Writers) -> Vec<Step> {
         for (&node, fact) in &self.facts {
             let source = self.network.sources[fact.source.0].name.clone();
-            self.nodes[node].kind = StepKind::Fact { source, position: positions.get(fact).map(|position| position.0) };
+            let writer = writers.get(fact);
+            let (inclusion, meta) = (writer.and_then(|it| it.inclusion), writer.and_then(|it| it.meta.as_ref()));
+            self.nodes[node].kind = StepKind::Fact {
+                source,
+                position: writer.map(|writer| writer.position.0),
+                cut: inclusion.map(|it| it.cut.0),
+                time: inclusion.map(|it| cutwater_protocol::format_time(it.time)),
+                meta: meta.map(|meta| serde_json::from_str(meta).expect("what a gateway has checked")),
+            };
         }
         let (mut numbers, mut order) = (BTreeMap::new(), Vec::new());
         let mut number = |node: usize, order: &mut Vec<usize>| {

@@ -9,7 +9,7 @@ use cutwater_protocol::{
     Position,
     log::{
         self, PAGE_BYTES,
-        pages::{Item, PageToken, Parser},
+        pages::{Inclusion, Inclusions, Item, PageToken, Parser},
     },
 };
 use cutwater_rows::{Sign, packed};
@@ -28,32 +28,40 @@ pub(super) struct Fact {
     pub row: Vec<u8>,
 }
 
+/// The transaction that wrote a fact.
+#[derive(Clone, Default)]
+pub(super) struct Writer {
+    pub position: Position,
+    pub inclusion: Option<Inclusion>,
+    pub meta: Option<String>,
+}
+
 /// A fact whose transaction is no longer kept has none.
-pub(super) type Positions = BTreeMap<Fact, Position>;
+pub(super) type Writers = BTreeMap<Fact, Writer>;
 
 /// The sources are read side by side, each a page at a time.
-pub(super) async fn find(cluster: &Cluster, facts: BTreeSet<Fact>) -> Positions {
+pub(super) async fn find(cluster: &Cluster, facts: BTreeSet<Fact>) -> Writers {
     let mut scans = BTreeMap::new();
     for Fact { source, relation, row } in facts {
         let scan = scans.entry(source).or_insert_with(|| Scan::new(source, cluster.at.positions[source.0]));
         scan.wanted.entry(relation).or_default().insert(row, None);
     }
-    let mut positions = Positions::new();
+    let mut writers = Writers::new();
     loop {
         scans.retain(|_, scan| !scan.is_over());
         if scans.is_empty() {
-            return positions;
+            return writers;
         }
         let replies = cluster.call(scans.values().map(Scan::request).collect()).await;
-        scans.values_mut().zip(replies).for_each(|(scan, reply)| scan.take(reply, &mut positions));
+        scans.values_mut().zip(replies).for_each(|(scan, reply)| scan.take(reply, &mut writers));
     }
 }
 
 /// The search through one source's log.
 struct Scan {
     source: SourceId,
-    /// By relation: the rows that no later window has, each with the last position in this one that inserts it.
-    wanted: BTreeMap<usize, BTreeMap<Vec<u8>, Option<Position>>>,
+    /// By relation: the rows that no later window has, each with the last transaction in this one that inserts it.
+    wanted: BTreeMap<usize, BTreeMap<Vec<u8>, Option<Writer>>>,
     window: Window,
     has_met_the_floor: bool,
 }
@@ -65,7 +73,7 @@ struct Window {
     next: PageToken,
     parser: Parser,
     /// The transaction that the parser is in.
-    position: Position,
+    writer: Writer,
     /// The wanted relation that it is inserting into, and the rows so far.
     inserting: Option<(usize, Vec<u8>)>,
 }
@@ -74,7 +82,8 @@ impl Window {
     fn new(end: Position, size: u64) -> Window {
         let size = size.min(end.0);
         let start = Position(end.0 - size);
-        Window { end, size, next: PageToken::after(start), parser: Parser::default(), position: start, inserting: None }
+        let writer = Writer { position: start, ..Writer::default() };
+        Window { end, size, next: PageToken::after(start), parser: Parser::default(), writer, inserting: None }
     }
 }
 
@@ -97,12 +106,12 @@ impl Scan {
         }
     }
 
-    fn take(&mut self, reply: log::Reply, positions: &mut Positions) {
+    fn take(&mut self, reply: log::Reply, writers: &mut Writers) {
         let Window { end, size, .. } = self.window;
         let page = match reply {
             log::Reply::Page(page) if !page.bytes.is_empty() => page,
             _ => {
-                self.wanted.values_mut().flat_map(BTreeMap::values_mut).for_each(|position| *position = None);
+                self.wanted.values_mut().flat_map(BTreeMap::values_mut).for_each(|writer| *writer = None);
                 (self.window, self.has_met_the_floor) = (Window::new(end, size / 2), true);
                 return;
             }
@@ -110,32 +119,35 @@ impl Scan {
         self.window.next = page.next;
         self.window.parser.feed(page.bytes);
         while let Some(item) = self.window.parser.take() {
-            self.read(item);
+            self.read(item, &page.cuts);
         }
         if page.next.after < end {
             return;
         }
         for (&relation, rows) in &mut self.wanted {
-            let found = rows.extract_if(.., |_, position| position.is_some());
+            let found = rows.extract_if(.., |_, writer| writer.is_some());
             let fact = |row| Fact { source: self.source, relation, row };
-            positions.extend(found.filter_map(|(row, position)| Some((fact(row), position?))));
+            writers.extend(found.filter_map(|(row, writer)| Some((fact(row), writer?))));
         }
         self.window = Window::new(Position(end.0 - size), if self.has_met_the_floor { size } else { 2 * size });
     }
 
-    fn read(&mut self, item: Item) {
-        let Window { position, inserting, .. } = &mut self.window;
+    fn read(&mut self, item: Item, cuts: &Inclusions) {
+        let Window { writer, inserting, .. } = &mut self.window;
         if let Item::Rows(bytes) = &item {
             return inserting.iter_mut().for_each(|(_, rows)| rows.extend_from_slice(bytes));
         }
         if let Some((relation, rows)) = inserting.take() {
             let wanted = self.wanted.get_mut(&relation).expect("a relation that is wanted");
             for (_, row) in packed::entries(&rows) {
-                wanted.get_mut(row.as_bytes()).into_iter().for_each(|found| *found = Some(*position));
+                wanted.get_mut(row.as_bytes()).into_iter().for_each(|found| *found = Some(writer.clone()));
             }
         }
         match item {
-            Item::Begin(..) => position.0 += 1,
+            Item::Begin(.., note) => {
+                let position = Position(writer.position.0 + 1);
+                *writer = Writer { position, inclusion: cuts.of(position), meta: note.meta };
+            }
             Item::Relation(Sign::Insert, relation) if self.wanted.contains_key(&relation) => {
                 *inserting = Some((relation, Vec::new()));
             }

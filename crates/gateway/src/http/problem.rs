@@ -51,6 +51,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::SeqConflict
         | ErrorCode::QueryConflict
         | ErrorCode::Deadlock
+        | ErrorCode::SourceChanged
         | ErrorCode::VersionConflict
         | ErrorCode::QueryFailed
         | ErrorCode::ProgramFailed

@@ -89,6 +89,10 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         log::Reply::Conflict => {
             Refusal::new(ErrorCode::QueryConflict, "a query of this name has another text; delete it first")
         }
+        log::Reply::Changed(position) => Refusal::new(
+            ErrorCode::SourceChanged,
+            format!("the source is not as it was at the position in `if_positions`; it is at {} now", position.0),
+        ),
         log::Reply::Stale => Refusal::new(
             ErrorCode::VersionConflict,
             "another request for this name has been answered since its version was read",
@@ -120,6 +124,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
                 log::Overload::Held => "held_by",
                 log::Overload::Undeclared => "declared_relations",
                 log::Overload::OutOfTurn => "pipeline",
+                log::Overload::Backlog => "alone_backlog",
                 log::Overload::Halted => return Refusal::new(ErrorCode::Unavailable, why.to_string()),
             };
             Refusal::at_limit(ErrorCode::Unavailable, limit, format!("{why}; send the request again later"))

@@ -8,7 +8,7 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{CutFollower, CutVector};
-use cutwater_protocol::{Cut, Epoch, log::Tip};
+use cutwater_protocol::{Cut, Epoch, format_time, log::Tip};
 use cutwater_runtime::{Instant, Secrets};
 use cutwater_topology::{Catalog, Revision, RevisionId};
 
@@ -50,11 +50,6 @@ impl EventHeader {
     pub(crate) fn age(&self) -> Option<Duration> {
         self.taken().elapsed().map_or_else(|ahead| (ahead.duration() <= MAX_SKEW).then_some(Duration::ZERO), Some)
     }
-}
-
-/// Milliseconds since 1970, as in RFC 3339.
-pub(crate) fn format_time(milliseconds: u64) -> String {
-    format!("{:.3}", jiff::Timestamp::from_millisecond(milliseconds as i64).unwrap_or(jiff::Timestamp::MAX))
 }
 
 pub(super) struct Cuts {

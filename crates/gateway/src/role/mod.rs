@@ -46,7 +46,6 @@ use self::{
 };
 pub(crate) use self::{
     calls::{leased, unknown_subscription},
-    cuts::format_time,
     examinations::EXAMINER_LINKS,
 };
 pub use self::{

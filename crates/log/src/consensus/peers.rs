@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_protocol::EntryId;
+use cutwater_protocol::{EntryId, Offer};
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -38,7 +38,6 @@ use super::{
 };
 use crate::{
     admission::{Neighbours, Usage},
-    machine::Head,
     storage::{SnapshotChunk, small_file::Writer},
 };
 
@@ -55,7 +54,7 @@ pub(crate) enum Envelope {
     /// Between two replicas of a log.
     Log(Publisher, PeerMessage),
     /// To the leader of the cut log: a log has just come this far.
-    HeadAdvanced(Publisher, Head),
+    HeadAdvanced(Publisher, Offer),
     Gossip(Gossip),
     /// To be answered at once with `Pong`.
     Ping,
@@ -109,7 +108,7 @@ pub(crate) enum PeerMessage {
 pub(crate) struct Gossip {
     /// In milliseconds since 1970.
     pub(crate) clock: u64,
-    pub(crate) heads: Vec<(Publisher, Head)>,
+    pub(crate) heads: Vec<(Publisher, Offer)>,
     pub(crate) leads_cuts: bool,
     /// The space that is available on its disk.
     pub(crate) available_bytes: u64,

@@ -119,6 +119,22 @@ fn of_an_instance() -> Batch {
     batch.finish(Header { idempotency_key, ..Header::default() })
 }
 
+fn with_notes() -> Batch {
+    let mut batch = BatchBuilder::default();
+    batch.end_transaction();
+    (batch.note.alone, batch.note.meta) = (true, Some(r#"{"user":"Zoë"}"#.into()));
+    batch.end_transaction();
+    let idempotency_key = Some(IdempotencyKey { producer: "noted".into(), seq: 1 });
+    batch.finish(Header { idempotency_key, ..Header::default() }).with_changes_alone()
+}
+
+fn conditional() -> Batch {
+    let mut batch = BatchBuilder::default();
+    batch.require_position(Position(907));
+    batch.end_transaction();
+    batch.finish(Header::default())
+}
+
 /// The transactions, each in the form of format 3, and then the batches.
 fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
     let old = |each: Transaction| {
@@ -128,6 +144,8 @@ fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
         declaration(&table()),
         mark_entry(0x1a2b_3c4d),
         of_an_instance().into_parts().1,
+        with_notes().into_parts().1,
+        conditional().into_parts().1,
     ])
 }
 
@@ -227,6 +245,10 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     }
     if format >= 8 {
         cuts.extend(format8::cuts());
+    }
+    if format >= 10 {
+        let cause = cutwater_protocol::Cause { source: SourceId(0), meta: Some(r#"{"user":"Zoë"}"#.into()) };
+        cuts.push(CutEntry { begins: Begins::Alone(cause), heads: vec![(1, head(301))], ..CutEntry::default() });
     }
     cuts
 }
@@ -355,12 +377,15 @@ fn entries_of_every_format_decode_to_the_same_values() {
         }
     }
     for stored in golden() {
+        let newer = [of_an_instance(), with_notes(), conditional()];
         let samples = Vec::from_iter(transactions().into_iter().map(Batch::from).chain(batches(FORMAT)));
         for (number, entry) in entries_of(&stored, "source").enumerate() {
             match samples.get(number) {
                 Some(batch) => assert_same(Batch::decode(entry.clone()).unwrap().transactions(), batch.transactions()),
                 None if entry[0] == MARK_ENTRY[0] => assert_eq!(entry[..], MARK_ENTRY),
-                None if number > samples.len() => assert_eq!(Batch::decode(entry.clone()).unwrap(), of_an_instance()),
+                None if number > samples.len() => {
+                    assert_eq!(Batch::decode(entry.clone()).unwrap(), newer[number - samples.len() - 2])
+                }
                 None => assert_eq!(RelationTable::decode(&entry[1..]).unwrap(), table()),
             }
         }

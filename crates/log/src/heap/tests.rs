@@ -120,6 +120,7 @@ impl Replica {
     }
 
     fn promote(&mut self, through: u64) -> io::Result<()> {
+        let through = crate::machine::Head { end: EntryId { term: 1, index: through }, ..self.state.head };
         let Some(checkpoint) = self.store.take_checkpoint(through) else { return Ok(()) };
         let base = checkpoint.head.end;
         if let Some(snapshot) = checkpoint.promote()? {

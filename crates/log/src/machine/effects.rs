@@ -3,10 +3,13 @@
 //! A hold or a `clear` can bring all of a source's rows into one cut, and its delta must still be exact: a row that goes and comes
 //! again is in none. So such effects are *spilled* into partitions by the hash of their rows, as in a Grace hash join. The cut then
 //! consolidates and publishes one partition after another. What the disk does not take stays in memory.
+//!
+//! An *index* here is an [ordinal](cutwater_protocol::Head::ordinal), as a cut may end within an entry.
 
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
+use cutwater_protocol::Stop;
 use cutwater_rows::{Changes, Row, Sign};
 use cutwater_runtime::{File, IS_CRAMPED, mib, segment::Block};
 use lz4_flex::block as lz4;
@@ -24,6 +27,10 @@ const PIECE_BYTES: usize = if IS_CRAMPED { 1 } else { mib(4) };
 #[derive(Default)]
 pub(crate) struct Effects {
     pub(super) in_memory: cutwater_rows::Effects,
+    /// How many rows a source has inserted and deleted.
+    pub(super) count: u64,
+    /// Where cuts must end among them, as far as the applier has not taken that.
+    pub(crate) stops: Vec<Stop>,
     files: Option<LogFiles>,
     /// The last index at which a cut may end, and the size of the rows since then and since the last spill.
     stable: u64,
@@ -61,6 +68,7 @@ impl Effects {
     }
 
     pub(super) fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
+        self.count += 1;
         self.unspilled_bytes += row.as_bytes().len();
         self.in_memory.push(relation, sign, row);
     }

@@ -115,7 +115,7 @@ impl State {
     pub(crate) fn apply(&mut self, end: EntryId, data: &[u8], effects: &mut Effects) -> io::Result<Reply> {
         assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
         self.head.end = end;
-        effects.in_memory.begin_entry(end.index);
+        effects.in_memory.begin_entry(self.head.ordinal());
         let Some(data) = &Part::assemble(&mut self.partial_entry, data) else { return Ok(Reply::Done) };
         Ok(match &mut self.machine {
             _ if data.is_empty() => Reply::Done,

@@ -6,6 +6,8 @@
 //!
 //! A producer whose latest write was `continued` *holds* the source. Its writes are applied and answered like any others,
 //! but no cut may end in the log until nobody holds it. The last such place is what Kafka calls the last stable offset.
+//!
+//! A transaction that is `alone` has a [`Stop`] before and after it, even within a batch. Behind a hold it has none.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,10 +16,10 @@ use std::{
 };
 
 use cutwater_protocol::{
-    Mark, Position,
+    Mark, Position, Stop,
     log::{
         LatestWrite, Reply,
-        batch::{Change, Header, Preamble},
+        batch::{Change, Header, Lists, Note, Preamble},
     },
 };
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
@@ -49,6 +51,9 @@ pub(crate) struct Source {
     pub(super) table: Arc<RelationTable>,
     #[serde(default, skip_serializing_if = "Pipelines::is_empty")]
     pub(super) pipelines: Pipelines,
+    /// How many of the latest transactions have changed no row. Those before format 10 never count, as its snapshots do not tell.
+    #[serde(default)]
+    pub(super) unchanged: u64,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -137,6 +142,9 @@ impl Source {
         let batch = Preamble::decode(entry).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)));
         let end = Position(head.position.0 + batch.count as u64);
         let is_behind = self.holders.keep_out(&batch.header);
+        let was_held = !self.holders.names.is_empty();
+        let as_it_is = Position(head.position.0 - self.unchanged)..=head.position;
+        let has_changed = batch.if_position.is_some_and(|position| !as_it_is.contains(&position));
         if let Some(idempotency_key) = &batch.header.idempotency_key {
             let producer = xxh3_128(idempotency_key.producer.as_bytes());
             let seq = idempotency_key.seq + (batch.count as u64 - 1);
@@ -156,13 +164,18 @@ impl Source {
             if batch.is_consecutive && skips || !self.pipelines.admit(producer, batch.pipelined, !skips) {
                 return Ok(Reply::Conflict);
             }
+            if has_changed {
+                return Ok(Reply::Changed(head.position));
+            }
             let previous = self.producers.insert(producer, write);
             self.pipelines.on_write(producer, batch.pipelined, previous);
             self.checkpoints.set(producer, batch.header.checkpoint.clone());
             self.holders.on_write(&idempotency_key.producer, batch.header.continued);
+        } else if has_changed {
+            return Ok(Reply::Changed(head.position));
         }
         self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
-        self.apply_changes(&batch, entry, effects)?;
+        self.apply_transactions(&batch, entry, (*head, was_held), effects)?;
         (head.position, head.mark) = (end, self.marks.of(end));
         Ok(Reply::Written(end, head.mark))
     }
@@ -188,21 +201,49 @@ impl Source {
         }
     }
 
-    fn apply_changes(&mut self, batch: &Preamble, entry: &[u8], effects: &mut Effects) -> io::Result<()> {
-        let (mut clears, mut outcome) = (batch.clears.iter().peekable(), Ok(()));
-        let mut apply = |number, Change { relation, sign, row }: Change| {
-            while let Some(&(_, cleared)) = clears.next_if(|&&(by, _)| by <= number) {
+    /// Applies a batch that begins at a head, and notes its stops.
+    fn apply_transactions(
+        &mut self,
+        batch: &Preamble,
+        entry: &[u8],
+        (mut head, was_held): (Head, bool),
+        effects: &mut Effects,
+    ) -> io::Result<()> {
+        let may_stop = (batch.has_notes || batch.are_changes_alone) && self.holders.names.is_empty();
+        let (mut clears, mark) = (batch.clears.iter().peekable(), self.marks.of(Position(head.position.0 + 1)));
+        for (number, (note, lists)) in batch.transactions(entry).enumerate() {
+            let (before, count) = (head, effects.count);
+            head = Head { position: Position(head.position.0 + 1), mark, ..head };
+            if may_stop {
+                effects.mark_stable(before.ordinal());
+                effects.in_memory.begin_entry(head.ordinal());
+            }
+            while let Some(&(_, cleared)) = clears.next_if(|&&(by, _)| by == number) {
                 self.clear(cleared, effects)?;
             }
-            self.heap
-                .change((relation, batch.keys.get(&relation)), sign, row, |sign, row| effects.push(relation, sign, row))
-        };
-        batch.for_each_change(entry, |number, change| {
+            self.apply_lists(batch, lists, effects)?;
+            let is_change = effects.count > count;
+            self.unchanged = if is_change || mark == Mark::NONE { 0 } else { self.unchanged + 1 };
+            // All of a batch that ends a hold is the last part of its transaction, unless the batch itself says otherwise.
+            let is_by_source = batch.are_changes_alone && if was_held { number + 1 == batch.count } else { is_change };
+            if may_stop && (note.alone || is_by_source) {
+                let is_cause = !was_held || note.alone && number > 0;
+                effects.stops.extend(is_cause.then_some(Stop { head: before, note: None }));
+                effects.stops.push(Stop { head, note: is_cause.then_some(note) });
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_lists(&mut self, batch: &Preamble, lists: Lists<'_>, effects: &mut Effects) -> io::Result<()> {
+        let mut outcome = Ok(());
+        lists.for_each_change(|Change { relation, sign, row }| {
             if outcome.is_ok() {
-                outcome = apply(number, change);
+                let table = (relation, batch.keys.get(&relation));
+                outcome = self.heap.change(table, sign, row, |sign, row| effects.push(relation, sign, row));
             }
         });
-        outcome.and_then(|()| clears.try_for_each(|&(_, cleared)| self.clear(cleared, effects)))
+        outcome
     }
 
     fn clear(&mut self, relation: usize, effects: &mut Effects) -> io::Result<()> {
@@ -221,6 +262,7 @@ impl Source {
             holders: self.holders.clone(),
             table: self.table.clone(),
             pipelines: self.pipelines.clone(),
+            unchanged: self.unchanged,
         }
     }
 
@@ -284,6 +326,12 @@ fn digest(batch: &Preamble, entry: &[u8]) -> u64 {
     for &(number, relation) in &batch.clears {
         let clear = ((number as u64) << 32) + relation as u64;
         sum = sum.wrapping_add(xxh3_64_with_seed(&clear.to_le_bytes(), u64::MAX - 2));
+    }
+    if batch.has_notes {
+        for (number, (Note { alone, meta }, _)) in batch.transactions(entry).enumerate() {
+            let seed = u64::MAX - 3 - 2 * number as u64 - u64::from(alone);
+            sum = sum.wrapping_add(xxh3_64_with_seed(meta.unwrap_or_default().as_bytes(), seed));
+        }
     }
     batch.for_each_change(entry, |number, Change { relation, sign, row }| {
         let seed = ((number as u64) << 32) + 2 * relation as u64 + u64::from(sign == Sign::Insert);

@@ -4,7 +4,7 @@
 
 use std::io;
 
-use cutwater_protocol::{Cut, Epoch, log::Reply};
+use cutwater_protocol::{Cut, Epoch, Stop, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
 use cutwater_stream::{Delta, Draft, FirstSnapshot};
 
@@ -17,10 +17,10 @@ use crate::{
 
 pub(super) struct Applier {
     pub(super) state: State,
-    /// Those of the entries after `published_index`.
+    /// Those of what comes after `published`.
     pub(super) effects: Effects,
-    /// The index up to which entries are in the stream, or will be in its first snapshot.
-    pub(super) published_index: u64,
+    /// The head up to which the log is in the stream, or will be in its first snapshot.
+    pub(super) published: Head,
     /// The cut that ends there, while the stream has only some of it. Each task adds one piece.
     pub(super) unfinished: Option<(Cut, Pieces)>,
 }
@@ -28,15 +28,15 @@ pub(super) struct Applier {
 /// Some entries to apply, and what can then be published.
 pub(super) struct Task {
     pub(super) range: EntryRange,
-    /// The stream has no use for the effects of the entries up to this index.
-    pub(super) resume_index: u64,
+    /// The stream has no use for the effects up to this head.
+    pub(super) resume: Head,
     pub(super) publication: Option<Publication>,
     /// Whether to freeze the first state that is stable.
     pub(super) freezes: bool,
 }
 
 pub(super) struct Publication {
-    /// If given, the stream begins with this snapshot, whose cut ends at `resume_index`.
+    /// If given, the stream begins with this snapshot, whose cut ends at `resume`.
     pub(super) snapshot: Option<Draft>,
     /// The cuts to append.
     pub(super) boundaries: Vec<CutBoundary>,
@@ -48,6 +48,8 @@ pub(super) struct Outcome {
     pub(super) replies: Vec<(Head, usize, Reply)>,
     /// The last of those heads at which a cut may end.
     pub(super) last_stable: Option<Head>,
+    /// Where cuts must end.
+    pub(super) stops: Vec<Stop>,
     /// The cuts that the entries made, if this is the cut log.
     pub(super) new_cuts: Vec<(Epoch, CutBoundary)>,
     pub(super) snapshot: Option<FirstSnapshot>,
@@ -60,8 +62,7 @@ pub(super) struct Outcome {
 
 impl Applier {
     pub(super) fn new(state: State, files: LogFiles) -> Self {
-        let index = state.head.end.index;
-        Applier { published_index: index, effects: Effects::new(files, index), unfinished: None, state }
+        Applier { published: state.head, effects: Effects::new(files, state.head.ordinal()), unfinished: None, state }
     }
 
     /// Executes a task, and does what may wait for the disk.
@@ -89,7 +90,7 @@ impl Applier {
             freeze(&mut self.state)?;
             if self.state.is_stable() {
                 outcome.last_stable = Some(self.state.head);
-                self.effects.mark_stable(end.index);
+                self.effects.mark_stable(self.state.head.ordinal());
             }
             if let Some((epoch, boundary)) = self.latest_cut()
                 && boundary.head.end == end
@@ -98,8 +99,9 @@ impl Applier {
             }
         }
         self.state.heap_mut().into_iter().for_each(Heap::forget_reads);
-        self.published_index = self.published_index.max(task.resume_index.min(self.state.head.end.index));
-        self.effects.drop_through(self.published_index);
+        outcome.stops = std::mem::take(&mut self.effects.stops);
+        self.published = self.published.max(task.resume.min(self.state.head));
+        self.effects.drop_through(self.published.ordinal());
         if let Some(publication) = task.publication {
             self.publish(publication, &mut outcome)?;
         }
@@ -121,8 +123,8 @@ impl Applier {
             outcome.snapshot = Some(draft.write(rows.map(|rows| Ok(self.coded(rows?))))?);
         }
         for CutBoundary { cut, head } in boundaries {
-            self.published_index = self.published_index.max(head.end.index);
-            match self.effects.take_through(head.end.index) {
+            self.published = self.published.max(head);
+            match self.effects.take_through(head.ordinal()) {
                 Taken::Whole(changes) => outcome.deltas.push(self.delta(cut, changes)),
                 Taken::InPieces(pieces) => {
                     self.unfinished = Some((cut, pieces));

@@ -2,7 +2,10 @@
 
 use std::io;
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_protocol::{
+    Cut, Epoch, Lineage, Position,
+    log::pages::{Inclusion, Inclusions},
+};
 use cutwater_runtime::{Disk, paged::PagedQueue};
 
 use crate::machine::Head;
@@ -28,8 +31,8 @@ pub(crate) struct CutBoundaries {
     pub(super) floor: CutBoundary,
     /// Whether the floor has risen from the first cut. An epoch's first is its floor at once, however young it is.
     pub(super) has_risen: bool,
-    /// Never empty. A cut that is not listed ends where the one before it does.
-    moves: PagedQueue<Cut, Head>,
+    /// Never empty. A cut that is not listed ends where the one before it does. All but the first have their times.
+    moves: PagedQueue<Cut, (Head, u64)>,
 }
 
 /// The cut from which a stream is to go on.
@@ -44,16 +47,36 @@ impl CutBoundaries {
     /// Boundaries that start at a cut which is not above the floor.
     pub(crate) fn new(epoch: Epoch, cut: Cut, head: Head) -> Self {
         let floor = CutBoundary { cut, head };
-        let moves = PagedQueue::starting_with(PAGES_IN_MEMORY, cut, head);
+        let moves = PagedQueue::starting_with(PAGES_IN_MEMORY, cut, (head, 0));
         CutBoundaries { epoch, lineage: Lineage::default(), upper: cut, floor, has_risen: false, moves }
     }
 
-    /// There is a later cut, which ends here.
-    pub(crate) fn extend(&mut self, disk: &dyn Disk, cut: Cut, head: Head) {
+    /// There is a later cut, which ends here. Only a source needs its time.
+    pub(crate) fn extend(&mut self, disk: &dyn Disk, cut: Cut, head: Head, time: u64) {
         self.upper = cut;
-        if self.moves.back().is_some_and(|&(_, last)| last != head) {
-            self.moves.push(disk, cut, head);
+        if self.latest() != head {
+            self.moves.push(disk, cut, (head, time));
         }
+    }
+
+    /// Where the latest cut ends.
+    pub(super) fn latest(&self) -> Head {
+        self.moves.back().expect("never empty").1.0
+    }
+
+    /// The cuts that took in the transactions after one position and up to another, as far as they are known.
+    pub(super) fn inclusions(&self, after: Position, through: Position) -> io::Result<Inclusions> {
+        let first = self.moves.partition_point(|(head, _)| head.position <= after)?.saturating_sub(1);
+        let (mut cuts, mut before) = (Vec::new(), None);
+        for read in (first..).map_while(|index| self.moves.get(index).transpose()) {
+            let (cut, (Head { position, .. }, time)) = read?;
+            cuts.extend(before.replace(position).map(|after| Inclusion { after, through: position, cut, time }));
+            cuts.pop_if(|last| last.after == last.through);
+            if position >= through {
+                break;
+            }
+        }
+        Ok(Inclusions(cuts))
     }
 
     /// Records the floor, unless it is a cut that is yet to be heard of.
@@ -65,17 +88,17 @@ impl CutBoundaries {
         Ok(())
     }
 
-    /// Where a stream that has come as far as `published` goes on, if the effects of all entries after the index
-    /// `published_index` are at hand. `None` if this replica's snapshot is ahead of the floor that is known here.
+    /// Where a stream that has come as far as `published` goes on, if the effects of all that comes after
+    /// `dropped` are at hand. `None` if this replica's snapshot is ahead of the floor that is known here.
     pub(super) fn resume_point(
         &self,
         published: Option<(Epoch, Cut)>,
-        published_index: u64,
+        dropped: Head,
     ) -> io::Result<Option<ResumePoint>> {
         if published >= Some((self.epoch, self.upper)) {
             return Ok(Some(ResumePoint { boundary: self.at(self.upper)?, needs_snapshot: false }));
         }
-        let is_at_hand = |boundary: CutBoundary| boundary.head.end.index >= published_index;
+        let is_at_hand = |boundary: CutBoundary| boundary.head.ordinal() >= dropped.ordinal();
         if let Some((epoch, cut)) = published
             && (epoch, cut) >= (self.epoch, self.first())
         {
@@ -90,7 +113,7 @@ impl CutBoundaries {
     /// The later cuts at which the log has moved.
     pub(super) fn after(&self, cut: Cut) -> io::Result<impl Iterator<Item = io::Result<CutBoundary>>> {
         let later = (self.moves.count_through(cut)?..).map_while(|index| self.moves.get(index).transpose());
-        Ok(later.map(|read| read.map(|(cut, head)| CutBoundary { cut, head })))
+        Ok(later.map(|read| read.map(|(cut, (head, _))| CutBoundary { cut, head })))
     }
 
     /// Forgets what lies below the floor, as far as the stream has passed it.
@@ -101,7 +124,7 @@ impl CutBoundaries {
 
     /// The last entry that a cut holds, if the cut is one of those that are known.
     pub(super) fn head_at(&self, cut: Cut) -> io::Result<Option<Head>> {
-        Ok(self.moves.at(cut)?.filter(|_| cut <= self.upper).map(|(_, head)| head))
+        Ok(self.moves.at(cut)?.filter(|_| cut <= self.upper).map(|(_, (head, _))| head))
     }
 
     fn first(&self) -> Cut {
@@ -109,14 +132,13 @@ impl CutBoundaries {
     }
 
     fn at(&self, cut: Cut) -> io::Result<CutBoundary> {
-        let (_, head) = self.moves.at(cut)?.expect("a cut that is known");
+        let (_, (head, _)) = self.moves.at(cut)?.expect("a cut that is known");
         Ok(CutBoundary { cut, head })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::Position;
     use cutwater_runtime::{paged::PAGE_ITEMS, simulated::SimulatedDisk};
 
     use super::*;
@@ -125,7 +147,7 @@ mod tests {
     fn few_boundaries_are_in_memory_while_the_floor_is_held() {
         let (disk, head) = (SimulatedDisk::new(0), |cut| Head { position: Position(cut), ..Head::default() });
         let mut boundaries = CutBoundaries::new(Epoch { began: 1, nonce: 1 }, Cut(0), head(0));
-        (1..10_000).for_each(|cut| boundaries.extend(&disk, Cut(cut), head(cut)));
+        (1..10_000).for_each(|cut| boundaries.extend(&disk, Cut(cut), head(cut), cut));
         assert!(boundaries.after(Cut(0)).unwrap().map(|read| read.unwrap().head).eq((1..10_000).map(head)));
         assert!(boundaries.moves.count_in_memory() <= 4 * PAGE_ITEMS);
     }

@@ -130,14 +130,15 @@ impl Replica {
     fn passed_by_floor(&mut self) -> Option<Head> {
         let head = self.boundaries.as_ref().filter(|boundaries| boundaries.has_risen)?.floor.head;
         let ApplierSlot::Local(applier) = &self.applier else { return None };
-        let may_move = (self.group.store().base().index + 1..=applier.published_index).contains(&head.end.index)
+        let may_move = head.end.index > self.group.store().base().index
+            && head <= applier.published
             && !self.group.has_snapshot_in_flight()
             && self.group.commit_if_present(head.end);
         may_move.then_some(head)
     }
 
     fn promote_checkpoint(&mut self, io: &mut dyn Io, floor: Head) -> Option<Job<io::Result<Done>>> {
-        let checkpoint = self.group.store_mut().take_checkpoint(floor.end.index)?;
+        let checkpoint = self.group.store_mut().take_checkpoint(floor)?;
         let head = checkpoint.head;
         Some(Job::start(io, move || Ok(checkpoint.promote()?.map_or(Done::Nothing, |it| Done::Snapshot(it, head)))))
     }
@@ -187,7 +188,7 @@ impl Replica {
 
     fn write_checkpoint(&mut self, io: &mut dyn Io, outlet: &Outlet, format: u32) -> Option<Job<io::Result<Done>>> {
         let (ApplierSlot::Local(applier), published) = (&self.applier, self.published(outlet)?) else { return None };
-        let image = self.housekeeping.image.take_if(|image| image.state.head.end.index <= applier.published_index)?;
+        let image = self.housekeeping.image.take_if(|image| image.state.head <= applier.published)?;
         let (files, positions) = (self.group.store().files.clone(), self.positions.clone());
         Some(Job::start(io, move || {
             let anchors = positions.anchors_through(image.state.head.end.index)?;

@@ -16,31 +16,31 @@ use crate::{
 };
 
 impl Replica {
-    /// Starts to read the latest state up to an index; or without one, the latest that its stream is known to have passed.
+    /// Starts to read the latest state up to an ordinal; or without one, the latest that its stream is known to have passed.
     pub(super) fn begin_loading(&mut self, io: &mut dyn Io, outlet: &Outlet, through: Option<u64>) -> io::Result<()> {
         let (store, published) = (self.group.store(), self.published(outlet));
         let fits =
-            |it: &&Checkpoint| through.map_or(Some(it.published) <= published, |index| it.head.end.index <= index);
+            |it: &&Checkpoint| through.map_or(Some(it.published) <= published, |ordinal| it.head.ordinal() <= ordinal);
         let checkpoint = store.checkpoints().iter().rfind(fits);
         let heap = Heap::new(store.files.clone(), io.random());
         match checkpoint.map(Checkpoint::open).transpose()?.or_else(|| store.snapshot().cloned()) {
             Some(snapshot) => {
-                let index = checkpoint.map(|checkpoint| checkpoint.head.end.index);
-                self.applier = ApplierSlot::Loading(Job::start(io, move || snapshot.read(Some(heap))), index);
+                let ordinal = checkpoint.map(|checkpoint| checkpoint.head.ordinal());
+                self.applier = ApplierSlot::Loading(Job::start(io, move || snapshot.read(Some(heap))), ordinal);
             }
             None => self.start_from(State::new(self.log).with_heap(heap)),
         }
         Ok(())
     }
 
-    /// Takes what was read from the snapshot, or from the `checkpoint` at an index.
+    /// Takes what was read from the snapshot, or from the `checkpoint` at an ordinal.
     pub(super) fn finish_loading(
         &mut self,
         io: &mut dyn Io,
         read: io::Result<Loaded>,
         checkpoint: Option<u64>,
     ) -> io::Result<()> {
-        let Some(index) = checkpoint else { return read.map(|loaded| self.start_from(loaded.state)) };
+        let Some(ordinal) = checkpoint else { return read.map(|loaded| self.start_from(loaded.state)) };
         match read {
             Ok(Loaded { state, anchors }) if self.group.commit_if_present(state.head.end) => {
                 let positions = self.positions.with_anchors(&*io.disk(), anchors, state.head);
@@ -49,8 +49,8 @@ impl Replica {
             }
             Err(error) if !is_damage(&error) => return Err(error),
             _ => {
-                self.group.store_mut().remove_checkpoints(|checkpoint| checkpoint.head.end.index == index)?;
-                self.applier = ApplierSlot::Unloaded(Some(index));
+                self.group.store_mut().remove_checkpoints(|checkpoint| checkpoint.head.ordinal() == ordinal)?;
+                self.applier = ApplierSlot::Unloaded(Some(ordinal));
             }
         }
         Ok(())
@@ -59,13 +59,13 @@ impl Replica {
     /// Gives up its state if the stream cannot go on from that, and can from an earlier one. The snapshot must not be moving.
     pub(super) fn rewind_for_stream(&mut self, io: &mut dyn Io, outlet: &Outlet) -> io::Result<()> {
         let (ApplierSlot::Local(applier), Some(boundaries)) = (&self.applier, &self.boundaries) else { return Ok(()) };
-        let resume_point = |index| boundaries.resume_point(self.published(outlet), index);
-        if resume_point(applier.published_index)?.is_some() {
+        let resume_point = |head| boundaries.resume_point(self.published(outlet), head);
+        if resume_point(applier.published)?.is_some() {
             return Ok(());
         }
-        let Some(earlier) = resume_point(self.group.store().base().index)? else { return Ok(()) };
+        let Some(earlier) = resume_point(self.positions.base)? else { return Ok(()) };
         tracing::info!("{:?}: replays its entries, as its stream goes on from cut {}", self.log, earlier.boundary.cut);
-        let old = std::mem::replace(&mut self.applier, ApplierSlot::Unloaded(Some(earlier.boundary.head.end.index)));
+        let old = std::mem::replace(&mut self.applier, ApplierSlot::Unloaded(Some(earlier.boundary.head.ordinal())));
         io.spawn(Box::new(move || drop(old)));
         Ok(())
     }

@@ -22,6 +22,7 @@ mod positions;
 mod replay;
 mod requests;
 mod reserve;
+mod stops;
 mod turns;
 
 use std::io;
@@ -48,6 +49,7 @@ use self::{
     positions::PositionIndex,
     requests::{Needs, Requests},
     reserve::Sizes,
+    stops::Stops,
 };
 use crate::{
     consensus::Group,
@@ -82,6 +84,7 @@ pub(crate) struct Replica {
     /// like Kafka's last stable offset.
     pub(crate) last_stable: Head,
     pub(crate) holds: Holds,
+    pub(crate) stops: Stops,
     /// How many rows the source had as of the last task.
     rows: u64,
     sizes: Sizes,
@@ -97,9 +100,9 @@ pub(crate) struct Replica {
 enum ApplierSlot {
     Local(Box<Applier>),
     OnThread(Job<(Box<Applier>, io::Result<Outcome>)>),
-    /// A source's state has yet to be [loaded](loading), from no later than this index.
+    /// A source's state has yet to be [loaded](loading), from no later than this [ordinal](Head::ordinal).
     Unloaded(Option<u64>),
-    /// From the checkpoint at this index, or from the snapshot.
+    /// From the checkpoint at this ordinal, or from the snapshot.
     Loading(Job<io::Result<Loaded>>, Option<u64>),
     /// Only while the applier is moved from one to the other.
     Moving,
@@ -117,6 +120,7 @@ impl Replica {
             positions: PositionIndex::new(state.head),
             last_stable: state.head,
             holds: Holds::default(),
+            stops: Stops::default(),
             rows: 0,
             sizes: Sizes::default(),
             requests: Requests::default(),
@@ -145,6 +149,12 @@ impl Replica {
     pub(crate) fn machine(&self) -> Option<&StateMachine> {
         let ApplierSlot::Local(applier) = &self.applier else { return None };
         Some(&applier.state.machine)
+    }
+
+    /// The same, with the group to propose to.
+    pub(crate) fn machine_and_group(&mut self) -> Option<(&StateMachine, &mut Group)> {
+        let ApplierSlot::Local(applier) = &self.applier else { return None };
+        Some((&applier.state.machine, &mut self.group))
     }
 
     /// The term for which it takes requests, if it leads.
@@ -255,6 +265,7 @@ impl Replica {
     /// Applies, answers and publishes what it can; a replay only if it `may_replay`. Call it after the group has
     /// been driven. Returns whether there may be more to do at once.
     pub(crate) fn advance(&mut self, io: &mut dyn Io, outlet: &mut Outlet, may_replay: bool) -> Result<bool, Fatal> {
+        self.trim_stops();
         if let Some(state) = self.group.install()? {
             self.requests.applied(io, state.head.end, Reply::Unknown);
             if std::mem::take(&mut self.is_within_cut) {
@@ -306,8 +317,12 @@ impl Replica {
         Ok(true)
     }
 
+    fn trim_stops(&mut self) {
+        self.boundaries.iter().for_each(|boundaries| self.stops.trim(boundaries.latest().position));
+    }
+
     fn start_from(&mut self, state: State) {
-        self.last_stable = state.head;
+        (self.last_stable, self.stops) = (state.head, Stops::default());
         (self.holds, self.housekeeping.wants_image, self.housekeeping.image) = Default::default();
         state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
         self.rows = state.rows();
@@ -346,10 +361,11 @@ impl Replica {
 
         // Where the stream goes on, and the cuts after that. Each counts only if this log has the entry that it names.
         let boundaries = self.boundaries.as_ref().filter(|_| !self.is_within_cut);
-        let resume_point = boundaries.map_or(Ok(None), |it| it.resume_point(published, applier.published_index))?;
+        let resume_point = boundaries.map_or(Ok(None), |it| it.resume_point(published, applier.published))?;
         let resume_point =
             resume_point.filter(|resume_point| self.group.commit_if_present(resume_point.boundary.head.end));
-        let resume_index = resume_point.map_or(0, |resume_point| resume_point.boundary.head.end.index);
+        let resume = resume_point.map(|resume_point| resume_point.boundary.head).unwrap_or_default();
+        let resume_index = resume.end.index;
         let mut later_cuts = Vec::new();
         if let (Some(boundaries), Some(resume_point)) = (&self.boundaries, resume_point) {
             let later = boundaries.after(resume_point.boundary.cut)?.take(BACKLOG_ENTRIES as usize);
@@ -390,7 +406,7 @@ impl Replica {
             _ if freezes || clears || self.is_within_cut || applier.state.heap().is_some_and(Heap::is_untidy) => {
                 usize::MAX
             }
-            None if range.entries.is_empty() && resume_index.min(last_index) <= applier.published_index => {
+            None if range.entries.is_empty() && resume.min(applier.state.head) <= applier.published => {
                 return Ok(None);
             }
             _ if applier.effects.need_the_disk() => usize::MAX,
@@ -399,12 +415,14 @@ impl Replica {
             Some(Publication { snapshot: Some(_), .. }) => usize::MAX,
         };
         let sliced = if range.entries.is_empty() { 0 } else { applier.state.partial_entry.len() };
-        Ok(Some((Task { range, resume_index, publication, freezes }, weight.saturating_add(sliced))))
+        Ok(Some((Task { range, resume, publication, freezes }, weight.saturating_add(sliced))))
     }
 
     /// Answers the requests that a task has applied, and adds its cuts to the stream.
     fn finish_task(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Fatal> {
         self.last_stable = outcome.last_stable.unwrap_or(self.last_stable);
+        self.stops.extend(outcome.stops);
+        self.trim_stops();
         if let ApplierSlot::Local(applier) = &self.applier {
             if let Some(holders) = applier.state.holders() {
                 self.holds.update(holders.clone(), outcome.last_stable.is_some());
@@ -432,7 +450,7 @@ impl Replica {
         }
         for (epoch, CutBoundary { cut, head }) in outcome.new_cuts {
             match &mut self.boundaries {
-                Some(boundaries) if boundaries.epoch == epoch => boundaries.extend(&*disk, cut, head),
+                Some(boundaries) if boundaries.epoch == epoch => boundaries.extend(&*disk, cut, head, 0),
                 boundaries => *boundaries = Some(CutBoundaries::new(epoch, cut, head)),
             }
         }
@@ -486,7 +504,7 @@ impl Replica {
                     _,
                 ) if io.unsent(reply_to.link) >= UNSENT_BYTES => Reply::Overloaded(Overload::InFlight),
                 (Request::Read { from, limit, bytes, .. }, Some(StateMachine::Source(source))) => {
-                    self.positions.read((self.group.store(), source), from, limit, bytes)?
+                    self.positions.read((self.group.store(), source, self.boundaries.as_ref()), from, limit, bytes)?
                 }
                 (Request::LatestWrite { producer, .. }, Some(StateMachine::Source(source))) => {
                     Reply::LatestWrite(source.latest_write(&producer))

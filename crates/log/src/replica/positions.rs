@@ -14,12 +14,13 @@ use cutwater_protocol::{
     EntryId, Position,
     log::{
         Reply, batch,
-        batch::Preamble,
+        batch::{Note, Preamble},
         pages::{Page, PageToken},
     },
 };
 use cutwater_runtime::{Disk, paged::PagedQueue};
 
+use super::CutBoundaries;
 use crate::{
     machine::{
         Head, Source,
@@ -36,7 +37,7 @@ const WALK_BYTES: usize = cutwater_runtime::kib(64);
 #[derive(Clone)]
 pub(super) struct PositionIndex {
     /// The snapshot's end.
-    base: Head,
+    pub(super) base: Head,
     /// Only the first may be before the base.
     anchors: PagedQueue<Position, u64>,
     /// The weight of the entries since the last.
@@ -88,7 +89,7 @@ impl PositionIndex {
 
     pub(super) fn read(
         &self,
-        (store, source): (&LogStore, &Source),
+        (store, source, boundaries): (&LogStore, &Source, Option<&CutBoundaries>),
         from: PageToken,
         limit: usize,
         bytes: usize,
@@ -115,7 +116,8 @@ impl PositionIndex {
             }
         }
         next.mark = if page.is_empty() { from.mark } else { Some(source.mark_of(next.begun())) };
-        Ok(Reply::Page(Page { bytes: page.into(), next }))
+        let cuts = boundaries.map(|it| it.inclusions(from.after, next.begun())).transpose()?.unwrap_or_default();
+        Ok(Reply::Page(Page { bytes: page.into(), next, cuts }))
     }
 
     /// Walks on to just before the entry that has the transaction after a position, and gives that entry.
@@ -187,6 +189,9 @@ impl<'a> EntryReader<'a> {
     ) -> io::Result<Option<usize>> {
         let mut header = Vec::new();
         batch::put(&mut header, &(batch.header_of(number), batch.cleared_by(number)));
+        if !batch.has_notes {
+            batch::put(&mut header, &Note::default());
+        }
         let changes = batch.locate(number, self.size, |at| self.array(at))?;
         let size = header.len() + changes.len();
         let end = size.min(offset.saturating_add(room));

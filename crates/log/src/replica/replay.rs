@@ -20,7 +20,7 @@ pub(super) struct Replay {
 }
 
 impl Replay {
-    /// The head must be committed, and not before the store's snapshot.
+    /// The head must be committed, and not before the store's snapshot. If it lies within a batch, the state has all of that.
     pub(super) fn new(store: &mut LogStore, log: Publisher, head: Head) -> io::Result<Replay> {
         let checkpoint = store.checkpoints().iter().rfind(|checkpoint| checkpoint.head <= head);
         let start = checkpoint.map_or(store.base(), |checkpoint| checkpoint.head.end);
@@ -46,7 +46,7 @@ impl Replay {
             let range = read_entries(&self.files, block)?.between(state.head.end.index, self.head.end.index);
             state.replay(&range, |_, _| {})?;
         }
-        assert_eq!(state.head, self.head, "a replay ends where the cut says");
+        assert!(state.head.end == self.head.end && state.head >= self.head, "a replay ends where the cut says");
         assert!(state.is_stable(), "no cut ends in a slice, or in a source that is held");
         Ok(state.into_image())
     }

@@ -2,13 +2,13 @@
 
 use std::io;
 
+use cutwater_protocol::Offer;
 use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 
 use super::LogServer;
 use crate::{
     consensus::{Envelope, PeerEvent, PeerMessage},
-    machine::Head,
     replica::Replica,
 };
 
@@ -135,9 +135,9 @@ impl LogServer {
                 }
                 self.replicas[replica].group.on_message(io, peer, message, &self.wal, &mut self.peers)?;
             }
-            Envelope::HeadAdvanced(log, head) => {
+            Envelope::HeadAdvanced(log, offer) => {
                 if let Some(cutter) = &mut self.cutter {
-                    cutter.sequencer.observe(log, head);
+                    cutter.sequencer.observe(log, offer);
                 }
             }
             Envelope::Gossip(mut gossip) => {
@@ -152,7 +152,7 @@ impl LogServer {
                 if !self.gossip.insert(peer, gossip).is_some_and(|earlier| earlier.leads_cuts) && leads_cuts {
                     // The latest heads have gone to its predecessor.
                     for replica in self.replicas.iter().filter(|replica| replica.log != Publisher::Cuts) {
-                        self.head_notifier.push(replica.log, replica.last_stable);
+                        self.head_notifier.push(replica.log, replica.offer());
                     }
                 }
             }
@@ -181,8 +181,8 @@ impl LogServer {
         }
     }
 
-    pub(super) fn observe_all(&mut self, heads: &[(Publisher, Head)]) {
+    pub(super) fn observe_all(&mut self, heads: &[(Publisher, Offer)]) {
         let Some(cutter) = &mut self.cutter else { return };
-        heads.iter().for_each(|&(log, head)| cutter.sequencer.observe(log, head));
+        heads.iter().for_each(|(log, offer)| cutter.sequencer.observe(*log, offer.clone()));
     }
 }

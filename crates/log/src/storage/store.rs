@@ -156,8 +156,8 @@ impl LogStore {
     }
 
     /// Hands over the last checkpoint up to an index.
-    pub(crate) fn take_checkpoint(&mut self, through: u64) -> Option<Checkpoint> {
-        let last = self.checkpoints.iter().rposition(|checkpoint| checkpoint.head.end.index <= through)?;
+    pub(crate) fn take_checkpoint(&mut self, through: cutwater_protocol::Head) -> Option<Checkpoint> {
+        let last = self.checkpoints.iter().rposition(|checkpoint| checkpoint.head <= through)?;
         Some(self.checkpoints.remove(last))
     }
 

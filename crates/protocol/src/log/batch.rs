@@ -7,7 +7,8 @@
 //!   entry        2 (or 3 if it clears a relation), attributes, count, ends, transactions
 //!   attributes   a list of `Attribute`
 //!   ends         for each transaction, where it ends among the transactions: 4 bytes, little-endian
-//!   transaction  the list of deletes, then that of inserts; an element is a relation's index and its `Changes`
+//!   transaction  its `Note`, if any in the batch has one; the list of deletes, then that of inserts
+//!   list         its length, and for each relation the index and the `Changes`
 //! ```
 //!
 //! All but the ends is postcard. The ends let a reader begin within a batch of any size without reading what lies before.
@@ -15,7 +16,7 @@
 //! These bytes are stored. Whatever else a write comes to say is a new `Attribute`, which costs other writes nothing.
 //! An entry of format 3 is an idempotency key, what it follows, and one transaction. Its first byte is 0 or 1.
 
-use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
+use std::{collections::BTreeMap, convert::Infallible, num::NonZeroU64, ops::Range};
 
 use bytes::Bytes;
 use cutwater_rows::{
@@ -50,6 +51,15 @@ pub struct Header {
     pub continued: bool,
 }
 
+/// What is said of one transaction, besides its changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Whether it is to have a cut in which no other transaction is new.
+    pub alone: bool,
+    /// A JSON object on one line, for the operator and the source.
+    pub meta: Option<String>,
+}
+
 /// A batch's place among the several that its producer has in flight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pipelined {
@@ -76,6 +86,12 @@ enum Attribute {
     Instance(NonZeroU64),
     /// From format 10 on.
     Pipelined(Pipelined),
+    /// From format 10 on.
+    Notes,
+    /// From format 10 on.
+    ChangesAlone,
+    /// From format 10 on.
+    IfPosition(Position),
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -102,6 +118,12 @@ pub struct Preamble {
     pub instance: Option<NonZeroU64>,
     /// Its place in a pipeline. This is not read back, and a retry may have another.
     pub pipelined: Option<Pipelined>,
+    /// Whether each transaction that changes something counts as `alone`, as its source is. This is not read back, and a retry may differ.
+    pub are_changes_alone: bool,
+    /// It applies only if its source has this position, and no later transaction has changed a row. This is not read back.
+    pub if_position: Option<Position>,
+    /// Whether each transaction begins with a [`Note`].
+    pub has_notes: bool,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -135,6 +157,9 @@ impl Preamble {
                 Attribute::Releases => preamble.is_release = true,
                 Attribute::Instance(instance) => preamble.instance = Some(instance),
                 Attribute::Pipelined(place) => preamble.pipelined = Some(place),
+                Attribute::Notes => preamble.has_notes = true,
+                Attribute::ChangesAlone => preamble.are_changes_alone = true,
+                Attribute::IfPosition(position) => preamble.if_position = Some(position),
             }
         }
         preamble
@@ -142,7 +167,7 @@ impl Preamble {
 
     /// All of an entry that comes before the ends.
     fn encode(self) -> Vec<u8> {
-        let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, pipelined, ends: _ } = self;
+        let Preamble { header, count, clears, keys, is_consecutive, is_release, instance, pipelined, .. } = self;
         let mut front = vec![if clears.is_empty() { TAG } else { CLEARING_TAG }];
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         let attributes = [
@@ -156,6 +181,9 @@ impl Preamble {
             is_release.then_some(Attribute::Releases),
             instance.map(Attribute::Instance),
             pipelined.map(Attribute::Pipelined),
+            self.has_notes.then_some(Attribute::Notes),
+            self.are_changes_alone.then_some(Attribute::ChangesAlone),
+            self.if_position.map(Attribute::IfPosition),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -195,15 +223,35 @@ impl Preamble {
         }
     }
 
+    /// The transactions of the entry, in order.
+    pub fn transactions<'a>(&self, entry: &'a [u8]) -> impl Iterator<Item = (Note, Lists<'a>)> {
+        (0..self.count).map(move |number| {
+            let read = |at: usize| Ok::<_, Infallible>(*entry[at..].first_chunk().expect("an entry has its ends"));
+            let Ok(span) = self.locate(number, entry.len(), read);
+            let mut rest = &entry[span];
+            (if self.has_notes { take(&mut rest) } else { Note::default() }, Lists(rest))
+        })
+    }
+
     /// Shows `visit` the changes of the entry in the order in which they apply, each with the number of its transaction.
     pub fn for_each_change<'a>(&self, entry: &'a [u8], mut visit: impl FnMut(usize, Change<'a>)) {
-        let mut rest = &entry[self.ends.end..];
-        for number in 0..self.count {
-            for sign in [Sign::Delete, Sign::Insert] {
-                for _ in 0..take::<usize>(&mut rest) {
-                    let (relation, rows) = take(&mut rest);
-                    packed::entries(rows).for_each(|(_, row)| visit(number, Change { relation, sign, row }));
-                }
+        for (number, (_, lists)) in self.transactions(entry).enumerate() {
+            lists.for_each_change(|change| visit(number, change));
+        }
+    }
+}
+
+/// The deletes and inserts of one transaction, as they are stored.
+#[derive(Clone, Copy, Debug)]
+pub struct Lists<'a>(&'a [u8]);
+
+impl<'a> Lists<'a> {
+    /// Shows `visit` each, in the order in which they apply.
+    pub fn for_each_change(mut self, mut visit: impl FnMut(Change<'a>)) {
+        for sign in [Sign::Delete, Sign::Insert] {
+            for _ in 0..take::<usize>(&mut self.0) {
+                let (relation, rows) = take(&mut self.0);
+                packed::entries(rows).for_each(|(_, row)| visit(Change { relation, sign, row }));
             }
         }
     }
@@ -260,6 +308,21 @@ impl Batch {
         self.preamble.pipelined
     }
 
+    /// Whether any of its transactions may need a cut of its own.
+    pub fn may_be_alone(&self) -> bool {
+        self.preamble.are_changes_alone || self.has_alone()
+    }
+
+    /// Whether any of its transactions says that it is `alone`.
+    pub fn has_alone(&self) -> bool {
+        self.preamble.has_notes && self.preamble.transactions(&self.entry).any(|(note, _)| note.alone)
+    }
+
+    /// See [`Preamble::if_position`].
+    pub fn if_position(&self) -> Option<Position> {
+        self.preamble.if_position
+    }
+
     /// The same batch without that precondition, which formats before 7 cannot hold.
     pub fn without_precondition(self) -> Batch {
         self.with_preamble(Preamble { is_consecutive: false, ..self.preamble.clone() })
@@ -269,6 +332,11 @@ impl Batch {
     /// earlier version has let reach the highest `seq`.
     pub fn into_release(self) -> Batch {
         self.with_preamble(Preamble { is_release: true, ..self.preamble.clone() })
+    }
+
+    /// The same batch, with each transaction that changes something counting as `alone`.
+    pub fn with_changes_alone(self) -> Batch {
+        self.with_preamble(Preamble { are_changes_alone: true, ..self.preamble.clone() })
     }
 
     fn with_preamble(&self, preamble: Preamble) -> Batch {
@@ -288,14 +356,13 @@ impl Batch {
 
     /// Its transactions, as they would be read back.
     pub fn transactions(&self) -> Vec<Transaction> {
-        let mut rest = &self.entry[self.preamble.ends.end..];
-        let transaction = |number| {
+        let transaction = |(number, (note, Lists(mut rest)))| {
             let Header { idempotency_key, follows, checkpoint, continued } = self.preamble.header_of(number);
             let clears = self.preamble.cleared_by(number);
             let (deletes, inserts) = take(&mut rest);
-            Transaction { idempotency_key, follows, checkpoint, continued, clears, deletes, inserts }
+            Transaction { idempotency_key, follows, checkpoint, continued, clears, note, deletes, inserts }
         };
-        (0..self.count()).map(transaction).collect()
+        self.preamble.transactions(&self.entry).enumerate().map(transaction).collect()
     }
 
     /// Its header, and the entry.
@@ -311,8 +378,9 @@ impl Batch {
 
 impl From<Transaction> for Batch {
     fn from(transaction: Transaction) -> Batch {
-        let Transaction { idempotency_key, follows, checkpoint, continued, clears, deletes, inserts } = transaction;
-        let mut batch = BatchBuilder::default();
+        let Transaction { idempotency_key, follows, checkpoint, continued, clears, note, deletes, inserts } =
+            transaction;
+        let mut batch = BatchBuilder { note, ..BatchBuilder::default() };
         clears.into_iter().for_each(|relation| batch.clear(relation));
         batch.push_transaction(&deletes, &inserts);
         batch.finish(Header { idempotency_key, follows, checkpoint, continued })
@@ -342,6 +410,11 @@ pub struct BatchBuilder {
     is_consecutive: bool,
     instance: Option<NonZeroU64>,
     pipelined: Option<Pipelined>,
+    if_position: Option<Position>,
+    /// Those of the closed transactions that have one, by number.
+    notes: BTreeMap<usize, Note>,
+    /// That of the open transaction.
+    pub note: Note,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
     lists: Vec<List>,
     rows: Packer,
@@ -386,6 +459,11 @@ impl BatchBuilder {
         self.pipelined = Some(place);
     }
 
+    /// Has the batch apply only if no transaction after this position has changed its source.
+    pub fn require_position(&mut self, position: Position) {
+        self.if_position = Some(position);
+    }
+
     /// Whether the open transaction has such a list.
     pub fn has_list(&self, sign: Sign, relation: usize) -> bool {
         self.lists.iter().any(|list| (list.sign, list.relation) == (sign, relation))
@@ -410,10 +488,28 @@ impl BatchBuilder {
                 self.transactions.extend_from_slice(&self.rows.as_bytes()[rows.clone()]);
             }
         }
-        let end = u32::try_from(self.transactions.len()).expect("a batch is far smaller than 4 GiB");
-        self.ends.extend_from_slice(&end.to_le_bytes());
+        if self.note != Note::default() {
+            self.notes.insert(self.count(), std::mem::take(&mut self.note));
+        }
+        self.push_end();
         self.lists.clear();
         self.rows.clear();
+    }
+
+    fn push_end(&mut self) {
+        let end = u32::try_from(self.transactions.len()).expect("a batch is far smaller than 4 GiB");
+        self.ends.extend_from_slice(&end.to_le_bytes());
+    }
+
+    /// Puts a note before each transaction.
+    fn insert_notes(&mut self) {
+        let (ends, bare, mut start) = (std::mem::take(&mut self.ends), std::mem::take(&mut self.transactions), 0);
+        for (number, &end) in ends.as_chunks().0.iter().enumerate() {
+            let end = u32::from_le_bytes(end) as usize;
+            put(&mut self.transactions, &self.notes.remove(&number).unwrap_or_default());
+            self.transactions.extend_from_slice(&bare[std::mem::replace(&mut start, end)..end]);
+            self.push_end();
+        }
     }
 
     /// Adds a whole transaction, given each relation's rows.
@@ -432,13 +528,25 @@ impl BatchBuilder {
     }
 
     /// The batch of those transactions, of which there must be one at least.
-    pub fn finish(self, header: Header) -> Batch {
+    pub fn finish(mut self, header: Header) -> Batch {
         assert!(self.count() > 0, "a batch has a transaction");
-        let (count, clears, is_consecutive) = (self.count(), self.clears.into(), self.is_consecutive);
-        let (keys, instance, pipelined) = (self.keys, self.instance, self.pipelined);
-        let front =
-            Preamble { header, count, clears, keys, is_consecutive, instance, pipelined, ..Preamble::default() }
-                .encode();
+        let has_notes = !self.notes.is_empty();
+        if has_notes {
+            self.insert_notes();
+        }
+        let preamble = Preamble {
+            header,
+            count: self.count(),
+            clears: self.clears.into(),
+            keys: self.keys,
+            is_consecutive: self.is_consecutive,
+            instance: self.instance,
+            pipelined: self.pipelined,
+            if_position: self.if_position,
+            has_notes,
+            ..Preamble::default()
+        };
+        let front = preamble.encode();
         drop(self.rows);
         Batch::decode([front, self.ends, self.transactions].concat().into()).expect("what was just encoded")
     }

@@ -21,7 +21,7 @@ use crate::{
     catalog::{BrokenQueries, CatalogChange, StoredCatalog},
     log::{
         backup::{Export, Exported},
-        batch::Batch,
+        batch::{Batch, Note},
         pages::{Page, PageToken},
         subscriptions::{Action, Outcome, Question, SubscriptionCommand},
     },
@@ -37,7 +37,7 @@ pub const PAGE_BYTES: usize = cutwater_runtime::kib(256);
 /// A request to the leader of one log. A tenant is a name, or `Shard::OPERATOR`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`] or [`Reply::TimedOut`].
+    /// Appends to a source: [`Reply::Written`], [`Reply::Conflict`], [`Reply::Changed`] or [`Reply::TimedOut`].
     Write {
         /// The source.
         source: SourceId,
@@ -204,6 +204,8 @@ pub struct Transaction {
     pub continued: bool,
     /// The indexes in the source of the relations that it empties first.
     pub clears: Vec<usize>,
+    /// Its `alone` and its `meta`.
+    pub note: Note,
     /// Each relation's index, with rows to delete. These apply before the inserts, whatever their sign.
     pub deletes: Vec<(usize, Changes)>,
     /// The same, with rows to insert.
@@ -556,6 +558,8 @@ pub enum Reply {
     Contradicted(String),
     /// What has come of a request about named subscriptions.
     Subscriptions(Outcome),
+    /// Nothing was written: the source is not as it was at the batch's `if_position`. It has this position now.
+    Changed(Position),
 }
 
 /// How far a source can be cut, and what must be in a cut before it can be cut further.
@@ -598,6 +602,8 @@ pub enum Overload {
     Halted,
     /// The write before this one in its pipeline has not come.
     OutOfTurn,
+    /// Too many of the source's transactions wait for cuts of their own.
+    Backlog,
 }
 
 impl std::fmt::Display for Overload {
@@ -609,6 +615,7 @@ impl std::fmt::Display for Overload {
             Overload::Halted => "the log servers wait for their operator, and `cutwater status` says why",
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
             Overload::OutOfTurn => "the write before this one in its `pipeline` has not come",
+            Overload::Backlog => "transactions that are `alone` come faster than they can be given cuts",
             Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })
     }

@@ -7,7 +7,10 @@ use bytes::{Buf, Bytes};
 use cutwater_rows::Sign;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Mark, Position, log::batch::Header};
+use crate::{
+    Cut, Mark, Position,
+    log::batch::{Header, Note},
+};
 
 /// Where a page begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,13 +47,39 @@ pub struct Page {
     pub bytes: Bytes,
     /// Where the next page begins.
     pub next: PageToken,
+    /// Those at which its transactions took effect.
+    pub cuts: Inclusions,
+}
+
+/// The transactions of one source that are new in one cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inclusion {
+    /// The source's position in the cut before.
+    pub after: Position,
+    /// Its position in this one.
+    pub through: Position,
+    /// The cut.
+    pub cut: Cut,
+    /// When it was taken, in milliseconds since 1970.
+    pub time: u64,
+}
+
+/// Some cuts at which a source has moved, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inclusions(pub Vec<Inclusion>);
+
+impl Inclusions {
+    /// That of a transaction. There is none while it waits for a cut, and once that cut is below the floor.
+    pub fn of(&self, position: Position) -> Option<Inclusion> {
+        self.0.get(self.0.partition_point(|it| it.through < position)).copied().filter(|it| it.after < position)
+    }
 }
 
 /// Some of a [`Transaction`](crate::log::Transaction), in the order of its fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
     /// It begins, and clears the relations with these indexes.
-    Begin(Header, Vec<usize>),
+    Begin(Header, Vec<usize>, Note),
     /// The rows that follow are deleted from, or inserted into, the relation with this index.
     Relation(Sign, usize),
     /// Some bytes of those rows, for an [`Unpacker`](cutwater_rows::Unpacker).
@@ -83,9 +112,10 @@ impl Parser {
             return (!rows.is_empty()).then_some(Item::Rows(rows));
         }
         let (list, item) = match self.list {
-            None => {
-                (Some((Sign::Delete, None)), Some(self.decode().map(|(header, clears)| Item::Begin(header, clears))?))
-            }
+            None => (
+                Some((Sign::Delete, None)),
+                Some(self.decode().map(|(header, clears, note)| Item::Begin(header, clears, note))?),
+            ),
             Some((sign, None)) => (Some((sign, Some(self.decode()?))), None),
             Some((Sign::Delete, Some(0))) => (Some((Sign::Insert, None)), None),
             Some((Sign::Insert, Some(0))) => (None, Some(Item::End)),

@@ -50,7 +50,7 @@ impl Checker<'_> {
                 let is_origin = |&premise: &usize| self.feeds(self.node(premise), "", &node.relation, &row(&node.row));
                 has_row() && premises.len() == usize::from(self.reaches_sources) && premises.iter().all(is_origin)
             }
-            StepKind::Fact { source, position } => {
+            StepKind::Fact { source, position, .. } => {
                 let index: usize = source[1..].parse().expect("a source's name");
                 let log = &self.model.sources[index].log[..self.state.positions[index]];
                 let last =

@@ -164,7 +164,9 @@ impl SourceTable {
                 all.push(declared.cloned().unwrap_or_else(|| Relation::internal(name, columns)));
             }
             let (name, relations, is_removed) = (name.clone(), all.into(), checked.is_none());
-            Source { name, relations, keys, removed_relations, is_removed, ..Source::default() }.with_table_digest()
+            let is_alone = checked.is_some_and(|source| source.is_alone);
+            Source { name, relations, keys, removed_relations, is_removed, is_alone, ..Source::default() }
+                .with_table_digest()
         };
         self.0.iter().zip(counts).map(source).collect()
     }

@@ -3,6 +3,8 @@
 //! A body is read against its source's schema, straight into the encoding of its log's entry: there is no tree in between,
 //! and no nesting that the schema does not ask for. This is the only place where rows are checked, so the check is complete.
 
+mod meta;
+
 use std::{collections::HashSet, fmt, num::NonZeroU64};
 
 use cutwater_api::{ErrorCode, Pipelined};
@@ -56,7 +58,7 @@ impl BodyKind {
 #[derive(Debug, PartialEq)]
 pub(crate) struct Write {
     pub(crate) batch: Batch,
-    /// That of the positions that it follows. It is not logged.
+    /// That of the positions that it names. It is not logged.
     pub(crate) history: Option<String>,
 }
 
@@ -94,6 +96,24 @@ struct Output<'a> {
     row: Vec<u8>,
 }
 
+impl Output<'_> {
+    /// Reads the value of a member of the open transaction.
+    fn read<'de, A: MapAccess<'de>>(&mut self, member: Member, members: &mut A) -> Result<(), A::Error> {
+        match member {
+            Member::Clear => members.next_value_seed(Seed(Clears(self)))?,
+            Member::Delete => members.next_value_seed(Seed(Lists(self, Sign::Delete)))?,
+            Member::Insert => members.next_value_seed(Seed(Lists(self, Sign::Insert)))?,
+            Member::Alone => self.batch.note.alone = members.next_value::<Option<_>>()?.unwrap_or_default(),
+            Member::Meta => {
+                let meta = members.next_value::<Option<_>>()?.map(meta::compact);
+                self.batch.note.meta = meta.transpose().map_err(Error::custom)?;
+            }
+            _ => return Err(Error::custom("this member is given for the whole batch")),
+        }
+        Ok(())
+    }
+}
+
 /// Reads the next value with a visitor that knows something, such as the schema.
 struct Seed<V>(V);
 
@@ -106,7 +126,7 @@ impl<'de, V: Visitor<'de>> DeserializeSeed<'de> for Seed<V> {
 }
 
 #[derive(Clone, Copy, Deserialize)]
-#[serde(field_identifier, rename_all = "lowercase")]
+#[serde(field_identifier, rename_all = "snake_case")]
 enum Member {
     Producer,
     Seq,
@@ -117,7 +137,10 @@ enum Member {
     History,
     Instance,
     Pipeline,
+    IfPositions,
     Transactions,
+    Meta,
+    Alone,
     Clear,
     Delete,
     Insert,
@@ -125,7 +148,7 @@ enum Member {
 
 /// The members of an object that have come so far.
 #[derive(Default)]
-struct SeenMembers(u16);
+struct SeenMembers(u32);
 
 impl SeenMembers {
     fn next<'de, A: MapAccess<'de>>(&mut self, members: &mut A) -> Result<Option<Member>, A::Error> {
@@ -169,16 +192,21 @@ impl<'de> Visitor<'de> for Body<'_> {
                 (Member::Checkpoint, _) => header.checkpoint = members.next_value()?,
                 (Member::Continued, _) => header.continued = members.next_value::<Option<_>>()?.unwrap_or_default(),
                 (Member::Consecutive, _) => is_consecutive = members.next_value::<Option<_>>()?.unwrap_or_default(),
-                (Member::Clear, BodyKind::Transaction) => members.next_value_seed(Seed(Clears(&mut output)))?,
-                (Member::Follows, _) => header.follows = members.next_value_seed(Seed(Follows(network)))?,
+                (Member::IfPositions, _) => {
+                    for (source, position) in members.next_value_seed(Seed(Positions(network)))? {
+                        if network.sources[source.0].name != output.source.name {
+                            return Err(Error::custom("`if_positions` may name only the source that is written to"));
+                        }
+                        output.batch.require_position(position);
+                    }
+                }
+                (Member::Follows, _) => header.follows = members.next_value_seed(Seed(Positions(network)))?,
                 (Member::Transactions, BodyKind::Batch) => members.next_value_seed(Seed(Transactions(&mut output)))?,
-                (Member::Delete, BodyKind::Transaction) => {
-                    members.next_value_seed(Seed(Lists(&mut output, Sign::Delete)))?
+                (Member::Transactions, _) => return Err(Error::custom("a batch is posted to `batches`")),
+                (_, BodyKind::Transaction) => output.read(member, &mut members)?,
+                (Member::Meta | Member::Alone, BodyKind::Batch) => {
+                    return Err(Error::custom("`meta` and `alone` are given for each of a batch's `transactions`"));
                 }
-                (Member::Insert, BodyKind::Transaction) => {
-                    members.next_value_seed(Seed(Lists(&mut output, Sign::Insert)))?
-                }
-                (_, BodyKind::Transaction) => return Err(Error::custom("a batch is posted to `batches`")),
                 (_, BodyKind::Batch) => {
                     return Err(Error::custom("the changes of a batch are within its `transactions`"));
                 }
@@ -217,7 +245,13 @@ impl<'de> Visitor<'de> for Body<'_> {
             return Err(Error::custom(format!("a `history` may be {HISTORY_BYTES} bytes")));
         }
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
-        Ok(Write { batch: output.batch.finish(header), history })
+        let batch = output.batch.finish(header);
+        if batch.header().continued && batch.has_alone() {
+            return Err(Error::custom(
+                "a write that is `continued` appears with what follows it, so it cannot be `alone`",
+            ));
+        }
+        Ok(Write { batch, history })
     }
 }
 
@@ -284,12 +318,7 @@ impl<'de> Visitor<'de> for Transaction<'_, '_> {
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         let mut seen = SeenMembers::default();
         while let Some(member) = seen.next(&mut members)? {
-            match member {
-                Member::Clear => members.next_value_seed(Seed(Clears(self.0)))?,
-                Member::Delete => members.next_value_seed(Seed(Lists(self.0, Sign::Delete)))?,
-                Member::Insert => members.next_value_seed(Seed(Lists(self.0, Sign::Insert)))?,
-                _ => return Err(Error::custom("this member is given for the whole batch")),
-            }
+            self.0.read(member, &mut members)?;
         }
         Ok(())
     }
@@ -310,9 +339,9 @@ impl<T, F: FnOnce(&str) -> Option<T>> Visitor<'_> for Name<F> {
     }
 }
 
-struct Follows<'a>(&'a Network);
+struct Positions<'a>(&'a Network);
 
-impl<'de> Visitor<'de> for Follows<'_> {
+impl<'de> Visitor<'de> for Positions<'_> {
     type Value = Vec<(SourceId, Position)>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

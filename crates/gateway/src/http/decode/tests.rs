@@ -1,5 +1,6 @@
 //! What is accepted comes back from the log as it was sent, and what is refused says why.
 
+use cutwater_protocol::log::pages::{Page, PageToken};
 use cutwater_topology::{Catalog, Definition, Layout};
 use fastrand::Rng;
 
@@ -23,8 +24,8 @@ fn check(body: &str) -> String {
     let read = |seed| {
         let (mut encoder, mut out) =
             (LogEncoder::new(Catalog::first(network.clone(), Layout::default()), SourceId(0), Position(6)), Vec::new());
-        for page in any_split(&mut Rng::with_seed(seed), twice.clone().into()) {
-            encoder.feed(page);
+        for bytes in any_split(&mut Rng::with_seed(seed), twice.clone().into()) {
+            encoder.feed(Page { bytes, next: PageToken::after(Position(6)), cuts: Default::default() });
             let mut limit_bytes = out.len() + 1;
             while encoder.render(&mut out, limit_bytes).unwrap() {
                 limit_bytes = out.len() + 1;

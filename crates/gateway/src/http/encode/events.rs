@@ -52,6 +52,8 @@ pub(crate) struct EventEncoder {
     /// For the next event: how many of the last queries are added, and which are removed.
     change: Option<Box<(usize, Vec<String>)>>,
     pub(crate) lease: Option<u64>,
+    /// Whether its reader is the operator, and so may see `meta`.
+    pub(crate) is_for_operator: bool,
     /// Whether an event has begun and not ended.
     is_within_event: bool,
     /// The query and the sign of the last run of that event.
@@ -66,6 +68,7 @@ impl EventEncoder {
             queries,
             change: None,
             lease: None,
+            is_for_operator: false,
             is_within_event: false,
             list: None,
             rows: RowEncoder::default(),
@@ -140,6 +143,8 @@ impl EventEncoder {
         self.headers.put(out, header);
         if kind == PieceKind::Merged {
             out.extend_from_slice(b",\"merged\":true");
+        } else if kind == PieceKind::Diff {
+            self.headers.put_cause(out, header, self.is_for_operator);
         }
         if let Some(lease) = self.lease {
             put_member(out, "lease", &lease);

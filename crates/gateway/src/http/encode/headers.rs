@@ -10,7 +10,7 @@ use cutwater_protocol::Cut;
 use cutwater_topology::{Catalog, SourceId};
 use foldhash::HashMap;
 
-use super::json::{put_each, put_json, put_key};
+use super::json::{put_each, put_json, put_key, put_meta};
 use crate::EventHeader;
 
 const UNPOISONED: &str = "a panic ends the process";
@@ -59,6 +59,18 @@ impl HeaderEncoder {
     /// About how long those are.
     pub(super) fn size(&self) -> usize {
         self.last.lock().expect(UNPOISONED).1.len()
+    }
+
+    /// Writes the member `cause` of a diff, if its cut has one. Only the operator is told the `meta`.
+    pub(super) fn put_cause(&self, out: &mut Vec<u8>, header: &EventHeader, is_for_operator: bool) {
+        let Some(cause) = &header.vector.cause else { return };
+        let Some((_, name)) = self.sources.iter().find(|(source, _)| *source == cause.source) else { return };
+        out.extend_from_slice(b",\"cause\":{\"source\":");
+        put_json(out, name);
+        out.extend_from_slice(b",\"position\":");
+        put_json(out, &header.vector.position(cause.source));
+        put_meta(out, cause.meta.as_deref().filter(|_| is_for_operator));
+        out.push(b'}');
     }
 
     fn render(&self, out: &mut Vec<u8>, header: &EventHeader) {

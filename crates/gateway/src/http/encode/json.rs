@@ -172,6 +172,14 @@ pub(crate) fn put_json(out: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
     serde_json::to_writer(out, value).expect("a vector takes any write");
 }
 
+/// Writes the member `meta`, after another. Its text was checked when it was written.
+pub(super) fn put_meta(out: &mut Vec<u8>, meta: Option<&str>) {
+    if let Some(meta) = meta {
+        out.extend_from_slice(b",\"meta\":");
+        out.extend_from_slice(meta.as_bytes());
+    }
+}
+
 #[cfg(test)]
 pub(crate) mod tests {
     use cutwater_rows::{Changes, ChangesBuilder, Sign};

@@ -4,19 +4,18 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cutwater_protocol::{
-    Position,
+    Position, format_time,
     log::{
         IdempotencyKey,
-        batch::Header,
-        pages::{Item, Parser},
+        batch::{Header, Note},
+        pages::{Inclusion, Inclusions, Item, Page, Parser},
     },
 };
 use cutwater_rows::Sign;
 use cutwater_topology::{Catalog, SourceId};
 
-use super::json::{RowEncoder, put_each, put_json, put_key};
+use super::json::{RowEncoder, put_each, put_json, put_key, put_meta};
 
 pub(crate) struct LogEncoder {
     pub(crate) catalog: Arc<Catalog>,
@@ -24,6 +23,10 @@ pub(crate) struct LogEncoder {
     /// That of the last transaction that has begun.
     position: u64,
     parser: Parser,
+    /// Those of the last page.
+    cuts: Inclusions,
+    /// Whether every transaction is given its cut, and not only those with `meta` or `alone`.
+    pub(crate) names_all_cuts: bool,
     /// The sign of the relation that is open, and its rows.
     list: Option<Sign>,
     rows: RowEncoder,
@@ -31,11 +34,21 @@ pub(crate) struct LogEncoder {
 
 impl LogEncoder {
     pub(crate) fn new(catalog: Arc<Catalog>, source: SourceId, Position(position): Position) -> Self {
-        LogEncoder { catalog, source, position, parser: Parser::default(), list: None, rows: RowEncoder::default() }
+        LogEncoder {
+            catalog,
+            source,
+            position,
+            parser: Parser::default(),
+            cuts: Inclusions::default(),
+            names_all_cuts: false,
+            list: None,
+            rows: RowEncoder::default(),
+        }
     }
 
-    pub(crate) fn feed(&mut self, page: Bytes) {
-        self.parser.feed(page);
+    pub(crate) fn feed(&mut self, page: Page) {
+        self.parser.feed(page.bytes);
+        self.cuts = page.cuts;
     }
 
     /// Writes until `out` is long enough. Returns false if it needs another page before that, and `None` if the log names
@@ -43,7 +56,7 @@ impl LogEncoder {
     pub(crate) fn render(&mut self, out: &mut Vec<u8>, limit_bytes: usize) -> Option<bool> {
         while out.len() < limit_bytes && !self.rows.render(out, limit_bytes) {
             match self.parser.take() {
-                Some(Item::Begin(header, clears)) => self.begin(out, header, &clears)?,
+                Some(Item::Begin(header, clears, note)) => self.begin(out, header, &clears, note)?,
                 Some(Item::Relation(sign, relation)) => self.enter(out, sign, relation)?,
                 Some(Item::Rows(bytes)) => self.rows.feed(bytes),
                 Some(Item::End) => out.extend_from_slice(if self.list.take().is_some() { b"]}}\n" } else { b"}\n" }),
@@ -53,11 +66,19 @@ impl LogEncoder {
         Some(true)
     }
 
-    fn begin(&mut self, out: &mut Vec<u8>, header: Header, clears: &[usize]) -> Option<()> {
+    fn begin(&mut self, out: &mut Vec<u8>, header: Header, clears: &[usize], note: Note) -> Option<()> {
         let Header { idempotency_key, follows, checkpoint, continued } = header;
         self.position += 1;
         out.extend_from_slice(b"{\"position\":");
         put_json(out, &self.position);
+        if let Some(Inclusion { cut, time, .. }) = self.cuts.of(Position(self.position))
+            && (self.names_all_cuts || note != Note::default())
+        {
+            out.extend_from_slice(b",\"cut\":");
+            put_json(out, &cut);
+            out.extend_from_slice(b",\"time\":");
+            put_json(out, &format_time(time));
+        }
         if let Some(IdempotencyKey { producer, seq }) = idempotency_key {
             out.extend_from_slice(b",\"producer\":");
             put_json(out, &producer);
@@ -71,6 +92,10 @@ impl LogEncoder {
         if continued {
             out.extend_from_slice(b",\"continued\":true");
         }
+        if note.alone {
+            out.extend_from_slice(b",\"alone\":true");
+        }
+        put_meta(out, note.meta.as_deref());
         if !follows.is_empty() {
             out.extend_from_slice(b",\"follows\":{");
             let named = follows.iter().map(|&(other, position)| Some((self.catalog.source_name(other)?, position)));

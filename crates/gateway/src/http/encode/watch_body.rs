@@ -158,6 +158,7 @@ impl EventBody {
         window: Window,
         expiry: Expiry,
     ) -> Result<Self, Refusal> {
+        let is_for_operator = watch.tenant == cutwater_topology::Shard::OPERATOR;
         let (queries, lease) = (watch.queries.clone(), reading.as_ref().and_then(|reading| reading.lease));
         let (receiver, headers) = WatchReceiver::open(&app, watch, reading, window).await?;
         let (now, opened) = (Instant::now(), SystemTime::now());
@@ -165,7 +166,7 @@ impl EventBody {
         let timer = Box::pin(sleep_until(expires.min(now + KEEP_ALIVE)));
         app.metrics.streams.inc();
         let mut encoder = EventEncoder::new(headers, queries);
-        encoder.lease = lease;
+        (encoder.lease, encoder.is_for_operator) = (lease, is_for_operator);
         Ok(EventBody { receiver, encoder, expires, expiry, timer, opened, has_ended: false })
     }
 

@@ -9,7 +9,7 @@ use axum::{
 };
 use cutwater_api::ListedCut;
 use cutwater_log_client::CutVector;
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, format_time};
 use cutwater_topology::{Network, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -21,7 +21,6 @@ use crate::{
         extract::{Operator, QueryString},
         problem::HttpError,
     },
-    role::format_time,
 };
 
 /// A response has at most so many cuts, and about so many positions in all.

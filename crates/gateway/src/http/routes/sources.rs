@@ -129,9 +129,18 @@ async fn write(
     check_producer_is_named(app, source, &batch).await?;
     let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
     let batch = if has_last_seq { batch.into_release() } else { batch };
+    // A staged revision counts, as it may have come into force without this gateway's knowing.
+    let is_alone = seen
+        .all_revisions()
+        .rev()
+        .take(1 + usize::from(seen.staged.is_some()))
+        .any(|revision| revision.network.sources.get(source.0).is_some_and(|source| source.is_alone));
+    let batch = if is_alone { batch.with_changes_alone() } else { batch };
     if history.is_some() {
+        let own = batch.if_position().map(|position| (source, position));
+        let named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
         // Boxed, or every write would carry the room for this wait.
-        Box::pin(history::check(app, &batch.header().follows, history.as_deref(), false)).await?;
+        Box::pin(history::check(app, &named, history.as_deref(), false)).await?;
     }
     let count = batch.count() as u64;
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
@@ -140,7 +149,7 @@ async fn write(
         other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
     };
     Ok(match body_kind {
-        BodyKind::Transaction => Json(Written { position, history }).into_response(),
+        BodyKind::Transaction => Json(Written { position, history, alone: is_alone }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position, history }).into_response(),
     })
 }
@@ -231,6 +240,9 @@ pub(super) struct LogParameters {
     /// How many are wanted at most.
     #[param(default = 1000)]
     limit: Option<usize>,
+    /// Gives `cut` and `time` for every transaction, and not only for those with `meta` or `alone`.
+    #[param(default = false)]
+    cuts: Option<bool>,
 }
 
 /// Read a source's log
@@ -246,12 +258,13 @@ pub(super) async fn read_log(
     State(app): State<Arc<AppState>>,
     Caller { subject, account, expiry }: Caller,
     PathParameter(name): PathParameter,
-    QueryString(LogParameters { after, limit }): QueryString<LogParameters>,
+    QueryString(LogParameters { after, limit, cuts }): QueryString<LogParameters>,
 ) -> Result<Response, HttpError> {
     let subject = reader(subject, &name);
     let source = own_source((&app, &account), &subject, &name).await?;
     let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
-    let encoder = LogEncoder::new(app.catalog(), source, after);
+    let mut encoder = LogEncoder::new(app.catalog(), source, after);
+    encoder.names_all_cuts = cuts.unwrap_or_default();
     let log = Log { source, from: PageToken::after(after), limit, encoder };
     Ok(log.respond(app, (account, expiry), "application/x-ndjson").await?)
 }
@@ -299,7 +312,7 @@ impl PagedResponse for Log {
         let ended = (page.next.position().0 - from.position().0) as usize;
         (self.from, self.limit) = (page.next, if page.bytes.is_empty() { 0 } else { limit - ended });
         self.encoder.catalog = app.catalog();
-        self.encoder.feed(page.bytes);
+        self.encoder.feed(page);
         Ok(())
     }
 

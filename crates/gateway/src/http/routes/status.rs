@@ -19,7 +19,7 @@ use cutwater_api::{
     },
 };
 use cutwater_protocol::{
-    Cut, log,
+    Cut, format_time, log,
     log::NodeStatus,
     report::{Cause, Progress, SourceReport},
 };
@@ -37,7 +37,6 @@ use crate::{
         extract::{Anonymous, Caller, Observer},
         problem::HttpError,
     },
-    role::format_time,
 };
 
 /// A node reports every second, and is silent once it has not for this long.

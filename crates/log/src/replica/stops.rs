@@ -1,0 +1,78 @@
+//! The [stops](Stop) of a source that no cut is known to have reached, and what the replica offers the sequencer for them.
+//!
+//! They are not stored. Every replica finds them as it applies, and starts from a state that a cut has taken in. So each knows
+//! all that wait before its head, and a change of either leader loses none. The leader offers each stop once, as soon as it can.
+//! Gossip repeats them, which makes up for a lost message.
+
+use std::collections::VecDeque;
+
+use cutwater_protocol::{Head, Offer, Position, Stop};
+use cutwater_runtime::IS_CRAMPED;
+use cutwater_topology::Publisher;
+
+use super::Replica;
+
+/// An offer reaches no further than so many stops beyond the latest cut.
+const WINDOW: usize = if IS_CRAMPED { 4 } else { 256 };
+/// While so many wait, writes that would add more are refused. They take about half a minute to get their cuts.
+const MAX_WAITING: usize = 1 << 15;
+
+#[derive(Default)]
+pub(crate) struct Stops {
+    waiting: VecDeque<Stop>,
+    /// The head of the last offer that it has made as the leader.
+    offered: Head,
+}
+
+impl Stops {
+    pub(crate) fn is_full(&self) -> bool {
+        self.waiting.len() >= MAX_WAITING
+    }
+
+    /// Adds later ones. The stop before a transaction may be the one after its predecessor.
+    pub(super) fn extend(&mut self, stops: Vec<Stop>) {
+        for stop in stops {
+            if self.waiting.back().is_none_or(|last| last.head.position < stop.head.position) {
+                self.waiting.push_back(stop);
+            }
+        }
+    }
+
+    /// A cut has this position.
+    pub(super) fn trim(&mut self, reached: Position) {
+        if !self.waiting.is_empty() {
+            self.waiting.drain(..self.waiting.partition_point(|stop| stop.head.position <= reached));
+            self.waiting.shrink_to(WINDOW.max(4 * self.waiting.len()).next_power_of_two());
+        }
+    }
+
+    /// How far an offer reaches, in a log that is `stable` up to there.
+    fn reach(&self, stable: Head) -> Head {
+        self.waiting.get(WINDOW - 1).map_or(stable, |last| last.head)
+    }
+
+    /// The offer that leaves out the stops up to a head.
+    fn offer(&self, stable: Head, known: Head) -> Offer {
+        let skipped = self.waiting.partition_point(|stop| stop.head <= known).min(WINDOW);
+        Offer {
+            head: self.reach(stable),
+            stops: self.waiting.iter().take(WINDOW).skip(skipped).cloned().collect(),
+            after: skipped.checked_sub(1).map(|last| self.waiting[last].head),
+        }
+    }
+}
+
+impl Replica {
+    /// How far the log can be cut, for a sequencer that may know nothing of it.
+    pub(crate) fn offer(&self) -> Offer {
+        self.stops.offer(self.last_stable, Head::default())
+    }
+
+    /// What is new since the last call, if anything is and it leads a log that is cut.
+    pub(crate) fn next_offer(&mut self) -> Option<Offer> {
+        self.serving_term().filter(|_| self.log != Publisher::Cuts)?;
+        let head = self.stops.reach(self.last_stable);
+        let offered = std::mem::replace(&mut self.stops.offered, head);
+        (offered != head).then(|| self.stops.offer(self.last_stable, offered))
+    }
+}
