@@ -13,6 +13,8 @@ pub const MAX_COLUMNS: usize = 1024;
 pub(crate) const MAX_NAME_BYTES: usize = 256;
 /// Errors beyond these are not reported.
 pub(crate) const MAX_ERRORS: usize = 100;
+/// The rules that derive errors may take so many times the steps of a text.
+const ERROR_STEPS: usize = 8;
 
 /// The limits that differ between programs and queries.
 #[derive(Debug)]
@@ -59,6 +61,11 @@ pub(crate) struct Budget(usize);
 impl Budget {
     pub fn new(limits: &Limits) -> Budget {
         Budget(limits.steps)
+    }
+
+    /// That of the rules which derive errors. They may repeat a rule many times.
+    pub fn for_errors(limits: &Limits) -> Budget {
+        Budget(ERROR_STEPS * limits.steps)
     }
 
     /// Pays for a pass over a body, which may look at every term once for each literal, and a few times besides.

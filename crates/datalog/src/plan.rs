@@ -45,6 +45,11 @@ impl Plan {
         self.numbered().filter(|(_, relation)| relation.output)
     }
 
+    /// Whether a relation only says that there is an error, or that there may be one. Each part of the inputs can have its own rows of that.
+    pub fn only_signals_errors(&self, relation: RelationId) -> bool {
+        Some(relation) == self.errors || self.relations[relation.0].is_suspicion()
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let columns = |relation: &Relation| {
@@ -81,6 +86,11 @@ impl Relation {
     /// A relation that is neither an input nor an output.
     pub fn internal(name: String, columns: Vec<Column>) -> Relation {
         Relation { name, columns, input: false, output: false, pruning: None }
+    }
+
+    /// Whether planning has added it, to have a row while some rule may overflow.
+    pub(crate) fn is_suspicion(&self) -> bool {
+        self.name.contains("#suspicion")
     }
 }
 
@@ -462,6 +472,29 @@ pub enum Functor {
     PartitionIndex,
     /// Of the time and a constant: their sum, which cannot overflow. Lowering replaces it.
     Offset,
+    /// The same as that functor, but where that has no value, this has an arbitrary one.
+    Total(Partial),
+    /// Of that functor's arguments: its [`Fault`](crate::value::Fault) as a number, or 0 if it has a value.
+    FaultOf(Partial),
+    /// The first of two numbers that is not 0, or else 0.
+    FirstNonzero,
+}
+
+/// The functors of a text that have no value for some arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Partial {
+    Negate,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    Power,
+    Saturating(Arithmetic, Extreme),
+    Cat,
+    Substr,
+    ToNumber,
 }
 
 /// One of the arguments of `cidr_contains`.

@@ -77,7 +77,7 @@ impl<'a> Analysis<'a> {
         let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
         for &relation in self.plan.strata.iter().flat_map(|stratum| &stratum.relations) {
             for column in (0..self.plan.relations[relation.0].columns.len()).map(|column| (relation, column)) {
-                if Some(relation) != self.plan.errors
+                if !self.plan.only_signals_errors(relation)
                     && !seen.contains(&column)
                     && let Ok(preserved) = self.follow([column])
                 {
@@ -98,7 +98,7 @@ impl<'a> Analysis<'a> {
                 let (term, head) = (&atom.terms[column], &rule.head);
                 let chosen = |atom: &Atom| known.get(&atom.relation).or(new.get(&atom.relation)).copied();
                 let agrees = |other: &Atom| chosen(other).is_none_or(|column| other.terms[column] == *term);
-                if Some(head.relation) == self.plan.errors {
+                if self.plan.only_signals_errors(head.relation) {
                     if !atoms(rule).all(agrees) {
                         return Err(Unpreserved { rule, relation, column });
                     }
@@ -135,9 +135,11 @@ impl<'a> Analysis<'a> {
         let (term, here) = (&atom.terms[column], Unpreserved { rule, relation: atom.relation, column });
         // Subsumption compares rows that differ in its column.
         let is_compared = self.plan.relations[atom.relation.0].pruning.is_some_and(|it| it.column == column);
-        if Some(rule.head.relation) == self.plan.errors {
+        if self.plan.only_signals_errors(rule.head.relation) {
             // A part must not take the rows of another for absent.
-            let is_positive = rule.body.iter().all(|it| matches!(it, Literal::Present(_)) || it.atom().is_none());
+            // That does no harm to a suspicion, which may hold too often.
+            let is_positive = Some(rule.head.relation) != self.plan.errors
+                || rule.body.iter().all(|it| matches!(it, Literal::Present(_)) || it.atom().is_none());
             let is_joined_by_it = matches!(term, Term::Variable(_)) || atoms(rule).count() == 1;
             return (is_compared || !is_positive || !is_joined_by_it).then_some(here);
         }

@@ -1,4 +1,4 @@
-//! An error that a rule meets while it is evaluated: a `sum` that does not fit in 64 bits.
+//! An error that a rule meets while it is evaluated: a `sum` or an expression that does not fit in 64 bits.
 //!
 //! Errors are rows, of the relation [`Plan::errors`](crate::Plan::errors), which ordinary rules derive. So whether there is
 //! one follows from the inputs alone, and not from the order of joins, rows or changes.
@@ -8,7 +8,12 @@ use std::fmt;
 use cutwater_rows::{Changes, Sign, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{Column, Constant, Relation, Term};
+use crate::{
+    File,
+    check::Clause,
+    plan::{Column, Constant, Relation, Term},
+    syntax,
+};
 
 /// The most that is quoted of a rule.
 const QUOTED_BYTES: usize = 240;
@@ -29,10 +34,12 @@ impl RuleError {
         Relation::internal(format!("{declared}#errors"), columns.into())
     }
 
-    pub(crate) fn overflowing_sum(relation: &str, rule: &str) -> RuleError {
+    pub(crate) fn overflow(relation: &str, clause: &Clause, files: &[File]) -> RuleError {
+        let rule = syntax::on_one_line(&files[clause.rule.file as usize].text[clause.rule.bytes()]);
+        let what = if clause.computes() { "number" } else { "sum" };
         let quoted = &rule[..rule.floor_char_boundary(QUOTED_BYTES)];
         let rest = if quoted.len() < rule.len() { " …" } else { "" };
-        let message = format!("a sum does not fit in 64 bits, in the rule `{quoted}{rest}`");
+        let message = format!("a {what} does not fit in 64 bits, in the rule `{quoted}{rest}`");
         RuleError { relation: relation.to_owned(), message }
     }
 

@@ -4,6 +4,8 @@
 //!
 //! Nothing here panics or wraps on any well-typed arguments, and the time taken is linear in their size.
 
+mod fault;
+
 use std::{collections::BTreeMap, fmt::Write as _, hash::BuildHasher, io::Write as _};
 
 use cutwater_rows::{Partition, Type, Value};
@@ -13,12 +15,13 @@ use regex_automata::{
 };
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
+pub use self::fault::Fault;
 use crate::{
     cidr::Block,
     plan::{Arithmetic, Extreme, Functor, Length, Test},
 };
 
-/// A longer result of `cat` overflows. Without a limit, forty steps of doubling in one rule would fill any memory.
+/// A longer result of `cat` has no value. Without a limit, forty steps of doubling in one rule would fill any memory.
 pub const MAX_CAT_BYTES: usize = 1 << 20;
 /// A longer pattern is a bad one.
 const MAX_PATTERN_BYTES: usize = 1024;
@@ -38,6 +41,7 @@ impl Functor {
     pub fn result(self, first: Type) -> Type {
         match self {
             Functor::Min | Functor::Max => first,
+            Functor::Total(partial) => partial.functor().result(first),
             Functor::Cat | Functor::Substr | Functor::ToString => Type::Symbol,
             _ => Type::Number,
         }
@@ -53,6 +57,8 @@ impl Functor {
                 write!(scratch, "{number}").ok()?;
                 Some(Symbol(scratch))
             }
+            (Functor::Total(partial), _) => Some(partial.total(arguments, scratch)),
+            (Functor::FaultOf(partial), _) => Some(Number(partial.fault_number(arguments))),
             (_, &[Number(a)]) => self.apply_to_numbers(a, 0).map(Number),
             (_, &[Number(a), Number(b)]) => self.apply_to_numbers(a, b).map(Number),
             (Functor::InRange, &[Number(number), Number(from), Number(to)]) => {
@@ -74,7 +80,7 @@ impl Functor {
             }),
             (Functor::Strlen, &[Symbol(text)]) => Some(Number(text.len() as i64)),
             (Functor::Substr, &[Symbol(text), Number(start), Number(length)]) => slice(text, start, length).map(Symbol),
-            (Functor::ToNumber, &[Symbol(text)]) => leading_number(text).map(Number),
+            (Functor::ToNumber, &[Symbol(text)]) => leading_number(text).ok().map(Number),
             (Functor::CidrKeyCount(side), &[Symbol(text)]) => {
                 Some(Number(Block::parse(text).map_or(0, |block| block.key_count(side).into())))
             }
@@ -119,6 +125,9 @@ impl Functor {
             Functor::Saturating(operation, end) => saturating(operation, end, a.into(), b.into()),
             Functor::KeyHash => Some(Partition::mix(b as u64, Value::Number(a).partition_hash()) as i64),
             Functor::PartitionIndex => Some(Partition::index_of_hash(a as u64, b as u32).into()),
+            Functor::Total(partial) => Some(partial.total_of_numbers(a, b)),
+            Functor::FaultOf(partial) => Some(partial.fault_number(&[a, b].map(Value::Number))),
+            Functor::FirstNonzero => Some(if a != 0 { a } else { b }),
             Functor::Cat
             | Functor::Strlen
             | Functor::Substr
@@ -178,7 +187,7 @@ fn slice(text: &[u8], start: i64, length: i64) -> Option<&[u8]> {
 }
 
 /// As in Soufflé, `0x` and `0b` are understood, and white space before the number and anything after it are ignored.
-fn leading_number(text: &[u8]) -> Option<i64> {
+fn leading_number(text: &[u8]) -> Result<i64, Fault> {
     let text = text.trim_ascii_start();
     let (sign, text) = match text {
         [b'-', rest @ ..] => (-1, rest),
@@ -190,8 +199,10 @@ fn leading_number(text: &[u8]) -> Option<i64> {
         rest => (10, rest),
     };
     let mut digits = text.iter().map_while(|&byte| char::from(byte).to_digit(radix)).peekable();
-    digits.peek()?;
-    digits.try_fold(0i64, |number, digit| number.checked_mul(radix.into())?.checked_add(sign * i64::from(digit)))
+    digits.peek().ok_or(Fault::Undefined)?;
+    digits
+        .try_fold(0i64, |number, digit| number.checked_mul(radix.into())?.checked_add(sign * i64::from(digit)))
+        .ok_or(Fault::Overflow)
 }
 
 impl Test {

@@ -141,9 +141,10 @@ fn a_negated_range_needs_values_and_may_be_in_a_recursion() {
 fn check_sum(body: &str, expected: Option<&[i64]>) {
     let rule = format!("answer(g) :- {body}.");
     let found = evaluate(&rule, &[[1, MAX], [1, 1], [2, 3], [2, 4]], &[[1, 5], [2, 0]]);
-    let error = || {
-        format!("a sum does not fit in 64 bits, in the rule `{rule:.240}{}`", if rule.len() > 240 { " …" } else { "" })
-    };
+    let error =
+        || format!("does not fit in 64 bits, in the rule `{rule:.240}{}`", if rule.len() > 240 { " …" } else { "" });
+    let found =
+        found.map_err(|message| message.trim_start_matches("a sum ").trim_start_matches("a number ").to_owned());
     assert_eq!(found, expected.map(|numbers| numbers.iter().copied().collect()).ok_or_else(error));
 }
 
@@ -199,6 +200,79 @@ fn a_sum_may_pass_through_any_value_within_a_transaction() {
     tenant.change(0, &changes(Sign::Delete, &[[0, MAX]]));
     tenant.commit(u64::MAX);
     assert_eq!(numbers([&tenant.answer(QueryId(0))]), [MAX - 1].into());
+}
+
+#[test]
+fn an_expression_that_does_not_fit_is_an_error_wherever_it_is() {
+    let values = [
+        "x + 1",
+        "x + x",
+        "-2 - x",
+        "x * g * 2",
+        "2 ^ x",
+        "-(bnot x)",
+        "(bnot x) / -1",
+        "(x + 1) - 1",
+        "5 / (x * 2 - x)",
+        "to_number(cat(to_string(x), \"0\"))",
+        "strlen(to_string(x + 1))",
+    ];
+    let places = [
+        "@ > 0",
+        "@ < 0",
+        "!s(@, _)",
+        "s(_, @)",
+        "n = @",
+        "s(n, _), n = @",
+        "n = range(@, 0, 0)",
+        "0 < count : { s(y, _), y < @ }",
+        "_ = max @ : { s(_, _) }",
+    ];
+    for (value, place) in values.into_iter().flat_map(|value| places.map(|place| (value, place))) {
+        check_sum(&format!("r(g, x), {}", place.replace('@', &format!("0 + ({value})"))), None);
+    }
+    for value in values {
+        let rule = format!("answer({value}) :- r(g, x), s(g, _).");
+        assert_eq!(
+            evaluate(&rule, &[[1, MAX]], &[[1, 0]]),
+            Err(format!("a number does not fit in 64 bits, in the rule `{rule}`"))
+        );
+        assert_eq!(evaluate(&rule, &[[1, MAX]], &[[2, 0]]), Ok([].into()));
+    }
+}
+
+#[test]
+fn a_guard_keeps_an_expression_from_being_an_error_in_any_order() {
+    for guard in
+        ["g > 1", "s(g, 0)", "!s(g, 5)", "6 / (g - 1) > 0", "g + 1 = 3", "s(g - 1, _)", "0 = sum y : { s(g, y) }"]
+    {
+        check_sum(&format!("r(g, x), x * 2 > 5, {guard}"), Some(&[2]));
+        check_sum(&format!("{guard}, x * 2 > 5, r(g, x)"), Some(&[2]));
+    }
+}
+
+#[test]
+fn overflows_do_not_hide_one_another_and_other_faults_are_no_errors() {
+    for in_a_range in
+        ["i * x < 0", "j = i + 1, j * (x / 2) < 0", "-x - i > 0", "(i bor 1) * x < 0", "s(i, y), y * x < 0"]
+    {
+        check_sum(&format!("r(g, x), i = range(0, 3), {in_a_range}"), None);
+    }
+    for others in ["x * 3 < 0", "s(x + 1, _), !s(x + 2, _), x + 3 < 0", "sum y : { r(g, y) } < 0"] {
+        check_sum(&format!("r(g, x), x > 9, {others}, x * 2 < 0"), None);
+    }
+    for undefined in ["x / 0", "x / 0 + x + x", "0 ^ (-x)", "x % 0", "to_number(\"x\") + x"] {
+        check_sum(&format!("r(g, x), {undefined} != 7"), Some(&[]));
+    }
+}
+
+#[test]
+fn a_recursion_that_leaves_the_numbers_is_an_error_but_a_subsumed_row_causes_none() {
+    assert!(evaluate("answer(1). answer(2 * n) :- answer(n).", &[], &[]).is_err());
+    let paths = ".decl d(v: number, n: number) d(v, a) <= d(v, b) :- b <= a. d(0, n) :- r(_, n).
+        d(v, n + c) :- d(0, n), s(v, c). answer(n) :- d(1, n).";
+    assert!(evaluate(paths, &[[0, MAX]], &[[1, 1]]).is_err());
+    assert_eq!(evaluate(paths, &[[0, MAX], [0, 3]], &[[1, 1]]), Ok([4].into()));
 }
 
 /// The literals that are left of a rule without its sum may have nothing to join on.

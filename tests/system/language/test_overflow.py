@@ -1,4 +1,4 @@
-"""A sum that does not fit in 64 bits is an error that names its rule, wherever the rule is evaluated."""
+"""A number that does not fit in 64 bits is an error that names its rule, wherever the rule is evaluated."""
 
 import json
 import subprocess
@@ -93,6 +93,17 @@ def test_previews_and_explanations_name_the_rule(workers):
         assert rule in broken["reason"]
         status, body = cluster.call("operator", "GET", "/v1/relations/p/unused")
         assert status >= 400 and "unused(n) :- n = sum x" in body["detail"]
+
+
+def test_an_expression_fails_its_program_and_ends_its_query():
+    rule = "total(g, x * 8) :- armed(g), load(g, x)."
+    with Cluster(network(rules=PROGRAM.replace(RULE, rule))) as cluster:
+        cluster.register("t", "q", f".decl total(g: number, n: number) .output total {rule}")
+        position = cluster.write("s", insert={"armed": [[1]], "load": [[1, 5], [2, MAX]]})
+        assert answer(cluster, "q", position)[1]["rows"] == [[1, 40]]
+        status, body = answer(cluster, "q", cluster.write("s", insert={"armed": [[2]]}))
+        assert status == 409 and rule in body["detail"]
+        assert rule in eventually(lambda: failure(cluster))["error"]
 
 
 def test_eval_and_test_fail_and_name_the_rule(tmp_path):

@@ -143,9 +143,11 @@ impl Aggregate {
     }
 }
 
-/// The results of some aggregates of a body, and every variable that the body computes from those.
-pub(crate) fn dependents<'a>(body: &[Literal], of: impl Iterator<Item = &'a Aggregate>) -> BTreeSet<Variable> {
-    let mut dependents = BTreeSet::from_iter(of.flat_map(Aggregate::results));
+/// Some variables of a body, and every one that the body computes from those, unless an atom grounds it.
+pub(crate) fn dependents(body: &[Literal], of: impl IntoIterator<Item = Variable>) -> BTreeSet<Variable> {
+    let mut in_atoms = BTreeSet::new();
+    body.iter().filter(|it| matches!(it, Literal::Present(_))).for_each(|it| _ = it.ground(&mut in_atoms));
+    let mut dependents = &BTreeSet::from_iter(of) - &in_atoms;
     loop {
         let before = dependents.len();
         for literal in body {
@@ -159,6 +161,7 @@ pub(crate) fn dependents<'a>(body: &[Literal], of: impl Iterator<Item = &'a Aggr
                 _ => {}
             }
         }
+        dependents.retain(|it| !in_atoms.contains(it));
         if dependents.len() == before {
             return dependents;
         }

@@ -5,6 +5,7 @@
 //! be grounded differently, or have another type, in each. A clause with an error is dropped and the rest are checked.
 
 mod clause;
+pub(crate) mod computations;
 mod declarations;
 mod expansion;
 mod monotonicity;

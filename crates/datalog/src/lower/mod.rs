@@ -1,13 +1,14 @@
 //! Lowers checked clauses to a plan.
 //!
 //! Each clause is flattened: an expression in an atom becomes a variable and an equation, and an aggregate comes to
-//! read one relation, which is added if need be. Each flat rule is then simplified and ordered. A rule with a sum gets
+//! read one relation, which is added if need be. Each flat rule is then simplified and ordered. A rule that may overflow gets
 //! others that derive its errors (`overflow`). Last, what no output needs is dropped, and the rest is put in strata.
 
 mod aggregates;
 mod assembly;
 mod demand;
 mod domains;
+mod magnitudes;
 mod order;
 mod overflow;
 mod prefixes;
@@ -15,6 +16,7 @@ mod products;
 mod ranges;
 mod simplify;
 mod subsumption;
+mod suspicion;
 mod time;
 mod variables;
 
@@ -86,8 +88,11 @@ fn attempt(
         types: Vec::new(),
     };
     let mut report = Report::default();
+    let mut lowered = Vec::with_capacity(clauses.len());
     for clause in clauses {
-        if let Err(problem) = lowering.clause(clause) {
+        let (first, outcome) = (lowering.rules.len(), lowering.clause(clause));
+        lowered.push(first..lowering.rules.len());
+        if let Err(problem) = outcome {
             report.add(problem);
             if lowering.budget.is_spent() || lowering.rules.len() >= lowering.limits.rules {
                 return Err(Box::new(Refusal { report, retry: None }));
@@ -99,7 +104,12 @@ fn attempt(
         suspect = column.filter(|_| report.is_empty() && !lowering.budget.is_spent());
         report.add(problem);
     } else if report.is_empty() {
-        errors = lowering.derive_errors(&program.needed_clauses(), files).map_err(|it| report.add(it)).ok().flatten();
+        let with_rules = |clause| (clause, lowered[clauses.element_offset(clause).expect("one of them")].clone());
+        errors = lowering
+            .derive_errors(program.needed_clauses().into_iter().map(with_rules), files)
+            .map_err(|it| report.add(it))
+            .ok()
+            .flatten();
     }
     if report.is_empty() {
         let plan = assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role);

@@ -1,6 +1,6 @@
-//! The rules that derive an error where a `sum` does not fit in 64 bits.
+//! The rules that derive an error where a `sum` or an expression does not fit in 64 bits.
 //!
-//! In its own rule such a sum has no value. It is an error if every literal that does not need that value holds. So
+//! In its own rule it has no value. It is an error if every literal that does not need that value holds. So
 //!
 //! ```text
 //! alarm(t) :- armed(t), n = sum x : { load(t, x) }, n > 1000.
@@ -8,23 +8,27 @@
 //!
 //! is joined by `alarm#overflow(t) :- armed(t), Overflow : load(t, _).`, and by a rule that turns any row of that into an error.
 //!
-//! An aggregate *fails* if it is such a sum, or has one in its body. Several may fail at once, and then none has a value. So
-//! there is a [`Case`] for each set of them that could hide one another.
+//! A literal *fails* if it is such a sum or [computation](crate::check::computations), or an aggregate with one in it. Several may fail at once, and
+//! then none has a value. So there is a [`Case`] for each set of them that could hide one another. Those of expressions wait for a [suspicion](super::suspicion).
 
-use std::collections::{BTreeSet, HashMap};
-
-use super::Lowering;
-use crate::{
-    File, RuleError,
-    check::{self, Aggregate, Clause, dependents},
-    limits::Budget,
-    plan::{Atom, Fold, Literal, RelationId, Rule, Term, Test, Variable},
-    problem::Problem,
-    syntax::{self, Summary},
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::Range,
 };
 
-/// Where the other literals need more aggregates than this that may fail, they are left out, as the cases would be too many.
-const MAX_TESTED_AGGREGATES: usize = 3;
+use super::{Lowering, expression, suspicion::is_overflow};
+use crate::{
+    File, RuleError,
+    check::{self, Aggregate, Clause, computations::with_computations, dependents},
+    limits::Budget,
+    plan::{Atom, Constant, Expression, Fold, Functor, Literal, RelationId, Rule, Term, Test, Variable},
+    problem::Problem,
+    syntax::Summary,
+    value::Fault,
+};
+
+/// Where the other literals need more than this many that may fail, they are left out, as the cases would be too many.
+const MAX_TESTED: usize = 3;
 
 type Variables = BTreeSet<Variable>;
 
@@ -35,18 +39,26 @@ struct Case {
     literals: Vec<check::Literal>,
     /// The sums that do not fit.
     sums: Vec<Aggregate>,
+    /// The tests that some expressions do not.
+    overflows: Vec<Literal>,
     /// The variables that the literals ground, and that the rule needs beyond them. With these in its head, a case is joined
     /// as its rule is, and shares that rule's indexes.
     kept: Variables,
 }
 
 impl Lowering<'_> {
-    /// Adds the relation of errors, if any of these clauses has a sum. They are in the order of their strata.
-    pub(super) fn derive_errors(&mut self, clauses: &[&Clause], files: &[File]) -> Result<Option<RelationId>, Problem> {
+    /// Adds the relation of errors, if any of these clauses may overflow. They are in the order of their strata, each with its flat rules.
+    pub(super) fn derive_errors<'c>(
+        &mut self,
+        clauses: impl Iterator<Item = (&'c Clause, Range<usize>)>,
+        files: &[File],
+    ) -> Result<Option<RelationId>, Problem> {
         let (mut errors, first_rule) = (None, self.rules.len());
         // These rules are none of the author's, so they take nothing from what the text may use.
-        (self.budget, self.most_rules) = (Budget::new(self.limits), first_rule + self.limits.rules);
-        for (rank, clause) in clauses.iter().enumerate().filter(|(_, clause)| clause.body.iter().any(may_fail)) {
+        (self.budget, self.most_rules) = (Budget::for_errors(self.limits), usize::MAX);
+        for (rank, (clause, flat_rules)) in
+            clauses.enumerate().filter(|(_, (it, _))| it.computes() || it.body.iter().any(may_fail))
+        {
             self.enter(clause);
             self.recursion = None;
             let name = self.relations[self.head.0].name.clone();
@@ -54,12 +66,19 @@ impl Lowering<'_> {
                 self.relations.push(RuleError::relation(&name));
                 RelationId(self.relations.len() - 1)
             });
-            let text = syntax::on_one_line(&files[clause.rule.file as usize].text[clause.rule.bytes()]);
-            let head = Atom { relation, terms: RuleError::overflowing_sum(&name, &text).terms(rank) };
+            let head = Atom { relation, terms: RuleError::overflow(&name, clause, files).terms(rank) };
             let mut wanted = Variables::new();
             clause.head.visit_variables(&mut |variable| _ = wanted.insert(variable));
-            for case in self.cases(&clause.body, &Variables::new(), &wanted)? {
-                self.types.clone_from(&clause.variables);
+            let results = Vec::from_iter(clause.head.arguments.iter().flatten());
+            let cases = self.cases(&clause.body, &results, &Variables::new(), &wanted)?;
+            let is_mixed = cases.iter().any(|case| !case.sums.is_empty() && !case.overflows.is_empty());
+            let is_suspected =
+                clause.computes() && !(cases.len() == 1 && self.is_as_cheap_as_a_suspicion(clause, flat_rules.clone()));
+            let suspicion = is_suspected.then(|| self.derive_suspicion(flat_rules, is_mixed)).transpose()?;
+            let types = self.types.clone();
+            for mut case in cases {
+                self.types.clone_from(&types);
+                case.overflows.extend(suspicion.clone().filter(|_| !case.overflows.is_empty()).map(Literal::Present));
                 let overflow = self.derive_case(case)?;
                 self.emit(head.clone(), vec![Literal::Present(overflow)])?;
             }
@@ -68,6 +87,15 @@ impl Lowering<'_> {
             self.share_relations(first_rule, errors);
         }
         Ok(errors)
+    }
+
+    /// Whether that is so of a clause's only case: if it joins nothing, or if the suspicion would have the same join.
+    fn is_as_cheap_as_a_suspicion(&self, clause: &Clause, flat_rules: Range<usize>) -> bool {
+        let mut reads = 0;
+        clause.visit_reads(&mut |_, _| reads += 1);
+        let enumerates =
+            self.rules[flat_rules].iter().flat_map(|rule| &rule.body).any(|it| matches!(it, Literal::Range(_)));
+        !enumerates && (reads <= 1 || self.is_query && !clause.body.iter().any(may_fail))
     }
 
     /// Adds a relation that has a row wherever the case holds.
@@ -81,35 +109,61 @@ impl Lowering<'_> {
             (flat.fold, flat.result) = (Fold::Overflow(column), self.add_variable(self.types[sum.result.0]));
             body.push(Literal::Aggregate(flat));
         }
+        body.extend(case.overflows);
         let head = self.add_relation("overflow", &Vec::from_iter(case.kept));
         self.emit(head.clone(), body)?;
         Ok(head)
     }
 
-    /// The cases of a body. `given` are grounded outside it, and `wanted` are used there.
-    fn cases(&mut self, body: &[check::Literal], given: &Variables, wanted: &Variables) -> Result<Vec<Case>, Problem> {
+    /// The cases of a body, and of the `results` that are computed where it holds. `given` are grounded outside it, and `wanted` are used there.
+    fn cases(
+        &mut self,
+        body: &[check::Literal],
+        results: &[&check::Expression],
+        given: &Variables,
+        wanted: &Variables,
+    ) -> Result<Vec<Case>, Problem> {
+        let mut all = Vec::new();
+        if let Some(overflow) = any_overflows(results) {
+            all.push(Case {
+                literals: body.to_vec(),
+                sums: Vec::new(),
+                overflows: vec![overflow],
+                kept: wanted.clone(),
+            });
+        }
+        let body = &with_computations(body, &mut self.types);
         let failing = (0..body.len()).filter(|&at| may_fail(&body[at]));
         let mut sets = BTreeSet::from_iter(failing.map(|at| BTreeSet::from([at])));
-        let (mut waiting, mut all) = (Vec::from_iter(sets.clone()), Vec::new());
+        let mut waiting = Vec::from_iter(sets.clone());
         while let Some(failed) = waiting.pop() {
             self.budget.spend(body.len(), 2 * body.len() + self.types.len(), self.span)?;
             let Some(rest) = Rest::without(body, &failed, given) else { continue };
             let larger = rest.tested().map(|at| &failed | &BTreeSet::from([at]));
             waiting.extend(larger.filter(|set| sets.insert(set.clone())));
             let mut cases = vec![rest.into_case(wanted)];
-            for aggregate in failed.iter().map(|&at| aggregate_at(body, at)) {
-                let mut own = Variables::new();
-                aggregate.body.iter().for_each(|literal| literal.visit_variables(&mut |it| _ = own.insert(it)));
-                let mut ways = self.cases(&aggregate.body, &aggregate.group, &own)?;
-                if aggregate.summary == Summary::Sum {
-                    ways.push(Case { sums: vec![aggregate.clone()], ..Case::default() });
-                }
+            for &at in &failed {
+                let ways = self.ways_to_fail(&body[at])?;
                 self.budget.spend(cases.len() * ways.len(), self.types.len(), self.span)?;
                 cases = cases.iter().flat_map(|case| ways.iter().map(|way| case.and(way))).collect();
             }
             all.append(&mut cases);
         }
         Ok(all)
+    }
+
+    fn ways_to_fail(&mut self, literal: &check::Literal) -> Result<Vec<Case>, Problem> {
+        let check::Literal::Aggregate(aggregate) = literal else {
+            let overflows = Vec::from_iter(any_overflows(literal.computation().as_slice()));
+            return Ok(vec![Case { overflows, ..Case::default() }]);
+        };
+        let mut own = Variables::new();
+        aggregate.body.iter().for_each(|literal| literal.visit_variables(&mut |it| _ = own.insert(it)));
+        let mut ways = self.cases(&aggregate.body, &[&aggregate.target], &aggregate.group, &own)?;
+        if aggregate.summary == Summary::Sum {
+            ways.push(Case { sums: vec![(**aggregate).clone()], ..Case::default() });
+        }
+        Ok(ways)
     }
 
     /// Makes the rules from `first` on read an earlier relation, in place of one that planning has added with the same rule.
@@ -120,7 +174,9 @@ impl Lowering<'_> {
             for atom in body.iter_mut().filter_map(Literal::atom_mut) {
                 atom.relation = same.get(&atom.relation).copied().unwrap_or(atom.relation);
             }
-            let is_added = head.relation.0 >= self.declared && head.relation != errors;
+            let is_added = head.relation.0 >= self.declared
+                && head.relation != errors
+                && !self.relations[head.relation.0].is_suspicion();
             if is_added && !self.domains.iter().any(|domain| domain.relation == head.relation) {
                 let definition: (Vec<Term>, _, _) = (head.terms.clone(), body.clone(), variables.clone());
                 let earlier = *known.entry(definition).or_insert(head.relation);
@@ -135,16 +191,17 @@ impl Case {
         Case {
             literals: [&self.literals[..], &other.literals].concat(),
             sums: [&self.sums[..], &other.sums].concat(),
+            overflows: [&self.overflows[..], &other.overflows].concat(),
             kept: &self.kept | &other.kept,
         }
     }
 }
 
-/// The literals of a body that do not need the values of its failed aggregates.
+/// The literals of a body that do not need the values of those that have failed.
 struct Rest<'b> {
     body: &'b [check::Literal],
     given: &'b Variables,
-    /// The groups of the failed aggregates, which it must ground.
+    /// The groups of the failed aggregates and the variables of the failed expressions, which it must ground.
     groups: Variables,
     /// Indexes in the body, in an order in which they can be run.
     literals: Vec<usize>,
@@ -154,12 +211,16 @@ struct Rest<'b> {
 impl<'b> Rest<'b> {
     /// None if one of them needs the value of another, and so cannot be said to fail.
     fn without(body: &'b [check::Literal], failed: &BTreeSet<usize>, given: &'b Variables) -> Option<Rest<'b>> {
-        let aggregates = || failed.iter().map(|&at| aggregate_at(body, at));
-        let groups = aggregates().flat_map(|aggregate| aggregate.group.iter().copied()).collect();
+        let (mut groups, mut missing) = (Variables::new(), Variables::new());
+        for literal in failed.iter().map(|&at| &body[at]) {
+            let results = literal.results();
+            literal.visit_shared_variables(&mut |it| groups.extend((!results.contains(&it)).then_some(it)));
+            missing.extend(results);
+        }
         let all = Rest { body, given, groups, literals: (0..body.len()).collect(), grounded: Variables::new() };
         let mut rest = all.retaining(|at| !failed.contains(&at))?;
         // `n = range(…)` is a test of the missing value, and must not be enumerated in its place.
-        let dependent = dependents(body, aggregates());
+        let dependent = dependents(body, missing);
         for (at, literal) in body.iter().enumerate() {
             if matches!(literal, check::Literal::Range(number, _) if dependent.contains(number)) {
                 rest.leave_out(at);
@@ -168,7 +229,7 @@ impl<'b> Rest<'b> {
         while let Some(idle) = rest.idle() {
             rest.literals.retain(|&at| at != idle);
         }
-        if rest.tested().count() > MAX_TESTED_AGGREGATES {
+        if rest.tested().count() > MAX_TESTED {
             Vec::from_iter(rest.tested()).into_iter().for_each(|at| rest.leave_out(at));
         }
         rest.retaining(|_| true)
@@ -204,14 +265,17 @@ impl<'b> Rest<'b> {
         let is_unread = |variable: Variable| mentions[&variable] == 1;
         self.literals.iter().copied().find(|&at| match &self.body[at] {
             check::Literal::Test(Test::Equal, [a, b]) => {
-                a.variable().zip(b.variable()).is_some_and(|(a, b)| is_unread(a) || is_unread(b))
+                let only_names = |a: &check::Expression, b: &check::Expression| {
+                    a.variable().is_some_and(is_unread) && !b.may_be_undefined()
+                };
+                only_names(a, b) || only_names(b, a)
             }
             check::Literal::Aggregate(aggregate) => !aggregate.summary.selects() && is_unread(aggregate.result),
             _ => false,
         })
     }
 
-    /// Its aggregates that may fail too.
+    /// Those of its literals that may fail too.
     fn tested(&self) -> impl Iterator<Item = usize> {
         self.literals.iter().copied().filter(|&at| may_fail(&self.body[at]))
     }
@@ -230,15 +294,43 @@ impl<'b> Rest<'b> {
                 }
             }
         }
-        Case { literals, sums: Vec::new(), kept: &kept & &self.grounded }
+        Case { literals, kept: &kept & &self.grounded, ..Case::default() }
     }
 }
 
 fn may_fail(literal: &check::Literal) -> bool {
-    matches!(literal, check::Literal::Aggregate(it) if it.summary == Summary::Sum || it.body.iter().any(may_fail))
+    let has_sum = |it: &Aggregate| it.summary == Summary::Sum || it.body.iter().any(may_fail);
+    literal.computes() || matches!(literal, check::Literal::Aggregate(it) if has_sum(it))
 }
 
-fn aggregate_at(body: &[check::Literal], at: usize) -> &Aggregate {
-    let check::Literal::Aggregate(aggregate) = &body[at] else { unreachable!("only an aggregate fails") };
-    aggregate
+/// The test that any of some expressions overflows, unless none can.
+fn any_overflows(expressions: &[&check::Expression]) -> Option<Literal> {
+    let faults = expressions.iter().filter(|it| it.may_overflow()).filter_map(|it| fault_of(&expression(it)));
+    let overflow = || Expression::Constant(Constant::Number(Fault::Overflow as i64));
+    let either =
+        |a, b| Expression::Apply(Functor::BitAnd, vec![Expression::Apply(Functor::BitOr, vec![a, b]), overflow()]);
+    balanced(faults.collect(), &either).map(is_overflow)
+}
+
+/// Combines expressions in a tree of little depth.
+fn balanced(mut parts: Vec<Expression>, combine: &impl Fn(Expression, Expression) -> Expression) -> Option<Expression> {
+    if parts.len() <= 1 {
+        return parts.pop();
+    }
+    let second = parts.split_off(parts.len() / 2);
+    Some(combine(balanced(parts, combine)?, balanced(second, combine)?))
+}
+
+/// The number of an expression's first fault, unless it can have none. That has a value even where the expression has not.
+fn fault_of(expression: &Expression) -> Option<Expression> {
+    let Expression::Apply(functor, arguments) = expression else { return None };
+    let own =
+        functor.partial().map(|it| Expression::Apply(Functor::FaultOf(it), arguments.iter().map(total).collect()));
+    let faults = arguments.iter().filter_map(fault_of).chain(own);
+    faults.reduce(|first, next| Expression::Apply(Functor::FirstNonzero, vec![first, next]))
+}
+
+fn total(expression: &Expression) -> Expression {
+    let Expression::Apply(functor, arguments) = expression else { return expression.clone() };
+    Expression::Apply(functor.partial().map_or(*functor, Functor::Total), arguments.iter().map(total).collect())
 }

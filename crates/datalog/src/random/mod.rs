@@ -47,9 +47,9 @@ struct Vocabulary {
     cidr_percent: usize,
 }
 
-/// Whether a sum may have terms that keep it from fitting.
+/// Whether a sum or an expression may have terms that keep it from fitting.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Sums {
+enum Numbers {
     Any,
     Small,
 }
@@ -71,26 +71,26 @@ pub struct Case {
 impl Case {
     /// A program that compiles, with empty inputs.
     pub fn new(seed: u64) -> Case {
-        Case::checked(seed, Sums::Any)
+        Case::checked(seed, Numbers::Any)
     }
 
     /// The same, but it meets no error, whatever its inputs are.
     pub fn without_errors(seed: u64) -> Case {
-        Case::checked(seed, Sums::Small)
+        Case::checked(seed, Numbers::Small)
     }
 
-    fn checked(seed: u64, sums: Sums) -> Case {
+    fn checked(seed: u64, numbers: Numbers) -> Case {
         let mut rng = Rng::with_seed(seed);
         let compiles = |case: &Case| crate::compile(&[case.program()]).is_ok();
-        std::iter::repeat_with(|| Case::generate(rng.u64(..), sums)).find(compiles).expect("an endless search")
+        std::iter::repeat_with(|| Case::generate(rng.u64(..), numbers)).find(compiles).expect("an endless search")
     }
 
     /// As [`Case::new`], but now and then an aggregate waits for its own result or its recursion, and is refused.
     pub fn unchecked(seed: u64) -> Case {
-        Case::generate(seed, Sums::Any)
+        Case::generate(seed, Numbers::Any)
     }
 
-    fn generate(seed: u64, sums: Sums) -> Case {
+    fn generate(seed: u64, numbers: Numbers) -> Case {
         let mut rng = Rng::with_seed(seed);
         let vocabulary = if rng.usize(..5) == 0 { &ADDRESSES } else { &WORDS };
         let inputs =
@@ -102,7 +102,7 @@ impl Case {
                 let name = format!("r{}", known.len() - inputs.len());
                 known.push(Relation { input: false, output: true, ..vocabulary.relation(&mut rng, name, !recursive) });
             }
-            rules += &rules::stratum(&mut rng, (vocabulary, sums), &known, lower, recursive);
+            rules += &rules::stratum(&mut rng, (vocabulary, numbers), &known, lower, recursive);
         }
         let rows = inputs.iter().map(|input| (input.name.clone(), Default::default())).collect();
         Case { derived: known.split_off(inputs.len()), inputs, rows, rules, vocabulary, rng }

@@ -3,7 +3,7 @@
 use cutwater_rows::Type;
 use fastrand::Rng;
 
-use super::{Sums, Vocabulary, pick, subsumption};
+use super::{Numbers, Vocabulary, pick, subsumption};
 use crate::{
     cidr::Block,
     plan::{Extreme, Relation, Subsumption},
@@ -14,7 +14,7 @@ const MAX_AGGREGATE_DEPTH: usize = 2;
 /// Rules for the relations from `lower` on, which may use all those before.
 pub(super) fn stratum(
     rng: &mut Rng,
-    (vocabulary, sums): (&Vocabulary, Sums),
+    (vocabulary, numbers): (&Vocabulary, Numbers),
     relations: &[Relation],
     lower: usize,
     recursive: bool,
@@ -27,7 +27,7 @@ pub(super) fn stratum(
             let writer = &mut Writer {
                 rng,
                 vocabulary,
-                sums,
+                numbers,
                 lower,
                 own,
                 grounded: Vec::new(),
@@ -44,7 +44,7 @@ pub(super) fn stratum(
 pub(super) struct Writer<'a> {
     pub rng: &'a mut Rng,
     vocabulary: &'a Vocabulary,
-    sums: Sums,
+    pub numbers: Numbers,
     lower: &'a [Relation],
     /// The relations that the rule recurses through, if it does.
     own: &'a [Relation],
@@ -244,7 +244,8 @@ impl Writer<'_> {
             Some(own) if self.chance(75) => own,
             _ => self.expression(kind, 1),
         };
-        let target = if summary == "sum" && self.sums == Sums::Small { format!("{target} % 1000") } else { target };
+        let target =
+            if summary == "sum" && self.numbers == Numbers::Small { format!("{target} % 1000") } else { target };
         let own = self.grounded.split_off(outside);
         let mut text = format!("{} = {summary} {target} : {{ {body} }}", self.result(kind));
         for (witness, kind) in own {
@@ -273,13 +274,15 @@ impl Writer<'_> {
             pick(self.rng, &["+", "+", "-", "-", "*", "/", "%", "^", "band", "bor", "bxor", "bshl", "bshr", "lor"]);
         let prefix = pick(self.rng, &["-", "bnot", "lnot"]);
         let extreme = pick(self.rng, &["min", "max"]);
+        let [fitting, short] = if self.numbers == Numbers::Small { [" % 9", "9"] } else { ["", "-1"] };
+        let fitting = if operator.len() == 1 || choice == 3 { fitting } else { "" };
         let mut part = |kind| self.expression(kind, depth - 1);
         match (kind, choice) {
             (_, 0) => format!("{extreme}({}, {})", part(kind), part(kind)),
             (Type::Number, 1) => format!("strlen({})", part(Type::Symbol)),
-            (Type::Number, 2) => format!("to_number({})", part(Type::Symbol)),
-            (Type::Number, 3) => format!("({prefix} {})", part(kind)),
-            (Type::Number, _) => format!("({} {operator} {})", part(kind), part(kind)),
+            (Type::Number, 2) => format!("to_number(substr({}, 0, {short}))", part(Type::Symbol)),
+            (Type::Number, 3) => format!("({prefix} ({}{fitting}))", part(kind)),
+            (Type::Number, _) => format!("(({}{fitting}) {operator} ({}{fitting}))", part(kind), part(kind)),
             (Type::Symbol, 1..4) => format!("to_string({})", part(Type::Number)),
             (Type::Symbol, 4..7) => format!("substr({}, {}, {})", part(kind), part(Type::Number), part(Type::Number)),
             (Type::Symbol, _) => format!("cat({}, {})", part(kind), part(kind)),

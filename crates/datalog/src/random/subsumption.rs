@@ -3,7 +3,7 @@
 use cutwater_rows::Type;
 use fastrand::Rng;
 
-use super::{pick, rules::Writer};
+use super::{Numbers, pick, rules::Writer};
 use crate::plan::{Extreme, Relation, Subsumption};
 
 /// Gives some of these relations a subsumptive rule. Returns what each has, and the text.
@@ -43,9 +43,14 @@ impl Writer<'_> {
         Some(match self.rng.usize(..8) {
             0 => number,
             1 => format!("{worse}({number}, {other})"),
-            2..5 => format!("{number} {sign} ({other} band 3)"),
+            2..5 => format!("{} {sign} ({other} band 3)", self.fitting(number)),
             _ => format!("max(min({}, 9), -4)", self.monotone(best, 2)?),
         })
+    }
+
+    /// The same number, or one that a few operations cannot take beyond 64 bits.
+    fn fitting(&self, number: String) -> String {
+        if self.numbers == Numbers::Small { format!("max(min({number}, 99), -99)") } else { number }
     }
 
     fn monotone(&mut self, best: Extreme, depth: usize) -> Option<String> {
@@ -54,8 +59,9 @@ impl Writer<'_> {
             return self.rng.choice(fitting).map(|(name, _)| name.clone());
         }
         let (inner, other) = (self.monotone(best, depth - 1)?, self.term(Type::Number));
+        let [inner, other] = [inner, other].map(|it| self.fitting(it));
         Some(match self.rng.usize(..8) {
-            0 => format!("({inner} + {})", self.monotone(best, 0)?),
+            0 => format!("({inner} + {})", self.monotone(best, 0).map(|it| self.fitting(it))?),
             1 => format!("({inner} {} 2)", pick(self.rng, &["*", "/"])),
             2 => format!("{}({other}, {inner})", pick(self.rng, &["min", "max"])),
             3..6 => format!("({inner} {} {other})", pick(self.rng, &["+", "-"])),

@@ -16,8 +16,8 @@ use crate::{
     Diagnostics, File, RuleError,
     check::{Aggregate, Atom, Clause, Expression, Form, Literal, Program, Role},
     plan::{Constant, Extreme, Subsumption, Test, Variable},
-    syntax::{self, Summary},
-    value::{Patterns, Steps},
+    syntax::Summary,
+    value::{Fault, Patterns, Steps},
 };
 
 /// The rows of one relation.
@@ -73,10 +73,11 @@ impl Reference {
     pub fn error(&self, state: &Database, only: Option<&str>) -> Option<RuleError> {
         let (mut program, world) = (self.0.clone(), self.world(state));
         program.relations.iter_mut().for_each(|it| it.output = only.map_or(it.output, |only| only == it.name));
-        let overflows = |clause: &&Clause| world.overflows(&clause.body, &vec![None; clause.variables.len()]);
-        let Clause { head, rule, .. } = program.needed_clauses().into_iter().find(overflows)?;
-        let text = syntax::on_one_line(&self.1[rule.file as usize].text[rule.bytes()]);
-        Some(RuleError::overflowing_sum(&program.relations[head.relation.0].name, &text))
+        let overflows = |Clause { head, body, variables, .. }: &&Clause| {
+            world.overflows(body, &Vec::from_iter(head.arguments.iter().flatten()), variables, &Vec::new())
+        };
+        let clause = program.needed_clauses().into_iter().find(overflows)?;
+        Some(RuleError::overflow(&program.relations[clause.head.relation.0].name, clause, &self.1))
     }
 
     fn world(&self, state: &Database) -> World {
@@ -233,12 +234,18 @@ fn is_known(expression: &Expression, bindings: &Bindings) -> bool {
 }
 
 fn value(expression: &Expression, bindings: &Bindings) -> Option<Constant> {
+    value_or_fault(expression, bindings).ok()
+}
+
+fn value_or_fault(expression: &Expression, bindings: &Bindings) -> Result<Constant, Fault> {
     match &expression.form {
-        Form::Variable(variable) => bindings[variable.0].clone(),
-        Form::Constant(constant) => Some(constant.clone()),
+        Form::Variable(variable) => bindings[variable.0].clone().ok_or(Fault::Undefined),
+        Form::Constant(constant) => Ok(constant.clone()),
         Form::Apply(functor, arguments) => {
-            let arguments = values(arguments, bindings)?;
-            functor.apply(&arguments.iter().map(Constant::value).collect::<Vec<_>>(), &mut Vec::new()).map(constant)
+            let arguments: Vec<_> =
+                arguments.iter().map(|it| value_or_fault(it, bindings)).collect::<Result<_, _>>()?;
+            let arguments = Vec::from_iter(arguments.iter().map(Constant::value));
+            functor.apply(&arguments, &mut Vec::new()).map(constant).ok_or_else(|| functor.fault(&arguments))
         }
     }
 }

@@ -34,7 +34,7 @@ fn a_shorter_path_replaces_a_longer_one_and_gives_way_to_it_again() {
 #[test]
 fn a_cycle_that_is_cut_off_does_not_count_to_infinity() {
     for scores in [["+a,1", "+b,1"], ["+a,0", "+b,0"]] {
-        let mut tenant = distances(Budget { work: 1000, ..Budget::default() }, &scores);
+        let mut tenant = distances(Budget { work: 2000, ..Budget::default() }, &scores);
         let [inserted] = write(&mut tenant, LINK, ["+root,a", "+a,b", "+b,a"]).try_into().unwrap();
         assert_eq!(write(&mut tenant, LINK, ["-root,a"]), [inserted.replace('+', "-")]);
     }

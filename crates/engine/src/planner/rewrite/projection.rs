@@ -122,7 +122,10 @@ fn intermediate(rule: &Rule, dropped: Variable) -> Option<Intermediate> {
         |literal: &&Literal| matches!(literal, Literal::Present(atom) if atom.variables().any(|it| it == dropped));
     let [a, b] = Vec::from_iter(rule.body.iter().filter(has_it).map(Literal::variables)).try_into().ok()?;
     let joined = &a | &b;
-    let (part, rest): (Vec<_>, Vec<_>) = rule.body.iter().cloned().partition(|it| it.variables().is_subset(&joined));
+    let (mut part, rest): (Vec<_>, Vec<_>) =
+        rule.body.iter().cloned().partition(|it| it.variables().is_subset(&joined));
+    // A filter may have had its variables from an atom of the rest.
+    part.sort_by_key(|literal| !matches!(literal, Literal::Present(_)));
     let kept = needed_of(&part, &rest, &rule.head);
     let composes = !kept.is_subset(&a) && !kept.is_subset(&b);
     let goes_on = rest.iter().any(|literal| semijoin(literal, &kept).is_some());
