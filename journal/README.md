@@ -192,6 +192,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Revoking tokens](revoking-tokens.md)
 - [Time in rules](time-in-rules.md)
 - [Workers that exchange nothing](workers-in-parts.md)
+- [A cut of its own](a-cut-of-its-own.md)
+- [The first k of each group](the-first-k.md)
 
 ## Bugs
 

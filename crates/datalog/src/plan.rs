@@ -364,6 +364,15 @@ pub enum Fold {
     Min(usize),
     /// The greatest of a column of numbers or symbols; no value for none.
     Max(usize),
+    /// The number of the row at a place in their order, or of the last if there are fewer; no value for none.
+    Nth {
+        /// A column of numbers.
+        column: usize,
+        /// The end at which the order begins.
+        best: Extreme,
+        /// From 1.
+        place: u64,
+    },
 }
 
 /// A test of two values of one type. Symbols compare by bytes.

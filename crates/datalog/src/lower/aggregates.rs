@@ -20,6 +20,8 @@ impl Lowering<'_> {
     ) -> Result<Vec<Literal>, Problem> {
         self.budget.spend(0, context.iter().map(Literal::size).sum(), self.span)?;
         let mut body = self.body(&aggregate.body, context)?;
+        let mut literals = self.confine_rank(aggregate, &mut body, context).unwrap_or_default();
+        let context = &[context, &literals].concat();
         let target = match expression(&aggregate.target) {
             _ if aggregate.summary == Summary::Count => None,
             Expression::Variable(variable) if !aggregate.group.contains(&variable) => Some(variable),
@@ -41,7 +43,7 @@ impl Lowering<'_> {
             |variable| if aggregate.group.contains(&variable) { Term::Variable(variable) } else { Term::Any };
         let mut atom = rows.clone();
         variables::substitute_atom(&mut atom, &mut |variable| in_group(variable));
-        let mut literals = vec![Literal::Aggregate(Aggregate { result: aggregate.result, fold, atom })];
+        literals.push(Literal::Aggregate(Aggregate { result: aggregate.result, fold, atom }));
         if !aggregate.witnesses.is_empty() {
             literals.extend(witnesses(aggregate, rows, target, in_group));
         }
@@ -78,7 +80,7 @@ impl Lowering<'_> {
 }
 
 /// `r(x, x)` filters rows, which an aggregate's atom cannot do with columns outside the group.
-fn repeats_own_variable(atom: &Atom, aggregate: &check::Aggregate) -> bool {
+pub(super) fn repeats_own_variable(atom: &Atom, aggregate: &check::Aggregate) -> bool {
     let mut own: Vec<_> = atom.variables().filter(|variable| !aggregate.group.contains(variable)).collect();
     own.sort_unstable();
     own.windows(2).any(|pair| pair[0] == pair[1])

@@ -14,6 +14,7 @@ mod overflow;
 mod prefixes;
 mod products;
 mod ranges;
+mod ranks;
 mod simplify;
 mod subsumption;
 mod suspicion;

@@ -21,7 +21,7 @@ use crate::{
     check::Role,
     checked, compile_query,
     lower::lower,
-    plan::{Column, Constant, Expression, Literal, Relation, Rule, Term, Variable},
+    plan::{Column, Constant, Expression, Fold, Literal, Relation, Rule, Term, Variable},
     syntax::literals::{literals, value_of},
 };
 
@@ -193,7 +193,9 @@ impl Template {
         // A test such as `0 <= weight` may be what has shown a recursion to be monotone.
         let is_pruned = self.plan.relations.iter().any(|relation| relation.pruning.is_some());
         let is_sign = |it: &Literal| matches!(it, Literal::Test(_, Expression::Constant(low), _) if is_number(low));
-        !self.plan.negates_range && !literals.any(|literal| computes(literal) || is_pruned && is_sign(literal))
+        let is_rank = |it: &Literal| matches!(it, Literal::Aggregate(it) if matches!(it.fold, Fold::Nth { .. }));
+        !self.plan.negates_range
+            && !literals.any(|literal| computes(literal) || is_rank(literal) || is_pruned && is_sign(literal))
     }
 
     /// The hole whose placeholder a constant is, if any.

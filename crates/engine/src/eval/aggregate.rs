@@ -39,7 +39,7 @@ impl Reading {
     pub fn of(fold: Fold) -> Reading {
         match fold {
             Fold::Count | Fold::Sum(_) => Reading::Total,
-            Fold::Min(_) | Fold::Max(_) => Reading::Extreme,
+            Fold::Min(_) | Fold::Max(_) | Fold::Nth { .. } => Reading::Extreme,
             Fold::Overflow(_) => Reading::Overflow,
         }
     }
@@ -64,7 +64,11 @@ pub(crate) fn stored(fold: Fold) -> Fold {
 pub(crate) fn column(fold: Fold) -> Option<usize> {
     match fold {
         Fold::Count => None,
-        Fold::Sum(column) | Fold::Overflow(column) | Fold::Min(column) | Fold::Max(column) => Some(column),
+        Fold::Sum(column)
+        | Fold::Overflow(column)
+        | Fold::Min(column)
+        | Fold::Max(column)
+        | Fold::Nth { column, .. } => Some(column),
     }
 }
 
@@ -72,7 +76,8 @@ pub(crate) fn column(fold: Fold) -> Option<usize> {
 pub(crate) enum Accumulator {
     Count,
     Sum,
-    Extreme(Heaps),
+    /// With the place of the value that is wanted.
+    Extreme(Heaps, u64),
 }
 
 impl Accumulator {
@@ -81,19 +86,20 @@ impl Accumulator {
         match fold {
             Fold::Count => Accumulator::Count,
             Fold::Sum(_) | Fold::Overflow(_) => Accumulator::Sum,
-            Fold::Min(_) => Accumulator::Extreme(Heaps::new(Extreme::Least, kind)),
-            Fold::Max(_) => Accumulator::Extreme(Heaps::new(Extreme::Greatest, kind)),
+            Fold::Min(_) => Accumulator::Extreme(Heaps::new(Extreme::Least, kind), 1),
+            Fold::Max(_) => Accumulator::Extreme(Heaps::new(Extreme::Greatest, kind), 1),
+            Fold::Nth { best, place, .. } => Accumulator::Extreme(Heaps::new(best, kind), place),
         }
     }
 
     pub fn heaps(&self) -> Option<&Heaps> {
-        if let Accumulator::Extreme(heaps) = self { Some(heaps) } else { None }
+        if let Accumulator::Extreme(heaps, _) = self { Some(heaps) } else { None }
     }
 
     /// Forgets the members of each group, but not their number or the aggregate's value.
     pub fn clear(&mut self, groups: &mut Table) {
         groups.update_all(&Vec::from_iter(groups.ids()), |_, group| *state(group) = Root::default());
-        if let Accumulator::Extreme(heaps) = self {
+        if let Accumulator::Extreme(heaps, _) = self {
             heaps.clear();
         }
     }
@@ -119,7 +125,7 @@ impl Accumulator {
                 let sum = sum(state) + i128::from(value) * i128::from(change);
                 state.copy_from_slice([split_words(sum as i64), split_words((sum >> 64) as i64)].as_flattened());
             }
-            Accumulator::Extreme(heaps) => heaps.add(state, value, change, symbols),
+            Accumulator::Extreme(heaps, _) => heaps.add(state, value, change, symbols),
         }
     }
 
@@ -133,7 +139,8 @@ impl Accumulator {
                 }
                 Accumulator::Count => Some(group.count()),
                 Accumulator::Sum => sum(state(group)).try_into().ok(),
-                Accumulator::Extreme(heaps) => Some(heaps.best(state(group), symbols)),
+                Accumulator::Extreme(heaps, 1) => Some(heaps.best(state(group), symbols)),
+                Accumulator::Extreme(heaps, place) => Some(heaps.nth(state(group), *place, symbols)),
             };
             let [low, high] = split_words(value.unwrap_or(0));
             group.payload()[NEW_VALUE..STATE].copy_from_slice(&[low, high, value.is_some().into()]);

@@ -112,18 +112,41 @@ impl Heaps {
     pub fn best(&mut self, root: &mut Root, symbols: &Symbols) -> i64 {
         let mut top = Node::from_root(root);
         if top.count == 0 {
-            while top.child != NO_NODE {
-                top.child = self.meld_all(top.child, symbols);
-                let next = *self.node(top.child);
-                if top.count != 0 && next.value != top.value {
-                    break;
-                }
-                top = Node { count: top.count.wrapping_add(next.count), ..next };
-            }
+            top = self.settle(top, symbols);
             assert_ne!(top.count, 0, "a group has members that its heap lacks");
             *root = top.to_root();
         }
         join_words(&top.value)
+    }
+
+    /// The value at a place among a group's members, or else the last. It leaves those before in a chain, so the next call only walks that.
+    pub fn nth(&mut self, root: &mut Root, place: u64, symbols: &Symbols) -> i64 {
+        let mut last = self.settle(Node::from_root(root), symbols);
+        *root = last.to_root();
+        let mut passed = u64::from(last.count);
+        while passed < place && last.child != NO_NODE {
+            let next = *self.node(last.child);
+            let next = self.settle(next, symbols);
+            *self.node(last.child) = next;
+            if next.count == 0 {
+                break;
+            }
+            (last, passed) = (next, passed + u64::from(next.count));
+        }
+        join_words(&last.value)
+    }
+
+    /// The top of a heap once it has all members with its value, unless none is left. It then has one child at most.
+    fn settle(&mut self, mut top: Node, symbols: &Symbols) -> Node {
+        while top.child != NO_NODE {
+            top.child = self.meld_all(top.child, symbols);
+            let next = *self.node(top.child);
+            if top.count != 0 && next.value != top.value {
+                break;
+            }
+            top = Node { count: top.count.wrapping_add(next.count), ..next };
+        }
+        top
     }
 
     /// Makes one heap of a list of siblings: first in pairs, and then those from the last to the first.

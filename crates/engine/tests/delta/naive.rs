@@ -135,6 +135,11 @@ fn fold(fold: Fold, rows: &[&[Constant]]) -> Option<Constant> {
         Fold::Overflow(at) => sum(at).is_none().then_some(Constant::Number(0)),
         Fold::Min(at) => column(at).min(),
         Fold::Max(at) => column(at).max(),
+        Fold::Nth { column: at, best, place } => {
+            let mut numbers = Vec::from_iter(column(at));
+            numbers.sort_by_key(|it| if let Constant::Number(number) = it { best.key(*number) } else { panic!() });
+            numbers.into_iter().take(place as usize).next_back()
+        }
     }
 }
 

@@ -1,0 +1,102 @@
+//! Makes the first k of each group cheap.
+//!
+//! The rank in `score(x, s), count : { score(_, t), t > s } < 10` pairs every row with every row. But the rule can hold only where `s` is
+//! among the eleven best. That test is added, and so comes into the count's `demand`. It follows from the other literals, and changes no answer.
+
+use cutwater_rows::Type;
+
+use super::Lowering;
+use crate::{
+    check,
+    plan::{Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Term, Test, Variable},
+    syntax::Summary,
+};
+
+impl Lowering<'_> {
+    /// If the aggregate with this flat `body` is a rank that `outside` limits, the literals that confine the ranked number to the best.
+    /// Each comparison gets a second bound, that in `body` too, so that it is joined as an interval.
+    pub(super) fn confine_rank(
+        &mut self,
+        rank: &check::Aggregate,
+        body: &mut Vec<Literal>,
+        outside: &[Literal],
+    ) -> Option<Vec<Literal>> {
+        let ([Literal::Present(atom), test] | [test, Literal::Present(atom)]) = &body[..] else { return None };
+        let &Literal::Test(Test::Less | Test::LessOrEqual, Expression::Variable(low), Expression::Variable(high)) =
+            test
+        else {
+            return None;
+        };
+        let (mine, other, best) = match [low, high].map(|variable| rank.group.contains(&variable)) {
+            _ if rank.summary != Summary::Count || self.types[low.0] != Type::Number => return None,
+            [true, false] => (low, high, Extreme::Greatest),
+            [false, true] => (high, low, Extreme::Least),
+            _ => return None,
+        };
+        let column = atom.terms.iter().position(|term| *term == Term::Variable(other))?;
+        let in_group = |term: &Term| match term {
+            Term::Variable(variable) if !rank.group.contains(variable) => Term::Any,
+            _ => term.clone(),
+        };
+        let group = Atom { relation: atom.relation, terms: atom.terms.iter().map(in_group).collect() };
+        let is_member = |literal: &Literal| {
+            matches!(literal, Literal::Present(own) if own.relation == group.relation
+                && own.terms[column] == Term::Variable(mine)
+                && group.terms.iter().zip(&own.terms).all(|(wanted, term)| *wanted == Term::Any || wanted == term))
+        };
+        if !outside.iter().any(is_member) || super::aggregates::repeats_own_variable(atom, rank) {
+            return None;
+        }
+        let fold = Fold::Nth { column, best, place: limit(rank.result, outside)?.max(0).unsigned_abs() + 1 };
+        let last = self.add_variable(Type::Number);
+        let at_least_as_good = |better, worse| match best {
+            Extreme::Greatest => Literal::Test(Test::LessOrEqual, Expression::Variable(worse), better),
+            Extreme::Least => Literal::Test(Test::LessOrEqual, better, Expression::Variable(worse)),
+        };
+        // The best of all numbers. A planner takes no bare constant for a bound.
+        let end = |variable| {
+            let functor = if best == Extreme::Greatest { Functor::Max } else { Functor::Min };
+            Expression::Apply(
+                functor,
+                vec![Expression::Variable(variable), Expression::Constant(Constant::Number(best.key(i64::MIN)))],
+            )
+        };
+        body.push(at_least_as_good(end(mine), other));
+        let aggregate = Literal::Aggregate(Aggregate { result: last, fold, atom: group });
+        Some(vec![aggregate, at_least_as_good(Expression::Variable(mine), last), at_least_as_good(end(last), mine)])
+    }
+}
+
+/// A constant that a variable does not exceed wherever a body holds.
+fn limit(variable: Variable, body: &[Literal]) -> Option<i64> {
+    let tests =
+        || body.iter().filter_map(|it| if let Literal::Test(test, a, b) = it { Some((*test, a, b)) } else { None });
+    let both_ways = || {
+        tests().flat_map(|(test, a, b)| [Some((test, a, b)), (test == Test::Equal).then_some((test, b, a))]).flatten()
+    };
+    let mut names = vec![variable];
+    for (test, value, name) in both_ways() {
+        if let (Test::Equal, Expression::Variable(name)) = (test, name) {
+            names.extend(is_at_least(value, &[variable]).then_some(name));
+        }
+    }
+    both_ways().find_map(|test| match test {
+        (Test::Less | Test::LessOrEqual | Test::Equal, value, Expression::Constant(Constant::Number(limit))) => {
+            is_at_least(value, &names).then_some(*limit)
+        }
+        _ => None,
+    })
+}
+
+/// Whether an expression is one of some variables, or that plus a constant that is not negative.
+fn is_at_least(expression: &Expression, variables: &[Variable]) -> bool {
+    match expression {
+        Expression::Variable(variable) => variables.contains(variable),
+        Expression::Apply(Functor::Add, terms) => match &terms[..] {
+            [Expression::Constant(Constant::Number(0..)), rest]
+            | [rest, Expression::Constant(Constant::Number(0..))] => is_at_least(rest, variables),
+            _ => false,
+        },
+        _ => false,
+    }
+}
