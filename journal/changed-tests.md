@@ -485,3 +485,8 @@ That is not the fault that the script means, and no cluster recovers from it. Th
 `test_a_snapshot_and_a_large_transaction_each_appear_in_one_cut_though_the_feed_is_killed` killed the feed once two of its four parts had arrived, and then waited for the source to be held.
 With [several writes in flight](pipelined-writes.md) the last part sometimes arrived before the kill. The source was then rightly not held, and the test waited for ever: in two of six full runs.
 So the test was wrong, since it relied on a race. A proxy now keeps back the write that ends the transaction. The rows, the moment of the kill and the assertions are the same.
+
+## A token function with only two tokens
+
+`test_a_watch_outlives_its_token_only_if_it_can_get_another` failed on a busy machine, as its function raised `StopIteration` at the third call. The client calls it for each attempt, as documented, so any retry failed the test.
+It now gives the lasting token from the second call on.

@@ -134,8 +134,8 @@ def test_a_zone_is_not_tried_twice_while_another_has_not_failed():
 
 
 def test_a_watch_outlives_its_token_only_if_it_can_get_another(demo):
-    tokens = iter([demo.token("tenant:acme", "5s"), demo.token("tenant:acme")])
-    renewed = Client(demo.gateways, lambda: next(tokens)).watch("alarms", at_least=FIRST_ROWS)
+    lasting, first = demo.token("tenant:acme"), iter([demo.token("tenant:acme", "5s")])
+    renewed = Client(demo.gateways, lambda: next(first, lasting)).watch("alarms", at_least=FIRST_ROWS)
     next(renewed)
     with pytest.raises(Refused, match="expired"):
         list(Client(demo.gateways, demo.token("tenant:acme", "5s")).watch("alarms", at_least=FIRST_ROWS))
