@@ -21,7 +21,7 @@ pub const COUNT_WORK: usize = 3;
 pub(crate) const SEEK_WORK: usize = 12;
 /// The work of entering a row in an index, beyond as many as an ordinary table may have.
 const INDEX_WORK: usize = 4;
-const COUNTED_INDEXES: usize = 8;
+pub(crate) const COUNTED_INDEXES: usize = 8;
 /// The work between two questions to a [`Watchdog`].
 const CHECKPOINT_WORK: i64 = 1 << 14;
 /// How many indexes one view may have. Without interval indexes, five columns can need no more.
@@ -221,6 +221,16 @@ impl Meter {
         }
         self.checkpoint = (self.work - CHECKPOINT_WORK).max(0);
         Ok(())
+    }
+
+    /// Leaves the watchdog unasked, until it is resumed with what this returns.
+    pub(crate) fn suspend_watchdog(&mut self) -> i64 {
+        std::mem::take(&mut self.checkpoint)
+    }
+
+    pub(crate) fn resume_watchdog(&mut self, checkpoint: i64) -> Metered {
+        self.checkpoint = checkpoint;
+        self.spend(0)
     }
 
     /// Charges for rows that are inserted in or deleted from a table with this many indexes.

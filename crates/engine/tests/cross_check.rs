@@ -43,7 +43,9 @@ fn any_number_of_workers_agree_with_the_reference() {
 
 #[test]
 fn the_delta_rule_evaluator_agrees_with_the_reference() {
-    check_programs(|plan, rng| DeltaRules::with_parallelism(plan, parallelism(rng)));
+    check_programs(|plan, rng| {
+        DeltaRules::with_parallelism(plan, Parallelism { threads: [1, 4][rng.usize(..2)], ..parallelism(rng) })
+    });
 }
 
 /// Each derived relation is the answer of a query. Queries come and go, and commits run out of fuel.

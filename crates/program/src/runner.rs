@@ -62,7 +62,7 @@ type Returned = (Box<DeltaRules>, Vec<Output>);
 impl Runner {
     pub(crate) fn new(share: &Share, limits: Limits, steps: Steps) -> Self {
         let (patience, evaluator) = (Patience::new(u64::MAX), DeltaRules::of_share(share, steps.parallelism));
-        let evaluator = Box::new(evaluator.with_work(WorkLimit::until(patience.clone())));
+        let evaluator = Box::new(evaluator.on_idle_cores().with_work(WorkLimit::until(patience.clone())));
         Runner {
             steps,
             is_loading: true,

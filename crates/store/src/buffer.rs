@@ -68,6 +68,12 @@ impl<T: Item> Default for Buffer<T> {
     }
 }
 
+impl<T: Item> Clone for Buffer<T> {
+    fn clone(&self) -> Self {
+        self.iter().copied().collect()
+    }
+}
+
 impl<T: Item> FromIterator<T> for Buffer<T> {
     #[inline(always)]
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {

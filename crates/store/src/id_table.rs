@@ -7,11 +7,17 @@
 //! A large table is resized in slices. Its *successor* is filled a few buckets for each change, and takes over once it has all.
 //! Until then searches use the old table alone.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use prefetch_index::prefetch_index;
 use wide::u8x16;
 
-use crate::{array::Array, buffer::Buffer};
+use crate::{
+    array::Array,
+    buffer::Buffer,
+    parallel::{Parallelism, parallel_map},
+};
 
 /// Stands for a key that is not there.
 pub const NONE: u32 = u32::MAX;
@@ -30,6 +36,10 @@ const HUGE_BUCKETS: usize = 1 << 19;
 const SLICED_BUCKETS: usize = 1 << 12;
 const BUCKETS_PER_CHANGE: usize = 2;
 const SLICE_BUCKETS: usize = 64;
+/// Threads resize a table at once if their step has changed at least its size divided by this.
+const UNSLICED_SHARE: usize = 16;
+/// Threads divide the hashes, and so the buckets, into so many ranges.
+pub(crate) const RANGES: usize = 32;
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -123,7 +133,7 @@ impl IdTable {
     fn grow(&mut self, wanted: usize, rehash: &dyn Rehash) -> usize {
         let buckets = self.buckets.len();
         let room = wanted.min(if buckets > SLICED_BUCKETS { SLICED_BUCKETS } else { MOST_LOAD * buckets.max(1) });
-        self.resize(if buckets < HUGE_BUCKETS { (2 * buckets).max(1) } else { buckets + buckets / 2 }, room, rehash);
+        self.resize(grown(buckets), room, rehash);
         room
     }
 
@@ -134,6 +144,36 @@ impl IdTable {
             self.successor = None;
             self.resize(buckets, self.buckets.len(), &rehash);
         }
+    }
+
+    /// Adds so many `new` ids whose keys are not here, in a step of so many `changes`. `entries` gives those of a range, with their hashes.
+    pub fn extend_in_bulk(
+        &mut self,
+        (parallelism, new, changes): (Parallelism, usize, usize),
+        entries: impl Fn(usize) -> Vec<(u64, u32)> + Sync,
+        rehash: impl Rehash + Sync,
+    ) {
+        let sizes = std::iter::successors(Some(self.buckets.len()), |&buckets| Some(grown(buckets)));
+        let buckets = { sizes }.find(|buckets| MOST_LOAD * buckets >= self.len + new).expect("sizes have no end");
+        if changes < self.len / UNSLICED_SHARE && (buckets > self.buckets.len() || self.successor.is_some()) {
+            for (hash, id) in (0..RANGES).flat_map(entries) {
+                self.make_room(1, &rehash);
+                self.writer().insert(hash, id);
+            }
+            return;
+        }
+        self.successor = None;
+        if buckets > self.buckets.len() {
+            let old = std::mem::replace(&mut self.buckets, Array::zeroed(buckets));
+            place_in_bulk(&mut self.buckets, parallelism.for_bulk(self.len), |range| {
+                old[buckets_of(range, old.len())].chunks(SLICE_BUCKETS).map(|slice| {
+                    let ids = Vec::from_iter(slice.iter().flat_map(|it| &it.ids[..it.taken.into()]).copied());
+                    rehash(&ids).iter().copied().zip(ids).collect()
+                })
+            });
+        }
+        place_in_bulk(&mut self.buckets, parallelism.for_bulk(new), |range| [entries(range)]);
+        self.len += new;
     }
 
     /// After so many ids have been removed, shrinks if it is nearly empty.
@@ -275,7 +315,11 @@ fn locate(buckets: &[Bucket], hash: u64, matches: impl Fn(u32) -> bool) -> Optio
 /// Puts an id into the first bucket that has room. Returns that bucket.
 #[inline(always)]
 fn place(buckets: &mut [Bucket], hash: u64, id: u32) -> usize {
-    let mut at = home(hash, buckets.len());
+    place_from(buckets, home(hash, buckets.len()), hash, id)
+}
+
+#[inline(always)]
+fn place_from(buckets: &mut [Bucket], mut at: usize, hash: u64, id: u32) -> usize {
     loop {
         let bucket = &mut buckets[at];
         let slot = usize::from(bucket.taken);
@@ -286,6 +330,44 @@ fn place(buckets: &mut [Bucket], hash: u64, id: u32) -> usize {
         bucket.passed = bucket.passed.saturating_add(1);
         at = after(at, buckets.len());
     }
+}
+
+/// The same with lists of ids for each range. Those that would leave their range's buckets are placed last, by one thread.
+fn place_in_bulk<L: IntoIterator<Item = Vec<(u64, u32)>>>(
+    buckets: &mut [Bucket],
+    parallelism: Parallelism,
+    lists: impl Fn(usize) -> L + Sync,
+) {
+    let (all, mut rest) = (buckets.len(), &mut *buckets);
+    let parts = (0..RANGES).map(|range| (range, rest.split_off_mut(..buckets_of(range, all).len()).expect("a part")));
+    let left = parallel_map(parallelism, parts, |(range, own)| {
+        let (first, mut left) = (buckets_of(range, all).start, Vec::new());
+        for entries in lists(range) {
+            for (at, &(hash, id)) in entries.iter().enumerate() {
+                prefetch_index(&*own, home(entries.get(at + AHEAD).map_or(hash, |it| it.0), all).saturating_sub(first));
+                let from = own.get_mut(home(hash, all).wrapping_sub(first)..).unwrap_or_default();
+                match from.iter().any(|bucket| usize::from(bucket.taken) < SLOTS) {
+                    true => _ = place_from(from, 0, hash, id),
+                    false => left.push((hash, id)),
+                }
+            }
+        }
+        left
+    });
+    left.into_iter().flatten().for_each(|(hash, id)| _ = place(buckets, hash, id));
+}
+
+#[inline(always)]
+pub(crate) fn range_of(hash: u64) -> usize {
+    home(hash, RANGES)
+}
+
+fn buckets_of(range: usize, buckets: usize) -> Range<usize> {
+    range * buckets / RANGES..(range + 1) * buckets / RANGES
+}
+
+fn grown(buckets: usize) -> usize {
+    if buckets < HUGE_BUCKETS { (2 * buckets).max(1) } else { buckets + buckets / 2 }
 }
 
 /// Where a search starts. By the high bits, so that keys keep their order when the table is resized.

@@ -1,9 +1,9 @@
-//! Plays a workload through all its programs on one thread, and prints the CPU time of each marked write.
+//! Plays a workload through all its programs, and prints the CPU time of each marked write.
 //!
-//!     cargo run --release -p cutwater-tenant --example replay -- WORKLOAD [--queries] [--cut-ms 18] [--work]
+//!     cargo run --release -p cutwater-tenant --example replay -- WORKLOAD [--queries] [--cut-ms 18] [--work] [--threads 1]
 //!
 //! The time is that of loading, evaluating, encoding and committing. No disk, socket or compression is in it. Two builds print
-//! equal digests if every output had the same changes at every cut.
+//! equal digests if every output had the same changes at every cut. With more threads, it is that of the one which does all that is not divided.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -31,7 +31,8 @@ type Cut = (String, Vec<(SourceId, String)>);
 #[derive(Default)]
 struct Total {
     cuts: u64,
-    seconds: [f64; 2],
+    /// Of the programs and of the queries: the CPU time of the calling thread, that of all, and the wall time.
+    seconds: [[f64; 3]; 2],
     rows: u64,
     digest: u64,
 }
@@ -41,10 +42,11 @@ fn main() {
     let flag = |name| arguments.iter().position(|argument| argument == name);
     let folder = Path::new(&arguments[1]);
     let network = Network::load(&folder.join("network.toml")).unwrap();
-    let one_thread = Parallelism::default().with_at_most(1);
+    let parallelism =
+        Parallelism::default().with_at_most(flag("--threads").map_or(1, |at| arguments[at + 1].parse().unwrap()));
     let mut programs =
-        Vec::from_iter(network.programs.values().map(|it| DeltaRules::with_parallelism(&it.plan, one_thread)));
-    let mut tenants = flag("--queries").map(|_| Tenants::new(folder, &network, one_thread));
+        Vec::from_iter(network.programs.values().map(|it| DeltaRules::with_parallelism(&it.plan, parallelism)));
+    let mut tenants = flag("--queries").map(|_| Tenants::new(folder, &network, parallelism));
     let (mut facts, mut totals) = (HashMap::new(), BTreeMap::<String, Total>::new());
     let cut_ms = flag("--cut-ms").map_or(18, |at| arguments[at + 1].parse().unwrap());
     for (cut, (mark, transactions)) in (1..).zip(cuts(folder, &network, cut_ms)) {
@@ -67,9 +69,9 @@ fn main() {
         }
         tenants.iter_mut().for_each(|tenants| tenants.commit(&network, (cut, &mark), &streams, total));
     }
-    for (mark, Total { cuts, seconds: [programs, queries], rows, digest }) in totals {
+    for (mark, Total { cuts, seconds: [[programs, all, wall], [queries, ..]], rows, digest }) in totals {
         println!(
-            "{mark:10} programs {programs:7.3} s, queries {queries:7.3} s, {cuts} cuts, {rows} rows, digest {digest:016x}"
+            "{mark:10} programs {programs:7.3} s (all threads {all:.3}, wall {wall:.3}), queries {queries:7.3} s, {cuts} cuts, {rows} rows, digest {digest:016x}"
         );
     }
     for (program, evaluator) in network.programs.values().zip(&programs).filter(|_| flag("--work").is_some()) {
@@ -83,13 +85,15 @@ fn main() {
     std::process::exit(0);
 }
 
-fn timed<T>(mark: &str, seconds: &mut f64, task: impl FnOnce() -> T) -> T {
+fn timed<T>(mark: &str, seconds: &mut [f64; 3], task: impl FnOnce() -> T) -> T {
     // A profile tells the marks apart by the name of the thread.
     let name = |name: &str| rustix::thread::set_name(&std::ffi::CString::new(name).unwrap()).unwrap();
-    let now = || std::time::Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap().as_secs_f64();
+    let clocks = [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime, ClockId::Monotonic];
+    let now = |clock| std::time::Duration::try_from(clock_gettime(clock)).unwrap().as_secs_f64();
     name(mark);
-    let (start, done) = (now(), task());
-    *seconds += now() - start;
+    seconds.iter_mut().zip(clocks).rev().for_each(|(seconds, clock)| *seconds -= now(clock));
+    let done = task();
+    seconds.iter_mut().zip(clocks).for_each(|(seconds, clock)| *seconds += now(clock));
     name("replay");
     done
 }

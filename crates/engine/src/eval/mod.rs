@@ -30,7 +30,7 @@ use cutwater_store::{
 
 use self::{
     code::{Code, Maintenance, Rule, Seed, Source, Span, Stratum, Trigger},
-    join::{Context, DeferredJoin, Join, Pass, Scratch, Shared},
+    join::{Context, DeferredJoin, Join, Pass, Scratch, Shared, Task},
     pruning::Pruner,
     stopwatch::Account,
     store::{Store, TableId, Uncounted, size_of_table},
@@ -115,7 +115,7 @@ impl Derived {
         self.code.errors.map(|errors| &self.store.tables[errors as usize])
     }
 
-    /// Runs a deferred join until it has made a piece, or is done. Returns the output that it derives.
+    /// Runs a deferred join for a turn. Returns the output that it derives.
     pub(crate) fn resume(&mut self, run: Run) -> Metered<TableId> {
         let mut deferred = run.scratch.deferred.pop().expect("a deferred join");
         self.with_join(run, |join, _| {
@@ -124,13 +124,13 @@ impl Derived {
             let rule = join.code.rules.partition_point(|rule| rule.triggers.range().end <= deferred.trigger);
             timed(join, Account::Rule(rule), |join| {
                 with_touched(join, trigger, |join, rows| {
-                    for batch in rows[deferred.done..].chunks(join.batch_rows()) {
-                        if !join.scratch.outputs[join.head as usize].pieces.is_empty() {
-                            join.scratch.deferred.push(deferred);
-                            return Ok(());
-                        }
-                        join.seed(trigger, batch)?;
-                        deferred.done += batch.len();
+                    let task = Task { ops: trigger.ops, seeds: Some((trigger, rows)) };
+                    match &mut deferred.lanes {
+                        lanes if lanes.is_empty() => *lanes = join.begin(task)?,
+                        lanes => join.take_turn(task, lanes)?,
+                    }
+                    if !deferred.lanes.is_empty() {
+                        join.scratch.deferred.push(deferred);
                     }
                     join.flush()
                 })
@@ -145,7 +145,8 @@ impl Derived {
         context.stopwatch.start();
         scratch.frame.begin(std::mem::take(&mut code.registers));
         let (pass, head, maintenance) = (Pass::FROM_SCRATCH, 0, Maintenance::Counting);
-        let mut join = Join { code, store, context, scratch, meter, reader, shared, pass, head, maintenance };
+        let mut join =
+            Join { code, store, context, scratch, meter, reader, shared, borrowed: None, pass, head, maintenance };
         let done = work(&mut join, rounds);
         join.abandon();
         code.registers = scratch.frame.end();
@@ -186,10 +187,22 @@ impl<'a> Rules<'_, 'a, '_> {
             self.rederive()?;
             self.recurse(Pass::DERIVE)?;
         }
-        for &table in self.join.code.numbers(self.stratum.tables) {
-            self.join.store.tables[table as usize].order_touched();
-        }
+        self.order_touched();
         Ok(())
+    }
+
+    /// Threads touch rows in another order than one does, which must make no difference.
+    fn order_touched(&mut self) {
+        let has_had_lanes = std::mem::take(&mut self.join.scratch.has_had_lanes);
+        for &table in self.join.code.numbers(self.stratum.tables) {
+            let Store { tables, summaries, .. } = &mut *self.join.store;
+            if has_had_lanes {
+                let summaries = summaries.iter().filter(|it| it.shape.source == table).map(|it| it.table);
+                summaries.chain([table]).for_each(|table| tables[table as usize].sort_touched());
+            } else {
+                tables[table as usize].order_touched();
+            }
+        }
     }
 
     /// Inserts all that follows from the pending rows, and collects displaced rows on the way.
@@ -222,6 +235,7 @@ impl<'a> Rules<'_, 'a, '_> {
         for id in self.recursive_tables() {
             let table = &mut self.join.store.tables[id];
             let before = size_of_table(table);
+            self.join.scratch.has_had_lanes.then(|| table.sort_touched());
             table.remove_transient(|table, row| self.pruner.needs(id as TableId, table, row));
             self.join.meter.grow(size_of_table(table) - before)?;
         }
@@ -282,6 +296,9 @@ impl<'a> Rules<'_, 'a, '_> {
                 table::sort(rows, table.bound());
                 let before = size_of_table(table);
                 if inserting {
+                    if rows.len() >= self.join.context.parallelism.rows() {
+                        self.join.context.threads().into_iter().for_each(|threads| table.index_in_bulk(threads));
+                    }
                     dred::begin_insertion(table, rows, *self.rounds)
                 } else {
                     dred::begin_overdeletion(table, rows)
@@ -368,7 +385,12 @@ fn from_below(join: &mut Join, rule: &Rule) -> Metered {
             _ if table.touched().is_empty() || change.is_some_and(|change| !table.may_have_change(change)) => {}
             Some(hits) => join.seed(trigger, &hits.of(number))?,
             None if join.maintenance == Maintenance::Stateless => {
-                join.scratch.deferred.push(DeferredJoin { head: join.head, pass: join.pass, trigger: number, done: 0 });
+                join.scratch.deferred.push(DeferredJoin {
+                    head: join.head,
+                    pass: join.pass,
+                    trigger: number,
+                    lanes: Vec::new(),
+                });
             }
             None => with_touched(join, trigger, |join, rows| join.seed(trigger, rows))?,
         }

@@ -357,6 +357,9 @@ impl Summary {
             let (rows, change) =
                 (Vec::from_iter(gather(rows, &changed)), |at: usize| uncounted.change(flags[changed[at] as usize]));
             let values = source.columns(&rows, folded.clone());
+            let texts =
+                if let [words] = &values[..] { words.iter().map(|&word| symbols.text(word).len()).sum() } else { 0 };
+            meter.spend(COUNT_WORK * rows.len() + texts / BYTES_PER_WORK)?;
             let keys = source.columns(&rows, self.offsets.iter().copied());
             let batch = Batch { keys: &borrow(&keys), values: &borrow(&values), rows: rows.len() };
             self.count_batch((batch, change), table, symbols, meter, &add)?;
@@ -373,8 +376,6 @@ impl Summary {
         meter: &mut Meter,
         add: impl Fn(&mut Accumulator, &mut Record, i64, i64, &Symbols),
     ) -> Metered {
-        let texts = if let [words] = values { words.iter().map(|&word| symbols.text(word).len()).sum() } else { 0 };
-        meter.spend(COUNT_WORK * rows + texts / BYTES_PER_WORK)?;
         let (before, groups) = (self.size(table), table.insert_all(keys, rows));
         let value = |at| join_words(&[0, 1].map(|word| values.get(word).map_or(0, |column| word_at(column, at))));
         match &mut self.accumulator {

@@ -5,7 +5,10 @@
 
 use cutwater_datalog::{Plan, plan::RelationId};
 use cutwater_rows::Chunk;
-use cutwater_store::table::{Record, codec::Decoded, hash::RowId, words::width};
+use cutwater_store::{
+    parallel::Parallelism,
+    table::{Record, Table, codec::Gathered, hash::RowId, words::width},
+};
 
 use crate::eval::{
     dred,
@@ -80,14 +83,14 @@ impl Loaders {
     ) -> i64 {
         context.stopwatch.start();
         let (before, change) = (context.symbols.bytes(), chunk.sign().count());
-        let decoded = Decoded::new(chunk, &self.decoded[input.0], &mut context.symbols);
+        let decoded = Gathered::decode(chunk, &self.decoded[input.0], &mut context.symbols);
         let mut growth = (context.symbols.bytes() - before) as i64;
         for loader in self.all.iter_mut().filter(|loader| loader.input == input) {
             let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
             growth -= table.bytes() as i64;
             for (columns, rows) in decoded.batches(loader.offsets.iter().copied()) {
                 let ids = table.insert_all(&columns, rows);
-                table.update_all(&ids, |_, row| count(row, change, loader.ranked, pending));
+                count_all(table, &ids, (change, loader.ranked), pending);
                 if !is_final {
                     loader.counted[usize::from(change > 0)].extend_from_slice(&ids);
                 }
@@ -98,30 +101,74 @@ impl Loaders {
         growth
     }
 
+    /// The same with several chunks of one sign, on threads.
+    pub fn count_in_bulk(
+        &mut self,
+        (input, chunks, is_final): (RelationId, &[Chunk], bool),
+        (store, pending): (&mut Store, &mut [Vec<RowId>]),
+        context: &mut Context,
+        parallelism: Parallelism,
+    ) -> i64 {
+        context.stopwatch.start();
+        let (before, change) = (context.symbols.bytes(), chunks[0].sign().count());
+        let (wanted, rows) = (&self.decoded[input.0], chunks.iter().map(Chunk::len).sum());
+        let decoded = Gathered::decode_in_bulk(chunks, wanted, &mut context.symbols, parallelism.for_bulk(rows));
+        let (lists, mut growth) = (Vec::from_iter(&decoded), (context.symbols.bytes() - before) as i64);
+        for loader in self.all.iter_mut().filter(|loader| loader.input == input) {
+            let (table, ranked) = (&mut store.tables[loader.table as usize], loader.ranked);
+            growth -= table.bytes() as i64;
+            let counted =
+                table.count_in_bulk(parallelism, (&lists, &loader.offsets), |_, _, row| count(row, change, ranked));
+            table.index_in_bulk(parallelism);
+            if !is_final {
+                counted.ids().for_each(|id| loader.counted[usize::from(change > 0)].push(id));
+            }
+            pending[loader.table as usize].extend(counted.marked);
+            growth += table.bytes() as i64;
+            context.stopwatch.lap(Account::Table(loader.table), rows as u64);
+        }
+        growth
+    }
+
+    /// More memory than a row of an input takes in the tables.
+    pub fn row_bytes(&self, input: RelationId, store: &Store) -> usize {
+        self.all.iter().filter(|it| it.input == input).map(|it| store.tables[it.table as usize].row_bytes()).sum()
+    }
+
     /// Takes back all that was counted of the unfinished transaction.
     pub fn withdraw(&mut self, store: &mut Store, pending: &mut [Vec<RowId>]) {
         for loader in &mut self.all {
             let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
             for (rows, opposite) in std::mem::take(&mut loader.counted).into_iter().zip([1, -1]) {
-                table.update_all(&rows, |_, row| count(row, opposite, loader.ranked, pending));
+                count_all(table, &rows, (opposite, loader.ranked), pending);
             }
         }
     }
 
-    /// The transaction is whole.
-    pub fn finish(&mut self, store: &mut Store) {
+    /// The transaction is whole. If it `is_large`, threads may have touched its rows in another order than one would.
+    pub fn finish(&mut self, store: &mut Store, is_large: bool) {
         for loader in &mut self.all {
             loader.counted = Default::default();
-            store.tables[loader.table as usize].order_touched();
+            let table = &mut store.tables[loader.table as usize];
+            if is_large { table.sort_touched() } else { table.order_touched() }
         }
     }
 }
 
 #[inline(always)]
-fn count(row: &mut Record, change: i64, ranked: bool, pending: &mut Vec<RowId>) {
-    if !ranked {
-        row.add(change);
-    } else if dred::count_input(row, change) {
-        pending.push(row.id);
+fn count_all(table: &mut Table, ids: &[RowId], (change, ranked): (i64, bool), pending: &mut Vec<RowId>) {
+    match ranked {
+        true => table.update_all(ids, |_, row| _ = count(row, change, true).then(|| pending.push(row.id))),
+        false => table.update_all(ids, |_, row| row.add(change)),
     }
+}
+
+/// Returns whether the row is to be overdeleted.
+#[inline(always)]
+fn count(row: &mut Record, change: i64, ranked: bool) -> bool {
+    if ranked {
+        return dred::count_input(row, change);
+    }
+    row.add(change);
+    false
 }

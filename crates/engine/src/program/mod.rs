@@ -14,27 +14,28 @@ pub(crate) mod loader;
 mod profile;
 pub(crate) mod ranked;
 
-use std::{borrow::Cow, collections::VecDeque};
+use std::{borrow::Cow, collections::VecDeque, ops::Range};
 
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
-use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
+use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES};
 use cutwater_store::{
-    parallel::Parallelism,
-    symbols::collector::SymbolCollector,
+    parallel::{Parallelism, parallel_map},
+    symbols::{Symbols, collector::SymbolCollector},
     table::{
         self, Table,
         codec::{self, PIECE_BYTES},
         hash::RowId,
     },
 };
+use smallvec::SmallVec;
 
 use self::loader::{InputLoader, Loaders};
 use crate::{
     Evaluator, Exhausted, Part, Patience, Share, WorkLimit,
-    budget::{Limit, Meter, Metered, Size, Watchdog},
+    budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Derived, Run,
-        join::{Context, Scratch},
+        join::{Context, Scratch, Threading},
         stopwatch::{Account, Stopwatch},
         store::{TableId, Uncounted},
     },
@@ -45,6 +46,11 @@ use crate::{
 const RESERVED_SHARE: i64 = 64;
 /// A load lists every row as touched, for which it may exceed the memory by what its symbols leave of that, divided by this.
 const LOAD_SHARE: i64 = 4;
+/// Threads count so many chunks of an input at once, or as many as have so many morsels of rows.
+const BULK_CHUNKS: usize = 128;
+const BULK_MORSELS: usize = 32;
+/// A large result is encoded in up to so many sections side by side.
+const SECTIONS: usize = 16;
 
 /// Keeps the outputs of a program up to date. The order of their rows depends on the whole history of the inputs.
 pub struct DeltaRules {
@@ -62,6 +68,8 @@ pub struct DeltaRules {
     ends: usize,
     /// The input for whose queued rows room has been made.
     reserved: Option<RelationId>,
+    /// How many rows of input this step has had.
+    counted: usize,
     phase: Phase,
     /// Whether the rules have run since rows were last counted. Most cuts bring none, and then touch no table.
     is_up_to_date: bool,
@@ -91,14 +99,15 @@ enum Phase {
     Exhausted(Limit),
 }
 
-/// The rows that an output has gained (1) or lost (-1), of which so many are encoded.
+/// The rows that an output has gained (1) or lost (-1).
 struct Encoding {
     /// The output's index among all.
     place: usize,
     change: i64,
     /// `None` for all that are touched.
     rows: Option<Vec<RowId>>,
-    done: usize,
+    /// The places among them that have yet to be encoded.
+    sections: SmallVec<[Range<usize>; 1]>,
 }
 
 impl DeltaRules {
@@ -109,7 +118,7 @@ impl DeltaRules {
 
     /// The same, dividing its large tasks in this way.
     pub fn with_parallelism(plan: &Plan, parallelism: Parallelism) -> DeltaRules {
-        let mut context = Context { parallelism, ..Context::default() };
+        let mut context = Context { parallelism, threading: Some(Threading::Always), ..Context::default() };
         let mut loaders = Vec::new();
         let plan = &rewrite(plan, None);
         let derived =
@@ -131,6 +140,7 @@ impl DeltaRules {
             result: VecDeque::new(),
             ends: 0,
             reserved: None,
+            counted: 0,
             phase: Phase::Counting,
             is_up_to_date: false,
             work: 0,
@@ -172,6 +182,12 @@ impl DeltaRules {
         self
     }
 
+    /// The same evaluator, which keeps to one thread while its host is busy.
+    pub fn on_idle_cores(mut self) -> DeltaRules {
+        self.context.threading = Some(Threading::WhileCoresAreIdle);
+        self
+    }
+
     /// All the work that its rules have done, in the units of a tenant's budget.
     pub fn work(&self) -> u64 {
         self.work
@@ -183,7 +199,41 @@ impl DeltaRules {
         if changes.size() >= PIECE_BYTES && self.reserved.replace(input) != Some(input) {
             self.reserve(input, changes);
         }
-        for chunk in changes.chunks() {
+        if changes.size() < self.context.parallelism.rows() {
+            return self.count_chunks(input, changes.chunks());
+        }
+        let mut lists = vec![changes.clone()];
+        while let Some(Part::Rows(_, next)) =
+            self.input.pop_front_if(|it| matches!(it, Part::Rows(same, _) if *same == input))
+        {
+            lists.push(next);
+        }
+        let (mut chunks, morsel) = (lists.iter().flat_map(Changes::chunks).peekable(), self.context.parallelism.rows());
+        while let Some(sign) = chunks.peek().map(Chunk::sign) {
+            let (mut group, mut rows) = (Vec::new(), 0);
+            while let Some(chunk) =
+                chunks.next_if(|it| it.sign() == sign && group.len() < BULK_CHUNKS && rows < BULK_MORSELS * morsel)
+            {
+                rows += group.push_mut(chunk).len();
+            }
+            let texts = group.iter().map(|it| it.size() + it.len() * it.width() * Symbols::bytes_of(0)).sum::<usize>();
+            let fits = (texts + rows * self.loaders.row_bytes(input, &self.derived.store)) as i64 <= self.headroom();
+            let is_large =
+                rows >= morsel && COUNT_WORK * rows + texts / BYTES_PER_WORK >= self.context.large_work() / 2;
+            let Some(threads) = (fits && is_large).then(|| self.context.threads()).flatten() else {
+                self.count_chunks(input, group.into_iter());
+                continue;
+            };
+            let tables = (&mut self.derived.store, &mut self.scratch.pending[..]);
+            self.growth +=
+                self.loaders.count_in_bulk((input, &group, self.ends > 0), tables, &mut self.context, threads);
+            self.counted += rows;
+        }
+    }
+
+    fn count_chunks<'c>(&mut self, input: RelationId, chunks: impl Iterator<Item = Chunk<'c>>) {
+        for chunk in chunks {
+            self.counted += chunk.len();
             // Nothing is freed before the step's end, so the step has failed.
             self.is_full |= self.headroom() < 0;
             if self.is_full {
@@ -245,7 +295,8 @@ impl DeltaRules {
     }
 
     fn run(&mut self) -> Metered<Phase> {
-        self.loaders.finish(&mut self.derived.store);
+        self.loaders
+            .finish(&mut self.derived.store, std::mem::take(&mut self.counted) >= self.context.parallelism.rows());
         let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
         self.metered(|derived, run| derived.run(uncounted, run))?;
         self.is_up_to_date = true;
@@ -272,21 +323,39 @@ impl DeltaRules {
         };
         let rows =
             if let Cow::Owned(rows) = self.derived.store.tables[output.0].changed(change) { Some(rows) } else { None };
-        Phase::Encoding(Encoding { place, change, rows, done: 0 })
+        let all = rows.as_ref().map_or(self.derived.store.tables[output.0].touched().len(), Vec::len);
+        let count = (all / (2 * self.context.parallelism.rows())).clamp(all.min(1), SECTIONS);
+        let sections = (0..count).map(|section| section * all / count..(section + 1) * all / count).collect();
+        Phase::Encoding(Encoding { place, change, rows, sections })
     }
 
-    /// Encodes the next piece of an output.
+    /// Encodes the next piece of each section of an output.
     fn encode(&mut self, mut encoding: Encoding) -> Phase {
-        let Encoding { place, change, ref rows, ref mut done } = encoding;
+        let Encoding { place, change, ref rows, ref mut sections } = encoding;
         let (id, symbols) = (self.outputs[place], &self.context.symbols);
         let (output, table) = (&mut self.scratch.outputs[id.0], &self.derived.store.tables[id.0]);
         let rows = rows.as_deref().unwrap_or(table.touched());
-        if *done < rows.len() {
+        if !sections.is_empty() {
             self.context.stopwatch.start();
-            *done += codec::encode_rows(&mut output.last, (change, STREAM_CHUNK_BYTES), table, &rows[*done..], symbols);
+            let encode = |out: &mut ChangesBuilder, section: &mut Range<usize>| {
+                section.start +=
+                    codec::encode_rows(out, (change, STREAM_CHUNK_BYTES), table, &rows[section.clone()], symbols);
+            };
+            match &mut sections[..] {
+                [only] => encode(&mut output.last, only),
+                several => {
+                    let threads = self.context.threads().unwrap_or(self.context.parallelism.with_at_most(1));
+                    output.pieces.extend(parallel_map(threads.for_bulk(rows.len()), several, |section| {
+                        let mut piece = ChangesBuilder::default();
+                        encode(&mut piece, section);
+                        piece.finish()
+                    }));
+                }
+            }
+            sections.retain(|section| section.start < section.end);
             self.context.stopwatch.add_time(Account::Table(id.0 as TableId));
         }
-        let is_done = *done == rows.len();
+        let is_done = sections.is_empty();
         output.cut(if is_done && change > 0 { 1 } else { PIECE_BYTES });
         self.pass_on(id);
         match (is_done, change) {
@@ -322,7 +391,7 @@ impl DeltaRules {
         self.collector.before_commit(&self.derived.store.tables);
         self.derived.store.commit();
         self.sweep();
-        self.earlier_work = Some(self.work);
+        (self.earlier_work, self.context.is_step_large) = (Some(self.work), false);
     }
 
     /// Between steps: frees some unused symbols if that is due.

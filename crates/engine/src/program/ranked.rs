@@ -104,7 +104,7 @@ fn evaluate(
             meter.grow(Size { rows: 0, bytes })?;
         }
     }
-    loaders.finish(&mut derived.store);
+    loaders.finish(&mut derived.store, false);
     let run = Run { context: &mut context, scratch: &mut scratch, meter, reader: None, shared: None };
     match derived.run(Uncounted::All, run) {
         Err(Limit::Error) => return Ok(Err(derived.error(&context.symbols).expect("the run has met one"))),

@@ -19,6 +19,7 @@ mod rebuilds;
 mod shapes;
 mod sharing;
 mod subsumption;
+mod threads;
 mod verdicts;
 #[path = "../workers/mod.rs"]
 mod workers;

@@ -11,6 +11,7 @@ use std::{
 
 use rayon::{ThreadPool, prelude::*};
 
+pub use self::pool::has_idle_cores;
 use crate::table::words::BATCH_ROWS;
 
 /// The most threads that a task can use.
@@ -19,6 +20,9 @@ const MAX_THREADS: usize = 16;
 const MORSEL_WORK: usize = 128 << 10;
 /// About what it costs to find or make a row in a table, in units of work.
 const ROW_WORK: usize = 8;
+
+/// In a phase of a step that has woken the threads already, so many rows are worth one.
+const BULK_ROWS: usize = 4 << 10;
 
 /// A batch is charged only once it is made. So a morsel has no more than a unit of work for so many bytes of a budget.
 const BUDGET_BYTES_PER_WORK: u64 = 8 << 10;
@@ -68,6 +72,11 @@ impl Parallelism {
     /// The same, with no more threads than `rows` rows are worth. Waking a thread costs as much as a few thousand rows.
     pub fn for_rows(self, rows: usize) -> Parallelism {
         self.with_at_most(2 * rows / self.rows())
+    }
+
+    /// The same for one of many phases, which follow closely on one another.
+    pub fn for_bulk(self, rows: usize) -> Parallelism {
+        self.with_at_most(rows / BULK_ROWS)
     }
 
     /// The same, with at most `threads` threads, but at least one.

@@ -39,6 +39,12 @@ pub(crate) fn threads() -> usize {
     CORES.0.min(MAX_THREADS).min(affordable)
 }
 
+/// Whether no more of the host's threads want to run just now than the process has cores. If that is unknown, it is assumed.
+pub fn has_idle_cores() -> bool {
+    let runnable = || std::fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse::<u32>().ok();
+    runnable().zip(CORES.1).is_none_or(|(runnable, cores)| runnable <= cores.count())
+}
+
 /// The caller's pool, which is started if need be. `None` if the host refuses the threads.
 pub(crate) fn get() -> Option<Arc<ThreadPool>> {
     let niceness = getpriority_process(None).unwrap_or(0);

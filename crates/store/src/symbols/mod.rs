@@ -22,7 +22,7 @@ use prefetch_index::prefetch_index;
 use self::texts::Texts;
 use crate::{
     buffer::Buffer,
-    id_table::{AHEAD, IdTable},
+    id_table::{AHEAD, IdTable, NONE},
     ids::Ids,
 };
 
@@ -81,6 +81,22 @@ impl Symbols {
             }
         }
         self.keep(&words);
+        words
+    }
+
+    /// The word for each of several texts, or [`NONE`].
+    pub fn find_all(&self, texts: &[&[u8]]) -> Vec<u32> {
+        let mut words = vec![NONE; texts.len()];
+        for (texts, words) in texts.chunks(BATCH_TEXTS).zip(words.chunks_mut(BATCH_TEXTS)) {
+            let hashes = Buffer::from_iter(texts.iter().map(|text| hash(&self.hasher, text)));
+            self.words.buckets().likely(&hashes, words);
+            self.prefetch(words);
+            for ((word, text), &hash) in words.iter_mut().zip(texts).zip(&*hashes) {
+                if *word != NONE && !self.has_text(*word, text) {
+                    *word = self.find(text, hash).unwrap_or(NONE);
+                }
+            }
+        }
         words
     }
 

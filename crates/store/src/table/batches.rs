@@ -57,12 +57,18 @@ impl Table {
         }
     }
 
-    fn insert(&mut self, columns: &[Column], rows: usize) -> Buffer {
+    /// Gives the records a place for each word of these rows that is not 0.
+    #[inline]
+    pub(super) fn widen_for(&mut self, columns: &[Column]) {
         for (offset, column) in columns.iter().enumerate() {
             if self.records.places[offset] == OMITTED && !is_zero(column) {
                 self.records.widen(offset, self.ids.bound() as usize);
             }
         }
+    }
+
+    fn insert(&mut self, columns: &[Column], rows: usize) -> Buffer {
+        self.widen_for(columns);
         let keys = Keys::new(&self.records, (0..).zip(columns.iter().copied()));
         // A new row would be searched for twice.
         let mut ids = if self.is_filling || keys.count <= FEW_ROWS {
@@ -138,7 +144,7 @@ impl Table {
         ids.iter().map(move |&id| &rows.record(id)[1..=payload])
     }
 
-    fn find_keys(&self, keys: &Keys) -> Buffer {
+    pub(super) fn find_keys(&self, keys: &Keys) -> Buffer {
         let (rows, bound) = (self.records.rows(), self.bound());
         let is_listed = |id: RowId| id < bound && rows.get(id, 0) & VACANT == 0;
         with_key!(keys.places, keys.count, key => find_all(key, (self.rows.buckets(), rows), (&keys.words, keys.count), is_listed))

@@ -4,13 +4,14 @@ use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES, Sign, Ty
 use smallvec::SmallVec;
 
 use super::{
-    Table,
+    NONE, Table,
     hash::RowId,
     record::OMITTED,
     words::{BATCH_ROWS, Column, Columns, OwnedColumns, few, join_words, split_numbers, width, word_at},
 };
 use crate::{
     buffer::Buffer,
+    parallel::{Parallelism, parallel_map},
     symbols::{Symbols, prefetch_text},
 };
 
@@ -20,28 +21,66 @@ pub const PIECE_BYTES: usize = 24 << 10;
 /// Fewer rows are encoded one by one, and would wait for each text in turn.
 const PLAIN_ROWS: usize = 32;
 
-/// Some columns of a chunk, as words.
-pub struct Decoded {
+/// Rows that no table holds, as a [`Column`] for each word: those of a chunk, or those that a join has derived.
+#[derive(Default)]
+pub struct Gathered {
     columns: OwnedColumns,
     rows: usize,
+    /// How many of them have been encoded.
+    encoded: usize,
 }
 
-impl Decoded {
+/// The texts of all of so many columns go together, so that the cache misses overlap in a chunk of one row too.
+#[inline]
+fn texts<'a>(coded: &cutwater_rows::Columns<'a>, columns: usize) -> SmallVec<[&'a [u8]; 16]> {
+    let mut texts = SmallVec::new();
+    for values in (0..columns).map(|at| coded.get(at).values).filter(|it| matches!(it[0], Value::Symbol(_))) {
+        texts.extend(
+            values.iter().map(|value| if let Value::Symbol(text) = *value { text } else { unreachable!("a symbol") }),
+        );
+    }
+    texts
+}
+
+impl Gathered {
+    /// The most words that are worth gathering for a chunk.
+    const WORDS: usize = 1 << 18;
+
     /// Interns the texts of the `wanted` columns, and skips the others.
-    pub fn new(chunk: &Chunk, wanted: &[usize], symbols: &mut Symbols) -> Decoded {
-        let (coded, mut columns) = (chunk.decode(wanted), OwnedColumns::new());
-        // The texts of all columns go together, so that the cache misses overlap in a chunk of one row too.
-        let mut texts = SmallVec::<[&[u8]; 16]>::new();
-        for values in (0..wanted.len()).map(|at| coded.get(at).values).filter(|it| matches!(it[0], Value::Symbol(_))) {
-            texts.extend(
-                values
-                    .iter()
-                    .map(|value| if let Value::Symbol(text) = *value { text } else { unreachable!("a symbol") }),
-            );
-        }
+    pub fn decode(chunk: &Chunk, wanted: &[usize], symbols: &mut Symbols) -> Gathered {
+        let coded = chunk.decode(wanted);
+        let texts = texts(&coded, wanted.len());
         let words = if texts.is_empty() { Buffer::default() } else { symbols.intern_all(&texts) };
-        let mut words = &words[..];
-        for cutwater_rows::Column { values, codes } in (0..wanted.len()).map(|at| coded.get(at)) {
+        Gathered::expand(&coded, (wanted.len(), chunk.len()), &words)
+    }
+
+    /// The same with several chunks, on threads. Only the new texts are left to one.
+    pub fn decode_in_bulk(
+        chunks: &[Chunk],
+        wanted: &[usize],
+        symbols: &mut Symbols,
+        parallelism: Parallelism,
+    ) -> Vec<Gathered> {
+        let mut searched = parallel_map(parallelism, chunks, |chunk| {
+            let coded = chunk.decode(wanted);
+            let texts = texts(&coded, wanted.len());
+            let words = symbols.find_all(&texts);
+            let new: (Vec<_>, Vec<_>) = texts.into_iter().enumerate().filter(|&(at, _)| words[at] == NONE).unzip();
+            (coded, chunk.len(), words, new)
+        });
+        for (_, _, words, (places, texts)) in &mut searched {
+            places.iter().zip(&*symbols.intern_all(texts)).for_each(|(&at, &word)| words[at] = word);
+        }
+        parallel_map(parallelism, searched, |(coded, rows, words, _)| {
+            Gathered::expand(&coded, (wanted.len(), rows), &words)
+        })
+    }
+
+    /// So many columns and rows, given the words of their [`texts`].
+    #[inline]
+    fn expand(coded: &cutwater_rows::Columns, (width, rows): (usize, usize), mut words: &[u32]) -> Gathered {
+        let mut columns = OwnedColumns::new();
+        for cutwater_rows::Column { values, codes } in (0..width).map(|at| coded.get(at)) {
             let mut push = |dictionary: Buffer| match dictionary.len() {
                 1 => columns.push(dictionary),
                 _ => {
@@ -61,7 +100,17 @@ impl Decoded {
                 }
             }
         }
-        Decoded { columns, rows: chunk.len() }
+        Gathered { columns, rows, encoded: 0 }
+    }
+
+    /// How many rows it has.
+    pub fn len(&self) -> usize {
+        self.rows
+    }
+
+    /// The words at some offsets, of all its rows. Without rows there are none.
+    pub fn columns(&self, offsets: impl Iterator<Item = usize>) -> Columns<'_> {
+        few(offsets.take_while(|_| self.rows > 0).map(|offset| &self.columns[offset][..]))
     }
 
     /// Its rows a batch at a time: the words at some offsets, and how many rows those are.
@@ -72,13 +121,49 @@ impl Decoded {
             (few(columns.map(|column| column.get(rows.clone()).unwrap_or(column))), rows.len())
         })
     }
+
+    /// Adds a batch of rows. Returns whether it is time to encode them.
+    pub fn add(&mut self, columns: &[Column], rows: usize) -> bool {
+        self.columns.resize_with(columns.len(), Buffer::new);
+        for (own, &column) in
+            self.columns.iter_mut().zip(columns).filter(|(own, new)| own.len() != 1 || own[..] != ***new)
+        {
+            let only = own.first().copied().unwrap_or(0);
+            own.resize(self.rows, only);
+            own.extend_from_slice(column);
+            if self.rows > 0 {
+                own.resize(self.rows + rows, column[0]);
+            }
+        }
+        self.rows += rows;
+        self.rows * columns.len().max(4) >= Gathered::WORDS
+    }
+
+    /// Whether all have been encoded.
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// Appends the next of them, as insertions (1) or deletions (-1), until `out` is a piece.
+    pub fn encode(&mut self, out: &mut ChangesBuilder, change: i64, kinds: &[Type], symbols: &Symbols) {
+        let (mut columns, first) = (self.columns.iter().map(|column| &column[..]), self.encoded);
+        let pairs = few(kinds.iter().map(|&kind| pair(kind, &mut columns, &[0])));
+        let columns = &pairs[..];
+        let words = |row: usize, column: usize| columns[column].map(|words| word_at(words, first + row));
+        self.encoded += encode(out, (change, STREAM_CHUNK_BYTES), (kinds, self.rows - first), symbols, words);
+        drop(pairs);
+        if self.encoded == self.rows {
+            self.columns.clear();
+            (self.rows, self.encoded) = (0, 0);
+        }
+    }
 }
 
 /// Counts changes in a table that has all their columns. `counted` is shown their ids, a batch at a time.
 pub fn load(table: &mut Table, lists: &[Changes], symbols: &mut Symbols, mut counted: impl FnMut(&[RowId])) {
     let all = few(0..table.kinds().len());
     for chunk in lists.iter().flat_map(Changes::chunks) {
-        for (columns, rows) in Decoded::new(&chunk, &all, symbols).batches(0..table.width()) {
+        for (columns, rows) in Gathered::decode(&chunk, &all, symbols).batches(0..table.width()) {
             counted(&table.add_all(&columns, rows, chunk.sign().count()));
         }
     }
@@ -152,53 +237,4 @@ fn encode(
         done += out.push_chunk(sign, done..rows, kinds.len(), chunk_bytes, key, value);
     }
     done
-}
-
-/// Rows that no table holds, which wait until they are enough to fill a chunk.
-#[derive(Default)]
-pub struct Unencoded {
-    columns: OwnedColumns,
-    rows: usize,
-    encoded: usize,
-}
-
-impl Unencoded {
-    /// The most words that are worth gathering.
-    const WORDS: usize = 1 << 18;
-
-    /// Adds a batch of rows. Returns whether it is time to encode them.
-    pub fn add(&mut self, columns: &[Column], rows: usize) -> bool {
-        self.columns.resize_with(columns.len(), Buffer::new);
-        for (own, &column) in
-            self.columns.iter_mut().zip(columns).filter(|(own, new)| own.len() != 1 || own[..] != ***new)
-        {
-            let only = own.first().copied().unwrap_or(0);
-            own.resize(self.rows, only);
-            own.extend_from_slice(column);
-            if self.rows > 0 {
-                own.resize(self.rows + rows, column[0]);
-            }
-        }
-        self.rows += rows;
-        self.rows * columns.len().max(4) >= Unencoded::WORDS
-    }
-
-    /// Whether all have been encoded.
-    pub fn is_empty(&self) -> bool {
-        self.rows == 0
-    }
-
-    /// Appends the next of them, as insertions (1) or deletions (-1), until `out` is a piece.
-    pub fn encode(&mut self, out: &mut ChangesBuilder, change: i64, kinds: &[Type], symbols: &Symbols) {
-        let (mut columns, first) = (self.columns.iter().map(|column| &column[..]), self.encoded);
-        let pairs = few(kinds.iter().map(|&kind| pair(kind, &mut columns, &[0])));
-        let columns = &pairs[..];
-        let words = |row: usize, column: usize| columns[column].map(|words| word_at(words, first + row));
-        self.encoded += encode(out, (change, STREAM_CHUNK_BYTES), (kinds, self.rows - first), symbols, words);
-        drop(pairs);
-        if self.encoded == self.rows {
-            self.columns.clear();
-            (self.rows, self.encoded) = (0, 0);
-        }
-    }
 }

@@ -8,6 +8,7 @@
 //! flag. The order of ids, of changes and of groups depends on the history of the table, and never on a hash.
 
 mod batches;
+pub mod bulk;
 pub mod codec;
 mod commit;
 mod groups;
@@ -288,8 +289,13 @@ impl Table {
     #[inline]
     pub fn order_touched(&mut self) {
         if is_dense(&self.touched, self.ids.bound()) {
-            sort(&mut self.touched, self.ids.bound());
+            self.sort_touched();
         }
+    }
+
+    /// The same, however few they are.
+    pub fn sort_touched(&mut self) {
+        sort(&mut self.touched, self.ids.bound());
     }
 
     /// Zeroes every count and payload. Only which rows were [`OLD`] is remembered.

@@ -129,6 +129,15 @@ impl<'a> Rows<'a> {
 }
 
 impl LargeCounts {
+    /// Takes out those of some rows.
+    pub fn extract(&mut self, is_wanted: impl Fn(RowId) -> bool) -> LargeCounts {
+        LargeCounts(self.0.as_mut().map(|counts| Box::new(counts.extract_if(.., |&id, _| is_wanted(id)).collect())))
+    }
+
+    pub fn append(&mut self, other: LargeCounts) {
+        other.0.into_iter().for_each(|mut counts| self.0.get_or_insert_default().append(&mut counts));
+    }
+
     #[inline(always)]
     fn of(&self, id: RowId, state: u32) -> i64 {
         if state & LARGE == 0 { (state as i32 >> FLAG_BITS).into() } else { self.get(id) }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{words::*, *};
-use crate::buffer::Buffer;
+use super::{codec::Gathered, words::*, *};
+use crate::{buffer::Buffer, parallel::Parallelism};
 
 type Row = [i64; 2];
 
@@ -83,4 +83,41 @@ fn a_dropped_index_leaves_nothing_though_a_later_one_stays() {
     [&mut plain, &mut holed].into_iter().for_each(|table| add(table, &[[1, 2], [1, 3], [2, 3]], 1));
     holed.drop_index(first);
     assert_eq!((holed.bytes(), holed.needed_bytes()), (plain.bytes(), plain.needed_bytes()));
+}
+
+/// Steps are large and small beside the table, rows repeat and need wider records, counts outgrow a state, and ids are freed.
+#[test]
+fn threads_give_the_ids_counts_and_groups_that_one_does() {
+    let [mut alone, mut shared] = [(); 2].map(|()| Table::new([Type::Number; 2].into(), 0));
+    let ([index, _], random) =
+        ([&mut alone, &mut shared].map(|it| it.index(&[0, 1], None)), &mut fastrand::Rng::with_seed(1));
+    let (parallelism, mut earlier) = (Parallelism { threads: 4, ..Parallelism::default() }, Vec::new());
+    for step in 0..120 {
+        let mut list = || {
+            let rows = 0..random.usize(..if step == 3 { 12_000 } else { 500 });
+            Vec::from_iter(rows.map(|_| [random.i64(0..400), random.i64(0..900) - i64::from(step > 20) * 5]))
+        };
+        let (lists, change): ([Vec<Row>; 5], i64) = match step % 6 {
+            5 => earlier.pop().map(|(lists, change): (_, i64)| (lists, -change)).unwrap(),
+            kind => earlier.push_mut(([(); 5].map(|()| list()), if kind == 4 { 1 << 40 } else { 1 })).clone(),
+        };
+        let gathered = lists.each_ref().map(|rows| {
+            let mut gathered = Gathered::default();
+            add(&mut alone, rows, change);
+            rows.chunks(BATCH_ROWS).for_each(|rows| _ = gathered.add(&borrow(&columns(rows)), rows.len()));
+            gathered
+        });
+        shared
+            .count_in_bulk(parallelism, (&gathered.each_ref(), &[0, 1, 2, 3]), |_, _, row| (row.add(change), false).1);
+        shared.index_in_bulk(parallelism);
+        let [expected, found] = [&mut alone, &mut shared].map(|table| {
+            table.sort_touched();
+            let (changes, columns) = (Vec::from_iter(table.changes()), columns(&lists.concat()));
+            let rows = Vec::from_iter(table.find_all(&borrow(&columns)).iter().map(|&id| (id, table.count(id))));
+            table.commit();
+            (changes, rows, table.present(), Vec::from_iter(table.rows_with(Some(index), &[7, 0])))
+        });
+        assert!(expected == found, "step {step}");
+    }
+    assert!(shared.held() > 80_000, "{} rows are not resized in slices", shared.held());
 }

@@ -3,7 +3,7 @@
 use cutwater_rows::{Changes, ChangesBuilder};
 use cutwater_store::table::{codec::PIECE_BYTES, words::few};
 
-use super::{Join, Scratch};
+use super::{Borrowed, Join, Scratch};
 use crate::{
     budget::{COUNT_WORK, Metered, Size},
     eval::{
@@ -30,6 +30,14 @@ impl Output {
         self.pieces.is_empty() && self.last.is_empty()
     }
 
+    /// Adds what a lane has encoded.
+    pub fn append(&mut self, mut other: Output) {
+        self.last.append(&other.last.finish());
+        self.cut(PIECE_BYTES);
+        self.pieces.append(&mut other.pieces);
+        self.unstored_bytes += other.unstored_bytes;
+    }
+
     /// Ends the last piece if it has at least this size.
     pub fn cut(&mut self, bytes: usize) {
         if self.last.size() >= bytes {
@@ -41,7 +49,8 @@ impl Output {
 impl Join<'_, '_> {
     /// Gains or loses a derivation for each binding, of the row whose words are in these registers.
     pub(super) fn derive(&mut self, registers: Span) -> Metered {
-        let (Scratch { frame, pending, unencoded, is_dry_run, .. }, head) = (&mut *self.scratch, self.head as usize);
+        let (Scratch { frame, pending, derived, ranks, is_dry_run, .. }, head) =
+            (&mut *self.scratch, self.head as usize);
         let (rows, registers, change) = (frame.bindings(), self.code.numbers(registers), self.pass.change);
         self.meter.spend(COUNT_WORK * rows)?;
         if *is_dry_run {
@@ -49,7 +58,14 @@ impl Join<'_, '_> {
         }
         frame.load_number(RANK);
         registers.iter().for_each(|&register| frame.load(register));
-        let (table, columns) = (&mut self.store.tables[head], registers.iter().map(|&register| frame.column(register)));
+        let columns = registers.iter().map(|&register| frame.column(register));
+        if self.borrowed.is_some() {
+            derived.add(&few(columns), rows);
+            let (own, ranked) = (frame.numbers(RANK), if self.maintenance == Maintenance::Dred { rows } else { 0 });
+            ranks.extend((0..ranked).map(|at| own.get(at)));
+            return Ok(());
+        }
+        let table = &mut self.store.tables[head];
         if self.context.symbols.has_temporaries() {
             table
                 .symbol_offsets()
@@ -57,7 +73,7 @@ impl Join<'_, '_> {
                 .for_each(|&at| self.context.symbols.keep(frame.column(registers[at as usize])));
         }
         if self.maintenance == Maintenance::Stateless {
-            let is_full = unencoded.add(&few(columns), rows);
+            let is_full = derived.add(&few(columns), rows);
             return if is_full { self.flush() } else { Ok(()) };
         }
         if self.maintenance == Maintenance::Summarized {
@@ -90,11 +106,13 @@ impl Join<'_, '_> {
     /// What a program inserts there counts as its memory, as a start from scratch would hold it all.
     #[inline]
     pub fn flush(&mut self) -> Metered {
-        let (Scratch { unencoded, outputs, .. }, head) = (&mut *self.scratch, self.head as usize);
-        while !unencoded.is_empty() {
+        let (Scratch { derived, outputs, .. }, head) = (&mut *self.scratch, self.head as usize);
+        while !derived.is_empty() && self.maintenance == Maintenance::Stateless {
+            let Borrowed { tables, symbols } =
+                self.borrowed.unwrap_or(Borrowed { tables: &self.store.tables, symbols: &self.context.symbols });
             let (output, change) = (&mut outputs[head], self.pass.change);
             let before = output.last.size();
-            unencoded.encode(&mut output.last, change, self.store.tables[head].kinds(), &self.context.symbols);
+            derived.encode(&mut output.last, change, tables[head].kinds(), symbols);
             let bytes = output.last.size() - before;
             output.unstored_bytes += change * bytes as i64;
             output.cut(PIECE_BYTES);

@@ -54,8 +54,9 @@ impl Join<'_, '_> {
             (Type::Number, Test::LessOrEqual) => return Ok(self.test_numbers([a.register, b], |a, b| a <= b)),
             _ => {}
         }
+        let lent = self.lent_symbols();
         let (Context { symbols, patterns, .. }, frame) = (&mut *self.context, &mut self.scratch.frame);
-        let (symbols, operands) = (self.shared.map_or(&*symbols, |it| it.symbols), [a, Operand { register: b, ..a }]);
+        let (symbols, operands) = (lent.unwrap_or(symbols), [a, Operand { register: b, ..a }]);
         operands.iter().for_each(|&operand| load(frame, operand, symbols));
         let (mut holds, mut undefined) = (Buffer::new(), 0);
         for at in 0..frame.bindings() {
@@ -101,8 +102,8 @@ impl Join<'_, '_> {
     pub(super) fn apply(&mut self, at: usize, first: usize) -> Metered<bool> {
         let Op::Apply { functor, arguments, result } = self.code.ops[at] else { unreachable!("a functor") };
         let enough = self.context.symbols.bytes() + TEMPORARY_BYTES * self.batch_rows();
+        let shared = self.lent_symbols();
         let (Scratch { frame, text, made, choice_points, .. }, own) = (&mut *self.scratch, &mut self.context.symbols);
-        let shared = self.shared.map(|shared| shared.symbols);
         // What was loaded for the first bindings has stayed.
         arguments.iter().flatten().filter(|_| first == 0).for_each(|&it| load(frame, it, shared.unwrap_or(own)));
         let (mut results, mut defined, mut next, made_before) = (Buffer::new(), Buffer::new(), first, made.len());

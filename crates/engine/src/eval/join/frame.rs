@@ -20,7 +20,7 @@ thread_local! {
     static SPARE: RefCell<Frame> = RefCell::default();
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Frame {
     /// For each register its word, or else the place of its column.
     words: Vec<u32>,
@@ -32,6 +32,7 @@ pub(crate) struct Frame {
     trail: Vec<(Register, u32, u32)>,
 }
 
+#[derive(Clone)]
 struct Level {
     bindings: usize,
     /// A column of the binding that each comes from, in the level before.

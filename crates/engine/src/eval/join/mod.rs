@@ -11,18 +11,19 @@ mod choose_plan;
 mod counting;
 mod expressions;
 mod frame;
+mod lanes;
 mod lookahead;
 mod pass;
 mod searches;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use cutwater_datalog::value::{Patterns, Steps};
 use cutwater_store::{
     buffer::Buffer,
-    parallel::Parallelism,
+    parallel::{Parallelism, has_idle_cores},
     symbols::Symbols,
-    table::{Table, codec::Unencoded, hash::RowId},
+    table::{Table, codec::Gathered, hash::RowId},
 };
 
 use self::{
@@ -39,7 +40,16 @@ use crate::{
     views::{ReadChange, Reader, SharedReader},
 };
 
-pub(crate) use self::{counting::Output, pass::Pass};
+pub(crate) use self::{
+    counting::Output,
+    lanes::{Borrowed, Lane, Task},
+    pass::Pass,
+};
+
+/// Threads take up to twice the CPU of one, so fewer than this gain too little.
+const LEAST_THREADS: usize = 4;
+/// To wake them, and to move rows into their caches, is worthwhile from so many morsels of work on.
+const WAKING_MORSELS: usize = 8;
 
 /// What all the rules of a program, or of a tenant, share.
 #[derive(Default)]
@@ -52,13 +62,38 @@ pub struct Context {
     pub undefined: u64,
     /// How large tasks are divided.
     pub parallelism: Parallelism,
+    /// When those of a program go to threads. A query's joins are not divided.
+    pub threading: Option<Threading>,
+    /// Whether a join of the present step has been large.
+    pub is_step_large: bool,
     /// Where a program's time goes.
     pub stopwatch: Stopwatch,
     /// The tables that come to a fixed point before each round of the others, and so add nothing to the order of their ranks.
     pub eager: BTreeSet<usize>,
 }
 
+/// When a program's large tasks go to threads, which take more CPU than one. It changes nothing but the time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Threading {
+    Always,
+    WhileCoresAreIdle,
+}
+
 impl Context {
+    /// From how much work on a task is large.
+    #[inline]
+    pub(crate) fn large_work(&self) -> usize {
+        self.parallelism.work * if self.is_step_large { 1 } else { WAKING_MORSELS }
+    }
+
+    /// The threads for a large task that is about to begin, if it is to have several.
+    pub(crate) fn threads(&self) -> Option<Parallelism> {
+        let are_wanted =
+            self.parallelism.threads >= LEAST_THREADS && (self.threading? == Threading::Always || has_idle_cores());
+        are_wanted.then_some(self.parallelism)
+    }
+
     /// The symbols, unless a join borrows others.
     #[inline]
     pub fn symbols_or<'a>(&'a self, shared: Option<&Shared<'a>>) -> &'a Symbols {
@@ -95,8 +130,11 @@ pub struct Scratch {
     choice_points: Vec<ChoicePoint>,
     /// The temporary symbols, in the order in which they were made.
     made: Vec<u32>,
-    /// What the running rule has derived for an output that is not stored.
-    unencoded: Unencoded,
+    /// What the running rule has derived for an output that is not stored, or in a lane on another thread; and there, with which ranks.
+    derived: Gathered,
+    ranks: Vec<i64>,
+    /// Whether a join of the present stratum has been divided.
+    pub(crate) has_had_lanes: bool,
     text: Vec<u8>,
 }
 
@@ -105,8 +143,8 @@ pub(crate) struct DeferredJoin {
     pub head: TableId,
     pub pass: Pass,
     pub trigger: usize,
-    /// How many of those rows it has done.
-    pub done: usize,
+    /// What is left of it, once it has begun.
+    pub lanes: Vec<Lane>,
 }
 
 /// A step that has results left to try.
@@ -152,15 +190,47 @@ pub(crate) struct Join<'a, 'r> {
     pub reader: Option<&'a mut Reader<'r>>,
     /// In place of that, if the query runs beside others.
     pub shared: Option<&'a Shared<'a>>,
+    /// In place of the store and the context's symbols, if it is a lane on another thread.
+    pub borrowed: Option<Borrowed<'a>>,
     pub pass: Pass,
     pub head: TableId,
     pub maintenance: Maintenance,
 }
 
-impl Join<'_, '_> {
-    /// Runs the steps of a join for the bindings in the frame, which is empty afterwards.
+impl<'a> Join<'a, '_> {
+    /// Runs the steps of a join from scratch.
     pub fn run(&mut self, ops: Span) -> Metered {
-        self.search(Some(ops.range().start), Base::default(), Join::execute)
+        self.finish(Task { ops, seeds: None })
+    }
+
+    /// Goes on from a step, then from the choice points, and then from the changed rows at some places. It stops early once the meter
+    /// has less work left than `pause`.
+    fn proceed(&mut self, mut next: Option<usize>, (task, seeds): (Task, &mut Range<usize>), pause: i64) -> Metered {
+        loop {
+            while let Some(at) = next {
+                next = self.execute(at)?;
+            }
+            let (mark, made) = self.scratch.choice_points.last().map_or_else(Default::default, |it| (it.mark, it.made));
+            self.undo(mark, made);
+            if self.meter.work < pause {
+                return Ok(());
+            } else if let Some(ChoicePoint { at, rest, .. }) = self.scratch.choice_points.pop() {
+                next = self.resume(at, rest)?;
+            } else if let Some((trigger, rows)) = task.seeds.filter(|_| seeds.start < seeds.end) {
+                let rows = &rows[seeds.start..seeds.end.min(seeds.start + self.batch_rows())];
+                seeds.start += rows.len();
+                self.meter.spend(rows.len())?;
+                next = self.bind_seeds(trigger, rows).then(|| task.ops.range().start);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The symbols, if they are not the context's.
+    #[inline]
+    pub fn lent_symbols(&self) -> Option<&'a Symbols> {
+        self.shared.map(|shared| shared.symbols).or(self.borrowed.map(|borrowed| borrowed.symbols))
     }
 
     /// Goes on from a step, and then from each choice point above the base. At last it goes back to that.
@@ -273,7 +343,9 @@ impl Join<'_, '_> {
         let table = match (source, &self.reader, self.shared) {
             (Source::View(table), Some(reader), _) => &reader.store.tables[table as usize],
             (Source::View(table), _, Some(shared)) => &shared.reader.tables[table as usize],
-            (Source::Own(table) | Source::View(table), ..) => &self.store.tables[table as usize],
+            (Source::Own(table) | Source::View(table), ..) => {
+                &self.borrowed.map_or(&self.store.tables[..], |it| it.tables)[table as usize]
+            }
         };
         (table, &mut self.scratch.frame)
     }

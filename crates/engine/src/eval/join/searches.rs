@@ -10,7 +10,7 @@ use cutwater_store::{
 };
 
 use super::{
-    Join, Remaining, Scratch,
+    Join, Remaining, Scratch, Task,
     frame::Frame,
     pass::{BOTH, is_visible},
 };
@@ -25,6 +25,7 @@ use crate::{
 };
 
 /// What a `Scan` step would read, for each binding or for all alike.
+#[derive(Clone)]
 pub(super) struct Opened {
     /// There are none if it has no index, and reads the whole table.
     groups: Buffer<Group>,
@@ -34,12 +35,15 @@ pub(super) struct Opened {
 }
 
 /// A scan that is under way.
+#[derive(Clone)]
 pub(super) struct Scan {
     opened: Opened,
     /// The bindings that it is for, from `next` on. Of that one, so many members or records are done.
     bindings: Buffer,
     next: usize,
     done: usize,
+    /// If it is for one binding, the members or records from this place on are left to another scan.
+    end: usize,
 }
 
 impl Opened {
@@ -52,7 +56,7 @@ impl Opened {
     #[inline]
     pub fn of(self, bindings: usize, is_wanted: impl Fn(usize) -> bool) -> Scan {
         let bindings = filter(bindings, |binding| is_wanted(binding) & (word_at(&self.sizes, binding) > 0));
-        Scan { opened: self, bindings, next: 0, done: 0 }
+        Scan { opened: self, bindings, next: 0, done: 0, end: usize::MAX }
     }
 }
 
@@ -61,13 +65,28 @@ impl Scan {
         self.next == self.bindings.len()
     }
 
+    /// Gives away the second half of its bindings, or else of the rows of its last.
+    pub fn split(&mut self) -> Option<Scan> {
+        if self.next + 1 < self.bindings.len() {
+            let other = Scan { next: self.next.midpoint(self.bindings.len()), done: 0, ..self.clone() };
+            self.bindings.truncate(other.next);
+            return Some(other);
+        }
+        let Opened { groups, sizes, bound } = &self.opened;
+        let rows = if groups.is_empty() { *bound } else { word_at(sizes, *self.bindings.get(self.next)? as usize) };
+        let middle = self.done.midpoint(self.end.min(rows as usize));
+        let other = (middle > self.done).then(|| Scan { done: middle, ..self.clone() })?;
+        self.end = middle;
+        Some(other)
+    }
+
     /// So many more rows at most, and the binding of each.
     fn take(&mut self, table: &Table, index: Option<IndexId>, most: usize) -> (Buffer, Buffer) {
         let [mut ids, mut parents] = [(); 2].map(|()| Buffer::new());
         let (Opened { groups, bound, .. }, index) = (&self.opened, index.map(|index| table.groups(index)));
         while let Some(&binding) = self.bindings.get(self.next).filter(|_| ids.len() < most) {
             let members = index.map(|index| index.members(&groups[(binding as usize).min(groups.len() - 1)]));
-            let length = members.map_or(*bound as usize, <[_]>::len);
+            let length = members.map_or(*bound as usize, <[_]>::len).min(self.end);
             let part = self.done..length.min(self.done + most - ids.len());
             match members.map(|members| &members[part.clone()]) {
                 Some(&[only]) => ids.push(only),
@@ -84,15 +103,11 @@ impl Scan {
 impl Join<'_, '_> {
     /// Finds the derivations that some rows gain or lose through one atom.
     pub fn seed(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
-        for rows in rows.chunks(self.batch_rows()) {
-            self.meter.spend(rows.len())?;
-            if self.bind_seeds(trigger, rows) { self.run(trigger.ops)? } else { self.abandon() }
-        }
-        Ok(())
+        self.finish(Task { ops: trigger.ops, seeds: Some((trigger, rows)) })
     }
 
     /// Binds the variables of the rows that have the kind of change that this pass handles, and match. Returns whether any do.
-    fn bind_seeds(&mut self, trigger: &Trigger, rows: &[RowId]) -> bool {
+    pub(super) fn bind_seeds(&mut self, trigger: &Trigger, rows: &[RowId]) -> bool {
         let (change, mut undefined) = (self.pass.change, 0);
         let (table, frame) = self.table(trigger.source);
         let mut values = Buffer::default();

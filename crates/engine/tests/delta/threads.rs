@@ -1,0 +1,77 @@
+//! A program's large steps on several threads.
+
+use std::collections::BTreeSet;
+
+use cutwater_datalog::{File, compile};
+use cutwater_engine::{DeltaRules, Patience, WorkLimit};
+use cutwater_store::parallel::Parallelism;
+
+use super::{exactness::QUERIES, *};
+
+/// Takes a step on one thread and on several. The rows must be the same and in the same order, and so must the work and any failure.
+fn step_alike(evaluators: &mut [DeltaRules; 2], transaction: &Transaction) -> Vec<String> {
+    let [one, several] = evaluators.each_mut().map(|evaluator| {
+        let lists = evaluator.step(vec![transaction.clone()]).concat();
+        let rows: Changes = lists.iter().flat_map(|(_, rows)| rows.iter()).collect();
+        let failure = evaluator.exhausted().map(|exhausted| exhausted.to_string());
+        (rows, failure.is_none().then(|| evaluator.work()), failure)
+    });
+    assert!(one == several, "{:?} against {:?}", (one.1, one.2), (several.1, several.2));
+    Vec::from_iter((!one.0.is_empty()).then(|| format!("0: {}", written(&one.0))))
+}
+
+fn evaluators(plan: &Plan, work: usize) -> [DeltaRules; 2] {
+    [1, 4].map(|threads| DeltaRules::with_parallelism(plan, Parallelism { work, threads }))
+}
+
+#[test]
+fn threads_change_neither_the_order_of_rows_nor_the_work() {
+    for (seed, (columns, rules)) in (0..).zip(QUERIES.iter().cycle().take(3 * QUERIES.len())) {
+        let inputs = ".decl link(a: symbol, b: symbol) .decl score(a: symbol, n: number) .input link, score";
+        let plan =
+            compile(&[File::new("p.dl", format!("{inputs} .decl answer({columns}) .output answer {rules}"))]).unwrap();
+        let (mut both, mut undivided) = (evaluators(&plan, 2 << (seed % 7)), DeltaRules::new(&plan));
+        let (mut rows, random) = ([BTreeSet::new(), BTreeSet::new()], &mut fastrand::Rng::with_seed(seed));
+        for step in 0..40 {
+            let changes = [LINK, SCORE].map(|view| exactness::churn(&mut rows[view], step, view, random));
+            let transaction =
+                plan.inputs().map(|(id, it)| (id, changes[usize::from(it.name == "score")].clone())).collect();
+            assert_eq!(step_alike(&mut both, &transaction), step_of(&mut undivided, &transaction), "{rules}");
+        }
+    }
+}
+
+/// One row of `on` derives 90,000, each twice. Some have a number that needs two words.
+fn square() -> (Plan, [Transaction; 3]) {
+    let text = ".decl on, side(n: number) .decl answer(a: number, b: number) .input on .output answer
+        side(n) :- n = range(0, 300).
+        answer(a * 20000000, b) :- on(_), side(a), side(b), twice = range(0, 2).";
+    let plan = compile(&[File::new("p.dl", text)]).unwrap();
+    let on = |row| vec![(plan.inputs().next().unwrap().0, changes([row]))];
+    (plan.clone(), [Vec::new(), on("+1"), on("-1")])
+}
+
+#[test]
+fn the_join_from_one_row_is_shared_among_threads() {
+    let cpu = |clock| rustix::time::clock_gettime(clock).try_into().unwrap();
+    let (plan, steps) = square();
+    let [one, several]: [std::time::Duration; 2] = evaluators(&plan, 8 << 10).map(|mut evaluator| {
+        let before: std::time::Duration = cpu(rustix::time::ClockId::ThreadCPUTime);
+        let rows = evaluator.step(steps.to_vec()).concat().iter().map(|(_, rows)| rows.len()).sum::<usize>();
+        assert_eq!(rows, 180_000);
+        cpu(rustix::time::ClockId::ThreadCPUTime) - before
+    });
+    assert!(several < one * 3 / 4, "the calling thread took {several:?}, and {one:?} alone");
+}
+
+#[test]
+fn no_verdict_depends_on_the_threads() {
+    let ((plan, steps), mut verdicts) = (square(), BTreeSet::new());
+    for (memory, base) in (1..12).flat_map(|n| [(n << 18, u64::MAX), (u64::MAX, n << 10)]) {
+        let limit = |it: DeltaRules| it.with_memory(memory).with_work(WorkLimit { base, patience: Patience::new(64) });
+        let mut both = evaluators(&plan, 512).map(limit);
+        steps.iter().for_each(|step| _ = step_alike(&mut both, step));
+        verdicts.insert(both[0].exhausted().is_some());
+    }
+    assert_eq!(verdicts.len(), 2);
+}
