@@ -36,3 +36,7 @@ Two tests of earlier bugs showed programs that ran only with workers. Both had t
   That is less than the dataflow stored. Programs without workers do not get it, as it could take one of them beyond its `memory`.
 
 The dataflow had also been the oracle of two tests with thousands of rows, which are too many for the reference evaluator. They now have a naive evaluator with hash joins, of 150 lines.
+
+## A wrong guess
+I had taken it that a healthy worker may enter an open gap at any cut. After 300 seeds of the simulation had passed, one showed a worker entering it at the very cut that ended it, of which it had yet to hear.
+Its readers then had a longer gap than those of its other copy, failed at different cuts, and never agreed again. A worker now enters a gap only at a cut that its notice covers, and takes in no later one meanwhile.

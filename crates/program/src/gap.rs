@@ -129,6 +129,12 @@ impl OwnGaps {
         self.notice.as_ref().filter(|notice| Some(notice.epoch) == epoch).map_or(Cut(0), |notice| notice.floor)
     }
 
+    /// The first cut from this one on that is known to be within a gap. An open one may have ended just after the notice.
+    fn first_within(&self, from: Cut) -> Option<Cut> {
+        let notice = self.notice.as_ref()?;
+        notice.gaps.first_within(from).filter(|&cut| cut <= notice.cut)
+    }
+
     fn gaps(&self) -> Option<&Gaps> {
         self.notice.as_ref().map(|notice| &notice.gaps)
     }
@@ -139,7 +145,7 @@ impl State {
         if let State::Failed { failure, .. } = self { Some(failure.clone()) } else { None }
     }
 
-    fn is_evaluating(&self) -> bool {
+    pub(crate) fn is_evaluating(&self) -> bool {
         matches!(self, State::Evaluating { .. })
     }
 
@@ -168,7 +174,8 @@ impl ProgramNode {
     pub(crate) fn gap_start(&self) -> Option<Cut> {
         let released = self.inlet.released()?;
         let next = self.cut.map(Cut::next).or(self.runner.next_cut()).unwrap_or(released);
-        let own = self.own_gaps.gaps()?.first_within(next).filter(|&cut| cut <= released);
+        self.own_gaps.gaps()?;
+        let own = self.own_gaps.first_within(next).filter(|&cut| cut <= released);
         own.or(self.inlet.is_in_gap().then_some(released))
     }
 
@@ -218,7 +225,7 @@ impl ProgramNode {
         let (failed, is_of_work) = (failure.cut, failure.is_of_work());
         while self.release(self.last_cut()).is_some() {}
         self.follow_lineage()?;
-        let gap = self.own_gaps.gaps().and_then(|gaps| gaps.first_within(self.cut.map_or(failed, Cut::next)));
+        let gap = self.own_gaps.first_within(self.cut.map_or(failed, Cut::next));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
             Some(gap) => self.enter_gap(io, gap),
             None if self.floor() > failed || self.last_cut() < failed => {

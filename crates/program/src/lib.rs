@@ -261,6 +261,8 @@ impl ProgramNode {
         if notice.gaps.is_open() && self.inlet.start().is_some_and(|start| start > notice.cut) {
             return None;
         }
+        // A worker that has yet to enter an open gap waits to hear whether that has its next cut.
+        let limit = if notice.gaps.is_open() && self.state.is_evaluating() { limit.min(notice.cut) } else { limit };
         // A gap begins at a fence.
         let Publisher::Program(program) = self.publisher else { unreachable!("it publishes a program's stream") };
         let fence = self.inlet.lineage().fence_after(program, notice.cut);
