@@ -19,6 +19,7 @@ Nothing downstream changed. Standbys, lagging tenants and replays take several c
 ## What had to be worked out
 - **Either leader may change.** The sequencer takes heads from any replica's gossip, so a cursor at the source's leader would not do. An offer says by itself that it hides no stop, and a follower's is as good as the leader's.
   A replica starts from a checkpoint that a cut has taken in, so it finds every stop that waits again. Nothing new is stored.
+  The leader offers at most 256 stops or 32 KiB of `meta` ahead of the cuts, and a follower one stop. Without the last two bounds, 60 sources with backlogs could have put 15 MB into each gossip.
 - **Within an entry.** Effects were kept by the entry's index. They are now kept by index plus position, which rises with both. A checkpoint is still of whole entries, and so is a backup: one whose cut is within a batch has the rest of it too.
   To wait for a cut between two batches would fail while batches keep coming.
 - **The pace.** At the reference's 4.6 ms, 200 such cuts a second would use up the budget, and a pace that is slowed for want of CPU would let the backlog grow for ever. So they have their own, of one a millisecond, and do not count among the eight in flight.

@@ -4,11 +4,11 @@ import json
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count, islice
+from itertools import count, islice, takewhile
 
 import pytest
 from cutwater import Cause, Client, Refused
-from harness import Cluster, node, wait_for
+from harness import Cluster, Feed, Postgres, network, node, wait_for
 from harness.faults import leader_first
 from harness.recovery import is_healthy
 
@@ -159,6 +159,17 @@ def test_bad_members_are_refused_and_a_retry_must_have_the_same():
         assert log(cluster, "net")[1]["meta"] == meta
 
 
+def test_a_long_backlog_refuses_more_of_its_kind_and_lets_other_sources_pass():
+    with Cluster(FILES) as cluster, client(cluster, "operator") as operator:
+        begin(operator)
+        post(cluster, "wall", "batches", transactions=[{"alone": True}] * 200_000)
+        status, problem = cluster.once("source:wall", "POST", "/v1/sources/wall/transactions", {"insert": rows(1)})
+        assert (status, problem["limit"]) == (503, "alone_backlog")
+        cluster.write("net", insert=rows(2), alone=True)
+        answer = operator.answer("q", at_least={"net": cluster.write("net", insert=rows(3))})
+        assert answer.rows == {(2,), (3,)} and answer.positions["wall"] < 200_000
+
+
 def test_a_revision_makes_a_source_alone_and_a_backup_within_a_batch_has_all_of_it():
     with Cluster(FILES) as cluster:
         cluster.define({"network.toml": FILES["network.toml"].replace("[programs.p]", "alone = true\n[programs.p]")})
@@ -182,6 +193,20 @@ def test_a_revision_makes_a_source_alone_and_a_backup_within_a_batch_has_all_of_
             assert end >= 1000 and end % 500 == 0 and answer.rows == {(port,) for port in range(end)}
             cluster.write("net", delete=rows(0))
             assert next(diffs(operator, answer.cursor)) == ([], [0], Cause("net", end + 1))
+
+
+def test_a_feed_nets_no_transactions_of_a_source_that_is_alone():
+    files = network("hole(tenant: symbol, port: number)")
+    files["network.toml"] = files["network.toml"].replace("[sources.db]", "[sources.db]\nalone = true")
+    with Postgres() as postgres, Cluster(files) as cluster, client(cluster, "operator") as operator:
+        postgres.sql("CREATE TABLE hole (tenant text PRIMARY KEY, port int NOT NULL)")
+        with Feed(cluster, postgres) as feed:
+            feed.await_stream()
+            cursor, hole = begin(operator), "INSERT INTO hole VALUES ('ann', n); COMMIT; DELETE FROM hole; COMMIT;"
+            postgres.sql(f"DO $$ BEGIN FOR n IN 1..100 LOOP {hole} END LOOP; END $$")
+            postgres.sql("INSERT INTO hole VALUES ('end', 0)")
+            seen = [diff[:2] for diff in takewhile(lambda diff: 0 not in diff[0], diffs(operator, cursor))]
+    assert seen == [diff for port in range(1, 101) for diff in [([port], []), ([], [port])]]
 
 
 def test_a_conditional_write_is_refused_once_its_source_has_changed():

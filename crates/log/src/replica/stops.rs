@@ -14,6 +14,8 @@ use super::Replica;
 
 /// An offer reaches no further than so many stops beyond the latest cut.
 const WINDOW: usize = if IS_CRAMPED { 4 } else { 256 };
+/// Nor beyond so much `meta`, as gossip repeats the offers of all sources at every tick.
+const WINDOW_BYTES: usize = cutwater_runtime::kib(32);
 /// While so many wait, writes that would add more are refused. They take about half a minute to get their cuts.
 const MAX_WAITING: usize = 1 << 15;
 
@@ -46,17 +48,27 @@ impl Stops {
         }
     }
 
+    /// How many stops a leader's offer may reach.
+    fn window(&self) -> usize {
+        let mut bytes = 0;
+        let is_too_much = |stop: &Stop| {
+            bytes += stop.note.as_ref().and_then(|note| note.meta.as_ref()).map_or(0, String::len);
+            bytes > WINDOW_BYTES
+        };
+        self.waiting.iter().take(WINDOW).position(is_too_much).unwrap_or(WINDOW).max(1)
+    }
+
     /// How far an offer reaches, in a log that is `stable` up to there.
-    fn reach(&self, stable: Head) -> Head {
-        self.waiting.get(WINDOW - 1).map_or(stable, |last| last.head)
+    fn reach(&self, stable: Head, window: usize) -> Head {
+        self.waiting.get(window - 1).map_or(stable, |last| last.head)
     }
 
     /// The offer that leaves out the stops up to a head.
-    fn offer(&self, stable: Head, known: Head) -> Offer {
-        let skipped = self.waiting.partition_point(|stop| stop.head <= known).min(WINDOW);
+    fn offer(&self, stable: Head, known: Head, window: usize) -> Offer {
+        let skipped = self.waiting.partition_point(|stop| stop.head <= known).min(window);
         Offer {
-            head: self.reach(stable),
-            stops: self.waiting.iter().take(WINDOW).skip(skipped).cloned().collect(),
+            head: self.reach(stable, window),
+            stops: self.waiting.iter().take(window).skip(skipped).cloned().collect(),
             after: skipped.checked_sub(1).map(|last| self.waiting[last].head),
         }
     }
@@ -65,14 +77,17 @@ impl Stops {
 impl Replica {
     /// How far the log can be cut, for a sequencer that may know nothing of it.
     pub(crate) fn offer(&self) -> Offer {
-        self.stops.offer(self.last_stable, Head::default())
+        // A follower's offer matters only until there is a leader again.
+        let window = if self.serving_term().is_some() { self.stops.window() } else { 1 };
+        self.stops.offer(self.last_stable, Head::default(), window)
     }
 
     /// What is new since the last call, if anything is and it leads a log that is cut.
     pub(crate) fn next_offer(&mut self) -> Option<Offer> {
         self.serving_term().filter(|_| self.log != Publisher::Cuts)?;
-        let head = self.stops.reach(self.last_stable);
+        let window = self.stops.window();
+        let head = self.stops.reach(self.last_stable, window);
         let offered = std::mem::replace(&mut self.stops.offered, head);
-        (offered != head).then(|| self.stops.offer(self.last_stable, offered))
+        (offered != head).then(|| self.stops.offer(self.last_stable, offered, window))
     }
 }
