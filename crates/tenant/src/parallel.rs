@@ -101,7 +101,7 @@ impl Tenant {
                 && query.group.as_ref().is_none_or(|group| group.leaving.is_empty());
             if let Some(dry_runs) = query
                 .derived
-                .dry_runs(&AllReads { views: &self.views, reads: &self.reads })
+                .dry_runs(&AllReads { views: &self.views, reads: &self.reads }, routes.to(slot))
                 .filter(|_| fits && is_incremental)
             {
                 members.extend(self.slots[slot as usize].take().map(|query| Member { slot, query, seeds, dry_runs }));
