@@ -56,8 +56,8 @@ impl ReadRequest {
 
 /// Something that has happened to a tenant, for the evaluator to dispatch.
 pub(crate) enum TenantEvent {
-    /// A query has a diff at this cut, which its tenant has reached.
-    Diff(QueryId, Cut),
+    /// These queries have diffs at these cuts, which their tenant may have yet to reach.
+    Diffs(Vec<(QueryId, Cut)>),
     /// A query's history has changed in any other way: a gap has ended, or its tenant has skipped some cuts.
     Changed(QueryId),
     /// A query has been deleted or given up.

@@ -16,6 +16,7 @@
 mod diffs;
 mod manifest;
 mod queue;
+mod resident;
 mod run;
 mod runs;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use cutwater_topology::{Limits, Shard};
 pub(crate) use self::{
     diffs::DiffReader,
     manifest::{Kept, KeptQuery, Manifest, Resume},
+    resident::DiffRows,
 };
 use self::{diffs::Diffs, runs::Runs};
 use crate::recompute::Requests;
@@ -158,7 +160,7 @@ impl History {
                 self.diffs.awaited = self.diffs.unflushed.len();
             }
             if (self.should_spill() || self.diffs.awaited > 0) && self.room()? > 0 {
-                self.diffs.start_flush(io, if self.should_spill() { Cut(u64::MAX) } else { self.flush_through.0 });
+                self.diffs.start_flush(io, self.cut_to_spill().max(self.flush_through.0));
             }
         }
         Ok(())
@@ -168,11 +170,20 @@ impl History {
     pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
         self.is_put_off = false;
         let room = self.room()?;
-        self.diffs.burst.age();
+        self.diffs.age();
         self.diffs.drop_runs();
         self.diffs.runs.review_manifest(self.floor, room == 0)?;
         self.diffs.merge(io, room);
         Ok(())
+    }
+
+    /// Up to which cut the diffs should leave memory. The newest go last, as watches may have yet to send them.
+    fn cut_to_spill(&self) -> Cut {
+        match self.should_spill() {
+            true if self.diffs.resident() > self.limits.spool_bytes + self.limits.spool_burst_bytes => Cut(u64::MAX),
+            true => self.diffs.cut_before_burst(),
+            false => Cut(0),
+        }
     }
 
     /// How much more it may write.

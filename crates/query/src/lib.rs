@@ -68,6 +68,8 @@ use crate::backlog::Upstream;
 const REPORTED_NAME_BYTES: usize = 256;
 /// Tenants that load for longer than this no longer keep their evaluator from being ready.
 const LONG_LOAD: Duration = Duration::from_secs(1);
+/// So many diffs take each step together, so that their cache misses overlap.
+const BATCH_DIFFS: usize = 64;
 
 /// One copy of a query evaluator.
 pub struct QueryEvaluator {
@@ -164,7 +166,7 @@ impl QueryEvaluator {
         let QueryEvaluator { inputs, tenants, watches, registry_client, .. } = self;
         for event in std::mem::take(&mut tenants.events) {
             match event {
-                TenantEvent::Diff(query, cut) => watches.note_diff(query, cut),
+                TenantEvent::Diffs(diffs) => watches.note_diffs(&diffs),
                 TenantEvent::Changed(query) => watches.changed(query),
                 TenantEvent::Ended(query) => {
                     watches.ended(io, query, tenants);
@@ -347,6 +349,11 @@ fn own_cores(cores: usize, layout: &Layout, me: NodeId) -> usize {
     let sharers =
         layout.nodes.values().filter(|node| node.host == layout.node(me).host && is_first(&node.kind)).count();
     (cores / sharers.max(1)).max(2)
+}
+
+/// Asks for the memory at both ends of a value that is about to be used.
+fn prefetch<T>(value: &T) {
+    (0..2).for_each(|end| prefetch_index::prefetch_index(std::slice::from_ref(value), end));
 }
 
 /// The earlier of two cuts, or whichever there is.

@@ -14,13 +14,19 @@ use indexmap::IndexMap;
 
 use super::{
     queue::{Queue, Span},
+    resident::{DiffRows, Resident},
     run::Run,
     runs::{Firsts, Runs},
 };
-use crate::spool::{Burst, Entry, Joiner, SpoolEntryId};
+use crate::{
+    prefetch,
+    spool::{Burst, Entry, Joiner, SpoolEntryId},
+};
 
 /// A flush takes about so much out of memory. To gather it, and later to free it, holds up the role's thread.
 const FLUSH_BYTES: usize = cutwater_runtime::mib(2);
+/// What each query that it looks at counts for.
+const QUEUE_BYTES: usize = 64;
 const DROPPED_SHARE: usize = 64;
 
 pub(crate) struct Diffs {
@@ -32,6 +38,8 @@ pub(crate) struct Diffs {
     /// How much of that has been dropped since runs last were.
     dropped: usize,
     pub(super) burst: Burst,
+    /// The latest cut of any entry: now, and when the burst was last aged, and the time before.
+    latest_cuts: [Cut; 3],
     /// The queries that have entries in memory, in the order in which they are flushed.
     pub(super) unflushed: VecDeque<QueryId>,
     /// How many of the first of those the next manifest waits for.
@@ -68,6 +76,7 @@ impl Diffs {
             stored,
             dropped: 0,
             burst: Burst::default(),
+            latest_cuts: Default::default(),
             unflushed,
             awaited: 0,
             flush: None,
@@ -90,19 +99,39 @@ impl Diffs {
         self.resident
     }
 
-    /// Adds a list of the query's last cut or a later one, as several entries if it is long.
-    pub(crate) fn push_split(&mut self, query: QueryId, cut: Cut, rows: Changes) {
-        let (queue, mut weight) = (self.queues.entry(query).or_default(), 0);
-        Entry::split(SpoolEntryId::following(queue.last, cut), &rows, |entry| {
-            queue.last = Some(entry.id);
-            weight += queue.tail.push_back_mut(entry).weight();
-        });
-        queue.resident += weight;
-        self.resident += weight;
-        self.burst.add(weight);
+    /// Adds a query's diff at a cut, unless it has that. A tenant and its fork make the same diffs.
+    pub(crate) fn push(&mut self, query: QueryId, cut: Cut, rows: DiffRows) {
+        let queue = self.queues.entry(query).or_default();
+        if queue.last >= Some(SpoolEntryId::start(cut)) {
+            return;
+        }
+        let before = queue.resident;
+        rows.split(cut, |entry| queue.push(entry));
+        self.resident += queue.resident - before;
+        self.burst.add(queue.resident - before);
+        self.latest_cuts[0] = cut.max(self.latest_cuts[0]);
         if !std::mem::replace(&mut queue.is_listed, true) {
             self.unflushed.push_back(query);
         }
+    }
+
+    /// Brings the newest entries of some queries into the cache. These lookups do not wait for one another.
+    pub(crate) fn prefetch(&self, queries: impl Iterator<Item = QueryId>) {
+        for queue in queries.filter_map(|query| self.queues.get(&query)) {
+            prefetch(queue);
+            queue.tail.back().into_iter().for_each(prefetch);
+        }
+    }
+
+    /// A second has passed.
+    pub(super) fn age(&mut self) {
+        self.burst.age();
+        self.latest_cuts.copy_within(..2, 1);
+    }
+
+    /// No entry that came before the burst is beyond this cut.
+    pub(super) fn cut_before_burst(&self) -> Cut {
+        self.latest_cuts[2]
     }
 
     /// A cut beyond which a query has no entry, and up to which it lacks none.
@@ -116,7 +145,7 @@ impl Diffs {
         let span = queue.spans.iter().find(|span| span.last >= from.cut);
         let first = span.map(|span| from.max(SpoolEntryId::start(span.first)));
         let stored = first.and_then(|first| stored(self.runs_from(queue, first.cut), query, first).next());
-        Ok(stored.transpose()?.or_else(|| queue.tail_from(from).next().cloned()))
+        Ok(stored.transpose()?.or_else(|| queue.tail_from(from).next().map(Resident::to_entry)))
     }
 
     /// The runs that may have any of a queue's entries from a cut on.
@@ -169,7 +198,7 @@ impl Diffs {
             reader.runs.extend(first.iter().flat_map(|span| self.runs_from(queue, span.first)).cloned());
             reader
                 .tail
-                .extend(queue.tail_from(SpoolEntryId::start(from)).take_while(|it| it.id.cut <= through).cloned());
+                .extend(queue.tail_from(SpoolEntryId::start(from)).take_while(|it| it.id().cut <= through).cloned());
             reader.size = queue.sizes(from, through).map(|span| span.bytes + span.saved).sum();
         }
         reader
@@ -236,12 +265,13 @@ impl Diffs {
         let (mut entries, mut taken, mut bytes, mut is_partial) = (Vec::new(), Vec::new(), 0, false);
         while let Some(&query) = self.unflushed.get(taken.len()).filter(|_| bytes < FLUSH_BYTES) {
             let last = taken.push_mut(None);
-            for entry in self.queues[&query].tail.iter().take_while(|entry| entry.id.cut <= through) {
-                is_partial = bytes >= FLUSH_BYTES;
+            bytes += QUEUE_BYTES;
+            for entry in self.queues[&query].tail.iter().take_while(|entry| entry.id().cut <= through) {
+                is_partial = bytes >= FLUSH_BYTES && last.is_some();
                 if is_partial {
                     break;
                 }
-                (*last, bytes) = (Some(entry.id), bytes + entry.weight());
+                (*last, bytes) = (Some(entry.id()), bytes + entry.weight());
                 entries.push((query, entry.clone()));
             }
         }
@@ -252,7 +282,7 @@ impl Diffs {
         let (id, flush, disk) = (io.random(), self.flushes, self.runs.disk.clone());
         let job = Job::start(io, move || {
             entries.sort_by_key(|&(query, _)| query);
-            Run::write(&*disk, id, (0, flush), entries.into_iter().map(Ok))
+            Run::write(&*disk, id, (0, flush), entries.into_iter().map(|(query, it)| Ok((query, it.to_entry()))))
         });
         self.flush = Some(Flush { began: io.now(), taken, is_partial, job });
     }
@@ -296,7 +326,7 @@ pub(crate) struct DiffReader {
     /// The first and the last cut to read from the runs, if any.
     span: Option<(Cut, Cut)>,
     runs: Vec<Arc<Run>>,
-    tail: Vec<Entry>,
+    tail: Vec<Resident>,
     size: usize,
 }
 
@@ -313,7 +343,7 @@ impl DiffReader {
             let entries = stored(&self.runs, self.query, SpoolEntryId::start(first));
             entries.take_while(move |entry| !entry.as_ref().is_ok_and(|entry| entry.id.cut > last))
         });
-        for entry in on_disk.chain(self.tail.into_iter().map(Ok)) {
+        for entry in on_disk.chain(self.tail.iter().map(|entry| Ok(entry.to_entry()))) {
             joiner.push(entry?).iter().for_each(&mut take);
         }
         Ok(())

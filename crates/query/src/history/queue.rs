@@ -6,8 +6,8 @@ use cutwater_protocol::Cut;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::run::stored_size;
-use crate::spool::{Entry, SpoolEntryId};
+use super::{resident::Resident, run::stored_size};
+use crate::spool::SpoolEntryId;
 
 /// A span takes no further cut once it has this size, and this share of its queue. So their number grows with the logarithm of that.
 const SPAN_BYTES: usize = cutwater_runtime::kib(64);
@@ -42,7 +42,7 @@ pub(super) struct Queue {
     pub(super) spans: SmallVec<[Span; 1]>,
     /// No entry beyond this cut is in a flush before this one. A storm makes many runs of one cut, and a reader must not search each.
     latest_flush: (Cut, u64),
-    pub(super) tail: VecDeque<Entry>,
+    pub(super) tail: VecDeque<Resident>,
     pub(super) resident: usize,
     pub(super) stored: usize,
     /// Whether it waits for a flush, or is in one.
@@ -50,18 +50,25 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn tail_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
-        Entry::all_from(&self.tail, from)
+    pub(super) fn tail_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Resident> {
+        self.tail.range(from.place_in(&self.tail, Resident::id)..)
+    }
+
+    pub(super) fn push(&mut self, entry: Resident) {
+        (self.last, self.resident) = (Some(entry.id()), self.resident + entry.weight());
+        // Most queues get no second entry before they are flushed.
+        self.tail.reserve_exact(usize::from(self.tail.is_empty()));
+        self.tail.push_back(entry);
     }
 
     /// The spans in a range of cuts, and then each entry in memory as one.
     pub(super) fn sizes(&self, from: Cut, through: Cut) -> impl Iterator<Item = Span> {
-        let tail = self.tail_from(SpoolEntryId::start(from)).take_while(move |entry| entry.id.cut <= through);
+        let tail = self.tail_from(SpoolEntryId::start(from)).take_while(move |entry| entry.id().cut <= through);
         let tail = tail.map(|entry| Span {
-            first: entry.id.cut,
-            last: entry.id.cut,
+            first: entry.id().cut,
+            last: entry.id().cut,
             bytes: entry.weight(),
-            saved: entry.saved,
+            saved: entry.lengths().1,
         });
         self.spans.iter().filter_map(move |span| span.within(from, through)).chain(tail)
     }
@@ -77,8 +84,9 @@ impl Queue {
         if last.cut > earlier {
             self.latest_flush = (earlier, flush);
         }
-        while let Some(entry) = self.tail.pop_front_if(|entry| entry.id <= last) {
-            let (cut, bytes, saved) = (entry.id.cut, stored_size(&entry), entry.saved);
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.id() <= last) {
+            let (length, saved) = entry.lengths();
+            let (cut, bytes) = (entry.id().cut, stored_size(length));
             let is_open = |span: &&mut Span| span.last == cut || span.bytes < SPAN_BYTES.max(self.stored / SPAN_SHARE);
             match self.spans.last_mut().filter(is_open) {
                 Some(span) => (span.last, span.bytes, span.saved) = (cut, span.bytes + bytes, span.saved + saved),
@@ -96,9 +104,9 @@ impl Queue {
             self.spans = self.spans.iter().filter_map(|span| span.within(cut.next(), span.last)).collect();
             self.stored = self.spans.iter().map(|span| span.bytes).sum();
         }
-        while let Some(entry) = self.tail.pop_front_if(|entry| entry.id.cut <= cut) {
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.id().cut <= cut) {
             self.resident -= entry.weight();
-            lost = Some(entry.id.cut);
+            lost = Some(entry.id().cut);
         }
         lost
     }

@@ -20,6 +20,8 @@ use crate::spool::{Entry, SpoolEntryId};
 const BLOCK_BYTES: usize = cutwater_runtime::kib(4);
 const BLOCK_ENTRIES: usize = 32;
 const PAGE_BLOCKS: usize = if IS_CRAMPED { 2 } else { 512 };
+/// A page takes ten times as long to read as a block. So many are all that a young run has, and watches that lag read those at random.
+const CACHED_PAGES: usize = 16;
 /// A long run is synced after so many bytes, so that no fsync of a log waits behind more of it.
 const SYNCED_BYTES: u64 = cutwater_runtime::mib(8) as u64;
 /// What an entry on disk counts for beyond its rows.
@@ -27,8 +29,8 @@ const ENTRY_BYTES: usize = 12;
 pub(super) const SUFFIX: &str = ".diffs";
 
 pub(super) type Key = (QueryId, SpoolEntryId);
-/// Where an entry's rows are among the bytes of its block, and whether they are continued.
-type Rows = (Range<usize>, bool);
+/// Where an entry's rows are among the bytes of its block, whether they are continued, and its `deleted_bytes`.
+type Rows = (Range<usize>, bool, u16);
 /// The offset and the length of a record.
 type Place = (u64, usize);
 
@@ -39,9 +41,9 @@ struct Node<T> {
     bytes: Bytes,
 }
 
-/// What an entry counts for, on disk. That is before compression, so that it depends on the entry alone.
-pub(super) fn stored_size(entry: &Entry) -> usize {
-    ENTRY_BYTES + entry.bytes.len()
+/// What an entry of this length counts for, on disk. That is before compression, so that it depends on the entry alone.
+pub(super) fn stored_size(length: usize) -> usize {
+    ENTRY_BYTES + length
 }
 
 /// What a manifest has of a run.
@@ -65,7 +67,8 @@ pub(super) struct Run {
     pub(super) info: RunInfo,
     file: Arc<dyn File>,
     is_synced: AtomicBool,
-    last_page: Cache<Place>,
+    /// By their numbers, modulo the length.
+    last_pages: [Cache<Place>; CACHED_PAGES],
     last_block: Cache<Rows>,
 }
 
@@ -97,7 +100,7 @@ impl Run {
     }
 
     fn new(info: RunInfo, file: Arc<dyn File>, is_synced: bool) -> Run {
-        Run { info, file, is_synced: is_synced.into(), last_page: Cache::default(), last_block: Cache::default() }
+        Run { info, file, is_synced: is_synced.into(), last_pages: Default::default(), last_block: Cache::default() }
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -122,13 +125,16 @@ impl Run {
                 index = block.as_ref().map_or(0, |block| position(&block.items, from));
             }
             let Some(Node { items, bytes }) = block.as_deref() else { return Ok(None) };
-            let ((query, id), (rows, is_continued)) = items[index].clone();
+            let ((query, id), (rows, is_continued, deleted_bytes)) = items[index].clone();
             if query > last {
                 return Ok(None);
             }
             (from, index) = ((query, id.next()), index + 1);
             if id.cut <= self.info.through {
-                return Ok(Some((query, Entry { id, bytes: bytes.slice(rows), is_continued, saved: 0 })));
+                return Ok(Some((
+                    query,
+                    Entry { id, bytes: bytes.slice(rows), is_continued, deleted_bytes, saved: 0 },
+                )));
             }
         };
         std::iter::from_fn(move || next().transpose())
@@ -136,8 +142,9 @@ impl Run {
 
     /// The first block that has this key or a later one.
     fn block_with(&self, key: Key) -> io::Result<Option<Arc<Node<Rows>>>> {
-        let Some(&pointer) = self.info.pages.get(position(&self.info.pages, key)) else { return Ok(None) };
-        let page = self.read(&self.last_page, pointer)?;
+        let number = position(&self.info.pages, key);
+        let Some(&pointer) = self.info.pages.get(number) else { return Ok(None) };
+        let page = self.read(&self.last_pages[number % CACHED_PAGES], pointer)?;
         self.read(&self.last_block, page.items[position(&page.items, key)]).map(Some)
     }
 
@@ -172,8 +179,11 @@ impl RunInfo {
         let (mut entries, mut block, mut page) = (entries.peekable(), Vec::new(), Vec::new());
         let (mut rows, mut block_end, mut synced) = (Vec::new(), BLOCK_BYTES, 0);
         while let Some((query, entry)) = entries.next().transpose()? {
-            (self.through, self.bytes) = (self.through.max(entry.id.cut), self.bytes + stored_size(&entry));
-            block.push(((query, entry.id), (rows.len()..rows.len() + entry.bytes.len(), entry.is_continued)));
+            (self.through, self.bytes) = (self.through.max(entry.id.cut), self.bytes + stored_size(entry.bytes.len()));
+            block.push((
+                (query, entry.id),
+                (rows.len()..rows.len() + entry.bytes.len(), entry.is_continued, entry.deleted_bytes),
+            ));
             rows.extend_from_slice(&entry.bytes);
             let is_last = entries.peek().is_none();
             if self.bytes >= block_end || block.len() == BLOCK_ENTRIES || is_last {

@@ -50,14 +50,20 @@ fn it_acts_like_queues_in_memory_through_losses_of_power_while_memory_and_disk_s
                 assert!(history.diffs.drop_through(query, floor) <= Some(floor));
                 diffs.retain(|diff| diff.0 > floor);
             }
+            let mut diffs = std::collections::BTreeMap::<_, Vec<_>>::new();
             for _ in 0..8 {
                 let (query, mut rows) = (rng.u64(..QUERIES).min(rng.u64(..QUERIES)), ChangesBuilder::default());
                 let most = if rng.u16(..1000) == 0 { 200_000 } else { 4000 };
                 let mut symbol = vec![0; rng.usize(..most)];
                 rng.fill(&mut symbol);
                 rows.push_values(Sign::Insert, [Value::Symbol(&symbol)]);
-                let (_, rows) = model[query as usize].push_mut((now, rows.finish()));
-                history.diffs.push_split(QueryId(query), now, rows.clone());
+                diffs.entry(query).or_default().push(rows.finish());
+            }
+            for (query, lists) in diffs {
+                let diff = DiffRows::new(lists.clone());
+                assert!(diff.to_lists().iter().flat_map(Changes::iter).eq(lists.iter().flat_map(Changes::iter)));
+                model[query as usize].extend(diff.to_lists().into_iter().map(|list| (now, list)));
+                history.diffs.push(QueryId(query), now, diff);
             }
             let (query, from) = (rng.u64(..QUERIES), rng.u64(floor.0..=now.0));
             assert_agrees(history, QueryId(query), &model[query as usize], Cut(from), Cut(from + rng.u64(..50)));

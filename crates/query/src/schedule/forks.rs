@@ -192,8 +192,8 @@ impl Tenants {
             return;
         }
         let is_result = |event: &TenantEvent| {
-            use TenantEvent::{Changed, CutReached, Diff, ReadCompleted, ReadSuspended};
-            matches!(event, Diff(..) | Changed(_) | CutReached(_) | ReadSuspended(_) | ReadCompleted(_))
+            use TenantEvent::{Changed, CutReached, Diffs, ReadCompleted, ReadSuspended};
+            matches!(event, Diffs(_) | Changed(_) | CutReached(_) | ReadSuspended(_) | ReadCompleted(_))
         };
         if self.events.extract_if(earlier_events.., |event| !is_result(event)).count() > 0 {
             fork.shed_queries(&mut self.history);

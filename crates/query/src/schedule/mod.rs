@@ -28,7 +28,7 @@ use std::{
 
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
-use cutwater_runtime::{Instant, Io, deferral::Deferral};
+use cutwater_runtime::{IS_CRAMPED, Instant, Io, deferral::Deferral};
 use cutwater_topology::{Catalog, Limits, QuotaTable, ViewId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
@@ -48,6 +48,9 @@ pub(crate) use self::{lag::LagLimit, upkeep::Counts};
 
 /// How many tenants are examined before the node attends to anything else.
 const STEPS_PER_POLL: usize = 128;
+/// How many diffs of the pool's tasks are published before it does, and how many of each task at least.
+const DIFFS_PER_POLL: usize = if IS_CRAMPED { 1 } else { 8192 };
+const MIN_DIFFS_PER_POLL: usize = if IS_CRAMPED { 1 } else { 256 };
 /// The views are in step while none is further than this behind the registry.
 const IN_STEP: Duration = Duration::from_millis(200);
 
@@ -191,7 +194,7 @@ impl Tenants {
         self.events.extend(ids.iter().filter_map(wanted));
         // The quota may have trimmed only some of them. Nothing else would have the rest saved before the floor comes.
         if ids.iter().any(|id| cut < queries[id].sealed) {
-            let unsaved = ids.iter().filter(|id| queries[id].is_unsaved(cut));
+            let unsaved = ids.iter().filter(|&id| queries[id].is_unsaved(cut));
             let cuts = Vec::from_iter(unsaved.map(|&id| (id, cut.next())));
             self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant, cuts)));
         }
@@ -236,9 +239,9 @@ impl Tenants {
         self.round == 0
     }
 
-    /// Whether there are tenants to run or events to dispatch.
+    /// Whether there are tenants to run, diffs to publish or events to dispatch.
     pub(crate) fn has_more(&self) -> bool {
-        !self.run_queue.is_empty() || !self.events.is_empty()
+        !self.run_queue.is_empty() || !self.events.is_empty() || self.pool.has_unpublished()
     }
 
     /// The least cut of the tenants that have a task in the pool.
@@ -271,8 +274,10 @@ impl Tenants {
 
     /// Goes on with the round, or begins the next. Returns by when to look for finished tasks.
     pub(crate) fn poll(&mut self, io: &mut dyn Io, deferral: &mut Deferral) -> io::Result<Instant> {
-        for task in self.pool.collect(io.now())? {
-            self.finish(task)?;
+        let tasks = self.pool.collect(io.now())?;
+        let share = (DIFFS_PER_POLL / tasks.len().max(1)).max(MIN_DIFFS_PER_POLL);
+        for task in tasks {
+            self.publish(task, share)?;
         }
         if self.round == 0 {
             self.round = self.run_queue.len();
@@ -319,13 +324,13 @@ impl Tenants {
         if tenant.owes_an_answer()
             && let Some(task) = self.pool.withdraw(id)
         {
-            return self.finish(task);
+            return self.publish(task, usize::MAX);
         }
         match tenant.step(&self.backlog, &self.history, &mut self.events) {
             Step::Task(mut task) => {
                 let prefers_pool = self.round >= self.limits.evaluator_inline_tasks && self.pool.has_room();
                 if !prefers_pool && task.try_inline()? {
-                    self.finish(*task)?;
+                    self.publish(*task, usize::MAX)?;
                 } else {
                     self.pool.push(*task);
                 }
@@ -349,15 +354,20 @@ impl Tenants {
         Ok(())
     }
 
-    fn finish(&mut self, mut task: Task) -> io::Result<()> {
+    /// Publishes the results of a task. If it has more than so many diffs, the rest wait for the next poll.
+    fn publish(&mut self, mut task: Task, diffs: usize) -> io::Result<()> {
         let (id, forked) = (task.tenant, task.output.fork.take());
         let tenant = find(&mut self.tenants, &mut self.forks, id).expect("a tenant is not removed during its task");
         let (before, earlier_events) = (self.history.diffs.resident(), self.events.len());
         let size = self.history.diffs.size();
         let has_compiled = !task.output.compiled.is_empty();
-        tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
-        if has_compiled {
-            tenant.fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
+        if tenant.publish_ahead(diffs, &mut task, &mut self.history, &mut self.events) {
+            self.pool.put_back(task);
+        } else {
+            tenant.finish(task, &mut self.backlog, &mut self.history, &mut self.events)?;
+            if has_compiled {
+                tenant.fail_broken(self.revisions.network(), &mut self.history, &mut self.events);
+            }
         }
         if let Some(fork) = forked.map(|forked| tenant.fork(forked, &mut self.backlog)) {
             self.forks.all.insert(id.fork(), fork);

@@ -46,6 +46,8 @@ pub(crate) struct WorkerPool {
     /// The tasks of this poll, which no worker may take before the critical ones are known.
     arrivals: Vec<Task>,
     queue: Arc<Mutex<Queue>>,
+    /// The tasks that have been collected, and put back.
+    unpublished: Vec<Task>,
     sender: mpsc::Sender<Finished>,
     receiver: mpsc::Receiver<Finished>,
     /// The tenants whose tasks are queued, running or not yet collected.
@@ -107,6 +109,7 @@ impl WorkerPool {
         WorkerPool {
             arrivals,
             queue,
+            unpublished: Vec::new(),
             sender,
             receiver,
             tenants,
@@ -173,6 +176,16 @@ impl WorkerPool {
         Some(task)
     }
 
+    /// Has a task that was collected come again with the next.
+    pub(crate) fn put_back(&mut self, task: Task) {
+        self.tenants.insert(task.tenant);
+        self.unpublished.push(task);
+    }
+
+    pub(crate) fn has_unpublished(&self) -> bool {
+        !self.unpublished.is_empty()
+    }
+
     /// The tasks that have finished.
     pub(crate) fn collect(&mut self, now: Instant) -> io::Result<Vec<Task>> {
         // In this order, no task is missed: a worker sends its result before it takes the next task, or exits.
@@ -188,7 +201,8 @@ impl WorkerPool {
             let sets = [&mut self.tenants, &mut self.rebuilding];
             task.inspect(|task| sets.into_iter().for_each(|set| _ = set.remove(&task.tenant)))
         };
-        self.receiver.try_iter().map(collect).collect()
+        let earlier = self.unpublished.drain(..).map(|task| Finished { worker: None, task: Ok(task) });
+        earlier.chain(self.receiver.try_iter()).map(collect).collect()
     }
 
     /// Starts as many workers as the queue needs and the limits allow. Returns by when to collect.

@@ -35,6 +35,16 @@ impl SpoolEntryId {
         SpoolEntryId { part: self.part + 1, ..self }
     }
 
+    /// How many entries of a queue come before it.
+    pub(crate) fn place_in<T>(self, entries: &VecDeque<T>, id: impl Fn(&T) -> SpoolEntryId) -> usize {
+        // As a rule only the newest entry is wanted, and a search would pass through cold memory.
+        match entries.back().map(&id) {
+            Some(last) if last < self => entries.len(),
+            Some(last) if last == self => entries.len() - 1,
+            _ => entries.partition_point(|entry| id(entry) < self),
+        }
+    }
+
     /// That of a new entry, which is of the last one's cut or a later one.
     pub(crate) fn following(last: Option<SpoolEntryId>, cut: Cut) -> SpoolEntryId {
         assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
@@ -49,13 +59,16 @@ pub(crate) struct Entry {
     pub(crate) bytes: Bytes,
     /// Whether the next entry has more of the list.
     pub(crate) is_continued: bool,
+    /// If it is a whole diff, how many bytes at its end are deletes. Any other entry of a history has one sign.
+    pub(crate) deleted_bytes: u16,
     /// In the last entry of a list, by how much the list is smaller than its plain rows.
     pub(crate) saved: usize,
 }
 
 impl Entry {
     pub(crate) fn whole(id: SpoolEntryId, rows: &Changes) -> Entry {
-        Entry { id, bytes: rows.bytes().clone(), is_continued: false, saved: rows.size() - rows.bytes().len() }
+        let saved = rows.size() - rows.bytes().len();
+        Entry { id, bytes: rows.bytes().clone(), is_continued: false, deleted_bytes: 0, saved }
     }
 
     /// Passes on a list as several entries if it is long, so that a reader can hold a part of it, or of one row.
@@ -68,19 +81,20 @@ impl Entry {
         let mut parts = rows.parts(UNSPLIT_BYTES / 2).into_iter().peekable();
         while let Some(bytes) = parts.next().map(Bytes::copy_from_slice) {
             let is_continued = parts.peek().is_some();
-            take(Entry { id, bytes, is_continued, saved: if is_continued { 0 } else { whole.saved } });
+            take(Entry {
+                id,
+                bytes,
+                is_continued,
+                deleted_bytes: 0,
+                saved: if is_continued { 0 } else { whole.saved },
+            });
             id = id.next();
         }
     }
 
     /// Those of a queue from a position on.
     pub(crate) fn all_from(entries: &VecDeque<Entry>, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
-        // As a rule only the newest entry is wanted, and a search would pass through cold memory.
-        let start = match entries.iter().rev().take(2).position(|entry| entry.id < from) {
-            Some(wanted) => entries.len() - wanted,
-            None => entries.partition_point(|entry| entry.id < from),
-        };
-        entries.range(start..)
+        entries.range(from.place_in(entries, |entry| entry.id)..)
     }
 
     pub(crate) fn weight(&self) -> usize {

@@ -310,7 +310,7 @@ impl Block {
             rest.has_remaining().then(|| {
                 let id = SpoolEntryId { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
                 let [saved, size] = [(); 2].map(|()| rest.get_u32_le() as usize);
-                Entry { id, bytes: rest.split_to(size), is_continued: false, saved }
+                Entry { id, bytes: rest.split_to(size), is_continued: false, deleted_bytes: 0, saved }
             })
         }))
     }

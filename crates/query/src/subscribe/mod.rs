@@ -29,8 +29,10 @@ use self::{
     watch::{Admission, Next},
 };
 use crate::{
+    BATCH_DIFFS,
     events::{ReadRequest, ReadResult, Requester, WatchKey},
     ingest::Origin,
+    prefetch,
     schedule::Tenants,
     tenant_id::TenantId,
 };
@@ -119,14 +121,32 @@ impl Watches {
         }
     }
 
-    /// A query has a diff at a cut.
-    pub(crate) fn note_diff(&mut self, query: QueryId, cut: Cut) {
-        self.notify(query, |watch, index| watch.note_diff(NextDiff { cut, index, query }));
+    /// Some queries have diffs at these cuts.
+    pub(crate) fn note_diffs(&mut self, diffs: &[(QueryId, Cut)]) {
+        let mut notes = Vec::new();
+        for batch in diffs.chunks(BATCH_DIFFS) {
+            for &(query, cut) in batch {
+                self.subscribers.for_each(query, |key, index| notes.push((key, NextDiff { cut, index, query })));
+            }
+            notes.iter().for_each(|(key, _)| prefetch(&*self.watches[key]));
+            for (key, diff) in notes.drain(..) {
+                let watch = self.watches.get_mut(&key).expect("a subscriber is a watch");
+                watch.note_diff(diff);
+                // One that waits for that very cut gets its turn then.
+                if !watch.is_listed || watch.read_cut != Some(diff.cut) {
+                    self.gateways.get_mut(&key.link).expect("an open link").schedule(key.id, watch);
+                }
+            }
+        }
     }
 
     /// A query's history has changed in another way.
     pub(crate) fn changed(&mut self, query: QueryId) {
-        self.notify(query, |watch, _| watch.invalidate());
+        self.subscribers.for_each(query, |key, _| {
+            let watch = self.watches.get_mut(&key).expect("a subscriber is a watch");
+            watch.invalidate();
+            self.gateways.get_mut(&key.link).expect("an open link").schedule(key.id, watch);
+        });
     }
 
     /// A query has been deleted or given up.
@@ -335,15 +355,6 @@ impl Watches {
             }
         }
         over
-    }
-
-    /// Updates and schedules each watch of a query, given the query's index among its own.
-    fn notify(&mut self, query: QueryId, update: impl Fn(&mut Watch, u32)) {
-        self.subscribers.for_each(query, |key, index| {
-            let watch = self.watches.get_mut(&key).expect("a subscriber is a watch");
-            update(watch, index);
-            self.gateways.get_mut(&key.link).expect("an open link").schedule(key.id, watch);
-        });
     }
 
     fn schedule(&mut self, key: WatchKey) {

@@ -7,6 +7,9 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use cutwater_protocol::{Cut, QueryId};
 use smallvec::{SmallVec, smallvec};
 
+/// About as many short diffs as a piece has.
+const LOOKAHEAD: usize = 128;
+
 /// The first diff that a query has to send.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct NextDiff {
@@ -54,6 +57,12 @@ impl NextDiffs {
     pub(super) fn queries_at(&self, cut: Cut) -> impl Iterator<Item = QueryId> {
         let all = self.first.iter().chain(self.others.iter().map(|Reverse(diff)| diff));
         all.filter(move |diff| diff.cut == cut).map(|diff| diff.query)
+    }
+
+    /// Some hundred of the other queries that have a diff there.
+    pub(super) fn others_at(&self, cut: Cut) -> impl Iterator<Item = QueryId> {
+        let others = self.others.iter().take(LOOKAHEAD).map(|Reverse(diff)| diff);
+        others.filter(move |diff| diff.cut == cut).map(|diff| diff.query)
     }
 
     /// That diff has been sent, and its query's next is at this cut.

@@ -439,6 +439,7 @@ impl Watch {
     /// One piece of a diff, from an offset on; `None` if some of that has been dropped.
     fn read_diff(&mut self, mut at: DiffOffset, mut room: usize, tenants: &Tenants) -> io::Result<Option<Piece>> {
         let (cut, mut runs) = (at.id.cut, Vec::new());
+        tenants.history.diffs.prefetch(self.next_diffs.others_at(cut));
         // A piece ends only before an entry that is there.
         let mut was_there = true;
         while let Some(NextDiff { index, query, .. }) = self.next_diffs.first().filter(|next| next.cut == cut) {
@@ -454,14 +455,21 @@ impl Watch {
             if room == 0 {
                 break;
             }
-            let sign = at.sign.unwrap_or_else(|| packed::first_sign(&entry.bytes));
             let (length, mut rest) = (entry.bytes.len(), entry.bytes);
+            let (sign, sign_end) = match length - usize::from(entry.deleted_bytes) {
+                deletes if at.offset >= deletes => (Sign::Delete, length),
+                deletes => (at.sign.unwrap_or_else(|| packed::first_sign(&rest)), deletes),
+            };
+            rest.truncate(sign_end);
             rest.advance(at.offset);
-            let (bytes, end) = (take(&mut rest, room, &mut self.expander), length - rest.len());
+            let (bytes, end) = (take(&mut rest, room, &mut self.expander), sign_end - rest.len());
             room = room.saturating_sub(runs.push_mut(RowRun { query: index as usize, sign, bytes }).weight());
             if end < length {
-                at.offset = end;
-                break;
+                (at.offset, was_there) = (end, true);
+                if end < sign_end {
+                    break;
+                }
+                continue;
             }
             at = DiffOffset { id: at.id.next(), offset: 0, sign: entry.is_continued.then_some(sign) };
             was_there = false;

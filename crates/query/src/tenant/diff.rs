@@ -3,23 +3,29 @@
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
 
+use crate::history::DiffRows;
+
 /// What one cut did to one answer.
 pub(crate) struct Diff {
     pub(crate) query: QueryId,
     pub(crate) cut: Cut,
-    /// The inserts and then the deletes, as entries of one sign each. A query's first answer has none.
-    pub(crate) entries: Vec<Changes>,
+    /// A query's first answer has none.
+    pub(crate) rows: DiffRows,
     /// By how many bytes the answer grew.
     pub(crate) growth: isize,
 }
 
 impl Diff {
-    pub(super) fn new(query: QueryId, cut: Cut, mut entries: Vec<Changes>) -> Self {
-        let sign = |entry: &Changes| entry.first_sign().expect("no list of an outcome is empty");
-        let growth = entries.iter().map(|entry| sign(entry).count() as isize * entry.size() as isize).sum();
-        let deletes = entries.partition_point(|entry| sign(entry) == Sign::Delete);
-        entries.rotate_left(deletes);
-        Diff { query, cut, entries, growth }
+    /// From the lists of an [`Outcome`](cutwater_tenant::Outcome).
+    pub(super) fn new(query: QueryId, cut: Cut, lists: Vec<Changes>) -> Self {
+        Diff { growth: Diff::first(query, cut, &lists).growth, query, cut, rows: DiffRows::new(lists) }
+    }
+
+    /// The same for a query's first answer.
+    pub(super) fn first(query: QueryId, cut: Cut, lists: &[Changes]) -> Self {
+        let sign = |list: &Changes| list.first_sign().expect("no list of an outcome is empty");
+        let growth = lists.iter().map(|list| sign(list).count() as isize * list.size() as isize).sum();
+        Diff { query, cut, rows: DiffRows::NONE, growth }
     }
 }
 

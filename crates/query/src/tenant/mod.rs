@@ -33,6 +33,8 @@ use cutwater_rows::Changes;
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Tenant as Engine, Usage};
 use cutwater_topology::{QuotaTable, Quotas, RevisionId, ViewId};
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
 
 use self::{compiled::CompiledQuery, frontier::Skip, retention::GapAnswers, state::State, suspension::Suspensions};
 use crate::{
@@ -78,8 +80,7 @@ pub(crate) struct Tenant {
     suspect: Option<(QueryId, u64)>,
     /// The least size of the rows that are worth that.
     ahead_bytes: usize,
-    /// Ids rise, which leaves the nodes of a map half empty.
-    pub(crate) queries: BTreeMap<QueryId, Box<Query>>,
+    pub(crate) queries: IndexMap<QueryId, Box<Query>, RandomState>,
     /// The reads that wait for their cut: those of watches, and those of answers to be saved.
     pending_reads: Reads,
     saves: Reads,
@@ -155,7 +156,7 @@ impl Tenant {
             skip: Skip::default(),
             suspect: None,
             ahead_bytes: usize::MAX,
-            queries: BTreeMap::new(),
+            queries: IndexMap::default(),
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
             suspensions: Suspensions::default(),
@@ -277,7 +278,8 @@ impl Tenant {
 
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
     pub(crate) fn end(&mut self, id: QueryId, failure: Option<&str>, history: &mut History) -> bool {
-        let Some(Query { registered, failure: earlier, plan_bytes, text, .. }) = self.queries.remove(&id).map(|it| *it)
+        let Some(Query { registered, failure: earlier, plan_bytes, text, .. }) =
+            self.queries.swap_remove(&id).map(|it| *it)
         else {
             return false;
         };

@@ -1,9 +1,10 @@
 //! Publishes the results of a tenant's task: its diffs, its completed reads and its failures.
 //!
-//! All of it happens in one call on the role's thread, together with the advance of the tenant's cut. So no watch sees
-//! a cut with only some of its diffs.
+//! No watch sends a diff beyond its tenant's cut, and that advances last. So no watch sees a cut with only some of its diffs, though
+//! many are published *ahead*, a slice at each poll.
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{Arc, Weak},
 };
@@ -18,7 +19,12 @@ use super::{
     mode::Mode,
     task::{Task, TaskOutput},
 };
-use crate::{backlog::Backlog, events::TenantEvent, history::History};
+use crate::{
+    BATCH_DIFFS,
+    backlog::Backlog,
+    events::TenantEvent,
+    history::{DiffRows, History},
+};
 
 impl Tenant {
     /// Takes the engine back, and publishes all results of a task atomically. Of a paused one, those are only its
@@ -45,12 +51,12 @@ impl Tenant {
             self.state.pause(task);
             return Ok(());
         }
-        let Task { engine, input, output, .. } = task;
+        let Task { engine, input, mut output, .. } = task;
         self.advance_public_cuts(&output, backlog);
         self.set_affordable_sizes(engine.affordable_sizes(), output.reached, backlog);
         self.usage = engine.usage();
         self.state.end(engine);
-        self.record(output.diffs, history, events);
+        self.record(usize::MAX, &mut output.diffs, history, events);
         let has_skipped = matches!(input.mode, Mode::Skip(..));
         if let Mode::Skip(_, Some(switch)) | Mode::Switch(switch) = input.mode {
             self.finish_switch(output.reached, *switch, events);
@@ -71,20 +77,50 @@ impl Tenant {
         Ok(())
     }
 
-    /// Adds a task's diffs to the history, except those of queries that have ended meanwhile.
-    fn record(&mut self, diffs: Vec<Diff>, history: &mut History, events: &mut Vec<TenantEvent>) {
-        for diff in diffs {
-            let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
-                continue;
-            };
-            query.answer = Weak::new();
-            query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
-            events.extend((!diff.entries.is_empty()).then_some(TenantEvent::Diff(diff.query, diff.cut)));
-            // A tenant and its fork make the same diffs.
-            if history.diffs.end(diff.query) < Some(diff.cut) {
-                diff.entries.into_iter().for_each(|entry| history.diffs.push_split(diff.query, diff.cut, entry));
+    /// If a task that is done has more than so many diffs, publishes those. Returns whether it has.
+    pub(crate) fn publish_ahead(
+        &mut self,
+        count: usize,
+        task: &mut Task,
+        history: &mut History,
+        events: &mut Vec<TenantEvent>,
+    ) -> bool {
+        // In any other mode a diff may stand for many cuts, which the watches must hear together with it.
+        let has_more = task.output.diffs.len() > count && !task.is_paused && matches!(task.input.mode, Mode::Advance);
+        if has_more {
+            self.record(count, &mut task.output.diffs, history, events);
+        }
+        has_more
+    }
+
+    /// Moves so many diffs to the history, except those of queries that have ended meanwhile.
+    fn record(
+        &mut self,
+        count: usize,
+        diffs: &mut VecDeque<Diff>,
+        history: &mut History,
+        events: &mut Vec<TenantEvent>,
+    ) {
+        let mut left = count.min(diffs.len());
+        let mut recorded = Vec::with_capacity(left);
+        while left > 0 {
+            let batch = ..left.min(BATCH_DIFFS);
+            left -= batch.end;
+            for diff in diffs.range_mut(batch) {
+                let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
+                    diff.rows = DiffRows::NONE;
+                    continue;
+                };
+                query.answer = Weak::new();
+                query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+            }
+            history.diffs.prefetch(diffs.range(batch).map(|diff| diff.query));
+            for Diff { query, cut, rows, .. } in diffs.drain(batch).filter(|diff| !diff.rows.is_empty()) {
+                history.diffs.push(query, cut, rows);
+                recorded.push((query, cut));
             }
         }
+        events.extend((!recorded.is_empty()).then_some(TenantEvent::Diffs(recorded)));
     }
 
     /// Drops the rows that a task has applied from the backlog, and marks the queries that it has started.

@@ -123,7 +123,7 @@ pub(crate) struct TaskOutput {
     pub(crate) answers: BTreeMap<QueryId, Arc<Changes>>,
     pub(crate) read_results: Vec<ReadResult>,
     /// In the order of their cuts.
-    pub(crate) diffs: Vec<Diff>,
+    pub(crate) diffs: VecDeque<Diff>,
     pub(crate) failures: Vec<(QueryId, Failure)>,
     /// The public views of which the tenant has begun to read further keys.
     pub(crate) views_with_new_keys: BTreeSet<ViewId>,
@@ -327,14 +327,14 @@ impl Task {
         if let Some(answer) = switch.and_then(|switch| switch.last_answer(query)) {
             return answer.clone();
         }
-        let diffs = self.output.diffs.iter().filter(|diff| diff.query == query).flat_map(|diff| &diff.entries);
-        let mut later = diffs.chain(self.engine.unfinished_changes(query)).peekable();
+        let diffs = self.output.diffs.iter().filter(|diff| diff.query == query).flat_map(|diff| diff.rows.to_lists());
+        let mut later = diffs.chain(self.engine.unfinished_changes(query).iter().cloned()).peekable();
         if later.peek().is_none() {
             return Arc::new(self.engine.answer(query));
         }
         let mut net = Tally::default();
         net.add_all(&self.engine.answer(query));
-        later.for_each(|diff| net.subtract_all(diff));
+        later.for_each(|diff| net.subtract_all(&diff));
         Arc::new(rows_of_sign(&net, Sign::Insert))
     }
 
@@ -409,6 +409,7 @@ impl Task {
     }
 
     fn record(&mut self, cut: Cut, outcomes: Vec<(QueryId, Outcome)>) {
+        self.output.diffs.reserve(outcomes.len());
         for (query, outcome) in outcomes {
             let diff = match outcome {
                 Outcome::Failed(reason) => {
@@ -418,15 +419,13 @@ impl Task {
                 Outcome::Changed(_) if self.input.mode.switch().is_some_and(|switch| switch.resumes(query)) => {
                     continue;
                 }
-                Outcome::Changed(answer) if self.starting.contains(&query) => {
-                    Diff { entries: Vec::new(), ..Diff::new(query, cut, answer) }
-                }
+                Outcome::Changed(answer) if self.starting.contains(&query) => Diff::first(query, cut, &answer),
                 Outcome::Changed(entries) => {
                     self.output.diff_bytes += entries.iter().map(Changes::size).sum::<usize>();
                     Diff::new(query, cut, entries)
                 }
             };
-            self.output.diffs.push(diff);
+            self.output.diffs.push_back(diff);
         }
         if let Some(switch) = self.input.mode.switch() {
             self.output.diffs.extend(switch.diffs(&self.engine, cut));

@@ -1,0 +1,116 @@
+//! The form in which diffs come to the history, and stay in its memory.
+//!
+//! Most diffs are a row or two, and one change may make a million. So a short diff is one entry with both signs, and a very
+//! short one needs no buffer.
+
+use bytes::Bytes;
+use cutwater_protocol::Cut;
+use cutwater_rows::{Changes, Sign};
+use smallvec::SmallVec;
+
+use crate::spool::{Entry, SpoolEntryId};
+
+/// A diff is short up to this size. Its rows are copied for each reader.
+const SHORT_BYTES: usize = 1024;
+const INLINE_BYTES: usize = 32;
+
+/// What one cut did to one answer: the inserts, and then the deletes.
+pub(crate) enum DiffRows {
+    Short(ShortDiff),
+    /// Each has one sign.
+    Lists(Vec<Changes>),
+}
+
+#[derive(Clone)]
+pub(crate) struct ShortDiff {
+    rows: SmallVec<[u8; INLINE_BYTES]>,
+    deleted_bytes: u16,
+}
+
+/// An entry in memory.
+#[derive(Clone)]
+pub(super) enum Resident {
+    Short(Cut, ShortDiff),
+    Part(Box<Entry>),
+}
+
+impl DiffRows {
+    pub(crate) const NONE: DiffRows = DiffRows::Lists(Vec::new());
+
+    /// From lists of one sign each, the deletes first.
+    pub(crate) fn new(mut lists: Vec<Changes>) -> Self {
+        let deletes = lists.partition_point(|list| list.first_sign() == Some(Sign::Delete));
+        let size = lists.iter().map(Changes::size).sum();
+        if !(1..=SHORT_BYTES).contains(&size) || lists.iter().any(|list| list.bytes().len() < list.size()) {
+            lists.rotate_left(deletes);
+            return DiffRows::Lists(lists);
+        }
+        let ((deletes, inserts), mut rows) = (lists.split_at(deletes), SmallVec::with_capacity(size));
+        inserts.iter().chain(deletes).for_each(|list| rows.extend_from_slice(list.bytes()));
+        DiffRows::Short(ShortDiff { rows, deleted_bytes: deletes.iter().map(Changes::size).sum::<usize>() as u16 })
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        matches!(self, DiffRows::Lists(lists) if lists.is_empty())
+    }
+
+    pub(crate) fn to_lists(&self) -> Vec<Changes> {
+        match self {
+            DiffRows::Short(diff) => vec![Changes::from_bytes(Bytes::copy_from_slice(&diff.rows))],
+            DiffRows::Lists(lists) => lists.clone(),
+        }
+    }
+
+    /// Passes on its entries.
+    pub(super) fn split(self, cut: Cut, mut take: impl FnMut(Resident)) {
+        let lists = match self {
+            DiffRows::Short(diff) => return take(Resident::Short(cut, diff)),
+            DiffRows::Lists(lists) => lists,
+        };
+        let mut next = SpoolEntryId::start(cut);
+        for list in lists {
+            Entry::split(next, &list, |entry| {
+                next = entry.id.next();
+                take(Resident::Part(Box::new(entry)));
+            });
+        }
+    }
+}
+
+impl Resident {
+    pub(super) fn id(&self) -> SpoolEntryId {
+        match self {
+            Resident::Short(cut, _) => SpoolEntryId::start(*cut),
+            Resident::Part(entry) => entry.id,
+        }
+    }
+
+    /// About how much memory it takes.
+    pub(super) fn weight(&self) -> usize {
+        match self {
+            Resident::Short(_, diff) => size_of::<Resident>() + diff.rows.len(),
+            Resident::Part(entry) => entry.weight(),
+        }
+    }
+
+    /// The length of its bytes, and by how much their plain rows are longer.
+    pub(super) fn lengths(&self) -> (usize, usize) {
+        match self {
+            Resident::Short(_, diff) => (diff.rows.len(), 0),
+            Resident::Part(entry) => (entry.bytes.len(), entry.saved),
+        }
+    }
+
+    pub(super) fn to_entry(&self) -> Entry {
+        match self {
+            Resident::Short(_, ShortDiff { rows, deleted_bytes }) => Entry {
+                id: self.id(),
+                bytes: Bytes::copy_from_slice(rows),
+                is_continued: false,
+                deleted_bytes: *deleted_bytes,
+                saved: 0,
+            },
+            Resident::Part(entry) => Entry::clone(entry),
+        }
+    }
+}
