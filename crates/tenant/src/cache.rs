@@ -155,12 +155,16 @@ impl PublicCache {
                 changed
             }
             None => {
+                let mut stays = vec![false; self.held.len()];
                 for (path, columns) in paths {
-                    let hashes = reads.hashes(*path);
-                    let found = self.view.find(version, columns, &hashes).flatten();
-                    update.gained.extend(found.filter(|row| !self.held.contains(row)));
+                    for row in self.view.find(version, columns, &reads.hashes(*path)).flatten() {
+                        match self.held.get_index_of(&row) {
+                            Some(at) => stays[at] = true,
+                            None => _ = update.gained.insert(row),
+                        }
+                    }
                 }
-                Vec::from_iter(self.held.iter().cloned())
+                self.held.iter().zip(stays).filter(|(_, stays)| !stays).map(|(row, _)| row.clone()).collect()
             }
         };
         for (is_present, row) in self.view.has_each(version, &doubtful).into_iter().zip(doubtful) {

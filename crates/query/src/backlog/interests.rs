@@ -11,14 +11,17 @@ use std::{
 use cutwater_tenant::Interest;
 use cutwater_topology::ViewId;
 use foldhash::HashMap;
+use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::tenant_id::TenantId;
+use crate::{prefetch, tenant_id::TenantId};
 
-const STRIPES: usize = 256;
+const STRIPES: usize = 32;
+/// So many changes are applied under a lock at once, and their cache misses overlap.
+const BATCH_CHANGES: usize = 64;
 
-/// The readers of each key, in order.
-type Stripe = HashMap<(ViewId, u32), SmallVec<[TenantId; 2]>>;
+/// The readers of each view and key. Some are listed twice, as to search a long list would take many cache misses.
+type Stripe = HashMap<(u32, u32), SmallVec<[TenantId; 2]>>;
 
 /// Clones share the index.
 #[derive(Clone)]
@@ -33,38 +36,49 @@ impl Default for Interests {
 impl Interests {
     /// Applies changes of a tenant's interests. Returns the views in which it reads new keys.
     pub(crate) fn update(&self, tenant: TenantId, changes: Vec<Interest>) -> BTreeSet<ViewId> {
-        let mut views_with_new_keys = BTreeSet::new();
-        for Interest { view, key, begins } in changes {
-            let mut stripe = self.stripe(key);
-            if begins {
-                let readers = stripe.entry((ViewId(view), key)).or_default();
-                if let Err(place) = readers.binary_search(&tenant) {
-                    readers.insert(place, tenant);
-                }
-                views_with_new_keys.insert(ViewId(view));
-            } else if let Entry::Occupied(mut readers) = stripe.entry((ViewId(view), key)) {
-                if let Ok(place) = readers.get().binary_search(&tenant) {
-                    readers.get_mut().remove(place);
-                }
-                if readers.get().is_empty() {
-                    readers.remove();
+        let key = |change: &Interest| (change.view as u32, change.key);
+        let by_stripe = changes.chunk_by(|one, next| stripe_of(one.key) == stripe_of(next.key));
+        for batch in by_stripe.flat_map(|changes| changes.chunks(BATCH_CHANGES)) {
+            let mut stripe = self.stripe(batch[0].key);
+            batch.iter().filter_map(|change| stripe.get(&key(change))?.last()).for_each(prefetch);
+            for change in batch {
+                if change.begins {
+                    add(stripe.entry(key(change)).or_default(), tenant);
+                } else if let Entry::Occupied(mut readers) = stripe.entry(key(change)) {
+                    readers.get_mut().retain(|reader| *reader != tenant);
+                    if readers.get().is_empty() {
+                        readers.remove();
+                    }
                 }
             }
         }
-        views_with_new_keys
+        changes.iter().filter(|change| change.begins).map(|change| ViewId(change.view)).dedup().collect()
     }
 
     /// The tenants that read any of these keys of a view.
     pub(crate) fn readers(&self, view: ViewId, keys: &[u32]) -> BTreeSet<TenantId> {
         let mut readers = BTreeSet::new();
         for &key in keys {
-            readers.extend(self.stripe(key).get(&(view, key)).into_iter().flatten());
+            readers.extend(self.stripe(key).get(&(view.0 as u32, key)).into_iter().flatten());
         }
         readers
     }
 
-    /// A key is a hash already.
     fn stripe(&self, key: u32) -> MutexGuard<'_, Stripe> {
-        self.0[key as usize % STRIPES].lock().expect("a panic ends the process")
+        self.0[stripe_of(key)].lock().expect("a panic ends the process")
     }
+}
+
+/// A key is a hash already. A tenant's come in order, so neighbours share their high bits.
+fn stripe_of(key: u32) -> usize {
+    (key >> (u32::BITS - STRIPES.ilog2())) as usize
+}
+
+fn add(readers: &mut SmallVec<[TenantId; 2]>, tenant: TenantId) {
+    if readers.len() == readers.capacity() {
+        readers.sort_unstable();
+        readers.dedup();
+        readers.reserve(readers.len() / 2);
+    }
+    readers.push(tenant);
 }

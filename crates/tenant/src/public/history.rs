@@ -92,12 +92,7 @@ impl PublicView {
         self.drop_unused_indexes();
         let _history = self.lock_history();
         self.merge();
-        let mut versions = self.write();
-        let (rows, flips) = (versions.counts.len(), versions.flips.len());
-        if versions.counts.capacity() > 4 * rows {
-            versions.counts.shrink_to(2 * rows);
-        }
-        versions.flips.shrink_to(2 * flips);
+        self.write().records.shrink();
     }
 
     /// Pins the last readable version up to one that is needed.
@@ -119,11 +114,11 @@ impl PublicView {
             let mut listed = versions.changed.range(from..=recent).map(|(&version, _)| version);
             let Some(version) = listed.find(|version| *version == oldest || !kept.contains(version)) else { break };
             let next = kept.range(version..).next().copied().filter(|&next| next > oldest);
-            while let Some(row) = versions.changed.get(&version).and_then(|rows| rows.last()).cloned()
+            while let Some(&id) = versions.changed.get(&version).and_then(|rows| rows.last())
                 && !turn.is_over()
             {
-                versions.flip(&row, [version].into_iter().chain(next));
-                turn.count(&row, versions.indexes.len());
+                turn.count(&versions.records[id].row, versions.indexes.len());
+                versions.flip(id, [version].into_iter().chain(next));
             }
             from = version;
         }
@@ -140,12 +135,12 @@ impl PublicView {
         while flips.peek().is_some() {
             let (mut versions, mut turn) = (self.write(), Turn::default());
             while let Some((_, row)) = flips.next_if(|_| !turn.is_over()) {
-                let row = versions.hold(row);
+                let (id, row) = (versions.hold(row), row.as_bytes());
                 for (columns, index) in &mut versions.indexes {
-                    index.insert(hash_key(&row, columns), &row);
+                    index.insert(hash_key(row, columns), id);
                 }
-                versions.flip(&row, [earlier, later]);
-                turn.count(&row, versions.indexes.len());
+                versions.flip(id, [earlier, later]);
+                turn.count(row, versions.indexes.len());
             }
         }
     }

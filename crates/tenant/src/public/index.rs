@@ -6,12 +6,14 @@
 
 use std::{
     collections::{BTreeSet, hash_map::Entry},
-    ops::Bound::{Excluded, Unbounded},
     sync::Arc,
 };
 
 use cutwater_rows::{Row, Value};
-use cutwater_store::table::{hash::hash_from, words::split_words};
+use cutwater_store::table::{
+    hash::{RowId, hash_from},
+    words::split_words,
+};
 use foldhash::HashMap;
 use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
@@ -19,8 +21,10 @@ use smallvec::SmallVec;
 use super::{PublicView, SharedRow, Turn, Versions};
 use crate::views::hash_text;
 
-/// For how many keys of a search the rows are asked for ahead.
-const PREFETCHED_KEYS: usize = 64;
+/// So many keys of a search take each step together, so that their cache misses overlap.
+const BATCH_KEYS: usize = 64;
+/// In place of a row's number: a hash has several.
+const SEVERAL: RowId = RowId::MAX;
 
 /// The columns of a key. The index on them lasts for as long as a reader holds this.
 pub(crate) type Columns = Arc<[usize]>;
@@ -28,19 +32,15 @@ pub(crate) type Columns = Arc<[usize]>;
 /// Each row under the hash of its key.
 #[derive(Default)]
 pub(super) struct Index {
-    groups: HashMap<u32, Group>,
+    /// Most hashes have one row.
+    singles: HashMap<u32, RowId>,
+    groups: HashMap<u32, BTreeSet<RowId>>,
     /// It has the rows of every version up to this. That is `u64::MAX` while it has all, and follows the view.
     complete_through: Option<u64>,
     /// While new rows are entered, the version from which on they have been.
     follows_since: Option<u64>,
     /// It follows the view up to this size.
     max_rows: usize,
-}
-
-/// The rows with one hash, in order. Most hashes have one.
-enum Group {
-    One(SharedRow),
-    Many(BTreeSet<SharedRow>),
 }
 
 impl PublicView {
@@ -83,26 +83,28 @@ impl PublicView {
 
     /// The rows of a version whose keys have these hashes, a turn's worth at a time.
     pub(crate) fn find(&self, version: u64, columns: &Columns, hashes: &[u32]) -> impl Iterator<Item = Vec<SharedRow>> {
-        let (mut hashes, mut last) = (hashes.iter().peekable(), None);
+        let (mut hashes, mut from) = (hashes, 0);
         std::iter::from_fn(move || {
-            hashes.peek()?;
-            let (versions, mut turn, mut found) = (self.read(), Turn::default(), Vec::new());
-            let index = &versions.indexes[columns];
-            // These lookups do not wait for one another, and bring the rows into the cache.
-            hashes.clone().take(PREFETCHED_KEYS).for_each(|&hash| index.prefetch(hash));
-            while let Some(&&hash) = hashes.peek().filter(|_| !turn.is_over()) {
-                turn.count(&[], 0);
-                for row in index.get(hash, last.take()) {
-                    turn.count(row, 0);
-                    if !versions.flips.contains_key(row) || versions.has(version, row) {
-                        found.push(row.clone());
-                    }
+            let batch = hashes.chunks(BATCH_KEYS).next()?;
+            let (versions, mut turn, mut found) = (self.read(), Turn::default(), Vec::with_capacity(batch.len()));
+            let (index, records) = (&versions.indexes[columns], &versions.records);
+            let singles = SmallVec::<[_; BATCH_KEYS]>::from_iter(batch.iter().map(|hash| index.singles.get(hash)));
+            let ids = singles.iter().flatten().map(|&&id| id).filter(|&id| id != SEVERAL);
+            ids.clone().for_each(|id| records.prefetch(id));
+            ids.for_each(|id| prefetch_index(&records[id].row, 0));
+            for (hash, single) in batch.iter().zip(singles) {
+                let group = (single == Some(&SEVERAL)).then(|| index.groups[hash].range(from..));
+                for &id in
+                    single.filter(|&&id| (from..SEVERAL).contains(&id)).into_iter().chain(group.into_iter().flatten())
+                {
+                    turn.count(&records[id].row, 0);
+                    found.extend(records[id].is_in(version).then(|| records[id].row.clone()));
                     if turn.is_over() {
-                        last = Some(row.clone());
+                        from = id + 1;
                         return Some(found);
                     }
                 }
-                hashes.next();
+                (hashes, from) = (&hashes[1..], 0);
             }
             Some(found)
         })
@@ -119,31 +121,26 @@ impl PublicView {
     }
 
     /// Enters all rows if the index may follow the view, and otherwise those of the versions up to one.
-    ///
-    /// It goes from the last row to the first. A row that is freed between two turns has the last one moved into its
-    /// place, so none is missed.
     fn build(&self, columns: &Columns, version: u64) {
         let (mut left, followed_since) = {
-            let Versions { counts, indexes, sizes, latest, .. } = &mut *self.write();
+            let Versions { records, indexes, sizes, latest, .. } = &mut *self.write();
             let index = indexes.get_mut(columns).expect("an index that is held");
             if sizes.values().next_back().is_none_or(|&size| size <= index.max_rows) {
                 index.follows_since.get_or_insert(*latest);
             }
-            (counts.len(), index.follows_since)
+            (records.bound(), index.follows_since)
         };
         loop {
-            let (Versions { counts, flips, indexes, .. }, mut turn) = (&mut *self.write(), Turn::default());
+            let (Versions { records, indexes, .. }, mut turn) = (&mut *self.write(), Turn::default());
             let index = indexes.get_mut(columns).expect("an index that is held");
             let takes_all = index.follows() && index.follows_since == followed_since;
-            left = left.min(counts.len());
             while left > 0 && !turn.is_over() {
                 left -= 1;
-                let (row, &count) = counts.get_index(left).expect("below the length");
-                let is_later = |flips: &SmallVec<_>| (count > 0) != flips.len().is_multiple_of(2) && flips[0] > version;
-                if takes_all || !flips.get(row).is_some_and(is_later) {
-                    index.insert(hash_key(row, columns), row);
+                let Some(record) = records.get(left) else { continue };
+                if takes_all || record.is_in(version) || record.flips.first().is_some_and(|&flip| flip <= version) {
+                    index.insert(hash_key(&record.row, columns), left);
                 }
-                turn.count(row, 0);
+                turn.count(&record.row, 0);
             }
             if left == 0 {
                 index.complete_through = index.complete_through.max(Some(if takes_all { u64::MAX } else { version }));
@@ -170,45 +167,25 @@ impl Index {
         self.follows_since.is_some()
     }
 
-    fn prefetch(&self, hash: u32) {
-        match self.groups.get(&hash) {
-            Some(Group::One(row)) => prefetch_index(row, 0),
-            Some(Group::Many(rows)) => {
-                rows.first().into_iter().chain(rows.last()).for_each(|row| prefetch_index(row, 0))
-            }
-            None => {}
+    /// Adds a row, unless it has it.
+    pub fn insert(&mut self, hash: u32, id: RowId) {
+        let single = self.singles.entry(hash).or_insert(id);
+        if *single != id {
+            let other = Some(std::mem::replace(single, SEVERAL)).filter(|&other| other != SEVERAL);
+            self.groups.entry(hash).or_default().extend(other.into_iter().chain([id]));
         }
     }
 
-    /// The rows with a hash, from the first or else after one.
-    fn get(&self, hash: u32, after: Option<SharedRow>) -> impl Iterator<Item = &SharedRow> {
-        let (one, many) = match self.groups.get(&hash) {
-            None => (None, None),
-            Some(Group::One(row)) => (Some(row).filter(|&row| Some(row) > after.as_ref()), None),
-            Some(Group::Many(rows)) => (None, Some(rows.range((after.map_or(Unbounded, Excluded), Unbounded)))),
-        };
-        one.into_iter().chain(many.into_iter().flatten())
-    }
-
-    /// Adds a row, unless it has it.
-    pub fn insert(&mut self, hash: u32, row: &SharedRow) {
-        let join = |group: &mut Group| match group {
-            Group::One(other) if other == row => {}
-            Group::One(other) => *group = Group::Many([other.clone(), row.clone()].into()),
-            Group::Many(rows) => _ = rows.insert(row.clone()),
-        };
-        self.groups.entry(hash).and_modify(join).or_insert_with(|| Group::One(row.clone()));
-    }
-
     /// Removes a row, if it has it.
-    pub fn remove(&mut self, hash: u32, row: &SharedRow) {
-        let Entry::Occupied(mut group) = self.groups.entry(hash) else { return };
-        let is_empty = match group.get_mut() {
-            Group::One(only) => only == row,
-            Group::Many(rows) => rows.remove(row) && rows.is_empty(),
-        };
-        if is_empty {
-            group.remove();
+    pub fn remove(&mut self, hash: u32, id: RowId) {
+        let Entry::Occupied(mut single) = self.singles.entry(hash) else { return };
+        if *single.get() == id {
+            single.remove();
+        } else if let Entry::Occupied(mut group) = self.groups.entry(hash)
+            && group.get_mut().remove(&id)
+            && group.get().len() == 1
+        {
+            single.insert(group.remove().pop_first().expect("one is left"));
         }
     }
 }

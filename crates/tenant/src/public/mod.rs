@@ -8,6 +8,7 @@
 
 mod history;
 mod index;
+mod records;
 
 use std::{
     collections::BTreeMap,
@@ -16,12 +17,15 @@ use std::{
 };
 
 use cutwater_rows::{Changes, ChangesBuilder, Row};
-use cutwater_store::table::codec::PIECE_BYTES;
-use foldhash::{HashMap, fast::RandomState};
-use indexmap::{IndexMap, IndexSet};
-use smallvec::SmallVec;
+use cutwater_store::table::{codec::PIECE_BYTES, hash::RowId};
+use foldhash::fast::RandomState;
+use indexmap::IndexSet;
 
-use self::{history::Readable, index::Index};
+use self::{
+    history::Readable,
+    index::Index,
+    records::{Record, Records},
+};
 
 pub use self::history::Pin;
 pub(crate) use self::index::{Columns, hash_key};
@@ -54,12 +58,9 @@ struct Locks {
 
 #[derive(Default)]
 struct Versions {
-    /// Each row that some version has, with its inserts less its deletes.
-    counts: IndexMap<SharedRow, i64, RandomState>,
-    /// The versions at which a row was inserted or deleted, in order. Most rows are in all versions, and have no entry.
-    flips: HashMap<SharedRow, SmallVec<[u64; 2]>>,
-    /// The same by version.
-    changed: BTreeMap<u64, Rows>,
+    records: Records,
+    /// By version, the rows that were inserted or deleted there.
+    changed: BTreeMap<u64, IndexSet<RowId, RandomState>>,
     indexes: BTreeMap<Columns, Index>,
     /// By version, the number of rows that it has. A version that is not listed has as many as the one before.
     sizes: BTreeMap<u64, usize>,
@@ -131,7 +132,7 @@ impl PublicView {
 
     /// How many rows it holds, of all versions together.
     pub fn held(&self) -> usize {
-        self.read().counts.len()
+        self.read().records.len()
     }
 
     pub(crate) fn latest(&self) -> u64 {
@@ -160,8 +161,8 @@ impl PublicView {
     pub(crate) fn between(&self, from: u64, to: u64, most: usize) -> Option<Vec<SharedRow>> {
         let versions = self.read();
         let lists = versions.changed.range((Excluded(from), Included(to))).map(|(_, rows)| rows);
-        let is_listed = self.readable().contains(from) && lists.clone().map(Rows::len).sum::<usize>() <= most;
-        is_listed.then(|| lists.flatten().cloned().collect())
+        let is_listed = self.readable().contains(from) && lists.clone().map(IndexSet::len).sum::<usize>() <= most;
+        is_listed.then(|| lists.flatten().map(|&id| versions.records[id].row.clone()).collect())
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Versions> {
@@ -180,11 +181,7 @@ impl PublicView {
 impl Versions {
     /// Whether a version has a row.
     fn has(&self, version: u64, row: &[u8]) -> bool {
-        self.counts.get(row).is_some_and(|&count| {
-            let flips = self.flips.get(row).map_or(&[][..], |flips| flips);
-            let later = flips.len() - flips.partition_point(|&flip| flip <= version);
-            (count > 0) == later.is_multiple_of(2)
-        })
+        self.records.find(row).is_some_and(|id| self.records[id].is_in(version))
     }
 
     fn size(&self, version: u64) -> usize {
@@ -193,47 +190,42 @@ impl Versions {
 
     /// Counts a change. Returns whether that has inserted or deleted its row.
     fn count(&mut self, version: u64, row: Row<'_>, change: i64) -> bool {
-        let row = self.hold(row);
-        let count = &mut self.counts[&row];
+        let id = self.hold(row);
+        let count = &mut self.records.get_mut(id).count;
         *count += change;
         let flips = (*count > 0) != (*count - change > 0);
-        self.flip(&row, flips.then_some(version));
+        self.flip(id, flips.then_some(version));
         flips
     }
 
-    /// The stored copy of a row, which is made if there is none.
-    fn hold(&mut self, row: Row<'_>) -> SharedRow {
-        self.counts.get_key_value(row.as_bytes()).map(|(row, _)| row.clone()).unwrap_or_else(|| {
-            let row = SharedRow::from(row.as_bytes());
+    /// The number of a row, which is stored if it is not.
+    fn hold(&mut self, row: Row<'_>) -> RowId {
+        self.records.find(row.as_bytes()).unwrap_or_else(|| {
+            let id = self.records.insert(row.as_bytes().into());
             for (columns, index) in self.indexes.iter_mut().filter(|(_, index)| index.follows()) {
-                index.insert(hash_key(&row, columns), &row);
+                index.insert(hash_key(row.as_bytes(), columns), id);
             }
-            self.counts.insert(row.clone(), 0);
-            row
+            id
         })
     }
 
     /// Gives a row a flip at each of these versions, or takes away the one that it has there. Frees it if no version
     /// has it afterwards.
-    fn flip(&mut self, row: &SharedRow, versions: impl IntoIterator<Item = u64>) {
-        let flips = self.flips.entry(row.clone()).or_default();
+    fn flip(&mut self, id: RowId, versions: impl IntoIterator<Item = u64>) {
+        let Record { count, flips, .. } = self.records.get_mut(id);
         for version in versions {
             let changed = self.changed.entry(version).or_default();
             match flips.binary_search(&version) {
-                Ok(place) => _ = (flips.remove(place), changed.swap_remove(row)),
-                Err(place) => _ = (flips.insert(place, version), changed.insert(row.clone())),
+                Ok(place) => _ = (flips.remove(place), changed.swap_remove(&id)),
+                Err(place) => _ = (flips.insert(place, version), changed.insert(id)),
             }
             if changed.is_empty() {
                 self.changed.remove(&version);
             }
         }
-        if !flips.is_empty() {
-            return;
-        }
-        self.flips.remove(row);
-        if self.counts[row] == 0 {
-            self.counts.swap_remove(row);
-            self.indexes.iter_mut().for_each(|(columns, index)| index.remove(hash_key(row, columns), row));
+        if flips.is_empty() && *count == 0 {
+            let row = self.records.remove(id);
+            self.indexes.iter_mut().for_each(|(columns, index)| index.remove(hash_key(&row, columns), id));
         }
     }
 }
