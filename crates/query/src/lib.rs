@@ -32,6 +32,7 @@ mod checkpoint;
 mod events;
 mod history;
 mod ingest;
+mod prefetch;
 mod recompute;
 mod registry_client;
 mod revisions;
@@ -68,8 +69,6 @@ use crate::backlog::Upstream;
 const REPORTED_NAME_BYTES: usize = 256;
 /// Tenants that load for longer than this no longer keep their evaluator from being ready.
 const LONG_LOAD: Duration = Duration::from_secs(1);
-/// So many diffs take each step together, so that their cache misses overlap.
-const BATCH_DIFFS: usize = 64;
 
 /// One copy of a query evaluator.
 pub struct QueryEvaluator {
@@ -349,11 +348,6 @@ fn own_cores(cores: usize, layout: &Layout, me: NodeId) -> usize {
     let sharers =
         layout.nodes.values().filter(|node| node.host == layout.node(me).host && is_first(&node.kind)).count();
     (cores / sharers.max(1)).max(2)
-}
-
-/// Asks for the memory at both ends of a value that is about to be used.
-fn prefetch<T>(value: &T) {
-    (0..2).for_each(|end| prefetch_index::prefetch_index(std::slice::from_ref(value), end));
 }
 
 /// The earlier of two cuts, or whichever there is.

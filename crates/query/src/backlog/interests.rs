@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::{prefetch, tenant_id::TenantId};
+use crate::{prefetch::prefetch, tenant_id::TenantId};
 
 const STRIPES: usize = 32;
 /// So many changes are applied under a lock at once, and their cache misses overlap.

@@ -11,6 +11,7 @@ use cutwater_rows::Changes;
 use cutwater_runtime::{Instant, Io, Job};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 
 use super::{
     queue::{Queue, Span},
@@ -19,7 +20,7 @@ use super::{
     runs::{Firsts, Runs},
 };
 use crate::{
-    prefetch,
+    prefetch::{BATCH_DIFFS, likely_values, prefetch},
     spool::{Burst, Entry, Joiner, SpoolEntryId},
 };
 
@@ -115,12 +116,10 @@ impl Diffs {
         }
     }
 
-    /// Brings the newest entries of some queries into the cache. These lookups do not wait for one another.
+    /// Brings the first and the last entry of some queries into the cache. The misses of each pass do not wait for one another.
     pub(crate) fn prefetch(&self, queries: impl Iterator<Item = QueryId>) {
-        for queue in queries.filter_map(|query| self.queues.get(&query)) {
-            prefetch(queue);
-            queue.tail.back().into_iter().for_each(prefetch);
-        }
+        let queues = SmallVec::<[_; BATCH_DIFFS]>::from_iter(likely_values(&self.queues, queries));
+        queues.iter().flat_map(|queue| [queue.tail.front(), queue.tail.back()]).flatten().for_each(prefetch);
     }
 
     /// A second has passed.
@@ -264,6 +263,9 @@ impl Diffs {
     pub(super) fn start_flush(&mut self, io: &mut dyn Io, through: Cut) {
         let (mut entries, mut taken, mut bytes, mut is_partial) = (Vec::new(), Vec::new(), 0, false);
         while let Some(&query) = self.unflushed.get(taken.len()).filter(|_| bytes < FLUSH_BYTES) {
+            if taken.len().is_multiple_of(BATCH_DIFFS) {
+                self.prefetch(self.unflushed.range(taken.len()..).take(BATCH_DIFFS).copied());
+            }
             let last = taken.push_mut(None);
             bytes += QUEUE_BYTES;
             for entry in self.queues[&query].tail.iter().take_while(|entry| entry.id().cut <= through) {
@@ -300,6 +302,9 @@ impl Diffs {
         let finished = taken.len() - usize::from(is_partial);
         self.awaited = self.awaited.saturating_sub(finished);
         for (index, last) in taken.into_iter().enumerate() {
+            if index.is_multiple_of(BATCH_DIFFS) {
+                self.prefetch(self.unflushed.iter().take(BATCH_DIFFS).copied());
+            }
             let (query, flush) = (self.unflushed[0], self.flushes);
             let is_listed = self.change(query, |queue| {
                 last.into_iter().for_each(|last| queue.store_through(last, flush));

@@ -29,10 +29,9 @@ use self::{
     watch::{Admission, Next},
 };
 use crate::{
-    BATCH_DIFFS,
     events::{ReadRequest, ReadResult, Requester, WatchKey},
     ingest::Origin,
-    prefetch,
+    prefetch::{BATCH_DIFFS, prefetch},
     schedule::Tenants,
     tenant_id::TenantId,
 };
@@ -125,6 +124,7 @@ impl Watches {
     pub(crate) fn note_diffs(&mut self, diffs: &[(QueryId, Cut)]) {
         let mut notes = Vec::new();
         for batch in diffs.chunks(BATCH_DIFFS) {
+            self.subscribers.prefetch(batch.iter().map(|&(query, _)| query));
             for &(query, cut) in batch {
                 self.subscribers.for_each(query, |key, index| notes.push((key, NextDiff { cut, index, query })));
             }

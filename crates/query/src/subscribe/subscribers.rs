@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, hash_map::Entry};
 use cutwater_protocol::QueryId;
 use foldhash::HashMap;
 
-use crate::events::WatchKey;
+use crate::{events::WatchKey, prefetch::prefetch};
 
 #[derive(Default)]
 pub(super) struct Subscribers(HashMap<QueryId, Watchers>);
@@ -35,6 +35,10 @@ impl Subscribers {
                 _ => _ = entry.remove(),
             }
         }
+    }
+
+    pub(super) fn prefetch(&self, queries: impl Iterator<Item = QueryId>) {
+        queries.filter_map(|query| self.0.get(&query)).for_each(prefetch);
     }
 
     /// Visits a query's watches in order, each with the query's index among its own.

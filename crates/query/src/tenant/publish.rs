@@ -11,6 +11,7 @@ use std::{
 
 use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
 use cutwater_topology::{Network, QuotaExceeded, ViewId};
+use smallvec::SmallVec;
 
 use super::{
     Tenant,
@@ -20,10 +21,10 @@ use super::{
     task::{Task, TaskOutput},
 };
 use crate::{
-    BATCH_DIFFS,
     backlog::Backlog,
     events::TenantEvent,
     history::{DiffRows, History},
+    prefetch::{BATCH_DIFFS, likely_values, prefetch},
 };
 
 impl Tenant {
@@ -106,6 +107,14 @@ impl Tenant {
         while left > 0 {
             let batch = ..left.min(BATCH_DIFFS);
             left -= batch.end;
+            let ids = diffs.range(batch).map(|diff| diff.query);
+            let queries = SmallVec::<[_; BATCH_DIFFS]>::from_iter(likely_values(&self.queries, ids.clone()));
+            history.diffs.prefetch(ids);
+            for query in queries {
+                prefetch(&query.failure);
+                prefetch(&query.answer);
+                prefetch(&query.answer_bytes);
+            }
             for diff in diffs.range_mut(batch) {
                 let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
                     diff.rows = DiffRows::NONE;
@@ -114,7 +123,6 @@ impl Tenant {
                 query.answer = Weak::new();
                 query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
             }
-            history.diffs.prefetch(diffs.range(batch).map(|diff| diff.query));
             for Diff { query, cut, rows, .. } in diffs.drain(batch).filter(|diff| !diff.rows.is_empty()) {
                 history.diffs.push(query, cut, rows);
                 recorded.push((query, cut));

@@ -1,4 +1,4 @@
-//! Many rows reach a gateway as coded chunks, if it has room for those.
+//! Many rows reach a gateway as coded chunks, if it has room for those, and many diffs as one event.
 
 use cutwater_protocol::watch::{Start, Subscription};
 
@@ -23,4 +23,21 @@ fn a_watch_that_takes_no_chunks_is_sent_the_same_rows_plain() {
     assert!(coded == plain);
     let count = |gateway: &mut FakeGateway| Vec::from_iter(gateway.watches.iter().map(|log| log.coded_lists));
     assert_eq!(harness.world.with(GATEWAY, |gateway, _| count(gateway)), [3, 0]);
+}
+
+#[test]
+fn a_cut_with_more_diffs_than_a_poll_publishes_is_one_event_of_each_watch() {
+    let mut harness = Harness::new(2);
+    let queries = Vec::from_iter((0..9000).map(|_| harness.register("ann", "links(_, x)")));
+    harness.write(LINKS, "+ann:a").cut();
+    let watches = [&queries[..], &[queries[0], queries[8999]]].map(|queries| {
+        let subscription = harness.subscription("ann", queries, Start::Snapshot);
+        (harness.subscribe(COPIES[0], Subscription { credit: 1 << 30, ..subscription }), queries.len())
+    });
+    harness.settle().write(LINKS, "-ann:a +ann:b").cut().write(LINKS, "-ann:b +ann:c").cut().settle();
+    for (watch, count) in watches {
+        let counts = |line: &String| [":a", ":b", ":c"].map(|row| line.matches(row).count() as f64 / count as f64);
+        let events = Vec::from_iter(harness.lines(watch).iter().skip(1).map(counts));
+        assert_eq!(events, [[1.0, 0.0, 0.0], [1.0, 1.0, 0.0], [0.0, 1.0, 1.0]]);
+    }
 }
