@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import operator
 import random
 import statistics
 import subprocess
@@ -12,17 +13,20 @@ import samples
 
 
 class Asker:
-    """Explains random rows of the queries with one name, or previews one of the workload's networks."""
+    """Explains rows, asks queries once, or previews deletions or one of the workload's networks."""
 
     def __init__(self, record, workload, binary):
         self.record, self.workload, self.binary, self.lines = record, workload, binary, []
         self.queries = list(map(json.loads, (workload / "queries.jsonl").read_text().splitlines()))
+        tenant = operator.itemgetter("tenant")
+        owned = sorted(filter(tenant, self.queries), key=tenant)
+        self.by_tenant = [list(own) for _, own in itertools.groupby(owned, tenant)]
         self.loaded = {path.stem: path.read_bytes().count(b"\n") for path in workload.glob("load/*.jsonl")}
 
-    def run(self, *arguments):
+    def run(self, *arguments, text=""):
         urls = ",".join(node["url"] for node in samples.nodes(self.record) if "url" in node)
         access = ["--url", urls, "--secret-file", self.record / "data/secret"]
-        ran = subprocess.run([self.binary, *arguments, *access], capture_output=True, text=True)
+        ran = subprocess.run([self.binary, *arguments, *access], input=text, capture_output=True, text=True)
         return json.loads(ran.stdout) if ran.returncode == 0 else None
 
     def answer_in_traffic(self, query):
@@ -42,6 +46,22 @@ class Asker:
                 "programs": len({node["program"] for node in printed["nodes"] if "program" in node}),
             }
 
+    def ask(self, _):
+        """Each tenant is as likely as any other. The rows must be those of its registered query."""
+        query = random.choice(random.choice(self.by_tenant))
+        if answer := self.answer_in_traffic(query):
+            command = ["ask", "--at", answer["cursor"], "--tenant", query["tenant"], "--json"]
+            return command, lambda printed: {"wrong": sorted(printed["rows"]) != sorted(answer["rows"])}, query["text"]
+
+    def suppose(self, relation):
+        """Deletes one of the first rows that some source has loaded."""
+        source = random.choice(list(self.loaded))
+        with (self.workload / f"load/{source}.jsonl").open() as load:
+            rows = [row for line in itertools.islice(load, 50) for row in json.loads(line)["insert"].get(relation, [])]
+        if rows and self.answer_in_traffic(self.queries[0]):
+            deletion = json.dumps({"delete": {relation: [random.choice(rows)]}})
+            return ["write", source, "--preview", "--json"], lambda it: {"answers": len(it["queries"])}, deletion
+
     def preview(self, name):
         if self.answer_in_traffic(self.queries[0]):
             command = ["apply", self.workload / f"{name}.toml", "--preview"]
@@ -49,12 +69,12 @@ class Asker:
 
     @contextmanager
     def repeating(self, question, name):
-        """`question(name)` gives a command and what to count in its output, unless there is nothing to ask yet."""
+        """`question(name)` gives a command, what to count in its output, and any input; or nothing yet."""
 
         def work(done):
             while not done.wait(0.05):
                 if asked := question(name):
-                    began, printed = time.monotonic(), self.run(*asked[0])
+                    began, printed = time.monotonic(), self.run(*asked[0], text="".join(asked[2:]))
                     # The last is cut off when the cluster stops.
                     if printed or self.answer_in_traffic(self.queries[0]):
                         outcome = printed and {"seconds": time.monotonic() - began} | asked[1](printed)
