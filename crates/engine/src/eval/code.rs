@@ -205,6 +205,15 @@ pub struct Rule {
     /// The steps of the join that finds all its derivations from scratch.
     pub ops: Span,
     pub triggers: Span,
+    pub twin: Option<Twin>,
+}
+
+/// Planning has a rule with a range of varying length begin twice: for its short ranges, and to find its long ones.
+/// The text asks for that work once, so only the costlier of the two is charged.
+#[derive(Clone, Copy)]
+pub enum Twin {
+    Short,
+    Long,
 }
 
 /// How a stratum keeps its rows.

@@ -29,7 +29,7 @@ use cutwater_store::{
 };
 
 use self::{
-    code::{Code, Maintenance, Rule, Seed, Source, Span, Stratum, Trigger},
+    code::{Code, Maintenance, Rule, Seed, Source, Span, Stratum, Trigger, Twin},
     join::{Context, DeferredJoin, Join, Pass, Scratch, Shared, Task},
     pruning::Pruner,
     stopwatch::Account,
@@ -87,6 +87,7 @@ impl Derived {
 
     fn evaluate(&mut self, uncounted: Uncounted, is_rewound: bool, run: Run) -> Metered {
         run.scratch.pending.resize(run.scratch.pending.len().max(self.store.tables.len()), Vec::new());
+        run.scratch.prepaid = [0; 2];
         run.meter.spend(self.code.triggers.len())?;
         self.with_join(run, |join, rounds| {
             join.pass.is_rewound = is_rewound;
@@ -260,7 +261,9 @@ impl<'a> Rules<'_, 'a, '_> {
         for (index, rule) in rules.range().zip(&self.join.code.rules[rules.range()]) {
             self.join.head = rule.head;
             self.join.meter.spend(1 + rule.triggers.range().len() / TRIGGERS_PER_WORK)?;
-            timed(self.join, Account::Rule(index), |join| run(join, rule).and_then(|()| join.flush()))?;
+            timed(self.join, Account::Rule(index), |join| {
+                prepaid(join, rule.twin, |join| run(join, rule).and_then(|()| join.flush()))
+            })?;
         }
         Ok(())
     }
@@ -359,6 +362,22 @@ fn timed(join: &mut Join, account: Account, task: impl FnOnce(&mut Join) -> Mete
     let before = join.meter.work;
     let done = task(join);
     join.context.stopwatch.lap(account, (before - join.meter.work) as u64);
+    done
+}
+
+/// Does a task. If it is that of a twin, it is free for as long as the other has paid.
+#[inline]
+fn prepaid(join: &mut Join, twin: Option<Twin>, task: impl FnOnce(&mut Join) -> Metered) -> Metered {
+    let credit = twin.map_or(0, |twin| join.scratch.prepaid[twin as usize]);
+    let before = join.meter.work;
+    join.meter.work += credit;
+    let done = task(join);
+    if let Some(twin) = twin {
+        let balance = join.meter.work - before;
+        join.meter.work -= balance.max(0);
+        join.scratch.prepaid[twin as usize] = balance.max(0);
+        join.scratch.prepaid[1 - twin as usize] -= balance.min(0);
+    }
     done
 }
 

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use cutwater_datalog::{
     Plan,
-    plan::{self, Atom, Constant, Fold, Literal, RelationId, Term},
+    plan::{self, Atom, Constant, Expression, Fold, Length, Literal, RelationId, Term},
 };
 use cutwater_store::{symbols::Symbols, table::Table};
 
@@ -30,7 +30,7 @@ use crate::{
     budget::{Meter, Metered, Size},
     eval::{
         Derived, aggregate,
-        code::{Code, Maintenance, ORIGIN, Register, Rule, Source, Span, Stratum},
+        code::{Code, Maintenance, ORIGIN, Register, Rule, Source, Span, Stratum, Twin},
         dred,
         pruning::Pruning,
         store::{Store, SummaryShape, TableId},
@@ -117,6 +117,18 @@ fn fold_over_same_groups(rule: &plan::Rule, atom: &Atom) -> Option<Fold> {
         Literal::Aggregate(aggregate) if aggregate.atom == *atom => Some(aggregate::stored(aggregate.fold)),
         _ => None,
     })
+}
+
+fn twin(rule: &plan::Rule) -> Option<Twin> {
+    let mut ranges = rule.body.iter().filter_map(|it| if let Literal::Range(range) = it { Some(range) } else { None });
+    let is_only_tested = |range: &plan::Range| {
+        let defines = |it: &Literal| matches!(it, Literal::Let(variable, value) if *variable == range.variable && *value == range.from);
+        range.from == Expression::Variable(range.variable) || rule.body.iter().any(defines)
+    };
+    if ranges.clone().any(|range| matches!(range.length, Length::Over(_)) && is_only_tested(range)) {
+        return Some(Twin::Long);
+    }
+    ranges.any(|range| matches!(range.length, Length::AtMost(_))).then_some(Twin::Short)
 }
 
 struct Planner<'a, 'i> {
@@ -296,7 +308,7 @@ impl<'a, 'i> Planner<'a, 'i> {
             )?;
         }
         let triggers = Span::new(first_trigger..self.code.triggers.len());
-        self.code.rules.push(Rule { head: rule.head.relation.0 as TableId, ops, triggers });
+        self.code.rules.push(Rule { head: rule.head.relation.0 as TableId, ops, triggers, twin: twin(rule) });
         if !is_query {
             self.code.origins.push(rule.origin.clone());
         }

@@ -136,6 +136,8 @@ pub struct Scratch {
     /// Whether a join of the present stratum has been divided.
     pub(crate) has_had_lanes: bool,
     text: Vec<u8>,
+    /// For each [`Twin`](super::code::Twin), by how much the other has been charged more in this run.
+    pub(crate) prepaid: [i64; 2],
 }
 
 /// A join from the touched rows of a table, whose derivations no rule reads.
