@@ -4,15 +4,10 @@
 //! an undo log: the row id of each change.
 
 use cutwater_datalog::{Plan, plan::RelationId};
-use cutwater_rows::{Changes, Chunk};
+use cutwater_rows::Chunk;
 use cutwater_store::{
     parallel::Parallelism,
-    table::{
-        Record, Table,
-        codec::Gathered,
-        hash::RowId,
-        words::{FEW_ROWS, few, width},
-    },
+    table::{Record, Table, codec::Gathered, hash::RowId, words::width},
 };
 
 use crate::eval::{
@@ -87,49 +82,9 @@ impl Loaders {
         context: &mut Context,
     ) -> i64 {
         context.stopwatch.start();
-        let before = context.symbols.bytes();
+        let (before, change) = (context.symbols.bytes(), chunk.sign().count());
         let decoded = Gathered::decode(chunk, &self.decoded[input.0], &mut context.symbols);
-        (context.symbols.bytes() - before) as i64
-            + self.count_decoded((input, &decoded, chunk.sign().count(), is_final), store, pending, context)
-    }
-
-    /// The same with the few rows of a whole transaction.
-    pub fn count_few(
-        &mut self,
-        lists: &[(RelationId, Changes)],
-        store: &mut Store,
-        pending: &mut [Vec<RowId>],
-        context: &mut Context,
-    ) -> i64 {
-        context.stopwatch.start();
-        let before = context.symbols.bytes();
-        let all = few(lists.iter().flat_map(|(input, list)| list.chunks().map(move |chunk| (*input, chunk))));
-        let chunks = few(all.iter().map(|&(input, chunk)| (chunk, &self.decoded[input.0][..])));
-        let decoded = Gathered::decode_together(&chunks, &mut context.symbols);
-        drop(chunks);
-        if *PREFETCH & 2 != 0 {
-            for ((input, _), decoded) in all.iter().zip(&decoded) {
-                for loader in self.all.iter().filter(|loader| loader.input == *input) {
-                    store.tables[loader.table as usize]
-                        .prefetch(&decoded.columns(loader.offsets.iter().copied()), decoded.len().min(FEW_ROWS));
-                }
-            }
-        }
         let mut growth = (context.symbols.bytes() - before) as i64;
-        for ((input, chunk), decoded) in all.iter().zip(&decoded) {
-            growth += self.count_decoded((*input, decoded, chunk.sign().count(), true), store, pending, context);
-        }
-        growth
-    }
-
-    fn count_decoded(
-        &mut self,
-        (input, decoded, change, is_final): (RelationId, &Gathered, i64, bool),
-        store: &mut Store,
-        pending: &mut [Vec<RowId>],
-        context: &mut Context,
-    ) -> i64 {
-        let mut growth = 0;
         for loader in self.all.iter_mut().filter(|loader| loader.input == input) {
             let (table, pending) = (&mut store.tables[loader.table as usize], &mut pending[loader.table as usize]);
             growth -= table.bytes() as i64;
@@ -141,7 +96,7 @@ impl Loaders {
                 }
             }
             growth += table.bytes() as i64;
-            context.stopwatch.lap(Account::Table(loader.table), decoded.len() as u64);
+            context.stopwatch.lap(Account::Table(loader.table), chunk.len() as u64);
         }
         growth
     }
@@ -217,5 +172,3 @@ fn count(row: &mut Record, change: i64, ranked: bool) -> bool {
     row.add(change);
     false
 }
-pub static PREFETCH: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("P").map_or(0, |it| it.parse().unwrap()));

@@ -196,18 +196,6 @@ impl DeltaRules {
     /// Counts some rows of the input, as far as there is room for them.
     fn count(&mut self, input: RelationId, changes: &Changes) {
         self.is_up_to_date = false;
-        if *loader::PREFETCH & 1 != 0 && self.ends > 0 && changes.size() < 4096 && self.headroom() >= 0 {
-            let mut lists = SmallVec::<[_; 8]>::new();
-            lists.push((input, changes.clone()));
-            while let Some(Part::Rows(input, next)) =
-                self.input.pop_front_if(|it| matches!(it, Part::Rows(_, rows) if rows.size() < 4096 && lists.len() < 8))
-            {
-                lists.push((input, next));
-            }
-            self.growth +=
-                self.loaders.count_few(&lists, &mut self.derived.store, &mut self.scratch.pending, &mut self.context);
-            return;
-        }
         if changes.size() >= PIECE_BYTES && self.reserved.replace(input) != Some(input) {
             self.reserve(input, changes);
         }

@@ -54,21 +54,6 @@ impl Gathered {
         Gathered::expand(&coded, (wanted.len(), chunk.len()), &words)
     }
 
-    /// The same with several small chunks, whose cache misses then overlap.
-    pub fn decode_together(chunks: &[(Chunk, &[usize])], symbols: &mut Symbols) -> Vec<Gathered> {
-        let coded = Vec::from_iter(chunks.iter().map(|(chunk, wanted)| chunk.decode(wanted)));
-        let (mut all, mut starts) = (SmallVec::<[&[u8]; 64]>::new(), Buffer::<u32>::new());
-        for (coded, (_, wanted)) in coded.iter().zip(chunks) {
-            starts.push(all.len() as u32);
-            all.extend_from_slice(&texts(coded, wanted.len()));
-        }
-        let words = symbols.intern_all(&all);
-        let expand = |((coded, (chunk, wanted)), &start): ((_, &(Chunk, &[usize])), &u32)| {
-            Gathered::expand(coded, (wanted.len(), chunk.len()), &words[start as usize..])
-        };
-        coded.iter().zip(chunks).zip(&*starts).map(expand).collect()
-    }
-
     /// The same with several chunks, on threads. Only the new texts are left to one.
     pub fn decode_in_bulk(
         chunks: &[Chunk],

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     array::{Array, reserve, shrink},
     buffer::Buffer,
-    id_table::{AHEAD, Buckets, IdTable, NONE},
+    id_table::{AHEAD, IdTable, NONE},
 };
 
 /// Marks the link of a head, and a [`Group`] that is a list. The other bits are the list's number.
@@ -111,10 +111,6 @@ impl Groups {
     #[inline]
     pub(super) fn find_heads(&self, key: impl Key, rows: Rows, keys: (&[u32], usize)) -> Buffer {
         find_all(key, (self.heads.buckets(), rows), keys, Heads(&self.links))
-    }
-
-    pub(super) fn buckets(&self) -> Buckets<'_> {
-        self.heads.buckets()
     }
 
     /// The group of each of some heads.

@@ -3,14 +3,14 @@
 use super::{
     NONE, Table, clear,
     groups::{Group, Groups},
-    hash::{Hasher, RowId},
+    hash::RowId,
     interval::{IntervalColumns, IntervalIndex},
     record::{OMITTED, Records},
     search::{Keys, Places, with_key},
     typical_slot_bytes, word_of,
-    words::{BATCH_ROWS, Column, few, word_at},
+    words::{BATCH_ROWS, Column, few},
 };
-use crate::{buffer::Buffer, id_table::Buckets};
+use crate::buffer::Buffer;
 
 /// An index's place in its table.
 pub type IndexId = u32;
@@ -117,22 +117,6 @@ impl Table {
         self.indexes[place] = index;
         self.measure();
         place as IndexId
-    }
-
-    /// Asks for the buckets that so many rows would have, in the table and in each index.
-    pub fn prefetch(&self, columns: &[Column], rows: usize) {
-        let (hasher, places) = (Hasher::get(), &self.records.places[..]);
-        let prefetch = |buckets: Buckets, key: &[Column]| {
-            (0..rows).for_each(|row| buckets.prefetch(hasher.hash(key.len(), |at| word_at(key[at], row))));
-        };
-        // A widened record has its words in another order. Then this only asks for the wrong buckets.
-        let stored = |offset: usize| (places[offset] != OMITTED).then_some(columns[offset]);
-        prefetch(self.rows.buckets(), &few((0..columns.len()).filter_map(stored)));
-        for index in &self.indexes {
-            if let Index::Hash(offsets, groups) = index {
-                prefetch(groups.buckets(), &few(offsets.iter().filter_map(|&offset| stored(offset as usize))));
-            }
-        }
     }
 
     /// How many indexes a row has to enter.
