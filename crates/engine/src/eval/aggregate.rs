@@ -107,11 +107,7 @@ impl Accumulator {
     /// Applies the insertion (1) or deletion (-1) of a member.
     #[inline]
     pub fn add(&mut self, group: &mut Record, value: i64, change: i64, symbols: &Symbols) {
-        if !group.is_touched() {
-            group.payload().copy_within(NEW_VALUE..STATE, OLD_VALUE);
-        }
-        group.add(change);
-        group.touch();
+        add_member(group, change);
         self.add_value(group, value, change, symbols);
     }
 
@@ -121,10 +117,7 @@ impl Accumulator {
         let state = state(group);
         match self {
             Accumulator::Count => {}
-            Accumulator::Sum => {
-                let sum = sum(state) + i128::from(value) * i128::from(change);
-                state.copy_from_slice([split_words(sum as i64), split_words((sum >> 64) as i64)].as_flattened());
-            }
+            Accumulator::Sum => add_to_sum(state, value, change),
             Accumulator::Extreme(heaps, _) => heaps.add(state, value, change, symbols),
         }
     }
@@ -146,6 +139,28 @@ impl Accumulator {
             group.payload()[NEW_VALUE..STATE].copy_from_slice(&[low, high, value.is_some().into()]);
         });
     }
+}
+
+/// As [`Accumulator::add`] for a sum, or with a value of 0 for a count.
+#[inline]
+pub(crate) fn add_to_total(group: &mut Record, value: i64, change: i64) {
+    add_member(group, change);
+    add_to_sum(state(group), value, change);
+}
+
+#[inline]
+fn add_member(group: &mut Record, change: i64) {
+    if !group.is_touched() {
+        group.payload().copy_within(NEW_VALUE..STATE, OLD_VALUE);
+    }
+    group.add(change);
+    group.touch();
+}
+
+#[inline]
+fn add_to_sum(state: &mut Root, value: i64, change: i64) {
+    let sum = sum(state) + i128::from(value) * i128::from(change);
+    state.copy_from_slice([split_words(sum as i64), split_words((sum >> 64) as i64)].as_flattened());
 }
 
 #[inline]

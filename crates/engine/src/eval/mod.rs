@@ -94,7 +94,12 @@ impl Derived {
             join.code.strata.iter().try_for_each(|stratum| {
                 for summary in stratum.summaries.range() {
                     timed(join, Account::Table(join.store.summaries[summary].table), |join| {
-                        join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
+                        match join.context.threading {
+                            Some(_) => join.store.refresh_own(summary, uncounted, join.context, join.meter),
+                            None => {
+                                join.store.refresh(summary, uncounted, join.context.symbols_or(join.shared), join.meter)
+                            }
+                        }
                     })?;
                 }
                 join.maintenance = stratum.maintenance;

@@ -13,10 +13,11 @@ use std::{
 use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 use cutwater_store::{
-    parallel::{Parallelism, parallel_map},
+    parallel::{BULK_MORSELS, Parallelism, parallel_map},
     symbols::Symbols,
     table::{
         NEW, OLD, Record, Table, change_of,
+        codec::Gathered,
         hash::RowId,
         words::{BATCH_ROWS, Column, borrow, few, filter, gather, join_words, word_at},
     },
@@ -27,6 +28,7 @@ use crate::{
     eval::{
         aggregate::{self, Accumulator},
         heaps::Heaps,
+        join::Context,
     },
 };
 
@@ -132,6 +134,34 @@ impl Store {
         let ids = [summary.shape.source as usize, summary.table as usize];
         let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
         summary.refresh(uncounted, source, table, symbols, meter)
+    }
+
+    /// The same in a program, which may have threads count many rows. As in a join's turn, they change no result.
+    pub(crate) fn refresh_own(
+        &mut self,
+        at: usize,
+        uncounted: Uncounted,
+        context: &Context,
+        meter: &mut Meter,
+    ) -> Metered {
+        let (summary, symbols) = (&mut self.summaries[at], &context.symbols);
+        let ids = [summary.shape.source as usize, summary.table as usize];
+        let [source, table] = self.tables.get_disjoint_mut(ids).expect("a summary is not its own source");
+        if COUNT_WORK * source.touched().len() < context.large_work() || summary.heaps().is_some() {
+            return summary.refresh(uncounted, source, table, symbols, meter);
+        }
+        let (checkpoint, morsel) = (meter.suspend_watchdog(), context.parallelism.rows());
+        // From scratch, all rows of a program are touched.
+        for rows in source.touched().chunks(BULK_MORSELS * morsel) {
+            let fits = (rows.len() * table.row_bytes()) as i64 <= meter.headroom.bytes;
+            match fits.then(|| context.threads()).flatten() {
+                Some(threads) => summary.count_in_bulk((source, rows, uncounted), table, threads, meter)?,
+                None => summary.count((source, rows, uncounted), table, symbols, meter, Accumulator::add)?,
+            }
+        }
+        table.sort_touched();
+        summary.finish(table, symbols);
+        meter.resume_watchdog(checkpoint)
     }
 
     /// Counts a batch of rows that are gained (1) or lost (-1) in the summaries of a table, which does not hold them.
@@ -314,12 +344,17 @@ impl Summary {
             meter.grow(self.size(table) - before)?;
         }
         table.order_touched();
+        self.finish(table, symbols);
+        Ok(())
+    }
+
+    /// Works out the new value of each group that has changed.
+    fn finish(&mut self, table: &mut Table, symbols: &Symbols) {
         if let Some(accumulator) = &mut self.accumulator {
             let touched = take(table.touched_mut());
             accumulator.finish(table, &touched, symbols);
             *table.touched_mut() = touched;
         }
-        Ok(())
     }
 
     /// Makes the heaps anew, of the present members alone.
@@ -365,6 +400,37 @@ impl Summary {
             self.count_batch((batch, change), table, symbols, meter, &add)?;
         }
         Ok(())
+    }
+
+    /// The same on threads, unless it has heaps.
+    fn count_in_bulk(
+        &self,
+        (source, rows, uncounted): (&Table, &[RowId], Uncounted),
+        table: &mut Table,
+        parallelism: Parallelism,
+        meter: &mut Meter,
+    ) -> Metered {
+        let (keys, folded) = (self.offsets.len(), self.folded_offsets(source));
+        let gathered = parallel_map(parallelism.for_bulk(rows.len()), rows.chunks(parallelism.rows()), |rows| {
+            let changes = Vec::from_iter(source.flags_of(rows).iter().map(|&flags| uncounted.change(flags) as i8));
+            let (rows, changes): (Vec<RowId>, Vec<_>) = rows.iter().zip(changes).filter(|&(_, it)| it != 0).unzip();
+            let mut groups = Gathered::default();
+            groups.add(&borrow(&source.columns(&rows, self.offsets.iter().copied())), rows.len());
+            (groups, source.columns(&rows, folded.clone()), changes)
+        });
+        let (lists, before) = (Vec::from_iter(gathered.iter().map(|(groups, ..)| groups)), self.size(table));
+        meter.spend(COUNT_WORK * lists.iter().map(|list| list.len()).sum::<usize>())?;
+        table.count_in_bulk(parallelism, (&lists, &Vec::from_iter(0..keys)), |list, at, row| {
+            let (_, values, changes) = &gathered[list];
+            let value = join_words(&[0, 1].map(|word| values.get(word).map_or(0, |column| word_at(column, at))));
+            match self.accumulator {
+                None => row.add(changes[at].into()),
+                Some(_) => aggregate::add_to_total(row, value, changes[at].into()),
+            }
+            false
+        });
+        table.index_in_bulk(parallelism);
+        meter.grow(self.size(table) - before)
     }
 
     #[inline]

@@ -19,7 +19,7 @@ use std::{borrow::Cow, collections::VecDeque, ops::Range};
 use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
 use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES};
 use cutwater_store::{
-    parallel::{Parallelism, parallel_map},
+    parallel::{BULK_MORSELS, Parallelism, parallel_map},
     symbols::{Symbols, collector::SymbolCollector},
     table::{
         self, Table,
@@ -46,9 +46,8 @@ use crate::{
 const RESERVED_SHARE: i64 = 64;
 /// A load lists every row as touched, for which it may exceed the memory by what its symbols leave of that, divided by this.
 const LOAD_SHARE: i64 = 4;
-/// Threads count so many chunks of an input at once, or as many as have so many morsels of rows.
+/// Threads count no more chunks of an input at once.
 const BULK_CHUNKS: usize = 128;
-const BULK_MORSELS: usize = 32;
 /// A large result is encoded in up to so many sections side by side.
 const SECTIONS: usize = 16;
 

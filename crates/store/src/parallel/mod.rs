@@ -21,6 +21,8 @@ const MORSEL_WORK: usize = 128 << 10;
 /// About what it costs to find or make a row in a table, in units of work.
 const ROW_WORK: usize = 8;
 
+/// Threads count so many morsels of rows at once.
+pub const BULK_MORSELS: usize = 32;
 /// In a phase of a step that has woken the threads already, so many rows are worth one.
 const BULK_ROWS: usize = 4 << 10;
 

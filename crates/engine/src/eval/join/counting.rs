@@ -61,8 +61,12 @@ impl Join<'_, '_> {
         let columns = registers.iter().map(|&register| frame.column(register));
         if self.borrowed.is_some() {
             derived.add(&few(columns), rows);
-            let (own, ranked) = (frame.numbers(RANK), if self.maintenance == Maintenance::Dred { rows } else { 0 });
-            ranks.extend((0..ranked).map(|at| own.get(at)));
+            // Mostly they are all the same.
+            let words = [RANK, RANK + 1].map(|register| frame.column(register));
+            ranks.add(
+                &words.map(|it| if it.iter().fold(true, |same, word| same & (*word == it[0])) { &it[..1] } else { it }),
+                rows,
+            );
             return Ok(());
         }
         let table = &mut self.store.tables[head];

@@ -12,7 +12,11 @@ use std::{mem::swap, ops::Range};
 use cutwater_store::{
     parallel::{Parallelism, parallel_map},
     symbols::Symbols,
-    table::{Table, hash::RowId},
+    table::{
+        Table,
+        hash::RowId,
+        words::{join_words, word_at},
+    },
 };
 
 use super::{ChoicePoint, Context, Join, Remaining, Scratch, frame::Frame};
@@ -26,8 +30,8 @@ use crate::{
 };
 
 const LANES: usize = 16;
-/// A lane's turn is so many morsels of work.
-const TURN_MORSELS: usize = 2;
+/// A lane's turn is a morsel of work. If it encodes its rows, it is so many, to fill a chunk.
+const ENCODING_MORSELS: usize = 2;
 
 /// What a join runs: its steps, and unless it is from scratch, its trigger and the changed rows.
 #[derive(Clone, Copy)]
@@ -158,7 +162,7 @@ impl Join<'_, '_> {
     }
 
     fn turn_work(&self) -> usize {
-        TURN_MORSELS * self.context.parallelism.work
+        self.context.parallelism.work * if self.maintenance == Maintenance::Stateless { ENCODING_MORSELS } else { 1 }
     }
 
     fn run_lane(&mut self, task: Task, lane: &mut Lane) -> Metered {
@@ -221,9 +225,10 @@ impl Join<'_, '_> {
         let rows =
             (&Vec::from_iter(harvests.iter().map(|it| &it.scratch.derived))[..], &Vec::from_iter(0..table.width())[..]);
         if self.maintenance == Maintenance::Dred {
-            let ranks = Vec::from_iter(harvests.iter().map(|it| &it.scratch.ranks[..]));
-            let counted =
-                table.count_in_bulk(parallelism, rows, |lane, at, row| dred::count(row, ranks[lane][at], change));
+            let ranks = Vec::from_iter(harvests.iter().map(|it| it.scratch.ranks.columns(0..2)));
+            let counted = table.count_in_bulk(parallelism, rows, |lane, at, row| {
+                dred::count(row, join_words(&[0, 1].map(|word| word_at(ranks[lane][word], at))), change)
+            });
             self.scratch.pending[self.head as usize].extend(counted.marked);
         } else {
             table.count_in_bulk(parallelism, rows, |_, _, row| (row.add(change), false).1);

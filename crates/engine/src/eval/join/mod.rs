@@ -132,7 +132,7 @@ pub struct Scratch {
     made: Vec<u32>,
     /// What the running rule has derived for an output that is not stored, or in a lane on another thread; and there, with which ranks.
     derived: Gathered,
-    ranks: Vec<i64>,
+    ranks: Gathered,
     /// Whether a join of the present stratum has been divided.
     pub(crate) has_had_lanes: bool,
     text: Vec<u8>,
