@@ -30,3 +30,6 @@ The test is `tests/bugs/150_disk_hangs_just_before_the_mark.py`. An earlier form
 **A regression of the first fix.** If every sync took 0.7 s, a drain did not end. The first batch of each file of the write-ahead log also syncs four folders, so every checkpoint looked like a hang, and the mark was taken back.
 Such a batch is now allowed five times as long. That drain takes 32 s, against 27 s before bug 150 was mended. On a disk whose syncs take over 0.2 s, a hang that begins at a checkpoint is reported later: after ten syncs' time.
 The test is `tests/bugs/150_drain_on_evenly_slow_disks.py`.
+
+**[Pairs](pairs.md) do not close it.** The sound replica has all that the leaver promised, so its word alone would do for a newcomer's first process. But neither can know that it is the first: an earlier one might have recovered from the silent replica alone,
+committed with it, and lost its disk. To name one of the two beforehand would mend half of the cases. The whole cure is a newcomer that catches up before the leaver is shut out. Neither was built.

@@ -106,7 +106,13 @@ impl Settings {
 
     fn for_logs(&self, may_found: bool) -> cutwater_log::Settings {
         let retention = self.retention.unwrap_or(cutwater_log::Settings::default().retention);
-        cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after, may_found }
+        cutwater_log::Settings {
+            retention,
+            pace: self.pace,
+            move_after: self.move_after,
+            may_found,
+            ..Default::default()
+        }
     }
 }
 

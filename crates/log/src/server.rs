@@ -55,6 +55,8 @@ pub struct Settings {
     pub pace: Option<Duration>,
     /// For how long a host may be silent before its programs and evaluators move.
     pub move_after: Duration,
+    /// For how long one server of a set may be silent before the other two pair. They can then restart without it, but it cannot stand in for either.
+    pub pair_after: Duration,
     /// Whether it may found a cluster of blank servers. `up` lets it only while its host has a permit.
     pub may_found: bool,
 }
@@ -65,6 +67,7 @@ impl Default for Settings {
             retention: Duration::from_secs(600),
             pace: None,
             move_after: Duration::from_secs(30),
+            pair_after: Duration::from_secs(40),
             may_found: true,
         }
     }
@@ -117,7 +120,7 @@ pub struct LogServer {
 }
 
 impl LogServer {
-    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
+    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas, or its partner, have been heard.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
         let settings = Settings { retention: catalog.retention.unwrap_or(settings.retention), ..settings };
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
@@ -199,6 +202,7 @@ impl LogServer {
         }
         self.take_stock()?;
         self.peers.tick(io)?;
+        self.tick_pair(io)?;
         self.announce_waiting(io);
         self.follow_peers()?;
         let server_is_caught_up =
@@ -378,6 +382,7 @@ impl LogServer {
                 .count()
                 .max(unsaved.min(self.catalog.leaving.len()));
             let counters = [
+                ("log_server_paired", usize::from(self.peers.partner().is_some())),
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];

@@ -216,7 +216,8 @@ impl Cluster {
     }
 
     pub(crate) fn settings(&self) -> Settings {
-        Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, ..Settings::default() }
+        let pair_after = if self.spec.has_pairs { crate::pairs::PAIR_AFTER } else { Settings::default().pair_after };
+        Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, pair_after, ..Settings::default() }
     }
 
     /// Stops a node, and deletes what it has derived.

@@ -39,6 +39,7 @@ mod moves;
 mod nemesis;
 mod operator;
 mod oracle;
+mod pairs;
 mod promises;
 mod random_network;
 #[cfg(test)]

@@ -51,7 +51,7 @@ pub(crate) enum Fault {
     EmptyDisk,
     OldDisk,
     CorruptDisk,
-    /// One replica is down while another restarts, which leaves no majority that may count.
+    /// One replica is down while another restarts, which leaves no majority that may count, unless the other two had paired.
     Outage,
     /// A replica misses some writes; then, of the two that have them, one loses its disk and the other goes down.
     Amnesia,
@@ -63,6 +63,8 @@ pub(crate) enum Fault {
     ForeignDisk,
     /// A log server's machine is cut off and replaced under its name, and then returns to one side of a partition.
     ReplacedHost,
+    /// One replica is down until the others have paired, and those restart. Only where they pair soon.
+    RestartInPair,
 }
 
 impl Fault {
@@ -119,7 +121,7 @@ impl Nemesis<'_> {
             |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
         use Fault::{
             Amnesia, AmnesiaInDrain, DeposedLeader, FailedWriteback, ForeignDisk, Outage, PowerCutOnAcknowledgement,
-            ReplacedHost,
+            ReplacedHost, RestartInPair,
         };
         if !matches!(
             fault,
@@ -131,6 +133,7 @@ impl Nemesis<'_> {
                 | DeposedLeader
                 | ForeignDisk
                 | ReplacedHost
+                | RestartInPair
         ) {
             self.announce(fault, &nodes);
         }
@@ -165,6 +168,7 @@ impl Nemesis<'_> {
             Fault::DeposedLeader => return self.depose_leader(rng).await,
             Fault::ForeignDisk => return self.foreign_disk(rng).await,
             Fault::ReplacedHost => return self.replace_host(rng).await,
+            Fault::RestartInPair => return self.restart_in_pair(rng).await,
         }
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
         self.heal(&nodes, matches!(fault, Fault::Partition | Fault::OneWayPartition));
@@ -278,11 +282,14 @@ impl Nemesis<'_> {
     async fn outage(&self, rng: &mut Rng) {
         let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
         rng.shuffle(&mut replicas);
-        let [down, restarted, _] = replicas;
+        let [down, restarted, other] = replicas;
         self.announce(Fault::Outage, &[down, restarted]);
         cluster.world().kill(down);
         cluster.world().kill(restarted);
         cluster.start(restarted);
+        // One that has failed to start may yet find a pair.
+        let may_have_pair =
+            cluster.world().try_role::<LogServer>(restarted).is_none_or(|it| it.partner() == Some(World::node(other)));
         let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
         let none_moves = || cluster.all_know(cluster.logs_at(down)[0], &replicas);
         let (none_was_moving, twins) = (none_moves(), cluster.impostors.twins_ended());
@@ -290,6 +297,7 @@ impl Nemesis<'_> {
         // Another fault's end may have started it meanwhile, or another machine may have had a replica's seat.
         if cluster.world().is_down(down)
             && cluster.world().deaths(down) == deaths
+            && !(cluster.spec.has_pairs && may_have_pair)
             && none_was_moving
             && none_moves()
             && twins == cluster.impostors.twins_started()

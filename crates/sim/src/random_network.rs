@@ -55,6 +55,8 @@ pub(crate) struct RandomNetwork {
     pub(crate) is_schema_reversed: bool,
     /// Whether an operator applies revisions.
     pub(crate) is_revised: bool,
+    /// Whether two log servers pair within the time of a fault.
+    pub(crate) has_pairs: bool,
     /// How many relays each copy has, though the network is too small to be given any.
     pub(crate) relays: usize,
     /// Whether it runs on hosts that come and go.

@@ -12,6 +12,7 @@
 //! before its [`admission`].
 
 mod admission;
+mod pairing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +33,7 @@ use super::{
     branches::OwnHistory,
     fence::Fence,
     identity::Identity,
+    pair::{Pairing, Stance},
     roll_call::{Holdings, Loss, Testimony},
     seal::Sealer,
     tenure::{self, Tenures},
@@ -69,6 +71,8 @@ pub(crate) enum Envelope {
     Neighbours(Neighbours),
     /// To mates: the tenures that the sender's disk has.
     Saved(Tenures),
+    /// To mates, ahead of any message of recovery.
+    Stance(Stance),
 }
 
 /// From one replica of a log to another.
@@ -130,6 +134,7 @@ pub(crate) struct Peers {
     identity: Identity,
     /// Those of every log.
     servers: BTreeMap<Publisher, Vec<NodeId>>,
+    started: Instant,
     phase: Phase,
     sealer: Sealer,
     /// The logs of which its folder has lost entries, until it has caught up.
@@ -142,6 +147,11 @@ pub(crate) struct Peers {
     /// Those of its mates.
     tenures: Tenures,
     tenures_file: Writer<Tenures>,
+    pairing: Pairing,
+    /// Whether it has taken its tenure on its partner's word alone.
+    does_without_third: bool,
+    /// The latest version of the catalog that a mate has testified to.
+    catalog_of_mates: u64,
     may_found: bool,
     is_confirmed: bool,
     /// Since the last warnings.
@@ -203,22 +213,30 @@ impl Peers {
             (id != me && (is_mate || holds_cuts || own.contains(&Publisher::Cuts))).then_some((id, peer))
         };
         let tenures = Tenures::recover(&*io.disk());
+        let peers = BTreeMap::from_iter(layout.nodes.keys().copied().filter_map(peer));
+        let own = OwnHistory::recover(&*io.disk(), me);
+        let has_run_here = own.history.seats.get(&me) == Some(&layout.node(me).incarnation);
+        let pairing = Pairing::recover(&*io.disk(), |id| has_run_here && peers.get(&id).is_some_and(|it| it.is_mate))?;
         let mut peers = Peers {
-            peers: layout.nodes.keys().copied().filter_map(peer).collect(),
+            peers,
             me,
             own_address: layout.node(me).address(),
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
             servers: BTreeMap::new(),
+            started: io.now(),
             phase: Phase::Starting { obstacle: None, since: io.now(), is_undone: false },
             sealer: Sealer::recover(io, has_entries)?,
             damaged,
-            own: OwnHistory::recover(&*io.disk(), me),
+            own,
             holdings: Holdings::default(),
             testimony: Testimony::default(),
             told_loss: None,
             tenures_file: Writer::new(tenure::FILE, tenures.clone()),
             tenures,
+            pairing,
+            does_without_third: false,
+            catalog_of_mates: 0,
             may_found,
             is_confirmed: false,
             ticks: 0,
@@ -425,7 +443,7 @@ mod tests {
                 for envelope in envelopes {
                     match envelope {
                         Envelope::Moved(moved) => self.0.on_moved(io, &moved)?,
-                        Envelope::Saved(_) => {}
+                        Envelope::Saved(_) | Envelope::Stance(_) => {}
                         other => self.1.push(other),
                     }
                 }

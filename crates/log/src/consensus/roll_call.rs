@@ -11,6 +11,8 @@
 //!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
 //!    word of its host, a [`Succession`], stands in for its answer.
 //!
+//! A server hears both its mates, unless it and one of them have sealed folders with the same [pair](super::pair). The third is then *excused*.
+//!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
 
@@ -24,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Seal,
     identity::FolderId,
+    pair::Pair,
     tenure::{Tenure, Tenures},
 };
 
@@ -73,6 +76,7 @@ pub(super) struct Answer<'a> {
     /// The latest that its folder knows of its own seat, and those of its mates.
     pub(super) last_tenure: Option<Tenure>,
     pub(super) known: &'a Tenures,
+    pub(super) pair: Option<Pair>,
     pub(super) history: &'a History,
     pub(super) holdings: Holdings,
     /// Its first on this link. A later one may be ahead of what the others have last said that they hold.
@@ -132,10 +136,11 @@ impl RollCall<'_> {
     /// Whether the server may go on.
     pub(super) fn check(&self) -> Result<(), Obstacle> {
         let cut_servers = &self.servers[&Publisher::Cuts];
-        let own_logs = || self.servers.iter().filter(|(_, servers)| servers.contains(&self.me));
-        let members = Vec::from_iter(BTreeSet::from_iter(own_logs().flat_map(|(_, servers)| servers).copied()));
+        let mut members = BTreeSet::from_iter(self.own_logs().flat_map(|(_, servers)| servers).copied());
+        self.excused().inspect(|third| _ = members.remove(third));
+        let members = Vec::from_iter(members);
         require_none(members.iter().filter(|server| !self.answers.contains_key(server)))?;
-        if let Some((&log, servers)) = own_logs().find(|&(&log, servers)| !self.has_two_sealed(log, servers)) {
+        if let Some((&log, servers)) = self.own_logs().find(|&(&log, servers)| !self.has_two_sealed(log, servers)) {
             let seals = self.heard(servers).map(|(server, answer)| (server, self.seal(log, server, answer)));
             return Err(Obstacle::Loss(Loss::Unsealed(seals.collect())));
         }
@@ -153,12 +158,28 @@ impl RollCall<'_> {
         require_none(cut_servers.iter().filter(|_| !may_go_on))
     }
 
+    /// The mate that has not answered, and need not.
+    pub(super) fn excused(&self) -> Option<NodeId> {
+        let pair = self.answers[&self.me].pair?;
+        let is_paired = self.answers.get(&pair.partner)?.pair == Some(pair.mirrored(self.me));
+        let are_sealed = self.own_logs().all(|(&log, servers)| self.has_two_sealed(log, servers));
+        let mut members = self.own_logs().flat_map(|(_, servers)| servers).copied();
+        members.find(|server| !self.answers.contains_key(server)).filter(|_| is_paired && are_sealed)
+    }
+
+    fn own_logs(&self) -> impl Iterator<Item = (&Publisher, &Vec<NodeId>)> {
+        self.servers.iter().filter(|(_, servers)| servers.contains(&self.me))
+    }
+
     /// The branch that the server is to begin once it may go on, for the logs of which another server is starting too.
     pub(super) fn branch(&self) -> Option<Branch> {
-        let mut branch = Branch { starts: BTreeMap::new(), seats: BTreeMap::new(), is_taken: false };
+        // One that is excused may have moved meanwhile, and would not be of another history for that.
+        let seats = BTreeMap::from_iter(self.excused().map(|third| (third, Incarnation(u32::MAX))));
+        let (present, mut branch) = (3 - seats.len(), Branch { starts: BTreeMap::new(), seats, is_taken: false });
         for &log in self.answers[&self.me].history.logs.keys() {
             let replicas = || self.answers.iter().filter(|(_, answer)| answer.history.logs.contains_key(&log));
-            if replicas().count() == 3 && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
+            if replicas().count() == present
+                && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
             {
                 let ends = || replicas().map(|(_, answer)| answer.history.logs[&log]);
                 let (term, furthest) = ends().map(|it| it.term).max().zip(ends().map(|it| it.end).max())?;
@@ -292,6 +313,7 @@ mod tests {
                 stage: Stage::Starting,
                 last_tenure: None,
                 known: &known,
+                pair: None,
                 history,
                 holdings: Holdings::default(),
                 testimony: &testimony,

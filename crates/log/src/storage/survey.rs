@@ -25,8 +25,8 @@ pub(crate) const UNIDENTIFIED: &str = "unidentified-";
 /// And of one whose log gave way to another history, before format 10.
 const SUPERSEDED: &str = "superseded-";
 /// The files that count as missing if they cannot be read, and are written anew.
-const DISPENSABLE: [&str; 8] =
-    ["branches", "cut-ages", "cuts-finished", "founders", "label", "latest-cut", "pages", "tenures"];
+const DISPENSABLE: [&str; 9] =
+    ["branches", "cut-ages", "cuts-finished", "founders", "label", "latest-cut", "pages", "pair", "tenures"];
 const READ_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
 

@@ -18,6 +18,7 @@ mod floor;
 mod history;
 mod identity;
 mod moves;
+mod pairs;
 mod parking;
 mod pipelines;
 mod random;

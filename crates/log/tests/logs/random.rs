@@ -13,6 +13,7 @@ use cutwater_topology::SourceId;
 use crate::{
     client::TestClient,
     cluster::{Cluster, SECOND, idempotency_key, padding, rows},
+    pairs::is_paired,
 };
 
 const SOURCES: usize = 3;
@@ -52,9 +53,14 @@ impl Run {
 
     fn inject_fault(&mut self) {
         let (server, other) = (self.draw(self.cluster.servers.len()), self.draw(self.cluster.client.0 + 1));
-        let (server, peer) = (self.cluster.servers[server], self.cluster.servers.get(other).copied());
+        let fault = self.draw(20);
+        self.inflict(fault, self.cluster.servers[server], other);
+    }
+
+    fn inflict(&mut self, fault: usize, server: NodeId, other: usize) {
+        let peer = self.cluster.servers.get(other).copied();
         let (peer, other) = (peer.unwrap_or(self.cluster.client), NodeId(other));
-        let (fault, world) = (self.draw(20), &mut self.cluster.world);
+        let world = &mut self.cluster.world;
         self.damaged.take_if(|&mut damaged| Cluster::has_recovered(world, damaged));
         match fault {
             0 => world.restart(server),
@@ -104,6 +110,37 @@ impl Run {
         }
     }
 
+    /// Takes a server away for long enough that the others may pair, and troubles those before, during and after its return.
+    /// Returns how often a server has started with a pair.
+    fn inject_absence(&mut self) -> usize {
+        let (absent, kind, steps) = (self.draw(3), self.draw(3), 15 + self.draw(50));
+        let (machine, mut paired_starts) = (self.cluster.servers[absent], 0);
+        match kind {
+            0 => self.cluster.world.cut_power(machine),
+            1 => self.cluster.world.pause(machine),
+            _ => self.cluster.world.isolate(&[machine]),
+        }
+        for step in 0..steps + self.draw(30) {
+            (step == steps).then(|| self.heal());
+            self.write();
+            let seat = (absent + 1 + self.draw(2)) % 3;
+            let server = self.cluster.servers[seat];
+            // A restart before that would keep the pair from forming.
+            if self.draw(if is_paired(&self.cluster.world, server) || step >= steps { 5 } else { 40 }) == 0 {
+                let fault = [0, 0, 1, 2, 7, 9, 9, 10, 10, 10, 11, 12][self.draw(12)];
+                let other = self.draw(4) | usize::from(self.draw(4) > 0);
+                self.inflict(fault, server, other);
+                self.cluster.world.start(server);
+                paired_starts += usize::from([0, 1, 10].contains(&fault) && is_paired(&self.cluster.world, server));
+            }
+            let longest = if step < steps { 400 } else { 100 };
+            let pause = Duration::from_millis(self.draw(longest) as u64);
+            self.cluster.world.run_for(pause);
+        }
+        self.heal();
+        paired_starts
+    }
+
     fn heal(&mut self) {
         self.cluster.world.heal();
         for &server in &self.cluster.servers {
@@ -134,6 +171,11 @@ fn run(seed: u64, with_moves: bool) -> u32 {
         let pause = Duration::from_millis(run.draw(longest) as u64);
         run.cluster.world.run_for(pause);
     }
+    converge(run, with_moves)
+}
+
+/// Heals all, and checks that all replicas have every write. Returns the world's digest.
+fn converge(mut run: Run, with_moves: bool) -> u32 {
     run.heal();
     let Run { mut cluster, .. } = run;
     if with_moves {
@@ -174,6 +216,28 @@ fn nor_does_any_while_servers_move_and_their_predecessors_run_on() {
     for seed in seeds() {
         run(seed, true);
     }
+}
+
+#[test]
+fn nor_while_pairs_form_restart_and_end() {
+    let mut paired_starts = 0;
+    for seed in seeds() {
+        let retention = SECOND * [2, 10, 600][seed as usize % 3];
+        let cluster =
+            Cluster::of(seed, 3, SOURCES, Settings { retention, pair_after: 2 * SECOND, ..Settings::default() });
+        let mut run = Run { cluster, backups: BTreeMap::new(), damaged: None, replaced: Vec::new() };
+        run.cluster.world.set_latencies(if seed.is_multiple_of(2) { Latencies::ROUGH } else { Latencies::CALM });
+        let with_moves = seed % 4 < 2;
+        for _ in 0..8 {
+            paired_starts += run.inject_absence();
+            (0..3).filter(|_| with_moves).for_each(|_| run.inject_move());
+            let calm = Duration::from_millis(run.draw(4000) as u64);
+            run.cluster.world.run_for(calm);
+        }
+        converge(run, with_moves);
+    }
+    assert!(paired_starts >= seeds().count() / 2, "only {paired_starts} servers have started with a pair");
+    println!("{paired_starts} servers have started with a pair");
 }
 
 #[test]

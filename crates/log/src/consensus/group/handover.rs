@@ -164,7 +164,7 @@ impl Group {
         }
     }
 
-    fn durable_end(&self) -> EntryId {
+    pub(crate) fn durable_end(&self) -> EntryId {
         self.store().at(self.raft.raft_log.persisted).unwrap_or_default()
     }
 }

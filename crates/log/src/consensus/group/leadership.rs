@@ -170,6 +170,13 @@ impl Group {
         }
     }
 
+    /// Campaigns at the next tick, unless there is a leader or an election. In a [pair](crate::consensus::pair) there is no third to wait for.
+    pub(super) fn campaign_soon(&mut self) {
+        if !self.knows_leader() && self.raft.state != StateRole::Candidate {
+            self.raft.election_elapsed = self.raft.randomized_election_timeout();
+        }
+    }
+
     /// At a follower, takes a request for a pre-vote. Its lease may be about to be cut short, so one that comes within that is kept.
     /// After the lease it campaigns at once if the other's log is too short to win.
     pub(super) fn on_pre_vote(&mut self, request: Message) {

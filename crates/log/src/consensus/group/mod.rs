@@ -214,6 +214,12 @@ impl Group {
         self.recovery.as_ref().is_some_and(|recovery| recovery.target().is_some())
     }
 
+    /// Once it has recovered: how far another log must come to have all that this replica has acknowledged, and the last term that it has voted in.
+    pub(crate) fn promised(&self) -> Option<EntryId> {
+        let voted = EntryId { term: self.raft.term, index: 0 };
+        (!self.is_recovering()).then(|| self.end_to_recover(false).max(voted))
+    }
+
     /// Whether the log has an entry that a cut names. If so, it is committed up to there, whatever the leader has said.
     pub(crate) fn commit_if_present(&mut self, end: EntryId) -> bool {
         let is_present = self.store().contains(end);
@@ -300,19 +306,28 @@ impl Group {
         match message {
             PeerMessage::Raft(bytes) => {
                 let message = Message::parse_from_carllerche_bytes(&bytes).map_err(Fatal::malformed::<Message>)?;
-                if message.entries.is_empty() || !wal.is_full() {
+                if (message.entries.is_empty() || !wal.is_full()) && !peers.excludes(node) {
                     self.receive(io, message, peers)?;
                 }
             }
             PeerMessage::RecoveryRequest => {
                 let end = self.end_to_recover(wal.is_slow(io.now()));
                 self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end });
+                if peers.partner() == Some(node) && !self.is_recovering() {
+                    self.campaign_soon();
+                }
             }
             PeerMessage::RecoveryState { term, end } => {
                 if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end))
                     && term >= self.raft.term
                 {
                     self.enter_term_as_voted(term);
+                }
+                if let Some(recovery) = self.recovery.as_mut().filter(|_| peers.answers_for_both(node)) {
+                    recovery.rely_on(from);
+                    if self.store().end() > end {
+                        self.campaign_soon();
+                    }
                 }
             }
             PeerMessage::ReadyToVote => self.peer_is_ready = self.raft.election_timeout(),
@@ -454,7 +469,7 @@ impl Group {
         if message.msg_type == MessageType::MsgSnapshot {
             self.snapshot_in_flight_ticks = SNAPSHOT_TIMEOUT_TICKS;
         }
-        if self.shut_out() != Some(message.to) {
+        if self.shut_out() != Some(message.to) && !peers.excludes(self.members.node(message.to)) {
             let bytes = message.write_to_bytes().expect("every message can be encoded");
             self.send_to(peers, message.to, PeerMessage::Raft(bytes.into()));
         }

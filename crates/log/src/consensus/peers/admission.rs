@@ -25,6 +25,7 @@ use super::{Envelope, Peer, Peers};
 use crate::consensus::{
     Seal,
     identity::{Heard, Identity},
+    pair::{Pair, Stance},
     roll_call::{Answer, Holdings, Loss, Stage, Testimony},
     tenure::{Tenure, Tenures},
 };
@@ -55,6 +56,8 @@ pub(crate) struct Standing {
     last_tenure: Option<Tenure>,
     /// Those that it knows of its mates.
     known: Tenures,
+    /// The one on its disk.
+    pair: Option<Pair>,
     /// For a server that cannot be admitted before it has found those that have moved.
     moved: AddressBook,
     /// Whether it hears another process in the peer's seat.
@@ -77,11 +80,14 @@ pub(super) struct Greeted {
     told: Option<Standing>,
     /// How many standings in a row have said that another process has this one's seat.
     turned_away: u32,
+    /// A mate's latest, and the latest that it was sent.
+    pub(super) stance: Option<Stance>,
+    pub(super) told_stance: Option<Stance>,
 }
 
 impl Greeted {
     pub(super) fn new(link: Link, address: Address, standing: Standing) -> Self {
-        Greeted { link, address, standing, told: None, turned_away: 0 }
+        Greeted { link, address, standing, told: None, turned_away: 0, stance: None, told_stance: None }
     }
 
     pub(super) fn on_standing(&mut self, standing: Standing) {
@@ -108,6 +114,7 @@ impl Greeted {
             stage,
             last_tenure,
             known,
+            pair: self.standing.pair,
             history,
             holdings,
             testimony,
@@ -116,7 +123,7 @@ impl Greeted {
 }
 
 impl Peer {
-    fn holds_its_seat(&self, now: Instant) -> bool {
+    pub(super) fn holds_its_seat(&self, now: Instant) -> bool {
         self.admitted.is_some() && now - self.heard < SEAT_HELD
     }
 
@@ -269,6 +276,7 @@ impl Peers {
             stage: self.stage(),
             last_tenure: self.own.last_tenure,
             known: self.tenures.clone(),
+            pair: self.pairing.pair(),
             moved: self.fence.moved().clone(),
             has_other: false,
             history: self.own.for_peer(peer),
@@ -330,6 +338,9 @@ impl Peers {
                     self.own.learn(&*io.disk(), &standing.history)?;
                     addresses.learn(node, &greeted.address);
                 }
+                if is_with && peer.is_mate {
+                    self.catalog_of_mates = self.catalog_of_mates.max(standing.testimony.catalog);
+                }
                 if is_with || self.identity.cluster.is_none() {
                     standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
                 }
@@ -368,6 +379,7 @@ impl Peers {
         peer.send(&Envelope::Moved(self.fence.moved().clone()));
         if peer.is_mate {
             peer.send(&Envelope::Saved(self.tenures_file.durable().clone()));
+            peer.tell_stance(self.pairing.stance_for(node));
         }
         self.newly_admitted.push(node);
     }

@@ -12,6 +12,7 @@ use cutwater_runtime::{Fatal, Incarnation, Instant, Io, NodeId};
 use super::{Greeted, Peer, Peers, TICKS_TURNED_AWAY};
 use crate::consensus::{
     Seal,
+    pair::Pair,
     roll_call::{Answer, Loss, Obstacle, RollCall, Stage},
     tenure::{Tenure, Tenures, retire},
 };
@@ -19,6 +20,8 @@ use crate::storage::{Wal, survey};
 
 /// A server tells of an obstacle once that has lasted for so long. By then no answer that it rests on is still on its way.
 const OBSTACLE_LASTS: Duration = Duration::from_secs(1);
+/// Two partners that start together listen for the third for this long. If both have gone back, it is the witness.
+const THIRD_AWAITED: Duration = Duration::from_secs(1);
 
 /// How far a process has come since its start. It never goes back to an earlier phase.
 #[derive(Clone, Debug)]
@@ -132,8 +135,10 @@ impl Peers {
         if has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
             return Err(retire(io));
         }
-        let is_free = heard.len() == self.mates().count() && heard.iter().all(|it| !it.standing.has_other);
-        let roll_call = self.roll_call();
+        let roll_call = self.roll_call(io.now());
+        let does_without_third = roll_call.excused().is_some();
+        let is_free = heard.len() + usize::from(does_without_third) >= self.mates().count()
+            && heard.iter().all(|it| !it.standing.has_other);
         let obstacle = roll_call.check().err().map(|obstacle| self.explain(obstacle));
         if obstacle.is_none()
             && is_free
@@ -149,6 +154,7 @@ impl Peers {
                 self.damaged.extend(self.own.history.logs.keys());
             }
             self.own.run_beside(&*io.disk(), tenure, self.seats(), branch)?;
+            self.does_without_third = does_without_third;
             self.enter(Phase::CatchingUp(tenure));
             return Ok(());
         }
@@ -177,7 +183,15 @@ impl Peers {
             || is_founder && self.tenures == Tenures::default() && self.mates().all(is_new)
     }
 
-    fn roll_call(&self) -> RollCall<'_> {
+    /// The pair on its disk, unless the third may yet speak up, or has been refused for its history.
+    fn pair_to_start_by(&self, now: Instant) -> Option<Pair> {
+        let pair = self.pairing.pair()?;
+        let partner = self.peers[&pair.partner].greeted().filter(|it| it.is_with(&self.identity))?;
+        let has_waited = partner.standing.stage > Stage::Starting || now - self.started >= THIRD_AWAITED;
+        (has_waited && !self.peers.values().any(|peer| peer.is_mate && peer.forked.is_some())).then_some(pair)
+    }
+
+    fn roll_call(&self, now: Instant) -> RollCall<'_> {
         let own = Answer {
             folder: self.identity.folder,
             seal: self.sealer.seal,
@@ -186,6 +200,7 @@ impl Peers {
             stage: self.stage(),
             last_tenure: self.own.last_tenure,
             known: &self.tenures,
+            pair: self.pair_to_start_by(now),
             history: self.history(),
             holdings: self.holdings,
             testimony: &self.testimony,
