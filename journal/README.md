@@ -194,6 +194,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Workers that exchange nothing](workers-in-parts.md)
 - [A cut of its own](a-cut-of-its-own.md)
 - [The first k of each group](the-first-k.md)
+- [An overflow in any expression is an error](overflowing-expressions.md)
+- [Sources that fall silent](silent-sources.md)
 
 ## Bugs
 

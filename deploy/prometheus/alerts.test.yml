@@ -77,6 +77,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="CutwaterViewHeldBack", view="exposed"}', value: 1 }
 
+  - name: "a stale source"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_source_stale{job="cutwater", instance="a", source="eu1"}'
+        values: 0x9 1x30
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing, exp_samples: [] }
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="CutwaterSourceStale", source="eu1"}', value: 1 }
+
   - name: "overload"
     interval: 1m
     input_series:

@@ -53,6 +53,13 @@ groups:
           summary: "The program {{ $labels.program }} has outgrown its memory, mostly in {{ $labels.relation }}"
           description: "What depends on it waits. Delete the rows that caused it, or apply a mended rule or more `memory`."
 
+      - alert: CutwaterSourceStale
+        expr: max by (job, source) (cutwater_source_stale) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The source {{ $labels.source }} has been silent for longer than expected"
+          description: "Answers that depend on it are out of date. Look at its feed or producer, and at whether it is held."
+
       - alert: CutwaterOverloaded
         expr: max by (job) (cutwater_overloaded) == 1
         labels: { severity: critical }

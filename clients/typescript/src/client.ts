@@ -114,6 +114,12 @@ export class Client {
     return latest;
   }
 
+  /** Tells a source that its writer is alive, by an empty transaction. From then on it is stale if it falls silent. */
+  async heartbeat(source: string, { signal }: CallOptions = {}): Promise<void> {
+    const body = { type: "application/json", text: '{"heartbeat":true}' };
+    await this.#gateways.send({ method: "POST", path: `sources/${segment(source)}/transactions`, body, signal });
+  }
+
   /** Registers a query, and gives the warnings of its text. It is no error if the same one exists. */
   async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<string[]> {
     const body = { type: "text/plain", text: rules };

@@ -21,6 +21,8 @@ export interface Cut {
   readonly positions: Positions;
   /** To be stored with the positions, or handed to another process. */
   readonly history: string;
+  /** Those of its sources that have been silent for longer than expected, if any have. */
+  readonly stale?: readonly string[];
 }
 
 /** The whole answer of a query at one cut. */
@@ -115,7 +117,8 @@ export function readEvent<Query extends string>(
   text: string,
   queries: readonly Query[],
 ): WatchEvent<Query> {
-  const { cut, revision, time, positions, history, changes, merged = false, cause } = parse(text) as AsSent<WatchEvent>;
+  const sent = parse(text) as AsSent<WatchEvent>;
+  const { cut, revision, time, positions, history, stale, changes, merged = false, cause } = sent;
   const changed = new Map(Object.entries(changes));
   const all = Object.fromEntries(queries.map((query) => [query, { insert: [], delete: [], ...changed.get(query) }]));
   return {
@@ -128,6 +131,7 @@ export function readEvent<Query extends string>(
     history,
     changes: all as Record<Query, Change>,
     merged,
+    ...(stale && { stale }),
     ...(cause && { cause }),
   };
 }

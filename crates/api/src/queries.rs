@@ -50,6 +50,9 @@ pub struct CutInfo {
     #[serde(default)]
     #[schema(required)]
     pub history: String,
+    /// Those of these sources that have been silent for longer than expected. It is left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stale: Vec<String>,
 }
 
 /// The whole answer of a query.

@@ -23,6 +23,9 @@ pub struct Transaction {
     /// Refuses it unless its `seq` directly follows the producer's latest.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub consecutive: bool,
+    /// Says that its writer goes on writing though nothing changes. From then on the source is stale after 30 s of silence, unless it has an `expect_every`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub heartbeat: bool,
     /// No cut holds this transaction without these positions.
     #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "each_name_once")]
     #[schema(value_type = BTreeMap<String, u64>)]
@@ -203,6 +206,9 @@ pub struct Written {
     /// Whether its source is `alone`, so that a writer should not net its changes. It is left out if not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub alone: bool,
+    /// For a `heartbeat`, after how long a silence the source is stale, if ever.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expect_every_ms: Option<u64>,
 }
 
 /// A batch is on disk at a majority of its log's replicas.

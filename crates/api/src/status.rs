@@ -44,6 +44,8 @@ pub struct Status {
     pub floor_held_back_by: Vec<FloorHolder>,
     /// Whether writes are refused because they come faster than they can be evaluated.
     pub overloaded: bool,
+    /// The sources that have been silent for longer than expected.
+    pub stale: Vec<String>,
     /// Among how many shards the tenants are divided.
     pub shards: u32,
     /// Among how many they are to be.
@@ -229,6 +231,8 @@ pub struct Source {
     pub nodes: Vec<String>,
     /// The producers whose latest write was `continued`, and who so keep its new transactions out of every cut.
     pub held_by: BTreeSet<String>,
+    /// Whether it has been silent for longer than expected.
+    pub stale: bool,
 }
 
 /// A relation of a source.

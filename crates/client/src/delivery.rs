@@ -32,6 +32,8 @@ struct Header {
     seq: Option<u64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     consecutive: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    heartbeat: bool,
     follows: Positions,
     #[serde(skip_serializing_if = "Positions::is_empty")]
     if_positions: Positions,
@@ -58,6 +60,7 @@ impl Encoded {
             producer,
             seq,
             consecutive,
+            heartbeat: transaction.heartbeat,
             follows,
             if_positions,
             history,
@@ -346,6 +349,7 @@ impl<'a> Delivery<'a> {
     fn header(&self, batch: &[&Encoded]) -> Header {
         let mut header = batch[0].header.clone();
         header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
+        header.heartbeat = batch.iter().any(|it| it.header.heartbeat);
         header.consecutive |= self.is_consecutive(batch[0]);
         match self.progress.seq {
             Some(seq) => Header {

@@ -239,6 +239,12 @@ impl Client {
         Ok(serde_json::Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?)
     }
 
+    /// Tells a source that its writer is alive, by an empty transaction. From then on the source is stale if it falls silent.
+    pub fn heartbeat(&self, source: &str) -> Result<cutwater_api::Written, Error> {
+        let empty = Transaction { heartbeat: true, ..Transaction::default() };
+        parse(self.call(Method::POST, &["sources", source, "transactions"], |request| request.json(&empty))?)
+    }
+
     /// A source's relations, with their columns and keys.
     pub fn relations(&self, source: &str) -> Result<Vec<Relation>, Error> {
         parse(self.call(Method::GET, &["sources", source, "relations"], |request| request)?)

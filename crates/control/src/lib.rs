@@ -214,6 +214,7 @@ impl Controller {
             floor_holders,
             seal_is_overdue,
             lagging,
+            stale: cuts.stale().collect(),
             failures,
             nodes,
             hosts: self.mover.hosts.statuses(now),

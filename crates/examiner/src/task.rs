@@ -199,6 +199,9 @@ impl Cluster {
     /// The cut, with the positions of these sources.
     pub fn describe_cut(&self, sources: impl IntoIterator<Item = SourceId>) -> CutInfo {
         let ExaminedCut { epoch, cut, revision, time, positions, marks, .. } = &self.at;
+        let sources = Vec::from_iter(sources);
+        let stale = sources.iter().filter(|source| self.at.stale.contains(source));
+        let stale = stale.map(|source| self.network.sources[source.0].name.clone()).collect();
         let claims = Vec::from_iter(sources.into_iter().map(|SourceId(index)| Claim {
             source: &self.network.sources[index].name,
             position: positions[index].0,
@@ -206,7 +209,7 @@ impl Cluster {
         }));
         let positions = claims.iter().map(|claim| (claim.source.to_owned(), claim.position)).collect();
         let history = history::to_string(epoch.digest(), claims);
-        CutInfo { cut: cut.0, revision: *revision, time: time.clone(), positions, history }
+        CutInfo { cut: cut.0, revision: *revision, time: time.clone(), positions, history, stale }
     }
 
     async fn wait(&self, need: Need) -> Supply {

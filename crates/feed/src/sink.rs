@@ -44,6 +44,9 @@ const TRUSTED_FOR: Duration = Duration::from_millis(250);
 /// The pause between two attempts while the cluster is unavailable, and that between two warnings of it.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(5);
+/// An idle feed writes at least this often, and at least so many times within its source's `expect_every`.
+const HEARTBEAT_EVERY: Duration = Duration::from_secs(10);
+const HEARTBEATS_PER_PERIOD: u64 = 3;
 const UNPOISONED: &str = "nothing panics while it holds a sink's queue";
 
 /// Why a sink has stopped. While the cluster is unavailable it does not stop, but waits.
@@ -97,6 +100,8 @@ struct Queue {
     /// Whether the source is, as of the last answer.
     is_alone: bool,
     is_closed: bool,
+    /// Whether the upstream system has answered since the thread last looked.
+    is_connected: bool,
     failure: Option<SinkError>,
     /// Those of the latest write that was acknowledged.
     position: u64,
@@ -110,6 +115,7 @@ enum Task {
     Finish(Box<Encoded>, Option<Written>),
     /// There has long been no write, which would show that the log was put back.
     Check,
+    Heartbeat,
     Stop,
 }
 
@@ -140,7 +146,7 @@ impl Sink {
 
     /// The same for a feed of these relations. It fails if the last feed has left part of a transaction in another.
     pub(crate) fn open_for_feed(client: Client, source: &str, fed: &[&str]) -> Result<Sink, SinkError> {
-        let mut writer = Writer::new(client, source, PRODUCER);
+        let mut writer = Writer { is_feed: true, ..Writer::new(client, source, PRODUCER) };
         let state = writer.take_over()?;
         if state.continued {
             // That includes a relation that has been removed, as it has its rows again if it is added again.
@@ -207,6 +213,11 @@ impl Sink {
     /// visible, so it must not come before all of that transaction has been given again, or its relations cleared.
     pub fn is_held(&self) -> bool {
         self.is_held
+    }
+
+    /// Says that the upstream system has just answered. A sink that has long written nothing then sends a heartbeat.
+    pub(crate) fn note_connected(&self) {
+        self.shared.update(|queue| queue.is_connected = true);
     }
 
     /// Empties a relation.
@@ -332,7 +343,7 @@ impl Shared {
         verdict.map_err(|why| SinkError::Vetoed(format!("{why:#}")))
     }
 
-    fn next_task(&self, client: &Client, pipeline: &mut Pipeline<Encoded>) -> Task {
+    fn next_task(&self, client: &Client, pipeline: &mut Pipeline<Encoded>, heartbeat: Instant) -> Task {
         let (mut queue, began) = (self.queue.lock().expect(UNPOISONED), Instant::now());
         loop {
             if queue.is_closed || queue.failure.is_some() {
@@ -346,6 +357,9 @@ impl Shared {
                 queue.is_writing = true;
                 self.changed.notify_all();
                 return Task::Write(write);
+            }
+            if std::mem::take(&mut queue.is_connected) && pipeline.is_empty() && Instant::now() >= heartbeat {
+                return Task::Heartbeat;
             }
             let Some(left) = CHECK_EVERY.checked_sub(began.elapsed()) else { return Task::Check };
             queue = self.changed.wait_timeout(queue, delay.map_or(left, |delay| delay.min(left))).expect(UNPOISONED).0;
@@ -364,6 +378,9 @@ struct Writer {
     latest: ProducerState,
     confirmed: Instant,
     is_alone: bool,
+    /// Whether its writes count as heartbeats, and when the next is due.
+    is_feed: bool,
+    next_heartbeat: Instant,
 }
 
 impl Writer {
@@ -382,6 +399,8 @@ impl Writer {
             latest,
             confirmed,
             is_alone: false,
+            is_feed: false,
+            next_heartbeat: confirmed,
         }
     }
 
@@ -408,7 +427,7 @@ impl Writer {
 
     fn serve(&mut self, shared: &Arc<Shared>) -> Result<(), SinkError> {
         loop {
-            match shared.next_task(&self.client, &mut self.pipeline) {
+            match shared.next_task(&self.client, &mut self.pipeline, self.next_heartbeat) {
                 Task::Write(write) => {
                     shared.ask_guard()?;
                     self.send_ahead(write, shared.clone())?;
@@ -421,8 +440,14 @@ impl Writer {
                     });
                 }
                 Task::Check if !self.pipeline.is_empty() => {}
-                Task::Check if self.is_rewound().unwrap_or(false) => return Err(SinkError::Rewound),
+                Task::Check | Task::Heartbeat if self.is_rewound().unwrap_or(false) => return Err(SinkError::Rewound),
                 Task::Check => shared.ask_guard()?,
+                Task::Heartbeat => {
+                    shared.ask_guard()?;
+                    let written = self.client.heartbeat(&self.source);
+                    self.next_heartbeat =
+                        written.map_or(Instant::now() + CHECK_EVERY, |it| next_heartbeat(it.expect_every_ms));
+                }
                 Task::Stop => return Ok(()),
             }
         }
@@ -438,6 +463,7 @@ impl Writer {
             producer: Some(self.producer.clone()),
             seq: Some(seq),
             consecutive: true,
+            heartbeat: self.is_feed,
             pipeline: Some(place),
             checkpoint: marked.clone(),
             continued,
@@ -464,8 +490,8 @@ impl Writer {
             self.confirmed = write.encoded;
         }
         let written = written.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))?;
-        if let Some(Written { position, alone, .. }) = written {
-            self.is_alone = alone;
+        if let Some(Written { position, alone, expect_every_ms, .. }) = written {
+            (self.is_alone, self.next_heartbeat) = (alone, next_heartbeat(expect_every_ms));
             self.latest = ProducerState { position, ..write.state.clone() };
             return Ok(position);
         }
@@ -499,6 +525,11 @@ impl Writer {
         // It is compared with what a write has left, of which only the position is known.
         Ok(ProducerState { history: String::new(), earlier: Vec::new(), ..state })
     }
+}
+
+fn next_heartbeat(expect_every_ms: Option<u64>) -> Instant {
+    Instant::now()
+        + Duration::from_millis(expect_every_ms.unwrap_or(u64::MAX) / HEARTBEATS_PER_PERIOD).min(HEARTBEAT_EVERY)
 }
 
 fn unmarked_checkpoint(state: &ProducerState) -> Option<String> {

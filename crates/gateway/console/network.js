@@ -86,7 +86,7 @@ function stateOf(kind, nodes, heldBackBy) {
   return down ? "degraded" : "healthy";
 }
 
-function summary({ nodes: all, overloaded }, parts) {
+function summary({ nodes: all, overloaded, stale }, parts) {
   const nodes = all.filter(({ version }) => !version);
   const names = (some) =>
     listed(
@@ -99,6 +99,7 @@ function summary({ nodes: all, overloaded }, parts) {
   const failed = parts.filter(({ failure }) => failure);
   if (failed.length > 1) return ["stalled", `${failed.length} programs have failed: ${names(failed)}`];
   if (failed.length) return ["stalled", `The program ${names(failed)} ${describeFailure(failed[0].failure)}`];
+  if (stale.length) return ["stalled", `Silent for longer than expected: ${names(stale.map((name) => ({ name })))}`];
   if (late.length) {
     const blockers = listed([...new Set(late.flatMap((view) => view.held_back_by))], MAX_NAMES);
     const views = late.length > 1 ? `${late.length} views are` : `The view ${names(late)} is`;

@@ -1,8 +1,9 @@
 //! The cuts, as a node that follows the cut log knows them: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has four relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
+//! The cut log's stream has six relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
 //! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
-//! servers are to refuse writes. `cause(source, meta)` has one at the cut of a transaction that is `alone`.
+//! servers are to refuse writes. `cause(source, meta)` has one at the cut of a transaction that is `alone`, and `stale(source)`
+//! one for each source that is. The other is [the clock](cutwater_topology::Output::CLOCK).
 //!
 //! The floor may be held for days, so all but about `CUTS_IN_MEMORY` of the cuts wait on the node's disk.
 
@@ -26,6 +27,8 @@ pub const HEAD: usize = 1;
 pub const LAGGING: usize = 2;
 /// That of `cause`. Its `meta` is empty if there is none.
 pub const CAUSE: usize = 3;
+/// That of `stale`.
+pub const STALE: usize = 5;
 
 /// How many pages of the latest cuts stay in memory, and how many of earlier ones that have been asked for.
 const PAGES_IN_MEMORY: usize = 8;
@@ -50,6 +53,8 @@ pub struct CutVector {
     positions: Vec<(Position, Mark)>,
     /// Its only new transaction, if that was `alone`.
     pub cause: Option<Arc<Cause>>,
+    /// The sources that have been silent for longer than expected.
+    pub stale: Vec<SourceId>,
 }
 
 impl CutVector {
@@ -93,7 +98,7 @@ pub struct CutFollower {
 impl CutFollower {
     /// A follower that knows no cut yet.
     pub fn new(layout: &Layout, me: NodeId) -> Self {
-        CutFollower::of(&[TIME, HEAD, CAUSE], layout, me)
+        CutFollower::of(&[TIME, HEAD, CAUSE, STALE], layout, me)
     }
 
     /// A follower of only these relations.
@@ -216,6 +221,16 @@ impl CutFollower {
                     let [slot, position, mark] = numbers(row);
                     vector.positions.resize(vector.positions.len().max(slot as usize + 1), Default::default());
                     vector.positions[slot as usize] = (Position(position), Mark(mark as u32));
+                }
+            }
+        }
+        for wanted in [Sign::Insert, Sign::Delete] {
+            let changes = delta.changes.iter().filter(|(relation, _)| *relation == STALE).flat_map(|(_, it)| it.iter());
+            for [source] in changes.filter(|&(sign, _)| sign == wanted).map(|(_, row)| numbers(row)) {
+                let source = SourceId(source as usize);
+                match wanted {
+                    Sign::Insert => vector.stale.push(source),
+                    Sign::Delete => _ = vector.stale.extract_if(.., |it| *it == source).next(),
                 }
             }
         }

@@ -62,6 +62,8 @@ pub struct ExaminedCut {
     pub positions: Vec<Position>,
     /// The mark of each of those.
     pub marks: Vec<Mark>,
+    /// The sources that are stale at it.
+    pub stale: Vec<SourceId>,
 }
 
 /// What can be asked.

@@ -37,13 +37,16 @@ pub struct Offer {
     /// The last stop that is left out because an earlier offer had it. Whoever has missed that must ignore this one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<Head>,
+    /// Whether the replica has been sent a heartbeat since it started.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_heartbeats: bool,
 }
 
 impl Offer {
     /// Makes it say what it and the next offer of the same replica say together.
     pub fn extend(&mut self, next: Offer) {
         if next.after.is_some_and(|after| after <= self.head) && next.head >= self.head {
-            self.head = next.head;
+            (self.head, self.has_heartbeats) = (next.head, next.has_heartbeats);
             self.stops.extend(next.stops);
         } else {
             *self = next;

@@ -6,15 +6,17 @@
 use std::collections::BTreeMap;
 
 use cutwater_datalog::clock;
-use cutwater_log_client::cut_follower::{CAUSE, HEAD, LAGGING, TIME, numbers};
+use cutwater_log_client::cut_follower::{CAUSE, HEAD, LAGGING, STALE, TIME, numbers};
 use cutwater_protocol::{
     BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position,
     log::{Reply, Tip},
     report::Failure,
 };
 use cutwater_rows::{Effects, Row, Sign, Value};
-use cutwater_topology::{Output, ProgramId};
+use cutwater_topology::{Output, ProgramId, SourceId};
 use serde::{Deserialize, Serialize};
+
+use crate::Expectations;
 
 /// An entry of the cut log.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -29,6 +31,9 @@ pub struct CutEntry {
     pub floor: Cut,
     /// Whether writes are to be refused for overload.
     pub lagging: bool,
+    /// What is expected of the sources from now on, if that has changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expectations: Option<Expectations>,
     /// Whether it was stored in a format before 10.
     #[serde(skip)]
     pub is_earlier: bool,
@@ -90,6 +95,12 @@ pub struct Cuts {
     /// Its only new transaction, if that was `alone`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cause: Option<Cause>,
+    /// What is expected of the sources.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub expectations: Expectations,
+    /// For each of those, the time at which its position last moved, or else at which it came to be expected.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub heard: BTreeMap<usize, u64>,
 }
 
 impl Cuts {
@@ -124,7 +135,16 @@ impl Cuts {
                 self.failed.entry(program).and_modify(|failed| failed.gaps.set(self.cut, false));
             }
         }
+        self.time = self.time.max(entry.time);
+        if let Some(expectations) = entry.expectations {
+            self.heard =
+                expectations.keys().map(|&slot| (slot, *self.heard.get(&slot).unwrap_or(&self.time))).collect();
+            self.expectations = expectations;
+        }
         for (slot, head) in entry.heads {
+            if head.position > self.head(slot).position {
+                self.heard.entry(slot).and_modify(|heard| *heard = self.time);
+            }
             self.heads.resize(self.heads.len().max(slot + 1), Head::default());
             if head > self.heads[slot] || begins_epoch {
                 self.emit_head(effects, Sign::Delete, slot);
@@ -134,7 +154,6 @@ impl Cuts {
         }
         self.entry = end;
         self.last_earlier = entry.is_earlier.then_some(self.cut).or(self.last_earlier);
-        self.time = self.time.max(entry.time);
         self.floor = self.floor.max(entry.floor);
         self.failed.retain(|_, failed| {
             failed.gaps.forget_through(self.floor);
@@ -171,6 +190,12 @@ impl Cuts {
         self.epoch.map_or(Reply::Unknown, tip)
     }
 
+    /// The sources that have been silent for as long as they may be.
+    pub fn stale(&self) -> impl Iterator<Item = SourceId> {
+        let silences = self.expectations.iter().zip(self.heard.values().map(|heard| self.time - heard));
+        silences.filter(|((_, expected), silence)| *silence >= expected.every).map(|((slot, _), _)| SourceId(slot - 1))
+    }
+
     /// A program's own gaps.
     pub fn gaps(&self, program: ProgramId) -> Gaps {
         self.failed.get(&program).map(|failed| failed.gaps.clone()).unwrap_or_default()
@@ -197,6 +222,7 @@ impl Cuts {
         if self.epoch.is_some() {
             emit(effects, TIME, sign, [self.time]);
         }
+        self.stale().for_each(|source| emit(effects, STALE, sign, [source.0 as u64]));
         if self.lagging {
             emit(effects, LAGGING, sign, []);
         }

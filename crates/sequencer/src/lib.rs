@@ -16,6 +16,7 @@ mod contention;
 mod cuts;
 mod pace;
 pub mod positional;
+mod silence;
 mod stops;
 
 use std::{collections::VecDeque, time::Duration};
@@ -26,6 +27,8 @@ use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{BranchId, Cause, Cut, EntryId, Head, Offer, Stop, report::Report};
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Catalog, Publisher, SourceId};
+use silence::Silence;
+pub use silence::{Expectation, Expectations};
 
 use self::{contention::Contention, pace::Pace, stops::Stops};
 
@@ -66,6 +69,7 @@ pub struct Sequencer {
     /// The pace that the operator has chosen.
     chosen: Option<Duration>,
     pace: Pace,
+    silence: Silence,
     contention: Contention,
     /// The entry of the last cut that was proposed here, and the heads and the time that those of its term have named.
     proposed: EntryId,
@@ -86,6 +90,7 @@ impl Sequencer {
             clocks: Clocks::default(),
             observed: Vec::new(),
             chosen,
+            silence: Silence::default(),
             pace,
             contention,
             proposed: EntryId::default(),
@@ -102,12 +107,14 @@ impl Sequencer {
     /// Takes a later catalog.
     pub fn reconfigure(&mut self, catalog: &Catalog) {
         let (network, layout) = (catalog.network(), &catalog.layout);
+        self.silence.reconfigure(network);
         self.contention.reconfigure(network, layout);
         self.pace.reconfigure(Pace::new(self.chosen, network, layout));
     }
 
     /// A replica of a source or of the registry offers this much. A log may be heard of before the catalog that has it.
-    pub fn observe(&mut self, log: Publisher, Offer { head, stops, after }: Offer) {
+    pub fn observe(&mut self, log: Publisher, Offer { head, stops, after, has_heartbeats }: Offer) {
+        self.silence.with_heartbeats.extend(has_heartbeats.then(|| slot(log)));
         let mut known = self.furthest(log);
         if after > Some(known) {
             return;
@@ -183,7 +190,15 @@ impl Sequencer {
         }
         assert!((cuts.floor..=cuts.cut).contains(&floor), "the floor rises, and only to a cut that has been taken");
         let begins = if has_branch { take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
-        CutEntry { begins, time, heads: self.moved_heads(cuts, term).collect(), floor, lagging, is_earlier: false }
+        CutEntry {
+            begins,
+            time,
+            heads: self.moved_heads(cuts, term).collect(),
+            floor,
+            lagging,
+            expectations: self.silence.change(&cuts.expectations),
+            is_earlier: false,
+        }
     }
 
     /// It has been proposed, as the entry with this id.

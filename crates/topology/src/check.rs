@@ -58,6 +58,7 @@ impl Network {
             relations: schema.expect(sound),
             keys: keys.expect(sound),
             is_alone: source.alone,
+            expect_every: source.expect_every,
             ..Source::default()
         });
         let sources = sources.map(Source::with_table_digest);

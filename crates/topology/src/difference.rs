@@ -63,7 +63,10 @@ impl Network {
             let old = ByteSize(*before.get(name).filter(|&old| old != memory)?);
             Some(format!("program `{name}` has a `memory` of {}, and not {old}", ByteSize(*memory)))
         }));
-        for Source { name, is_alone, .. } in self.sources.iter().filter(|source| !source.is_removed) {
+        for Source { name, is_alone, expect_every, .. } in self.sources.iter().filter(|source| !source.is_removed) {
+            if earlier.source_named(name).is_some_and(|id| earlier.sources[id.0].expect_every != *expect_every) {
+                changes.push(format!("source `{name}` has another `expect_every`"));
+            }
             if earlier.source_named(name).is_some_and(|id| earlier.sources[id.0].is_alone != *is_alone) {
                 changes.push(format!("source `{name}` has `alone` at {is_alone}, and not {}", !is_alone));
             }
@@ -90,7 +93,7 @@ impl Network {
     pub(crate) fn digest(&self) -> u64 {
         let sources = BTreeMap::from_iter(self.sources.iter().filter(|source| !source.is_removed).map(|source| {
             let relations = source.schema().map(|(index, it)| (&it.name, (&it.columns, source.keys.get(&index))));
-            (&source.name, (BTreeMap::from_iter(relations), source.is_alone))
+            (&source.name, (BTreeMap::from_iter(relations), source.is_alone, source.expect_every))
         }));
         let programs =
             self.programs.values().map(|it| (&it.name, (&it.plan, it.workers, it.memory, self.inputs_by_name(it))));

@@ -41,6 +41,8 @@ pub struct SourceEntry {
     /// The name of each relation that has a key, and those of the key's columns.
     pub keys: Vec<(Text, Vec<Text>)>,
     pub alone: bool,
+    /// In milliseconds.
+    pub expect_every: Option<u64>,
 }
 
 /// `[programs.NAME]`
@@ -96,11 +98,18 @@ type Value<'a> = Spanned<DeValue<'a>>;
 
 impl SourceEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> SourceEntry {
-        let [schema, keys, alone] = keys(fields, ["schema", "keys", "alone"], report);
+        let [schema, keys, alone, expect_every] = keys(fields, ["schema", "keys", "alone", "expect_every"], report);
+        let expect_every = expect_every.and_then(|every| period(every, report));
         let alone = alone.and_then(|alone| boolean(alone, report)).unwrap_or(false);
         let keys = keys.and_then(|keys| table(keys, report)).unwrap_or_default().into_iter();
         let keys = keys.map(|(relation, columns)| (owned(relation), strings(columns, report))).collect();
-        SourceEntry { keys, alone, schema: required(schema, &name, "schema", "\"FILE.dl\"", report), name }
+        SourceEntry {
+            keys,
+            alone,
+            expect_every,
+            schema: required(schema, &name, "schema", "\"FILE.dl\"", report),
+            name,
+        }
     }
 }
 
@@ -203,6 +212,18 @@ fn strings(value: Value, report: &mut Errors) -> Vec<Text> {
         DeValue::Array(items) => items.into_iter().filter_map(|item| string(item, report)).collect(),
         alone => string(Spanned::new(at, alone), report).into_iter().collect(),
     }
+}
+
+fn period(value: Value, report: &mut Errors) -> Option<u64> {
+    let text = string(value, report)?;
+    let milliseconds = || u64::try_from(humantime::parse_duration(text.get_ref()).ok()?.as_millis()).ok();
+    let period =
+        if text.get_ref() == "never" { Some(crate::Source::NEVER) } else { milliseconds().filter(|&it| it >= 1000) };
+    if period.is_none() {
+        let help = "write a second or more, such as \"30s\" or \"5m\", or \"never\"";
+        report.error(text.span(), format!("`expect_every` cannot be `{text}`"), help);
+    }
+    period
 }
 
 fn string(value: Value, report: &mut Errors) -> Option<Text> {

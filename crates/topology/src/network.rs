@@ -146,11 +146,18 @@ pub struct Source {
     pub is_removed: bool,
     /// Whether each of its transactions that changes something gets a cut of its own.
     pub is_alone: bool,
+    /// After how many milliseconds without a write it is stale, if the network file says.
+    pub expect_every: Option<u64>,
     /// Stands for its name, relations and keys. Each write carries it to the log.
     pub table_digest: TableDigest,
 }
 
 impl Source {
+    /// As its `expect_every`, this turns that off.
+    pub const NEVER: u64 = u64::MAX;
+    /// The default of that, once it has had a heartbeat.
+    pub const EXPECTED_WITH_HEARTBEATS: u64 = 30_000;
+
     /// The relations of its schema, each with its index.
     pub fn schema(&self) -> impl Iterator<Item = (usize, &Relation)> {
         self.relations.iter().enumerate().filter(|(index, _)| !self.removed_relations.contains(index))

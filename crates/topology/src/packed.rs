@@ -47,6 +47,7 @@ struct PackedSource {
     removed_relations: BTreeSet<usize>,
     is_removed: bool,
     is_alone: bool,
+    expect_every: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,15 +97,24 @@ pub(crate) fn digest(network: &Network, layout: &Layout) -> [u8; 32] {
 impl Shared {
     fn pack(&mut self, network: &Network) -> PackedNetwork {
         let Network { sources, programs, views, quotas, definition, .. } = network.clone();
-        let source =
-            |Source { name, relations, keys, removed_relations, is_removed, is_alone, table_digest: _ }| PackedSource {
-                name,
-                schema: index_in(&mut self.schemas, relations),
-                keys,
-                removed_relations,
-                is_removed,
-                is_alone,
-            };
+        let source = |Source {
+                          name,
+                          relations,
+                          keys,
+                          removed_relations,
+                          is_removed,
+                          is_alone,
+                          expect_every,
+                          table_digest: _,
+                      }| PackedSource {
+            name,
+            schema: index_in(&mut self.schemas, relations),
+            keys,
+            removed_relations,
+            is_removed,
+            is_alone,
+            expect_every,
+        };
         let sources = sources.into_iter().map(source).collect();
         let mut program = |Program { name, plan, inputs, sources, workers, memory }| PackedProgram {
             name,
@@ -131,6 +141,7 @@ impl Shared {
                     removed_relations: packed.removed_relations.clone(),
                     is_removed: packed.is_removed,
                     is_alone: packed.is_alone,
+                    expect_every: packed.expect_every,
                     ..Source::default()
                 }
                 .with_table_digest(),

@@ -101,6 +101,10 @@ class Client:
         self._latest_seqs[source, producer] = latest.seq if latest else 0
         return latest
 
+    def heartbeat(self, source: str) -> None:
+        """Tells a source that its writer is alive, by an empty transaction. It is then stale if it falls silent."""
+        self._gateways.send("POST", f"sources/{segment(source)}/transactions", json={"heartbeat": True})
+
     def add_query(self, name: str, rules: str) -> list[str]:
         """Registers a query, and gives the warnings of its text. It is no error if the same one exists."""
         response = self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})

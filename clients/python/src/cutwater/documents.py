@@ -37,6 +37,8 @@ class Stamp:
     positions: Positions
     history: str
     """To be stored with the positions, or handed to another process."""
+    stale: frozenset[str] = field(default=frozenset(), kw_only=True)
+    """Those of its sources that have been silent for longer than expected."""
 
 
 @dataclass(frozen=True)
@@ -149,13 +151,13 @@ class LatestWrite:
 
 
 def read_answer(document: Any) -> Answer:
-    return Answer(document["cursor"], *_cut(document), _rows(document["rows"]))
+    return Answer(document["cursor"], *_cut(document), _rows(document["rows"]), stale=_stale(document))
 
 
 def read_supposed(document: Any) -> Supposed:
     queries = {(it["tenant"], it["query"]): _change(it) for it in document["queries"]}
     broken = {(it["tenant"], it["query"]): it["reason"] for it in document["broken"]}
-    return Supposed(document["cursor"], *_cut(document), queries, broken)
+    return Supposed(document["cursor"], *_cut(document), queries, broken, stale=_stale(document))
 
 
 def read_explanation(document: Any) -> Explanation:
@@ -168,7 +170,7 @@ def read_explanation(document: Any) -> Explanation:
         node = node | {"time": _time(node["time"])} if "time" in node else node
         return Step(**{name: frozen(node[name]) for name in known if name in node})
 
-    return Explanation(document["cursor"], *_cut(document), tuple(map(step, document["nodes"])))
+    return Explanation(document["cursor"], *_cut(document), tuple(map(step, document["nodes"])), stale=_stale(document))
 
 
 def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) -> Event:
@@ -177,7 +179,7 @@ def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) ->
 
     changes, named = {query: change(query) for query in queries}, document.get("cause")
     cause = named and Cause(named["source"], named["position"], named.get("meta"))
-    return Event(cursor, *_cut(document), kind, changes, document.get("merged", False), cause)
+    return Event(cursor, *_cut(document), kind, changes, document.get("merged", False), cause, stale=_stale(document))
 
 
 def _time(text: str) -> datetime:
@@ -193,6 +195,10 @@ def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:
     history = document.get("history", "")
     positions = {source: Position.of(number, history) for source, number in document["positions"].items()}
     return document["cut"], document["revision"], time, positions, history
+
+
+def _stale(document: Any) -> frozenset[str]:
+    return frozenset(document.get("stale", ()))
 
 
 def _change(sent: Any) -> Change:

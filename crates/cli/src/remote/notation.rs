@@ -84,8 +84,9 @@ pub fn greatest(conditions: impl IntoIterator<Item = (String, u64)>) -> Position
     positions
 }
 
-pub fn show_stamp(CutInfo { cut, time, positions, .. }: &CutInfo) -> String {
-    format!("cut {cut}  {time}  {}", show_positions(positions))
+pub fn show_stamp(CutInfo { cut, time, positions, stale, .. }: &CutInfo) -> String {
+    let stale = if stale.is_empty() { String::new() } else { format!("  stale: {}", stale.join(",")) };
+    format!("cut {cut}  {time}  {}{stale}", show_positions(positions))
 }
 
 /// A row as the HTTP interface has it.

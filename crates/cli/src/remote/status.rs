@@ -105,6 +105,9 @@ impl Status {
             let producers = Vec::from_iter(source.held_by.iter().map(|name| show_value(&Value::from(&**name))));
             writeln!(out, "the source {} is held by a continued write of {}", source.name, some_of(&producers))?;
         }
+        for source in sources.iter().filter(|source| source.stale) {
+            writeln!(out, "the source {} is stale: it has been silent for longer than expected", source.name)?;
+        }
         if !floor_held_back_by.is_empty() {
             let holders: Vec<_> = floor_held_back_by.iter().map(describe_holder).collect();
             writeln!(out, "the floor is held back by {}", some_of(&holders))?;

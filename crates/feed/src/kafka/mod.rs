@@ -281,6 +281,9 @@ impl<'a> Feed<'a> {
                 self.check_histories().or_else(|error| self.check_topics().and(Err(error)))?;
             }
             self.checked = Instant::now();
+            if self.boundaries.is_settled(&self.given.offsets()) {
+                self.sink.note_connected();
+            }
         }
         while self.boundaries.wants_seal() {
             let horizon = self.brokers.high_watermarks(self.given.offsets().into_keys());

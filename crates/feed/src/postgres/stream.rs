@@ -99,6 +99,7 @@ impl Session<'_> {
             let now = Instant::now();
             if now >= next_protection {
                 publication::protect(&mut self.sql, &self.options.slot, &self.tables)?;
+                self.sink.note_connected();
                 next_protection =
                     Instant::now() + (now.elapsed() * PROTECT_PAUSES).clamp(PROTECT_EVERY, PROTECT_AT_LEAST_EVERY);
             }

@@ -261,6 +261,7 @@ impl Entry {
             cursor: header.cursor.clone(),
             time: header.time.clone(),
             seconds: header.vector.time / 1000,
+            stale: header.vector.stale.clone(),
             registry: header.vector.registry(),
             positions: (0..shared.catalog.network().sources.len())
                 .map(|it| header.vector.position(SourceId(it)))

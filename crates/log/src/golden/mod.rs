@@ -234,6 +234,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
             heads,
             floor: Cut(1),
             lagging: true,
+            expectations: None,
             is_earlier: false,
         },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },

@@ -21,6 +21,8 @@ const MAX_WAITING: usize = 1 << 15;
 
 #[derive(Default)]
 pub(crate) struct Stops {
+    /// See [`Offer::has_heartbeats`].
+    has_heartbeats: bool,
     waiting: VecDeque<Stop>,
     /// The head of the last offer that it has made as the leader.
     offered: Head,
@@ -67,6 +69,7 @@ impl Stops {
     fn offer(&self, stable: Head, known: Head, window: usize) -> Offer {
         let skipped = self.waiting.partition_point(|stop| stop.head <= known).min(window);
         Offer {
+            has_heartbeats: self.has_heartbeats,
             head: self.reach(stable, window),
             stops: self.waiting.iter().take(window).skip(skipped).cloned().collect(),
             after: skipped.checked_sub(1).map(|last| self.waiting[last].head),
@@ -75,6 +78,11 @@ impl Stops {
 }
 
 impl Replica {
+    /// Has its offers tell that its source gets heartbeats.
+    pub(crate) fn note_heartbeat(&mut self) {
+        self.stops.has_heartbeats = true;
+    }
+
     /// How far the log can be cut, for a sequencer that may know nothing of it.
     pub(crate) fn offer(&self) -> Offer {
         // A follower's offer matters only until there is a leader again.

@@ -92,6 +92,8 @@ enum Attribute {
     ChangesAlone,
     /// From format 10 on.
     IfPosition(Position),
+    /// From format 10 on.
+    Heartbeat,
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -124,6 +126,8 @@ pub struct Preamble {
     pub if_position: Option<Position>,
     /// Whether each transaction begins with a [`Note`].
     pub has_notes: bool,
+    /// Whether its writer will go on writing, even if nothing changes. This is not read back.
+    pub is_heartbeat: bool,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -157,6 +161,7 @@ impl Preamble {
                 Attribute::Releases => preamble.is_release = true,
                 Attribute::Instance(instance) => preamble.instance = Some(instance),
                 Attribute::Pipelined(place) => preamble.pipelined = Some(place),
+                Attribute::Heartbeat => preamble.is_heartbeat = true,
                 Attribute::Notes => preamble.has_notes = true,
                 Attribute::ChangesAlone => preamble.are_changes_alone = true,
                 Attribute::IfPosition(position) => preamble.if_position = Some(position),
@@ -184,6 +189,7 @@ impl Preamble {
             self.has_notes.then_some(Attribute::Notes),
             self.are_changes_alone.then_some(Attribute::ChangesAlone),
             self.if_position.map(Attribute::IfPosition),
+            self.is_heartbeat.then_some(Attribute::Heartbeat),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -278,6 +284,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// See [`Preamble::is_heartbeat`].
+    pub fn is_heartbeat(&self) -> bool {
+        self.preamble.is_heartbeat
+    }
+
     /// What is said of it as a whole.
     pub fn header(&self) -> &Header {
         &self.preamble.header
@@ -413,6 +424,8 @@ pub struct BatchBuilder {
     if_position: Option<Position>,
     /// Those of the closed transactions that have one, by number.
     notes: BTreeMap<usize, Note>,
+    /// See [`Preamble::is_heartbeat`].
+    pub is_heartbeat: bool,
     /// That of the open transaction.
     pub note: Note,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
@@ -544,6 +557,7 @@ impl BatchBuilder {
             pipelined: self.pipelined,
             if_position: self.if_position,
             has_notes,
+            is_heartbeat: self.is_heartbeat,
             ..Preamble::default()
         };
         let front = preamble.encode();

@@ -664,6 +664,9 @@ pub struct Status {
     pub seal_is_overdue: bool,
     /// Whether writes are refused with [`Overload::Lag`].
     pub lagging: bool,
+    /// The sources that have been silent for longer than expected.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stale: Vec<SourceId>,
     /// The programs that have failed, and whose gaps are open, each with the time of the cut that said so.
     pub failures: BTreeMap<ProgramId, (Failure, u64)>,
     /// `None` for a node that has not been heard.

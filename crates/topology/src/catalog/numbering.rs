@@ -165,7 +165,8 @@ impl SourceTable {
             }
             let (name, relations, is_removed) = (name.clone(), all.into(), checked.is_none());
             let is_alone = checked.is_some_and(|source| source.is_alone);
-            Source { name, relations, keys, removed_relations, is_removed, is_alone, ..Source::default() }
+            let expect_every = checked.and_then(|source| source.expect_every);
+            Source { name, relations, keys, removed_relations, is_removed, is_alone, expect_every, ..Source::default() }
                 .with_table_digest()
         };
         self.0.iter().zip(counts).map(source).collect()

@@ -134,6 +134,7 @@ enum Member {
     Continued,
     Consecutive,
     Follows,
+    Heartbeat,
     History,
     Instance,
     Pipeline,
@@ -191,6 +192,9 @@ impl<'de> Visitor<'de> for Body<'_> {
                 (Member::Seq, _) => seq = members.next_value()?,
                 (Member::Checkpoint, _) => header.checkpoint = members.next_value()?,
                 (Member::Continued, _) => header.continued = members.next_value::<Option<_>>()?.unwrap_or_default(),
+                (Member::Heartbeat, _) => {
+                    output.batch.is_heartbeat = members.next_value::<Option<_>>()?.unwrap_or_default()
+                }
                 (Member::Consecutive, _) => is_consecutive = members.next_value::<Option<_>>()?.unwrap_or_default(),
                 (Member::IfPositions, _) => {
                     for (source, position) in members.next_value_seed(Seed(Positions(network)))? {

@@ -46,7 +46,7 @@ pub(crate) struct HeaderEncoder {
 }
 
 impl HeaderEncoder {
-    /// Writes the members `cut`, `revision`, `time`, `positions` and `history`.
+    /// Writes the members `cut`, `revision`, `time`, `positions`, `history` and any `stale`.
     pub(super) fn put(&self, out: &mut Vec<u8>, header: &EventHeader) {
         let (cut, text) = &mut *self.last.lock().expect(UNPOISONED);
         if cut.replace(header.cut) != Some(header.cut) {
@@ -93,5 +93,11 @@ impl HeaderEncoder {
         });
         history::put(out, header.epoch, claims);
         out.push(b'"');
+        let stale =
+            Vec::from_iter(self.sources.iter().filter(|it| header.vector.stale.contains(&it.0)).map(|it| &it.1));
+        if !stale.is_empty() {
+            out.extend_from_slice(b",\"stale\":");
+            put_json(out, &stale);
+        }
     }
 }

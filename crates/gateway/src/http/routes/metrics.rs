@@ -146,8 +146,13 @@ fn add_sources(registry: &Registry, network: &Network, status: &log::Status) {
     let positions = family("source_position", "Transactions that have been written to a source.");
     let rows = family("source_rows", "Rows in a source's relations.");
     let bytes = family("source_stored_bytes", "Bytes of a source's snapshot and history, on one replica's disk.");
+    let stale = family("source_stale", "Whether a source has been silent for longer than expected (1 or 0).");
+    let holders =
+        family("source_holders", "Producers whose continued writes keep a source's transactions out of the cuts.");
     for (index, source) in network.sources.iter().enumerate() {
+        stale.with_label_values(&[&source.name]).set(status.stale.contains(&SourceId(index)).into());
         let Some(report) = source_reports(status, SourceId(index)).max_by_key(|it| it.position) else { continue };
+        holders.with_label_values(&[&source.name]).set(report.holders.len() as f64);
         for (family, value) in [(&positions, report.position.0), (&rows, report.rows), (&bytes, report.stored_bytes)] {
             family.with_label_values(&[&source.name]).set(value as f64);
         }

@@ -17,7 +17,7 @@ use cutwater_protocol::{
         pages::PageToken,
     },
 };
-use cutwater_topology::SourceId;
+use cutwater_topology::{Source, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -135,6 +135,8 @@ async fn write(
         .rev()
         .take(1 + usize::from(seen.staged.is_some()))
         .any(|revision| revision.network.sources.get(source.0).is_some_and(|source| source.is_alone));
+    let expected = seen.network().sources[source.0].expect_every.unwrap_or(Source::EXPECTED_WITH_HEARTBEATS);
+    let expect_every_ms = (batch.is_heartbeat() && expected != Source::NEVER).then_some(expected);
     let batch = if is_alone { batch.with_changes_alone() } else { batch };
     if history.is_some() {
         let own = batch.if_position().map(|position| (source, position));
@@ -149,7 +151,7 @@ async fn write(
         other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
     };
     Ok(match body_kind {
-        BodyKind::Transaction => Json(Written { position, history, alone: is_alone }).into_response(),
+        BodyKind::Transaction => Json(Written { position, history, alone: is_alone, expect_every_ms }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position, history }).into_response(),
     })
 }

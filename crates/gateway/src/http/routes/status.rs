@@ -165,6 +165,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
     let source = |(index, source): (usize, &cutwater_topology::Source)| Source {
         name: source.name.clone(),
         relations: describe_relations(source),
+        stale: status.stale.contains(&SourceId(index)),
         held_by: source_reports(status, SourceId(index)).flat_map(|report| report.holders.clone()).collect(),
         nodes: names(&nodes, &layout.copies(Publisher::Source(SourceId(index)))),
     };
@@ -181,6 +182,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
         time: format_time(status.time),
         floor: status.floor.0,
         floor_held_back_by: floor_holders(&nodes, status),
+        stale: status.stale.iter().filter_map(|&source| catalog.source_name(source)).map(String::from).collect(),
         overloaded: status.lagging,
         shards: layout.shards,
         wanted_shards: layout.wanted_shards.unwrap_or(layout.shards),
@@ -387,6 +389,7 @@ mod tests {
         let nodes = layout.iter().map(|(id, node)| (id, reported(node))).collect();
         let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
         let reported = log::Status {
+            stale: Vec::new(),
             epoch,
             cut,
             time: 0,
