@@ -77,3 +77,21 @@ def test_eval_and_test_are_told_the_time(tmp_path):
         assert (tmp_path / files[0] / "waived.csv").read_text() == "t\t2\n"
     done = cluster.cli("test", "network.toml", "time.test", cwd=cluster.folder)
     assert done.returncode == 0, done
+
+
+@pytest.mark.bug(274)
+def test_every_worker_has_the_deadlines_that_no_one_atom_gives():
+    files = {
+        "s.dl": ".decl g, e(t: number, a: number, b: number)",
+        "p.dl": """.input e, g .decl o(t: number, a: number, b: number) .output o
+            o(t, x, y) :- g(t, x, y), e(t, _, y), e(_, _, x), c = count : { g(t, _, y) }, now() < c.
+            o(t, x, w) :- o(t, x, y), g(t, w, y).""",
+        "network.toml": """sources.s.schema = "s.dl"
+            programs.p = { rules = ["s.dl", "p.dl"], workers = 3, inputs = { e = "s.e", g = "s.g" } }
+            views.o = { from = "p.o", public = true }""",
+    }
+    with Cluster(files) as cluster:
+        cluster.register("t", "q", ".decl q(t: number) .output q q(t) :- o(t, _, _).")
+        rows = [[t, 10 * t + a, 10 * t + b] for t in range(1, 4) for a in range(t + 1) for b in range(t + 1)]
+        cluster.write("s", insert={"g": rows, "e": rows})
+        assert cluster.ok("tenant:t", "GET", "/v1/queries/q/answer?at_least=s:1")["rows"] == []

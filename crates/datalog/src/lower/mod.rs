@@ -245,7 +245,7 @@ impl Lowering<'_> {
             let message = format!("the text comes to more than {} rules and facts", self.limits.rules);
             return Err(Problem::new(self.span, message).help("put rows in a source"));
         }
-        self.look_up_deadlines(&mut body)?;
+        self.look_up_deadlines(&head, &mut body)?;
         simplify::unify(&mut head, &mut body, self.types.len());
         simplify::drop_unused(&head, &mut body, self.types.len());
         self.detach_conditions(&head, &mut body)?;

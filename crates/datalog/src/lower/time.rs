@@ -21,7 +21,7 @@ use crate::{
 };
 
 impl Lowering<'_> {
-    pub(super) fn look_up_deadlines(&mut self, body: &mut Vec<Literal>) -> Result<(), Problem> {
+    pub(super) fn look_up_deadlines(&mut self, head: &Atom, body: &mut Vec<Literal>) -> Result<(), Problem> {
         let is_clock = |atom: &&Atom| self.relations[atom.relation.0].name == clock::NAME;
         let Some(clock) = body.iter().filter_map(Literal::atom).find(is_clock).map(|atom| atom.relation) else {
             return Ok(());
@@ -36,9 +36,15 @@ impl Lowering<'_> {
                 *literal = Literal::Test(Test::Equal, Expression::Variable(*time), number(0));
             }
         }
-        let untimed = body.clone();
+        // Each part of a program lists the deadlines of its own rows. That is right only if it reads them from the same atom as the rule.
+        if comparisons.iter().any(|it| domain(&it.deadline, body).is_none()) {
+            let deadlines = comparisons.iter().flat_map(|it| variables::of_expression(&it.deadline));
+            let needed = Vec::from_iter(BTreeSet::from_iter(head.variables().chain(deadlines)));
+            let untimed = self.add_relation("untimed", &needed);
+            self.emit(untimed.clone(), std::mem::replace(body, vec![Literal::Present(untimed)]))?;
+        }
         for Comparison { deadline, zero, has_passed } in comparisons {
-            let passed = self.passed(clock, (&deadline, zero), &untimed)?;
+            let passed = self.passed(clock, (&deadline, zero), body)?;
             // Neither holds of a deadline that has no value.
             self.name(deadline, Type::Number, body);
             body.push(if has_passed { Literal::Present(passed) } else { Literal::Absent(passed) });
@@ -54,15 +60,12 @@ impl Lowering<'_> {
         body: &[Literal],
     ) -> Result<Atom, Problem> {
         let needed = BTreeSet::from_iter(variables::of_expression(deadline));
-        let has_all =
-            |literal: &&Literal| matches!(literal, Literal::Present(_)) && needed.is_subset(&literal.variables());
-        let domain = body.iter().find(has_all).map_or(body, std::slice::from_ref);
         let [index, shift] = [(); 2].map(|()| self.add_variable(Type::Number));
         let variables = Vec::from_iter(needed.iter().copied());
         let due = self.add_relation(clock::DUE, &variables);
         let keys = self.add_relation("keys", &[&[index, shift], &variables[..]].concat());
         let passed = self.add_relation("passed", &variables);
-        self.emit(due.clone(), if needed.is_empty() { Vec::new() } else { domain.to_vec() })?;
+        self.emit(due.clone(), domain(deadline, body).expect("an atom has its variables"))?;
 
         let apply = |functor, a, b| Expression::Apply(functor, vec![a, b]);
         let bounded =
@@ -79,6 +82,13 @@ impl Lowering<'_> {
         self.emit(passed.clone(), vec![Literal::Present(keys), Literal::Present(interval)])?;
         Ok(passed)
     }
+}
+
+/// An atom of a body that has all of a deadline's variables; or no literal, for a constant.
+fn domain(deadline: &Expression, body: &[Literal]) -> Option<Vec<Literal>> {
+    let needed = BTreeSet::from_iter(variables::of_expression(deadline));
+    let has_all = |it: &&Literal| matches!(it, Literal::Present(_)) && needed.is_subset(&it.variables());
+    if needed.is_empty() { Some(Vec::new()) } else { body.iter().find(has_all).map(|atom| vec![atom.clone()]) }
 }
 
 /// The test that `deadline - zero <= now()`, or its opposite.
