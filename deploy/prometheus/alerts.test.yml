@@ -13,7 +13,7 @@ tests:
         values: 1x40
     promql_expr_test:
       - eval_time: 9m
-        expr: &firing count by (alertname, instance, node, view, limit) (ALERTS{alertstate="firing"})
+        expr: &firing count by (alertname, instance, node, view, limit, source) (ALERTS{alertstate="firing"})
         exp_samples: []
       - eval_time: 11m
         expr: *firing
