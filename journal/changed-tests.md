@@ -486,6 +486,10 @@ That is not the fault that the script means, and no cluster recovers from it. Th
 With [several writes in flight](pipelined-writes.md) the last part sometimes arrived before the kill. The source was then rightly not held, and the test waited for ever: in two of six full runs.
 So the test was wrong, since it relied on a race. A proxy now keeps back the write that ends the transaction. The rows, the moment of the kill and the assertions are the same.
 
+A reviewer who did not write it found the old form wrong, and the new one as strict. With the kill delayed by 8 s, the old form never ends, as the feed has rightly finished.
+The new one then passes with the source held both times, so the feed finds no way around the proxy. It fails if the proxy strips `continued` from the parts, as a feed would that held nothing.
+The kill can no longer cut a request off at the gateway, which the old form did only by chance, and did not assert.
+
 ## A token function with only two tokens
 
 `test_a_watch_outlives_its_token_only_if_it_can_get_another` failed on a busy machine, as its function raised `StopIteration` at the third call. The client calls it for each attempt, as documented, so any retry failed the test.
