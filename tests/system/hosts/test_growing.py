@@ -1,5 +1,6 @@
 """A cluster grows from one host, under traffic, and no cursor is lost."""
 
+import pytest
 from harness import eventually
 from harness.operated import Operated, Traffic
 from harness.steps import run, status
@@ -44,3 +45,13 @@ def test_gateways_come_and_go_under_a_watch():
         assert changes == sorted(set(changes))
         cluster.restart_by_probes(1)
         assert not any("panicked" in cluster.log(host) for host in (1, 2, 3))
+
+
+@pytest.mark.bug(275)
+def test_scale_names_a_gateway_whose_host_is_down():
+    with Operated("--shards", 1, "--gateways", 3) as cluster:
+        cluster.await_probe(3, "/stoppable")
+        cluster.crash(3)
+        eventually(lambda: any(host["health"] == "silent" for host in status(cluster)["hosts"]))
+        _, *notes = cluster.cli("scale", "--gateways", 4, check=True).stderr.splitlines()
+        assert notes == [f"the one at 127.0.0.3:{cluster.port} does not serve, as its host is down"]

@@ -121,7 +121,8 @@ impl Scale {
     pub fn run(self) -> Result<()> {
         let client = self.access.client(Subject::Operator)?;
         client.set_gateways(self.gateways)?;
-        let (mut has_been_wanted, began, mut places) = (false, Instant::now(), Vec::new());
+        let (mut has_been_wanted, began) = (false, Instant::now());
+        let (mut places, mut down) = (Vec::new(), Vec::new());
         wait(&client, |status| {
             ensure!(
                 status.wanted_gateways == self.gateways || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
@@ -134,11 +135,14 @@ impl Scale {
                 return Ok(vec![counted(self.gateways as usize, "gateway")]);
             }
             let is_up = |name| status.hosts.iter().any(|host| host.name == name && host.processes.is_some());
-            let starting =
-                gateways().filter(|it| matches!(it.health, Health::Silent | Health::Loading) && is_up(&*it.host));
-            Ok(starting.map(|node| node.name.clone()).collect())
+            let unready = || gateways().filter(|it| matches!(it.health, Health::Silent | Health::Loading));
+            down = unready().filter(|it| !is_up(&*it.host)).map(|it| format!("{}:{}", it.host, it.port)).collect();
+            Ok(unready().filter(|it| is_up(&*it.host)).map(|node| node.name.clone()).collect())
         })?;
         eprintln!("the gateways are at {}", places.join(" "));
+        for place in down {
+            eprintln!("the one at {place} does not serve, as its host is down");
+        }
         print_json(&json!({"gateways": self.gateways}))
     }
 }
