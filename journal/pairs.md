@@ -26,13 +26,13 @@ Nonces remove most of the counter's cases. Records are equal or not, so nothing 
 |---|---|---|---|
 | 0, 0, 1 | 4 | | 6,972,726 |
 | 0, 0, 2 | 2 | | 3,276,533 |
-| 0, 1, 1 | 2 | | 2,907,589 |
+| 0, 1, 1 | 2; 3 | | 2,907,589; 23,681,826 |
 | 1, 1, 1 | 1 | | 2,636,590 |
 | 0, 0, 1 | 2 | a partner; the third | 12,316,288; 9,589,159 |
 | 0, 1, 1 | 1 | the seat in both pairs; one in one | 13,033,739; 11,197,938 |
 
 The tests search 1.5 million states within smaller bounds, and find a loss without each of eight rules and two assumptions, in 11 s of one core. The ninth rule needs the deeper search.
-The first form had a step for hearing a pledge, and 7.1 million states in the third row. Now a process may act on any pledge of the tenure that it knows, which allows more and has fewer states.
+The first form had a step for hearing a pledge, and 7.1 million states in place of 2.9. Now a process may act on any pledge of the tenure that it knows, which allows more and has fewer states.
 
 What it found, all with a predecessor that runs on:
 
@@ -50,6 +50,9 @@ What it found, all with a predecessor that runs on:
 
 Two partners that start together begin a branch. It names the third with the highest incarnation, since a third that had just moved would otherwise count as forked.
 
+At first a server pledged only once every log had recovered. A source that was staged early in an outage then prevented the pair, as its new log waited for the third. But a server can have promised something only in a log
+that it or a mate had at its start. So later logs need only the partner, and a source can now be added while a zone is down. The model has one log, and does not cover this.
+
 ## The wait after a return
 
 An election's timer would add 1.2 to 1.6 s. So the partner with the longer log campaigns at the tick after the answer for recovery. From the start of `up` to the next confirmed write, in debug builds on a machine whose load was over 100:
@@ -59,4 +62,4 @@ An election's timer would add 1.2 to 1.6 s. So the partner with the longer log c
 | `tests/system/hosts/test_pairs.py`, twice 8 side by side, 3 returns each, looked at every 0.1 s | 0.8 to 1.0 s | not timed |
 | `audit run --hosts 3 --faults restart-two,old-disk --fault-seconds 3`, `tessellate.py --scale 0.01 --seconds 130`, 108 nodes, one run, six sources | 1.2 to 1.6 s | 2.2 to 2.5 s |
 
-In the audit's first return, a second passed before the host's nodes ran. All its checks held. 970 seeds of `nor_while_pairs_form_restart_and_end`, with 10,797 starts in a pair, and 500 of the whole simulation found no fault in pairs.
+In the audit's first return, a second passed before the host's nodes ran. All its checks held. 970 seeds of `nor_while_pairs_form_restart_and_end`, with 10,797 starts in a pair, and 1,100 of the whole simulation (300 each with `--hosts` and `--revisions`) found no fault in pairs.

@@ -236,12 +236,12 @@ impl Reports<'_> {
                 NodeKind::Query { shard, .. } => {
                     (Some((None, Some(shard))), last.is_none_or(|last| last.report.prepared == Some(id)))
                 }
-                // A log takes no write until all its replicas have heard of one another.
+                // A log takes no write until its replicas have heard one another. Two do without a silent third only as a pair.
                 NodeKind::Log { ref logs } if logs.iter().any(|&log| self.is_new_log(staged, log)) => {
                     let has_recovered = |report: &Report| {
                         report.progress.is_some() && report.log.is_none_or(|log| log.catching_up == 0)
                     };
-                    (None, last.is_some_and(|last| last.report.catalog >= id.0 && has_recovered(&last.report)))
+                    (None, last.is_none_or(|last| last.report.catalog >= id.0 && has_recovered(&last.report)))
                 }
                 NodeKind::Log { .. } | NodeKind::Gateway => (None, last.is_none_or(|last| last.report.catalog >= id.0)),
                 _ => continue,

@@ -277,7 +277,7 @@ fn workers_evaluators_and_examiners_leave_a_dead_host_and_gateways_do_not() {
 }
 
 /// Cuts the power of a replica's host, and gives its machines.
-fn kill_host_of(cluster: &Cluster, replica: NodeId) -> Vec<NodeId> {
+pub(crate) fn kill_host_of(cluster: &Cluster, replica: NodeId) -> Vec<NodeId> {
     let machines = machines_of(cluster, &cluster.node(replica).host);
     machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
     machines
@@ -617,7 +617,7 @@ fn within_an_event(then: impl AsyncFnOnce(&Cluster, &Exchange, Piece)) {
     cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
 }
 
-async fn write(cluster: &Cluster, sign: Sign) {
+pub(crate) async fn write(cluster: &Cluster, sign: Sign) {
     let row = |number: usize| (0, vec![Constant::Symbol(number.to_string().into()); 3]);
     let (changes, none) = (encode(sign, &Vec::from_iter((0..ROWS).map(row)), [0, 1]), Transaction::default());
     let transaction = if sign == Sign::Insert {

@@ -51,3 +51,45 @@ impl Nemesis<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cutwater_rows::Sign;
+    use cutwater_topology::{Outcome, Publisher, StageOptions};
+
+    use super::*;
+    use crate::{
+        cluster::alongside,
+        moves::{kill_host_of, start, write},
+        operator::Operator,
+        random_network::RandomNetwork,
+        scenario::fail_on_timeout,
+        supervisors::supervise,
+    };
+
+    #[test]
+    fn a_source_is_added_before_or_after_a_pair_forms_and_the_partners_restart() {
+        for wait in [Duration::ZERO, 3 * PAIR_AFTER] {
+            let next = RandomNetwork { sources: 2, is_revised: true, has_pairs: true, ..RandomNetwork::default() };
+            let cluster = &start(0, RandomNetwork { lacks_last_source: true, ..next }, 3);
+            fail_on_timeout(cluster, "the logs wait for the dead host");
+            let story = async {
+                cluster.sleep(MAX_FAULT_TIME).await;
+                let [third, partners @ ..] = cluster.replicas(Publisher::Registry);
+                kill_host_of(cluster, third);
+                cluster.sleep(wait).await;
+                let next = RandomNetwork { lacks_last_source: false, ..RandomNetwork::clone(&cluster.spec) };
+                let options = StageOptions { breaks_queries: false, timeout: 3 * MAX_FAULT_TIME };
+                let mut operator = Operator { cluster, rng: Rng::with_seed(0) };
+                let id = operator.stage(&cluster.catalog(), next.into(), options).await.expect("no other change");
+                let outcome = cluster.wait(Duration::MAX, || cluster.catalog().outcome(id)).await;
+                assert!(matches!(outcome, Some(Outcome::InForce { .. })), "{outcome:?}");
+                for (server, sign) in partners.into_iter().zip([Sign::Insert, Sign::Delete]) {
+                    cluster.world().restart(server);
+                    write(cluster, sign).await;
+                }
+            };
+            cluster.block_on(alongside(story, supervise(cluster, Rng::with_seed(0))));
+        }
+    }
+}

@@ -72,8 +72,8 @@ pub(super) struct Mate<'a> {
 
 /// What a pair needs to know of a server's logs.
 pub(crate) trait Logs {
-    /// How far a partner's disk must come to have all that they have promised, once all have recovered.
-    fn promised(&self) -> Option<Ends>;
+    /// How far a partner's disk must come to have all that each has promised, or `None` for one that is recovering.
+    fn promised(&self) -> BTreeMap<Publisher, Option<EntryId>>;
 
     /// Whether its own disk has come that far.
     fn have_saved(&self, ends: &Ends) -> bool;
@@ -141,19 +141,32 @@ impl Pairing {
         Some(stance.is_some_and(|stance| pair.is_kept_by(stance)))
     }
 
-    /// Takes the next step, if one is due. Each mate is then to be told its stance.
-    pub(super) fn tick(&mut self, io: &mut dyn Io, [one, other]: [Mate; 2], logs: &dyn Logs) -> io::Result<()> {
+    /// Takes the next step, if one is due. It pledges only once it knows what it has `promised`. Each mate is then to be told its stance.
+    pub(super) fn tick(
+        &mut self,
+        io: &mut dyn Io,
+        [one, other]: [Mate; 2],
+        promised: Option<Ends>,
+        logs: &dyn Logs,
+    ) -> io::Result<()> {
         let is_one = self.partner().map_or(other.is_missed, |partner| partner == one.id);
         let (partner, third) = if is_one { (one, other) } else { (other, one) };
-        if let Some(next) = self.next(io, partner, third, logs) {
+        if let Some(next) = self.next(io, partner, third, promised, logs) {
             self.state = next;
         }
         self.file.poll(io, &self.wanted()).map(drop)
     }
 
-    fn next(&self, io: &mut dyn Io, partner: Mate, third: Mate, logs: &dyn Logs) -> Option<State> {
+    fn next(
+        &self,
+        io: &mut dyn Io,
+        partner: Mate,
+        third: Mate,
+        promised: Option<Ends>,
+        logs: &dyn Logs,
+    ) -> Option<State> {
         match (&self.state, partner.stance) {
-            (State::Open(_), stance) => Some(match (third.is_missed.then(|| logs.promised()).flatten(), stance) {
+            (State::Open(_), stance) => Some(match (promised.filter(|_| third.is_missed), stance) {
                 (Some(ends), Some(Stance::MissesThird | Stance::Pledge { ends: Some(_), .. })) => {
                     State::Pledged { partner: partner.id, nonce: io.random(), ends }
                 }

@@ -150,8 +150,8 @@ pub(crate) struct Peers {
     pairing: Pairing,
     /// Whether it has taken its tenure on its partner's word alone.
     does_without_third: bool,
-    /// The latest version of the catalog that a mate has testified to.
-    catalog_of_mates: u64,
+    /// The logs in which an earlier process may have made promises, if the roll call has shown them all.
+    earlier_logs: Option<BTreeSet<Publisher>>,
     may_found: bool,
     is_confirmed: bool,
     /// Since the last warnings.
@@ -236,7 +236,7 @@ impl Peers {
             tenures,
             pairing,
             does_without_third: false,
-            catalog_of_mates: 0,
+            earlier_logs: None,
             may_found,
             is_confirmed: false,
             ticks: 0,

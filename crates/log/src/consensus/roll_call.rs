@@ -167,6 +167,13 @@ impl RollCall<'_> {
         members.find(|server| !self.answers.contains_key(server)).filter(|_| is_paired && are_sealed)
     }
 
+    /// The logs that the server or a mate has, unless one of them has files of a log that its catalog lacks.
+    pub(super) fn logs_of_set(&self) -> Option<BTreeSet<Publisher>> {
+        let answers = BTreeMap::from_iter(self.own_logs().flat_map(|(_, servers)| self.heard(servers)));
+        let logs = answers.values().flat_map(|answer| answer.history.logs.keys().copied());
+        answers.values().all(|answer| !answer.holdings.has_parked_logs).then(|| logs.collect())
+    }
+
     fn own_logs(&self) -> impl Iterator<Item = (&Publisher, &Vec<NodeId>)> {
         self.servers.iter().filter(|(_, servers)| servers.contains(&self.me))
     }

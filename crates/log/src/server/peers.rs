@@ -1,8 +1,8 @@
 //! What a log server does with the messages of other log servers, and when one of them comes, goes or moves.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
-use cutwater_protocol::Offer;
+use cutwater_protocol::{EntryId, Offer};
 use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 
@@ -16,8 +16,8 @@ use crate::{
 const HEARTBEAT_BYTES: usize = 128;
 
 impl Logs for Vec<Replica> {
-    fn promised(&self) -> Option<Ends> {
-        self.iter().map(|replica| Some((replica.log, replica.group.promised()?))).collect()
+    fn promised(&self) -> BTreeMap<Publisher, Option<EntryId>> {
+        self.iter().map(|replica| (replica.log, replica.group.promised())).collect()
     }
 
     fn have_saved(&self, ends: &Ends) -> bool {

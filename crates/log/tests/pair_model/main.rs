@@ -109,7 +109,7 @@ fn a_deeper_search() {
         bounds([0, 1, 1], 1, Some(1)),
         bounds([0, 0, 1], 4, None),
         bounds([0, 0, 2], 2, None),
-        bounds([0, 1, 1], 2, None),
+        bounds([0, 1, 1], 3, None),
         bounds([1, 1, 1], 1, None),
     ] {
         println!("{} states within {bounds:?}", search(bounds, None, threads).unwrap());

@@ -323,7 +323,7 @@ impl Group {
                 {
                     self.enter_term_as_voted(term);
                 }
-                if let Some(recovery) = self.recovery.as_mut().filter(|_| peers.answers_for_both(node)) {
+                if let Some(recovery) = self.recovery.as_mut().filter(|_| peers.answers_for_both(node, self.log)) {
                     recovery.rely_on(from);
                     if self.store().end() > end {
                         self.campaign_soon();

@@ -338,9 +338,6 @@ impl Peers {
                     self.own.learn(&*io.disk(), &standing.history)?;
                     addresses.learn(node, &greeted.address);
                 }
-                if is_with && peer.is_mate {
-                    self.catalog_of_mates = self.catalog_of_mates.max(standing.testimony.catalog);
-                }
                 if is_with || self.identity.cluster.is_none() {
                     standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
                 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use cutwater_runtime::{Fatal, Io, NodeId};
+use cutwater_topology::Publisher;
 
 use super::{Envelope, Peer, Peers};
-use crate::consensus::pair::{Logs, Mate, Stance};
+use crate::consensus::pair::{Ends, Logs, Mate, Stance};
 
 impl Peer {
     fn stance(&self) -> Option<&Stance> {
@@ -37,9 +38,23 @@ impl Peers {
         self.pairing.is_kept_by(mate, self.peers[&mate].stance()) != Some(false)
     }
 
-    /// Whether a mate's answer is all that its logs need to recover, by rule 3.
-    pub(crate) fn answers_for_both(&self, mate: NodeId) -> bool {
-        self.does_without_third && self.pairing.is_kept_by(mate, self.peers[&mate].stance()) == Some(true)
+    /// Whether a mate's answer is all that a log needs to recover: by rule 3, or as the log is new.
+    pub(crate) fn answers_for_both(&self, mate: NodeId, log: Publisher) -> bool {
+        let is_kept = self.pairing.is_kept_by(mate, self.peers[&mate].stance()) == Some(true);
+        is_kept && (self.does_without_third || self.is_new(log))
+    }
+
+    /// Whether no earlier process can have promised anything in a log, as its set did not have that yet.
+    fn is_new(&self, log: Publisher) -> bool {
+        self.earlier_logs.as_ref().is_some_and(|earlier| !earlier.contains(&log))
+    }
+
+    /// All that its seat has ever promised, once it knows. A new log cannot recover without the third, and need not.
+    fn promised(&self, logs: &dyn Logs) -> Option<Ends> {
+        let mut ends = logs.promised();
+        ends.retain(|&log, end| end.is_some() || !self.is_new(log));
+        self.earlier_logs.iter().flatten().for_each(|&log| _ = ends.entry(log).or_default());
+        ends.into_iter().map(|(log, end)| Some((log, end?))).collect()
     }
 
     /// Takes an [`Envelope::Stance`].
@@ -51,17 +66,17 @@ impl Peers {
 
     /// Forms a pair once a mate has been silent for `pair_after`, and ends it once that is back. Call it at each tick.
     pub(crate) fn tick_pair(&mut self, io: &mut dyn Io, pair_after: Duration, logs: &dyn Logs) -> Result<(), Fatal> {
-        // A later catalog may have a log in which an earlier process has made promises.
-        let (now, has_all_logs) = (io.now(), self.testimony.catalog >= self.catalog_of_mates);
+        let now = io.now();
         let mates = self.peers.iter().filter(|(_, peer)| peer.is_mate).map(|(&id, peer)| Mate {
             id,
             stance: peer.stance(),
             is_heard: peer.holds_its_seat(now),
-            is_missed: now - peer.heard >= pair_after && !peer.holds_its_seat(now) && has_all_logs,
+            is_missed: now - peer.heard >= pair_after && !peer.holds_its_seat(now),
         });
-        let Ok(mates) = Vec::from_iter(mates).try_into() else { return Ok(()) };
+        let Ok(mates) = <[Mate; 2]>::try_from(Vec::from_iter(mates)) else { return Ok(()) };
         let before = self.pairing.pair();
-        self.pairing.tick(io, mates, logs)?;
+        let promised = mates.iter().any(|mate| mate.is_missed).then(|| self.promised(logs)).flatten();
+        self.pairing.tick(io, mates, promised, logs)?;
         for (&id, mate) in self.peers.iter_mut().filter(|(_, peer)| peer.is_mate) {
             mate.tell_stance(self.pairing.stance_for(id));
         }

@@ -148,13 +148,14 @@ impl Peers {
             && let Some(tenure) = Tenure::after(io, latest)
         {
             let branch = roll_call.branch().map(|branch| (BranchId(io.random()), branch));
+            let earlier_logs = roll_call.logs_of_set();
             // Its new tenure leaves no sign of that.
             if roll_call.is_outdated(self.me) {
                 survey::note_damage(&*io.disk(), Wal::NAME)?;
                 self.damaged.extend(self.own.history.logs.keys());
             }
             self.own.run_beside(&*io.disk(), tenure, self.seats(), branch)?;
-            self.does_without_third = does_without_third;
+            (self.does_without_third, self.earlier_logs) = (does_without_third, earlier_logs);
             self.enter(Phase::CatchingUp(tenure));
             return Ok(());
         }
