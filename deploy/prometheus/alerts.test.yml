@@ -270,6 +270,18 @@ tests:
           - { labels: '{alertname="CutwaterSubscriptionHeld"}', value: 1 }
           - { labels: '{alertname="CutwaterSubscriptionLags"}', value: 1 }
 
+  - name: "a tenant waits"
+    interval: 1m
+    input_series:
+      - series: 'cutwater_waiting_tenants{job="cutwater", instance="a"}'
+        values: 0x9 1x30
+    promql_expr_test:
+      - { eval_time: 10m, expr: *firing, exp_samples: [] }
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="CutwaterTenantWaits"}', value: 1 }
+
   - name: "lines of the audit log are lost"
     interval: 1m
     input_series:

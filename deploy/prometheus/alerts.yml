@@ -60,6 +60,14 @@ groups:
           summary: "The source {{ $labels.source }} has been silent for longer than expected"
           description: "Answers that depend on it are out of date. Look at its feed or producer, and at whether it is held."
 
+      - alert: CutwaterTenantWaits
+        expr: max by (job) (cutwater_waiting_tenants) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} tenants get no diffs, as a program cannot evaluate their rows"
+          description: "The other tenants go on. `cutwater status` names the tenants, the programs and the reasons."
+
       - alert: CutwaterOverloaded
         expr: max by (job) (cutwater_overloaded) == 1
         labels: { severity: critical }

@@ -260,9 +260,24 @@ pub struct Program {
     /// Set while it has failed. What depends on it waits until a write or a revision lets it be evaluated again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failure: Option<ProgramFailure>,
+    /// The tenants that wait for it, while it goes on for the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting_tenants: Vec<WaitingTenant>,
     /// How it keeps up.
     #[serde(flatten)]
     pub pace: Pace,
+}
+
+/// A tenant whose rows a program has left out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WaitingTenant {
+    /// Its name.
+    pub tenant: String,
+    /// Whether it only kept the others waiting for too long. It comes back by itself if its rows fit the program's limits.
+    pub delayed_others: bool,
+    /// Since when, and why.
+    #[serde(flatten)]
+    pub failure: ProgramFailure,
 }
 
 /// Where a program has outgrown its `memory` or its limit of work, or has met an error.

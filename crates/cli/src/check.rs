@@ -21,12 +21,16 @@ pub struct Check {
 impl Check {
     pub fn run(self) -> Result<()> {
         let definition = Definition::read(&self.network)?;
-        let Network { sources, programs, views, .. } = Network::check_new(&definition)?;
+        let network = Network::check_new(&definition)?;
+        let Network { sources, programs, views, .. } = &network;
         for warning in definition.warnings() {
             writeln!(io::stderr(), "{warning}\n")?;
         }
+        for note in network.notes_on_tenants() {
+            writeln!(io::stdout(), "{note}\n")?;
+        }
         if self.explain {
-            for (id, program) in &programs {
+            for (id, program) in programs {
                 let text = match programs.range(..id).find(|(_, earlier)| Arc::ptr_eq(&earlier.plan, &program.plan)) {
                     Some((_, earlier)) => format!("the same rules as {}\n", earlier.name),
                     None => explain(&program.plan),

@@ -15,15 +15,19 @@
 //! passes a cut of an open gap before it has been told of that cut, so all of them end it at the same one.
 //!
 //! Workers are judged partition by partition. A gap of the program begins if any partition calls for that, and ends once all do.
+//!
+//! All of that holds for a failure that names a tenant too, and the gap is then that tenant's alone. A tenant's *delay* is no reason to stop
+//! a copy for good. The others are asked to stop at that cut as well, and if one has finished it, the first replays it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use cutwater_protocol::{
-    Cut, Epoch, GapNotice,
-    report::{Failure, Report},
+    Attempt, Cut, Epoch, GapNotice, Gaps,
+    report::{Cause, Failure, Report},
 };
 use cutwater_runtime::{Instant, Io, Link, NodeId};
 use cutwater_sequencer::{Begins, Cuts};
@@ -50,13 +54,18 @@ pub(super) struct GapKeeper {
     told: Option<(u64, u64, Epoch)>,
     told_cut: Cut,
     /// What the latest reports call for.
-    verdicts: BTreeMap<ProgramId, Verdict>,
+    verdicts: BTreeMap<Subject, Verdict>,
+    /// The delay of which each copy is to hear with its next notice.
+    delays: BTreeMap<NodeId, Failure>,
     /// The links of the copies that are to replay the cut at which they have failed.
     doubted: BTreeSet<Link>,
     /// When each program has its whole burst of fences again.
     refilled: BTreeMap<ProgramId, Instant>,
     pub(super) ulimits: Ulimits,
 }
+
+/// Whose gap it is: a program's, for one tenant or for all.
+type Subject = (ProgramId, Option<Arc<str>>);
 
 enum Verdict {
     Failed(Failure),
@@ -65,13 +74,25 @@ enum Verdict {
         failure: Failure,
         is_starved: bool,
     },
-    Evaluable(Epoch, Cut),
+    /// A trial of this cut has succeeded, with so much work.
+    Evaluable(Epoch, Cut, u64),
 }
 
 impl GapKeeper {
     pub(super) fn new(now: Instant) -> Self {
-        let (links, owed, told, told_cut, verdicts, doubted, refilled, ulimits) = Default::default();
-        GapKeeper { has_heard_all: now + FRESH, links, owed, told, told_cut, verdicts, doubted, refilled, ulimits }
+        let (links, owed, told, told_cut, verdicts, delays, doubted, refilled, ulimits) = Default::default();
+        GapKeeper {
+            has_heard_all: now + FRESH,
+            links,
+            owed,
+            told,
+            told_cut,
+            verdicts,
+            delays,
+            doubted,
+            refilled,
+            ulimits,
+        }
     }
 
     /// A report has come on a link, and is in `health`.
@@ -86,22 +107,45 @@ impl GapKeeper {
             let worker = (program, layout.node(link.peer).kind.partition().index);
             self.ulimits.on_progress(worker, process_memory.unwrap_or(u64::MAX), progress);
         }
-        let verdict = match last {
-            Some((Report { evaluable: Some(_), .. }, _)) => {
-                let evaluable = |copy| health.last_report(now, copy)?.0.evaluable;
-                let latest = |worker| copies_of(layout, worker).into_iter().filter_map(evaluable).max();
-                let of_all = layout.group(link.peer).into_iter().map(latest).min().flatten();
-                of_all.map(|(epoch, cut)| Verdict::Evaluable(epoch, cut))
+        let Some((report, _)) = last else { return };
+        let tenants = report.evaluable_tenants.keys().cloned().map(Some);
+        for tenant in tenants.chain(report.evaluable.map(|_| None)) {
+            let evaluable = |copy| {
+                let (report, _) = health.last_report(now, copy)?;
+                let for_all = report.evaluable.map(|(epoch, cut)| (epoch, cut, 0));
+                tenant.as_ref().map_or(for_all, |tenant| report.evaluable_tenants.get(tenant).copied())
+            };
+            let latest = |worker| copies_of(layout, worker).into_iter().filter_map(evaluable).max();
+            let trials = Vec::from_iter(layout.group(link.peer).into_iter().map(latest));
+            if let Some(&Some((epoch, cut, _))) = trials.iter().min() {
+                let work = trials.iter().flatten().map(|&(.., work)| work).max().unwrap_or(0);
+                self.verdicts.insert((program, tenant), Verdict::Evaluable(epoch, cut, work));
             }
-            // A staged program that fails has its revision refused instead.
-            Some((report @ Report { failure: Some(_), .. }, _))
-                if now >= self.has_heard_all && !catalog.span(program).is_staged =>
-            {
-                self.judge(now, (program, link), report, catalog, health)
+        }
+        if report.failure.is_some()
+            && let Some(verdict) = self.judge(now, (program, link), report, catalog, health)
+        {
+            self.verdicts.insert((program, verdict.failure().and_then(|it| it.tenant.clone())), verdict);
+        }
+    }
+
+    /// A copy has stopped for a tenant's delay.
+    fn on_delay(
+        &mut self,
+        now: Instant,
+        (program, link): (ProgramId, Link),
+        delay: &Failure,
+        copies: &[NodeId],
+        health: &Health,
+    ) {
+        for (copy, (report, _)) in copies.iter().filter_map(|&copy| Some((copy, health.last_report(now, copy)?))) {
+            if report.progress.is_some_and(|it| (it.epoch, it.cut) >= (delay.epoch, delay.cut)) {
+                self.doubted.insert(link);
+            } else if report.failure.is_none() {
+                self.delays.insert(copy, delay.clone());
+                self.owed.extend(self.links.iter().filter(|&&(of, open)| of == program && open.peer == copy));
             }
-            _ => None,
-        };
-        self.verdicts.extend(verdict.map(|verdict| (program, verdict)));
+        }
     }
 
     /// What follows from the report of a copy that has failed.
@@ -114,18 +158,25 @@ impl GapKeeper {
         health: &Health,
     ) -> Option<Verdict> {
         let copies = copies_of(&catalog.layout, link.peer);
+        if let Some(delay) = report.failure.as_ref().filter(|failure| failure.cause == Cause::Delay) {
+            self.on_delay(now, (program, link), delay, &copies, health);
+        }
+        if now < self.has_heard_all && copies.iter().any(|&copy| health.last_report(now, copy).is_none()) {
+            return None;
+        }
         let failure = failure_of_all(now, &copies, health)?;
         let worker = (program, catalog.layout.node(link.peer).kind.partition().index);
         // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
         let is_superseded = catalog.is_superseded(program);
         let is_starved = !is_superseded && self.ulimits.is_starved(now, (worker, &failure), catalog, health)?;
-        if !is_starved && is_unserved(now, &copies, &failure, health) {
+        if catalog.span(program).is_staged || !is_starved && is_unserved(now, &copies, &failure, health) {
             return Some(Verdict::Failed(failure));
         }
         self.doubted.extend((!report.is_failure_final).then_some(link));
         let may_fence =
             !is_superseded && self.refilled.get(&program).is_none_or(|&at| at < now + FENCE_BURST * FENCE_INTERVAL);
-        (may_fence && (is_starved || !report.is_failure_final)).then_some(Verdict::Fenced { failure, is_starved })
+        (may_fence && failure.cause != Cause::Delay && (is_starved || !report.is_failure_final))
+            .then_some(Verdict::Fenced { failure, is_starved })
     }
 
     pub(super) fn on_closed(&mut self, link: Link) {
@@ -143,7 +194,14 @@ impl GapKeeper {
     ///
     /// A copy that starts may get past the cut at which it had failed. So it is told nothing while a gap may be about to begin: while
     /// there is a verdict, or a cut `is_proposed`.
-    pub(super) fn lead(&mut self, io: &mut dyn Io, term: u64, epoch: Epoch, cuts: &Cuts, is_proposed: bool) {
+    pub(super) fn lead(
+        &mut self,
+        io: &mut dyn Io,
+        term: u64,
+        epoch: Epoch,
+        (cuts, catalog): (&Cuts, &Catalog),
+        is_proposed: bool,
+    ) {
         for link in std::mem::take(&mut self.doubted) {
             io.close(link);
             self.on_closed(link);
@@ -152,29 +210,36 @@ impl GapKeeper {
         if std::mem::replace(&mut self.told, now) != now {
             self.owed.clone_from(&self.links);
         }
-        if std::mem::replace(&mut self.told_cut, cuts.cut) != cuts.cut && !cuts.failed.is_empty() {
-            self.owed.extend(self.links.iter().filter(|(program, _)| cuts.failed.contains_key(program)));
+        let told_cut = std::mem::replace(&mut self.told_cut, cuts.cut);
+        if told_cut != cuts.cut && !(cuts.failed.is_empty() && cuts.failed_tenants.is_empty()) {
+            let is_news = |gaps: &Gaps| gaps.is_open() || gaps.next_bound(told_cut).is_some();
+            let has_news = |program| {
+                cuts.failed.contains_key(&program) || cuts.tenants_of(program).any(|(_, it)| is_news(&it.gaps))
+            };
+            self.owed.extend(self.links.iter().filter(|&&(program, _)| has_news(program)));
         }
         self.owed.retain(|&(program, link)| {
             let may_fail =
-                is_proposed || matches!(self.verdicts.get(&program), Some(Verdict::Failed(_) | Verdict::Fenced { .. }));
+                is_proposed || self.verdicts.iter().any(|(subject, it)| subject.0 == program && it.failure().is_some());
             let waits = may_fail || io.unsent(link) >= UNSENT_BYTES;
             if !waits {
                 io.send(
                     link,
-                    &GapNotice {
-                        epoch,
-                        cut: cuts.cut,
-                        floor: cuts.floor,
-                        gaps: cuts.gaps(program),
-                        lineage: cuts.lineage.clone(),
-                    },
+                    &GapNotice { delay: self.delays.remove(&link.peer), ..notice(program, epoch, cuts, catalog) },
                 );
             }
             waits
         });
-        self.verdicts.retain(|&program, verdict| {
-            let gaps = cuts.gaps(program);
+        self.delays.retain(|&copy, _| self.owed.iter().any(|(_, link)| link.peer == copy));
+        self.verdicts.retain(|&(program, ref tenant), verdict| {
+            let gaps = match tenant {
+                Some(tenant) => cuts.stream_gaps(program).tenants.remove(tenant).unwrap_or_default(),
+                None => cuts.gaps(program),
+            };
+            // A staged program that fails has its revision refused instead.
+            if verdict.failure().is_some_and(|failure| catalog.span(program).is_staged && !cuts.excuses(failure)) {
+                return false;
+            }
             match *verdict {
                 // A copy that has failed below the floor starts again from the floor.
                 Verdict::Failed(ref failure) => {
@@ -186,7 +251,10 @@ impl GapKeeper {
                         && !gaps.contains(failure.cut)
                         && !gaps.is_open()
                 }
-                Verdict::Evaluable(of, cut) => of == epoch && gaps.first_outside(cut).is_none(),
+                Verdict::Evaluable(of, cut, _) => {
+                    let mut own = cuts.tenants_of(program).filter(|(name, _)| Some(*name) == tenant.as_ref());
+                    of == epoch && gaps.first_outside(cut).is_none() && own.all(|(_, it)| cut >= it.attempt.failed_at)
+                }
             }
         });
     }
@@ -194,7 +262,13 @@ impl GapKeeper {
     /// At the leader: ends the open gaps of versions that are gone, which have no copies to do so.
     pub(super) fn forget_removed(&mut self, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) {
         let removed = cuts.failures().filter(|&(program, _)| catalog.has_dropped(program));
-        self.verdicts.extend(removed.map(|(program, _)| (program, Verdict::Evaluable(epoch, cuts.cut))));
+        self.verdicts.extend(removed.map(|(program, _)| ((program, None), Verdict::Evaluable(epoch, cuts.cut, 0))));
+        for &program in cuts.failed_tenants.keys().filter(|&&program| catalog.has_dropped(program)) {
+            let open = cuts.tenants_of(program).filter(|(_, it)| it.gaps.is_open());
+            self.verdicts.extend(
+                open.map(|(tenant, _)| ((program, Some(tenant.clone())), Verdict::Evaluable(epoch, cuts.cut, 0))),
+            );
+        }
     }
 
     pub(super) fn owes_notices(&self) -> bool {
@@ -209,16 +283,39 @@ impl GapKeeper {
     /// What the next cut is to say of that.
     pub(super) fn take_verdict(&mut self, io: &mut dyn Io) -> Begins {
         match self.verdicts.pop_first() {
-            Some((program, Verdict::Failed(failure))) => Begins::Failure(program, failure),
-            Some((program, Verdict::Fenced { failure, is_starved })) => {
+            Some(((program, _), Verdict::Failed(failure))) => Begins::Failure(program, failure),
+            Some(((program, _), Verdict::Fenced { failure, is_starved })) => {
                 self.refilled.retain(|_, at| *at > io.now());
                 let at = self.refilled.entry(program).or_insert(io.now());
                 *at = *at + FENCE_INTERVAL;
                 Begins::Fence(program, failure, fence(program, is_starved, io.random() as u32))
             }
-            Some((program, Verdict::Evaluable(..))) => Begins::Recovery(program),
+            Some(((program, None), Verdict::Evaluable(..))) => Begins::Recovery(program),
+            Some(((program, Some(tenant)), Verdict::Evaluable(.., work))) => {
+                Begins::TenantRecovery(program, tenant, work)
+            }
             None => Begins::Nothing,
         }
+    }
+}
+
+impl Verdict {
+    fn failure(&self) -> Option<&Failure> {
+        if let Verdict::Failed(failure) | Verdict::Fenced { failure, .. } = self { Some(failure) } else { None }
+    }
+}
+
+fn notice(program: ProgramId, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) -> GapNotice {
+    let elsewhere = cuts.failed_tenants.values().filter(|_| catalog.span(program).is_staged).flat_map(BTreeMap::keys);
+    let own = cuts.tenants_of(program).map(|(tenant, it)| (tenant.clone(), it.attempt));
+    GapNotice {
+        epoch,
+        cut: cuts.cut,
+        floor: cuts.floor,
+        gaps: cuts.stream_gaps(program),
+        attempts: elsewhere.map(|tenant| (tenant.clone(), Attempt::default())).chain(own).collect(),
+        delay: None,
+        lineage: cuts.lineage.clone(),
     }
 }
 
@@ -257,7 +354,6 @@ fn is_unserved(now: Instant, copies: &[NodeId], failure: &Failure, health: &Heal
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::report::Cause;
     use std::time::Duration;
 
     use cutwater_protocol::report::Progress;
@@ -274,6 +370,7 @@ mod tests {
 
     fn failed_at(cut: u64) -> Report {
         let failure = Failure {
+            tenant: None,
             epoch: EPOCH,
             cut: Cut(cut),
             relation: String::new(),

@@ -194,6 +194,13 @@ impl Controller {
     ) -> Reply {
         let &Cuts { epoch: Some(epoch), cut, time, floor, lagging, .. } = cuts else { return Reply::Unknown };
         let failures = cuts.failures().map(|(program, failure)| (program, failure.clone())).collect();
+        let mut tenant_failures = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (&program, tenants) in &cuts.failed_tenants {
+            tenants
+                .values()
+                .filter(|it| it.gaps.is_open())
+                .for_each(|it| tenant_failures.entry(program).or_default().push(it.failure.clone()));
+        }
         let due = self.floor.as_ref().and_then(|next| next.due(now)).unwrap_or(floor);
         let floor_holders = self.health.holders(now, epoch, due, |cut| lag_at(Progress { epoch, cut, needs: cut }));
         let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
@@ -216,6 +223,7 @@ impl Controller {
             lagging,
             stale: cuts.stale().collect(),
             failures,
+            tenant_failures,
             nodes,
             hosts: self.mover.hosts.statuses(now),
             retention: self.retention,
@@ -233,7 +241,7 @@ impl Controller {
         match (cuts.epoch, phase) {
             (Some(epoch), Phase::Leading(term) | Phase::Proposing(term)) => {
                 self.gaps.forget_removed(epoch, cuts, &self.rollout.catalog);
-                self.gaps.lead(io, term, epoch, cuts, phase == Phase::Proposing(term));
+                self.gaps.lead(io, term, epoch, (cuts, &self.rollout.catalog), phase == Phase::Proposing(term));
             }
             _ => {
                 self.gaps.follow();

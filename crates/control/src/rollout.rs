@@ -177,11 +177,13 @@ impl Reports<'_> {
                 .programs
                 .get(&program)
                 .filter(|_| self.is_staged(Publisher::Program(program)))?;
-            let failure = self.of(id)?.report.failure.as_ref()?;
+            let failure = self.of(id)?.report.failure.as_ref().filter(|it| !self.cuts.excuses(it))?;
             let (name, memory, relation) = (&new.name, ByteSize(new.memory), &failure.relation);
             let cut = failure.cut;
             Some(match &failure.cause {
-                Cause::Work => format!("the program `{name}` took too much work for cut {cut}, in `{relation}`"),
+                Cause::Work | Cause::Delay => {
+                    format!("the program `{name}` took too much work for cut {cut}, in `{relation}`")
+                }
                 Cause::Memory { .. } => {
                     format!(
                         "the program `{name}` outgrew its memory of {memory} at cut {cut}, most of all in `{relation}`"
@@ -197,7 +199,11 @@ impl Reports<'_> {
     fn untried(&self, staged: &Staged) -> Option<String> {
         let next = &staged.revision.network;
         let untried = self.catalog.network().untried_in(next, |program| self.cuts.gaps(program).is_open());
-        untried.first().map(|untried| untried.reason(next))
+        let stopped = self
+            .catalog
+            .network()
+            .stopped_in(next, |program| self.cuts.tenants_of(program).any(|(_, it)| it.gaps.is_open()));
+        untried.first().map(|untried| untried.reason(next)).or(stopped.first().map(|it| it.reason_of_tenant(next)))
     }
 
     /// Whether a staged program is still loading at a cut where one that the revision replaces had failed, and that one has

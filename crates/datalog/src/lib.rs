@@ -30,6 +30,7 @@ mod rule_error;
 pub mod shape;
 mod strata;
 mod syntax;
+pub mod tenancy;
 pub mod transfer;
 pub mod value;
 

@@ -20,6 +20,8 @@ mod program;
 pub mod views;
 mod work;
 
+use std::sync::Arc;
+
 use cutwater_datalog::{
     RuleError,
     plan::{RelationId, declared_name},
@@ -31,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::{
     budget::{Budget, OverBudget},
     division::{Division, Share},
+    eval::sampler::Turn,
     planner::explain,
     program::{DeltaRules, ranked::evaluate_ranked},
     work::{Patience, WorkLimit},
@@ -56,6 +59,8 @@ pub struct Exhausted {
     pub relation: String,
     /// Which of those.
     pub cause: Cause,
+    /// The tenant whose rows are the cause, in a program that keeps tenants apart.
+    pub tenant: Option<Arc<str>>,
 }
 
 /// What an evaluator has run into.
@@ -70,6 +75,9 @@ pub enum Cause {
     /// Its [`WorkLimit`].
     #[error("the evaluation takes too much work")]
     Work,
+    /// The end of one tenant's [`Turn`].
+    #[error("one tenant keeps the others waiting")]
+    Delay,
     /// A [`RuleError`].
     #[error("{message}")]
     Error {
@@ -80,7 +88,7 @@ pub enum Cause {
 
 impl From<RuleError> for Exhausted {
     fn from(RuleError { relation, message }: RuleError) -> Exhausted {
-        Exhausted { relation, cause: Cause::Error { message } }
+        Exhausted { relation, cause: Cause::Error { message }, tenant: None }
     }
 }
 
@@ -92,13 +100,17 @@ impl Exhausted {
 
     /// One that has met that while it was busy with a relation.
     pub fn of_work(relation: &str) -> Exhausted {
-        Exhausted { relation: declared_name(relation).to_owned(), cause: Cause::Work }
+        Exhausted { relation: declared_name(relation).to_owned(), cause: Cause::Work, tenant: None }
     }
 
     /// One that has outgrown its memory, given the size of each relation. One that planning has added goes by the name of the one that it serves.
     pub fn largest_of<'a>(relations: impl Iterator<Item = (&'a str, usize)>) -> Exhausted {
         let (name, bytes) = relations.max_by_key(|&(_, bytes)| bytes).unwrap_or_default();
-        Exhausted { relation: declared_name(name).to_owned(), cause: Cause::Memory { bytes: bytes as u64 } }
+        Exhausted {
+            relation: declared_name(name).to_owned(),
+            cause: Cause::Memory { bytes: bytes as u64 },
+            tenant: None,
+        }
     }
 }
 

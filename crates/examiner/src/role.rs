@@ -22,7 +22,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId, Role, Service, decode};
 use cutwater_stream::{Inlet, Input};
-use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure, Shard};
+use cutwater_topology::{Catalog, Publisher, Reconfigure, Shard};
 
 use crate::{
     task::{Supply, Task, Yield},
@@ -57,7 +57,7 @@ struct Entry {
     asker: String,
     at: ExaminedCut,
     /// It has the nodes of that cut's revision, which a later one may lack.
-    layout: Arc<Layout>,
+    catalog: Arc<Catalog>,
     stage: Stage,
     /// Whether its gateway has hung up. Its job is then told to stop, and keeps its place until it has.
     is_cancelled: bool,
@@ -121,10 +121,8 @@ impl Examiner {
         let patience = Patience::new(Patience::LOAD);
         let task = Task::new(self.catalog.clone(), revision.network.clone(), examination, patience.clone());
         let stage = Stage::Queued { turn: self.next_turn, task };
-        self.examinations.insert(
-            link,
-            Entry { asker, at, layout: self.catalog.layout.clone(), stage, is_cancelled: false, patience },
-        );
+        self.examinations
+            .insert(link, Entry { asker, at, catalog: self.catalog.clone(), stage, is_cancelled: false, patience });
         Ok(())
     }
 
@@ -199,7 +197,7 @@ impl Examiner {
 
     /// Takes one examination as far as it can go. Returns when to look at it again.
     fn advance(&mut self, io: &mut dyn Io, link: Link) -> Instant {
-        let Entry { at, layout, stage, is_cancelled, .. } =
+        let Entry { at, catalog, stage, is_cancelled, .. } =
             self.examinations.get_mut(&link).expect("an examination that is held");
         let failure = match stage {
             Stage::Queued { .. } => return Instant::NEVER,
@@ -207,7 +205,8 @@ impl Examiner {
                 None => return Instant::NEVER,
                 Some(_) if *is_cancelled => None,
                 Some(Yield::Needs(task, need)) => {
-                    *stage = Stage::Waiting(task, Wait::start(io, (layout, self.me), (&mut self.logs, link), at, need));
+                    *stage =
+                        Stage::Waiting(task, Wait::start(io, (catalog, self.me), (&mut self.logs, link), at, need));
                     return Instant::START;
                 }
                 Some(Yield::Ended(Ok(document))) => {

@@ -12,8 +12,8 @@ use cutwater_protocol::{
     log,
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
-use cutwater_stream::{Inlet, Input};
-use cutwater_topology::Layout;
+use cutwater_stream::{Inlet, Input, Scopes};
+use cutwater_topology::{Catalog, Publisher, Shard};
 
 use crate::task::{Need, Supply};
 
@@ -30,6 +30,8 @@ pub(crate) enum Wait {
     /// If the rows `may_lack`, that does not end the examination.
     Rows {
         inlet: Box<Inlet>,
+        /// Those of the tenants whose rows are wanted. Another tenant's gap does no harm.
+        shards: Vec<Shard>,
         cut: Cut,
         may_lack: bool,
         max_bytes: u64,
@@ -42,18 +44,21 @@ pub(crate) enum Wait {
 impl Wait {
     pub fn start(
         io: &mut dyn Io,
-        (layout, me): (&Layout, NodeId),
+        (catalog, me): (&Catalog, NodeId),
         (logs, examination): (&mut Client<CallTag>, Link),
         at: &ExaminedCut,
         need: Need,
     ) -> Wait {
         let rows = |wanted, cut, may_lack, max_bytes| {
-            let mut inputs = Input::gather(layout, me, wanted);
+            let mut inputs = Input::gather(&catalog.layout, me, wanted);
             // An examiner has no use for batches: it wants one cut, and soon.
             inputs.iter_mut().for_each(|input| input.standby = false);
-            let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, cut))));
+            let scopes = Scopes::of_shards(catalog, &inputs);
+            let of_programs = inputs.iter().filter(|input| matches!(input.publisher, Publisher::Program(_)));
+            let shards = of_programs.flat_map(|input| &input.selections).filter_map(|it| Some(it.tenants?.1)).collect();
+            let inlet = Box::new(Inlet::resuming(inputs, Some((at.epoch, cut))).scoped(&scopes));
             let deadline = io.now() + if may_lack { FAILURE_TIMEOUT } else { LOAD_TIMEOUT };
-            Wait::Rows { inlet, cut, may_lack, max_bytes, deadline, stopped: None }
+            Wait::Rows { inlet, shards, cut, may_lack, max_bytes, deadline, stopped: None }
         };
         match need {
             Need::Rows(wanted, max_bytes) => rows(wanted, at.cut, false, max_bytes),
@@ -94,13 +99,13 @@ impl Wait {
             Wait::Rows { inlet, max_bytes, .. } if inlet.held_bytes() as u64 > *max_bytes => {
                 Ok(Ok(Supply::TooManyRows))
             }
-            Wait::Rows { inlet, cut, may_lack, deadline, .. } => match inlet.release() {
+            Wait::Rows { inlet, shards, cut, may_lack, deadline, .. } => match inlet.release() {
                 Some(_)
                     if inlet.epoch() != Some(at.epoch) || inlet.lineage().conflicts_with(Some(*cut), &at.lineage) =>
                 {
                     unavailable("the logs were restored")
                 }
-                Some(snapshot) if snapshot.cut == *cut && inlet.is_in_gap() => lack(*may_lack, Failure::InGap),
+                Some(snapshot) if snapshot.cut == *cut && lacks_rows(inlet, shards) => lack(*may_lack, Failure::InGap),
                 Some(snapshot) if snapshot.cut == *cut => Ok(Ok(Supply::Rows(snapshot.changes))),
                 Some(_) => lack(*may_lack, Failure::Gone),
                 None if io.now() >= *deadline => unavailable("the rows at this cut did not come in time"),
@@ -122,4 +127,9 @@ impl Wait {
             inlet.close(io);
         }
     }
+}
+
+fn lacks_rows(inlet: &Inlet, shards: &[Shard]) -> bool {
+    let mut absent = inlet.marks().tenants().iter();
+    inlet.is_in_gap() || absent.any(|tenant| shards.iter().any(|shard| shard.contains(tenant.as_bytes())))
 }

@@ -100,6 +100,8 @@ function summary({ nodes: all, overloaded, stale }, parts) {
   if (failed.length > 1) return ["stalled", `${failed.length} programs have failed: ${names(failed)}`];
   if (failed.length) return ["stalled", `The program ${names(failed)} ${describeFailure(failed[0].failure)}`];
   if (stale.length) return ["stalled", `Silent for longer than expected: ${names(stale.map((name) => ({ name })))}`];
+  const waiting = [...new Set(parts.flatMap(({ waiting_tenants = [] }) => waiting_tenants.map(({ tenant }) => tenant)))];
+  if (waiting.length) return ["degraded", `Programs cannot evaluate the rows of ${listed(waiting, MAX_NAMES)}`];
   if (late.length) {
     const blockers = listed([...new Set(late.flatMap((view) => view.held_back_by))], MAX_NAMES);
     const views = late.length > 1 ? `${late.length} views are` : `The view ${names(late)} is`;

@@ -26,19 +26,25 @@ use std::time::Duration;
 
 use cutwater_engine::{Cause, Exhausted, Patience};
 use cutwater_protocol::{
-    Cut, Epoch, GapNotice, Gaps,
+    Cut, Epoch, GapNotice, Gaps, Tenants,
     report::{self, Failure},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 use cutwater_stream::{Inlet, Stream};
 
-use crate::{Pending, ProgramNode, Setup, evaluation::Output, limits::Standing, staging::Staging};
+use crate::{
+    Pending, ProgramNode, Setup,
+    filter::Filter,
+    limits::Standing,
+    tenants::Absences,
+    trial::{Outcome, Trial},
+};
 
 /// After a trial that has failed, the next waits for as long as that one took, and for this long times its patience at least.
 const MIN_TRIAL_PAUSE: Duration = Duration::from_millis(500);
 /// A trial that runs out of work raises the next one's limit by itself divided by this. A mended input may wait for a whole
 /// trial and its pause, and so for about this share of the time for which the program has been failing.
-const PATIENCE_SHARE: u64 = 4;
+pub(crate) const PATIENCE_SHARE: u64 = 4;
 /// The load at a gap's end may take this many times the work of the last trial, as its cut is a later one.
 const GAP_END_MARGIN: u64 = 2;
 /// After a change of state, the node is polled again at once.
@@ -66,15 +72,6 @@ pub(crate) struct Trials {
     succeeded: Option<(Epoch, Cut)>,
 }
 
-/// An evaluation of one cut from scratch.
-struct Trial {
-    /// Until it has released its snapshot.
-    inlet: Option<Inlet>,
-    runner: Staging,
-    epoch: Epoch,
-    began: Instant,
-}
-
 /// The program's own gaps, as the cut log has last told of them.
 #[derive(Default)]
 pub(crate) struct OwnGaps {
@@ -82,7 +79,7 @@ pub(crate) struct OwnGaps {
     /// The link on which that came, while it is open.
     link: Option<Link>,
     /// The cut of the first notice of that epoch.
-    first_cut: Cut,
+    first_cut: Option<(Epoch, Cut)>,
 }
 
 impl OwnGaps {
@@ -95,8 +92,8 @@ impl OwnGaps {
         let notice: GapNotice = decode(&message)?;
         let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
         if !(is_late && self.link.is_some()) {
-            let is_first = self.notice.as_ref().is_none_or(|known| known.epoch != notice.epoch);
-            self.first_cut = if is_first { notice.cut } else { notice.cut.min(self.first_cut) };
+            self.first_cut =
+                Some((notice.epoch, self.first_cut(notice.epoch).map_or(notice.cut, |first| first.min(notice.cut))));
             (self.notice, self.link) = (Some(notice), Some(link));
         }
         Ok(())
@@ -121,7 +118,7 @@ impl OwnGaps {
 
     /// The latest cut when they were first told. Nothing that ran before then can have published a later one.
     pub(crate) fn first_cut(&self, epoch: Epoch) -> Option<Cut> {
-        self.notice.as_ref().filter(|notice| notice.epoch == epoch).map(|_| self.first_cut)
+        self.first_cut.filter(|&(of, _)| of == epoch).map(|(_, cut)| cut)
     }
 
     /// The cut up to which gaps have been forgotten.
@@ -132,11 +129,20 @@ impl OwnGaps {
     /// The first cut from this one on that is known to be within a gap. An open one may have ended just after the notice.
     fn first_within(&self, from: Cut) -> Option<Cut> {
         let notice = self.notice.as_ref()?;
-        notice.gaps.first_within(from).filter(|&cut| cut <= notice.cut)
+        notice.gaps.all.first_within(from).filter(|&cut| cut <= notice.cut)
     }
 
     fn gaps(&self) -> Option<&Gaps> {
-        self.notice.as_ref().map(|notice| &notice.gaps)
+        self.notice.as_ref().map(|notice| &notice.gaps.all)
+    }
+
+    pub(crate) fn notice(&self) -> Option<&GapNotice> {
+        self.notice.as_ref()
+    }
+
+    /// The tenants whose own gaps a cut is in.
+    pub(crate) fn tenants_at(&self, cut: Cut) -> Tenants {
+        self.notice.as_ref().map(|notice| notice.gaps.tenants_at(cut)).unwrap_or_default()
     }
 }
 
@@ -156,16 +162,16 @@ impl State {
     /// Gives up the trial that is running, if any.
     pub(crate) fn end_trial(&mut self, io: &mut dyn Io) {
         if let State::InGap(Some(trials)) = self
-            && let Some(inlet) = trials.running.take().and_then(|trial| trial.inlet)
+            && let Some(trial) = trials.running.take()
         {
-            inlet.close(io);
+            trial.give_up(io);
         }
     }
 
     /// The inlet of a trial, if a link is one of its.
     pub(crate) fn inlet_of(&mut self, link: Link) -> Option<&mut Inlet> {
         let State::InGap(Some(Trials { running: Some(trial), .. })) = self else { return None };
-        trial.inlet.as_mut().filter(|inlet| inlet.owns(link))
+        trial.inlet_of(link)
     }
 }
 
@@ -173,7 +179,7 @@ impl ProgramNode {
     /// The first cut that has been released and not written, and that is within a gap of the program or of an input.
     pub(crate) fn gap_start(&self) -> Option<Cut> {
         let released = self.inlet.released()?;
-        let next = self.cut.map(Cut::next).or(self.runner.next_cut()).unwrap_or(released);
+        let next = self.unwritten_from().unwrap_or(released);
         self.own_gaps.gaps()?;
         let own = self.own_gaps.first_within(next).filter(|&cut| cut <= released);
         own.or(self.inlet.is_in_gap().then_some(released))
@@ -181,19 +187,35 @@ impl ProgramNode {
 
     /// Whether it evaluates, and knows of no gap from this cut on.
     pub(crate) fn has_no_gap_after(&self, cut: Cut) -> bool {
-        self.state.is_evaluating() && self.own_gaps.gaps().is_some_and(|gaps| gaps.first_within(cut).is_none())
+        self.state.is_evaluating()
+            && self.own_gaps.notice().is_some_and(|it| !it.gaps.is_open() && it.gaps.next_bound(cut).is_none())
     }
 
     pub(crate) fn fail(&mut self, io: &mut dyn Io, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
         let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
-        let (is_of_work, Exhausted { relation, cause }) = (exhausted.is_of_work(), exhausted);
-        match &cause {
-            Cause::Work => tracing::warn!(%cut, relation, "takes too much work"),
-            Cause::Memory { bytes } => tracing::warn!(%cut, relation, bytes, "outgrows its memory"),
-            Cause::Error { message } => tracing::warn!(%cut, relation, error = message, "meets an error"),
+        // To delete a tenant's rows may take as much as to derive them.
+        if self.absences.departures.contains(&cut) {
+            return self.reload(io, self.absences.by_cut.tenants_at(cut));
         }
-        let is_final = self.standing() != Standing::New;
+        let (is_of_work, Exhausted { relation, cause, tenant }) = (exhausted.is_of_work(), exhausted);
+        let tenant = tenant.filter(|_| cause == Cause::Delay || self.may_leave_out_another(cut));
+        if tenant.is_some() {
+            self.take_back(io)?;
+        }
+        match &cause {
+            Cause::Delay => {
+                tracing::warn!(%cut, tenant = tenant.as_deref(), relation, "keeps the other tenants waiting")
+            }
+            Cause::Work => tracing::warn!(%cut, tenant = tenant.as_deref(), relation, "takes too much work"),
+            Cause::Memory { bytes } => {
+                tracing::warn!(%cut, tenant = tenant.as_deref(), relation, bytes, "outgrows its memory")
+            }
+            Cause::Error { message } => {
+                tracing::warn!(%cut, tenant = tenant.as_deref(), relation, error = message, "meets an error")
+            }
+        }
+        let is_final = self.standing() != Standing::New && cause != Cause::Delay;
         // A step also holds what the cut has deleted.
         let is_sure = self.cut.is_none() && !is_of_work;
         // The cuts in between have changed nothing. A reader that starts at one of them must not wait until the gap begins.
@@ -209,10 +231,12 @@ impl ProgramNode {
         let cause = match cause {
             Cause::Memory { bytes } => report::Cause::Memory { bytes },
             Cause::Work => report::Cause::Work,
+            Cause::Delay => report::Cause::Delay,
             Cause::Error { message } => report::Cause::Error { message },
         };
-        let failure = Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory };
-        self.runner = self.setup.runner();
+        let failure =
+            Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory, tenant };
+        self.drop_evaluator(io);
         self.state = State::Failed { after_gap, failure, tried: cut, is_sure, is_final };
         self.reporter.expedite();
         Ok(AGAIN)
@@ -223,11 +247,14 @@ impl ProgramNode {
     pub(crate) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let State::Failed { ref failure, is_final, .. } = self.state else { unreachable!() };
         let (failed, is_of_work) = (failure.cut, failure.is_of_work());
+        let left_out = self.own_gaps.tenants_at(failed);
+        let may_succeed = !left_out.is_subset(&self.absences.by_cut.tenants_at(failed));
         while self.release(self.last_cut()).is_some() {}
         self.follow_lineage()?;
         let gap = self.own_gaps.first_within(self.cut.map_or(failed, Cut::next));
         match gap.filter(|&gap| gap <= failed && Some(gap) <= self.inlet.released()) {
             Some(gap) => self.enter_gap(io, gap),
+            None if may_succeed => self.reload(io, &left_out | &self.absences.by_cut.tenants_at(failed)),
             None if self.floor() > failed || self.last_cut() < failed => {
                 if is_of_work {
                     self.load_patience = Patience::LOAD.max(self.load_patience.saturating_mul(2));
@@ -256,8 +283,8 @@ impl ProgramNode {
                 (cut.previous(), true)
             }
         };
-        self.runner = self.setup.runner();
-        self.result.clear();
+        self.drop_evaluator(io);
+        self.tenant_trials.end(io);
         self.publish(io, cut, None)?;
         let trials =
             Trials { running: None, tried, is_sure, due: io.now(), is_repeat: false, patience: 1, succeeded: None };
@@ -274,7 +301,7 @@ impl ProgramNode {
         let known = self.inlet.epoch().zip(self.inlet.released()).zip(self.cut);
         let ((epoch, released), written) = known.expect("a gap begins at a cut that was released");
         let (through, end) = match self.own_gaps.of(epoch).filter(|_| is_own) {
-            Some(notice) => (released.min(notice.cut), notice.gaps.first_outside(written.next())),
+            Some(notice) => (released.min(notice.cut), notice.gaps.all.first_outside(written.next())),
             None => (released, (!self.inlet.is_in_gap()).then_some(released)),
         };
         // The stream first goes through the whole gap, as the inputs of a version that has been replaced may stop before its end.
@@ -295,7 +322,8 @@ impl ProgramNode {
         {
             let has_changed = self.last_change > trials.tried;
             let latest = (!self.inlet.is_in_gap()).then_some((epoch, released));
-            deadline = trials.poll(io, &self.setup, latest, has_changed)?;
+            let absent = &self.own_gaps.tenants_at(released) | self.inlet.marks().tenants();
+            deadline = trials.poll(io, &self.setup, latest, has_changed, absent)?;
             if trials.succeeded.is_some() {
                 self.reporter.expedite();
             }
@@ -321,12 +349,60 @@ impl ProgramNode {
         self.load(io, start, None)
     }
 
+    /// Loads again where it has come to, without these tenants, whether the stream has their rows there or not.
+    pub(crate) fn reload(&mut self, io: &mut dyn Io, without: Tenants) -> Result<Pending, Fatal> {
+        let (State::Evaluating { after_gap } | State::Failed { after_gap, .. }) = self.state else {
+            unreachable!("it has no evaluator within a gap")
+        };
+        self.take_back(io)?;
+        let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
+        let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
+        let (start, after_gap, guess) = match self.cut {
+            Some(_) => (kept, None, self.absent_from_stream()),
+            None => (self.absences.load.map(|cut| (epoch, cut)), after_gap, Tenants::new()),
+        };
+        // As in `start_again`. But the cuts that it has not written are still new, as no earlier evaluation of its own has.
+        if matches!(self.state, State::Failed { .. }) {
+            self.reporter.reconnect(io);
+            self.own_gaps = OwnGaps { first_cut: self.own_gaps.first_cut, ..OwnGaps::default() };
+        }
+        self.load(io, start, after_gap);
+        self.absences = Absences::without(without, &guess);
+        Ok(AGAIN)
+    }
+
+    /// The delay for which another copy has stopped, if this one can stop at that cut too.
+    pub(crate) fn take_delay(&mut self) -> Option<(Cut, Exhausted)> {
+        let (next, is_new) = (self.inlet.epoch().zip(self.runner.next_cut()), self.standing() == Standing::New);
+        let is_next = |delay: &mut Failure| is_new && Some((delay.epoch, delay.cut)) == next;
+        let Failure { cut, relation, tenant, .. } = self.own_gaps.notice.as_mut()?.delay.take_if(is_next)?;
+        let is_present = tenant.as_ref().is_some_and(|tenant| !self.absences.by_cut.at(cut).include(tenant));
+        is_present.then_some((cut, Exhausted { relation, cause: Cause::Delay, tenant }))
+    }
+
+    /// Drops what the stream and its readers have of an unfinished cut.
+    fn take_back(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        if std::mem::take(&mut self.is_mid_cut) { self.outlet.take_back(io, self.publisher) } else { Ok(()) }
+    }
+
+    /// Frees the evaluator, and all that is on its way into it or out of it.
+    pub(crate) fn drop_evaluator(&mut self, io: &mut dyn Io) {
+        self.absences.fetch.take().into_iter().for_each(|fetch| fetch.inlet.close(io));
+        self.runner = self.setup.runner();
+        self.result.clear();
+    }
+
     /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.
     fn load(&mut self, io: &mut dyn Io, start: Option<(Epoch, Cut)>, after_gap: Option<(Epoch, Cut)>) -> Pending {
         self.state.end_trial(io);
+        let guess = match after_gap {
+            Some((_, end)) => &self.own_gaps.tenants_at(end) | self.inlet.marks().tenants(),
+            None => self.absent_from_stream(),
+        };
         std::mem::replace(&mut self.inlet, self.setup.inlet(start)).close(io);
-        self.runner = self.setup.runner();
-        self.result.clear();
+        self.drop_evaluator(io);
+        self.absences = Absences::without(Tenants::new(), &guess);
+        self.tenant_trials.note_change(None);
         (self.cut, self.is_finished, self.has_skipped) = (None, false, false);
         self.state = State::Evaluating { after_gap };
         AGAIN
@@ -341,26 +417,24 @@ impl Trials {
         setup: &Setup,
         latest: Option<(Epoch, Cut)>,
         has_changed: bool,
+        absent: Tenants,
     ) -> Result<Instant, Fatal> {
         let gives_way = self.is_repeat && has_changed;
         if self.running.is_none() {
-            let Some(start @ (epoch, cut)) = latest.filter(|_| has_changed || !self.is_sure) else {
+            let Some(start @ (_, cut)) = latest.filter(|_| has_changed || !self.is_sure) else {
                 return Ok(Instant::NEVER);
             };
             if io.now() < self.due && !gives_way {
                 return Ok(self.due);
             }
-            let runner = setup.runner();
-            runner.patience().lower_to(self.patience);
             self.is_repeat = !has_changed;
             self.tried = cut;
-            self.running =
-                Some(Box::new(Trial { inlet: Some(setup.inlet(Some(start))), runner, epoch, began: io.now() }));
+            self.running = Some(Trial::new(io.now(), setup, start, Filter::Without(absent), self.patience));
         } else if let Some(trial) = self.running.as_ref().filter(|_| gives_way) {
             trial.runner.patience().end();
         }
         let trial = self.running.as_mut().expect("one has been started");
-        match trial.poll(io)? {
+        match trial.poll(io, setup)? {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
             Outcome::Failed => self.is_sure = true,
@@ -375,51 +449,6 @@ impl Trials {
         self.due = io.now() + least.max(io.now() - trial.began);
         self.running = None;
         Ok(Instant::START)
-    }
-}
-
-enum Outcome {
-    Pending(Instant),
-    Evaluated(Cut),
-    /// For its memory or an error, as the same inputs would again.
-    Failed,
-    OutOfWork,
-    /// Its snapshot came from a copy that is still in an earlier epoch, or lay within an input's gap.
-    Inconclusive,
-}
-
-impl Trial {
-    fn poll(&mut self, io: &mut dyn Io) -> Result<Outcome, Fatal> {
-        let mut deadline = Instant::NEVER;
-        if let Some(mut inlet) = self.inlet.take() {
-            while inlet.released().is_none()
-                && self.runner.has_room()
-                && let Some(arrival) = inlet.release_early(Cut(u64::MAX))
-            {
-                self.runner.push(arrival);
-            }
-            if inlet.released().is_none() {
-                deadline = self.inlet.insert(inlet).poll(io);
-            } else {
-                inlet.close(io);
-                if inlet.is_in_gap() || inlet.epoch() != Some(self.epoch) {
-                    return Ok(Outcome::Inconclusive);
-                }
-            }
-        }
-        let is_full = !self.runner.has_room();
-        let deadline = deadline.min(self.runner.run(io)?);
-        let deadline = if is_full && self.runner.has_room() { Instant::START } else { deadline };
-        while let Some((cut, part)) = self.runner.pop() {
-            if let Output::End = part {
-                return Ok(Outcome::Evaluated(cut));
-            }
-        }
-        Ok(match self.runner.exhausted() {
-            Some((_, exhausted)) if exhausted.is_of_work() => Outcome::OutOfWork,
-            Some(_) => Outcome::Failed,
-            None => Outcome::Pending(deadline),
-        })
     }
 }
 

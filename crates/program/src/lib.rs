@@ -11,27 +11,32 @@
 //!
 //! A copy may be several workers. Each is a node like this, with its own [`Share`] of the program, and knows nothing of the others.
 //!
-//! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, and [`span`] where a version begins and ends.
+//! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, [`tenants`] how that can stop one tenant alone,
+//! and [`span`] where a version begins and ends.
 
 mod evaluation;
+mod filter;
 mod gap;
 mod limits;
 mod runner;
 mod span;
 mod staging;
+mod tenant_trials;
+mod tenants;
+mod trial;
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_engine::{Patience, Share};
+use cutwater_engine::{Patience, Share, Turn};
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
-    Cut, Epoch, Gaps,
+    Cut, Epoch, Marks,
     report::{Progress, Report},
 };
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
 use cutwater_store::parallel::Parallelism;
-use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Selection, Stream};
+use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Scopes, Selection, Stream};
 use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
@@ -40,6 +45,8 @@ use self::{
     limits::Standing,
     runner::Runner,
     staging::Staging,
+    tenant_trials::TenantTrials,
+    tenants::{Absences, Intake},
 };
 
 /// A step is large from this size on, and this much of a result is written before its readers are served.
@@ -72,6 +79,8 @@ pub struct ProgramNode {
     relays: RelayClient,
     reporter: Reporter,
     own_gaps: OwnGaps,
+    absences: Absences,
+    tenant_trials: TenantTrials,
     state: State,
     /// The rows of the next result that have not been written to the stream.
     result: Vec<(usize, Payload)>,
@@ -90,6 +99,9 @@ pub struct ProgramNode {
 /// What it takes to begin evaluating at some cut. The layout is not kept, as it would be a good part of a small program.
 struct Setup {
     inputs: Vec<Input>,
+    scopes: Scopes,
+    /// How much of a step one tenant may take, unless it would help nobody to leave one out.
+    turn: Option<Arc<Turn>>,
     kind: NodeKind,
     program: Program,
     share: Share,
@@ -112,12 +124,19 @@ struct Pending {
 
 impl Setup {
     fn inlet(&self, start: Option<(Epoch, Cut)>) -> Inlet {
-        Inlet::resuming(self.inputs.clone(), start).taken_early()
+        self.inlet_of(self.inputs.clone(), start)
+    }
+
+    fn inlet_of(&self, inputs: Vec<Input>, start: Option<(Epoch, Cut)>) -> Inlet {
+        Inlet::resuming(inputs, start).scoped(&self.scopes).taken_early()
     }
 
     /// It has the limits of a new cut, and its patience is to be lowered before it runs.
     fn runner(&self) -> Staging {
-        Staging::new(Runner::new(&self.share, self.limits(Standing::New), self.steps.clone()), self.program.memory)
+        Staging::new(
+            Runner::new(&self.share, &self.program.tenant_columns, self.limits(Standing::New), self.steps.clone()),
+            self.program.memory,
+        )
     }
 }
 
@@ -130,9 +149,16 @@ impl ProgramNode {
         let network = catalog.network_of(program).expect("a program that has nodes");
         let is_superseded = catalog.is_superseded(program);
         let (publisher, span) = (Publisher::Program(program), catalog.span(program));
+        let turn = Turn {
+            time: network.programs[&program].tenant_turn.unwrap_or(network.limits.tenant_turn),
+            work: network.limits.tenant_turn_work,
+            work_of: [].into(),
+        };
+        let turn = network.goes_on_without_a_tenant(program).then(|| Arc::new(turn));
         let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?.with_policy(Policy { turn: copy, ..Policy::default() });
         let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
+        let absent = stream.gaps().map(|gaps| gaps.tenants_at(Cut(u64::MAX))).unwrap_or_default();
         io.set_background(span.is_staged);
         let mut outlet = Outlet::default();
         outlet.offer(publisher, stream);
@@ -144,6 +170,8 @@ impl ProgramNode {
         let share = Share::new(&program.plan, kind.partition());
         let inputs = inputs(&program, &share, layout, me);
         let setup = Setup {
+            scopes: Scopes::new(&catalog, &inputs, |selection| program.tenant_column(selection.label)),
+            turn,
             inputs,
             kind,
             program,
@@ -169,6 +197,8 @@ impl ProgramNode {
             relays: RelayClient::new(RELAY_LINGER),
             reporter: Reporter::new(&catalog).with_jitter(),
             own_gaps: OwnGaps::default(),
+            absences: Absences::without([].into(), &absent),
+            tenant_trials: TenantTrials::default(),
             state: State::Evaluating { after_gap: None },
             result: Vec::new(),
             is_mid_cut: false,
@@ -216,14 +246,19 @@ impl ProgramNode {
         if self.has_skipped && gap.is_none() {
             return Err(Fatal::FellBehind("the floor has passed a gap that this copy was about to enter".to_owned()));
         }
-        while gap.is_none()
-            && self.runner.has_room()
-            && let Some(arrival) = self.admissible().and_then(|limit| self.release(limit))
-        {
-            gap = self.gap_start();
-            self.has_skipped = gap.is_some();
-            if gap.is_none() {
-                self.runner.push(arrival);
+        if self.has_missed_a_gap() {
+            return self.reload(io, self.own_gaps.tenants_at(self.unwritten_from().unwrap_or_default()));
+        }
+        if let Some((cut, delay)) = self.take_delay() {
+            return self.fail(io, cut, delay);
+        }
+        while gap.is_none() && self.runner.has_room() {
+            match self.take_in(io)? {
+                Intake::Nothing => break,
+                Intake::Again => {}
+                Intake::Arrival(arrival) => self.runner.push(arrival),
+                Intake::Gap(cut) => (gap, self.has_skipped) = (Some(cut), true),
+                Intake::Reload(absent) => return self.reload(io, &absent | &self.absences.undeleted),
             }
         }
         self.apply_limits();
@@ -249,9 +284,27 @@ impl ProgramNode {
         Ok(Pending { is_behind: is_full || has_made_room || self.runner.next_cut().is_some(), deadline })
     }
 
+    /// The first cut whose result has yet to be written, if that is known.
+    fn unwritten_from(&self) -> Option<Cut> {
+        self.cut.map(Cut::next).or(self.runner.next_cut())
+    }
+
+    /// Goes on with the trials of the tenants that wait, while it evaluates the others.
+    fn try_tenants(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
+        let Some(notice) = self.own_gaps.notice().filter(|_| self.state.is_evaluating() && self.cut.is_some()) else {
+            return Ok(Instant::NEVER);
+        };
+        let reported = self.tenant_trials.evaluable();
+        let deadline = self.tenant_trials.poll(io, &self.setup, (notice, &self.inlet), || self.runner.profile())?;
+        if self.tenant_trials.evaluable() != reported {
+            self.reporter.expedite();
+        }
+        Ok(deadline)
+    }
+
     /// Whether the stream has the rows of a cut already, from an earlier process or group.
     fn has_finished(&self, cut: Cut) -> bool {
-        self.is_kept(cut) && !self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.contains(cut))
+        self.is_kept(cut) && !self.outlet.stream(self.publisher).gaps().is_some_and(|gaps| gaps.all.contains(cut))
     }
 
     /// What the inlet has next, up to a cut. Nothing is taken before the program's gaps are known.
@@ -288,6 +341,7 @@ impl ProgramNode {
         while is_wanted(&self.runner)
             && let Some((cut, part)) = self.runner.pop()
         {
+            self.delete_left_out(cut)?;
             if let Output::Rows(output, changes) = part {
                 bytes += changes.size();
                 self.result.push((output.0, changes));
@@ -319,18 +373,20 @@ impl ProgramNode {
         let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
         let is_kept = self.is_kept(cut);
         let stream = self.outlet.stream_mut(self.publisher);
-        let was_in_gap = stream.gaps().is_some_and(Gaps::is_open);
+        let was_in_gap = stream.gaps().is_some_and(|gaps| gaps.all.is_open());
+        let marks = if rows.is_some() { self.absences.by_cut.at(cut) } else { Marks::All };
         let agrees = stream.extent().is_some_and(|kept| cut < kept.since)
-            || stream.gaps().is_some_and(|gaps| gaps.contains(cut) == rows.is_none());
-        match rows {
+            || stream.gaps().is_some_and(|gaps| gaps.at(cut) == marks);
+        let delta = Delta { cut, changes: rows.unwrap_or_default() };
+        match marks {
             _ if is_kept && agrees => {}
             _ if is_kept || is_next && was_in_gap != follows_gap => return stream.discard().and(Err(Fatal::OtherGaps)),
-            Some(changes) if !is_next => stream.begin(io, epoch, self.inlet.lineage(), Delta { cut, changes })?,
-            None if !is_next => stream.begin_in_gap(io, epoch, self.inlet.lineage(), cut)?,
-            Some(changes) if was_in_gap => stream.close_gap(Delta { cut, changes })?,
-            None if !was_in_gap => stream.open_gap(cut)?,
-            rows => stream.append(Delta { cut, changes: rows.unwrap_or_default() })?,
+            _ if !is_next => stream.begin_marked(io, (epoch, self.inlet.lineage()), delta, &marks)?,
+            Marks::All if !was_in_gap => stream.open_gap(cut)?,
+            _ => stream.append_marked(delta, &marks)?,
         }
+        self.absences.by_cut.forget_through(cut);
+        self.absences.departures.remove(&cut);
         stream.raise_floor(self.inlet.floor())
     }
 
@@ -343,7 +399,12 @@ impl ProgramNode {
     /// The last cut of its stream, if from there only the rows of its own inputs can change that.
     fn idle_after(&self) -> Option<Cut> {
         let is_alone = self.setup.kind.partition() == Partition::WHOLE;
-        self.cut.filter(|&cut| is_alone && Some(cut) > self.replays_through() && self.has_no_gap_after(cut))
+        self.cut.filter(|&cut| {
+            is_alone
+                && Some(cut) > self.replays_through()
+                && self.has_no_gap_after(cut)
+                && self.absences.undeleted.is_empty()
+        })
     }
 
     /// Keeps its relay, and those of its readers, up to date.
@@ -389,7 +450,11 @@ fn inputs(program: &Program, share: &Share, layout: &Layout, me: NodeId) -> Vec<
 impl Role for ProgramNode {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match (link.service, link.dialed) {
-            (Service::Stream, true) => self.state.inlet_of(link).unwrap_or(&mut self.inlet).handle(io, link, event)?,
+            (Service::Stream, true) => {
+                let fetch = self.absences.fetch.as_mut().map(|fetch| &mut fetch.inlet).filter(|inlet| inlet.owns(link));
+                let trial = self.state.inlet_of(link).or_else(|| self.tenant_trials.inlet_of(link));
+                fetch.or(trial).unwrap_or(&mut self.inlet).handle(io, link, event)?
+            }
             (Service::Stream, false) => {
                 self.outlet.handle(io, link, event)?;
                 self.set_priority(io);
@@ -418,11 +483,13 @@ impl Role for ProgramNode {
             State::Failed { .. } => self.await_gap(io)?,
             State::InGap(_) => self.pass_gap(io)?,
         };
+        let deadline = deadline.min(self.try_tenants(io)?);
         let report = || Report {
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!is_behind).then(|| self.inlet.slowest()),
             failure: self.state.failure(),
             evaluable: self.state.evaluable(),
+            evaluable_tenants: self.tenant_trials.evaluable(),
             is_failure_final: matches!(self.state, State::Failed { is_final: true, .. }),
             process_memory: self.setup.is_ulimited.then_some(self.setup.program.memory),
             counters: self.runner.counters(),
@@ -431,9 +498,11 @@ impl Role for ProgramNode {
         let deadline = deadline
             .min(self.outlet.poll(io)?)
             .min(self.reporter.poll(io, report) + REPORT_LEEWAY)
+            .min(self.absences.fetch.as_mut().map_or(Instant::NEVER, |fetch| fetch.inlet.poll(io)))
             .min(self.inlet.poll(io));
         self.tell_relays(io);
-        if self.outlet.is_caught_up() && self.runner.awaits_only_input() {
+        let awaits_others = self.absences.fetch.is_some() || self.tenant_trials.is_running();
+        if self.outlet.is_caught_up() && self.runner.awaits_only_input() && !awaits_others {
             self.inlet.awaited(&self.relays).for_each(|link| io.defer_until_readable(link));
         }
         if !is_behind {

@@ -6,7 +6,9 @@
 //!
 //! The first new cut is held to the limits again. So a program that has come to exceed them fails there, where it costs no cursor.
 
-use cutwater_engine::Patience;
+use std::sync::Arc;
+
+use cutwater_engine::{Patience, Turn};
 use cutwater_protocol::Cut;
 
 use crate::{ProgramNode, Setup};
@@ -39,6 +41,15 @@ pub(crate) struct Limits {
     pub(crate) ceiling: u64,
     /// The base of the limit of work.
     pub(crate) work: u64,
+    /// How much of a step one tenant may take.
+    pub(crate) turn: Option<Arc<Turn>>,
+}
+
+impl Limits {
+    /// The same, beside another evaluation that holds so many bytes.
+    pub(crate) fn less(self, bytes: u64) -> Limits {
+        Limits { memory: self.memory.saturating_sub(bytes), ceiling: self.ceiling.saturating_sub(bytes), ..self }
+    }
 }
 
 impl Setup {
@@ -53,7 +64,7 @@ impl Setup {
             }
             Standing::Finished => (memory.saturating_mul(FINISHED_MEMORY), work),
         };
-        Limits { memory: memory.min(ceiling), ceiling, work }
+        Limits { memory: memory.min(ceiling), ceiling, work, turn: None }
     }
 }
 
@@ -72,7 +83,7 @@ impl ProgramNode {
 
     /// That of the cuts which the evaluator has, or gets next.
     pub(crate) fn standing(&self) -> Standing {
-        match (self.cut.map(Cut::next).or(self.runner.next_cut()), self.cut) {
+        match (self.unwritten_from(), self.cut) {
             (Some(load), None) if self.has_finished(load) || self.is_risen_floor(load) => Standing::Finished,
             (Some(Cut(0)), None) if !self.span.is_staged => Standing::First,
             (Some(cut), _) if Some(cut) <= self.replays_through() => Standing::Replayed,
@@ -90,7 +101,8 @@ impl ProgramNode {
     /// Tells the evaluator its limits. A revision waits for the version that it replaces, or for its gap, so that has little patience.
     pub(crate) fn apply_limits(&mut self) {
         let standing = self.standing();
-        self.runner.limit(self.setup.limits(standing));
+        let turn = self.turn(standing);
+        self.runner.limit(Limits { turn, ..self.setup.limits(standing) });
         if self.cut.is_none() && self.runner.next_cut().is_some() {
             self.runner.patience().lower_to(match standing {
                 Standing::Finished => FINISHED_PATIENCE.saturating_mul(self.load_patience.max(Patience::LOAD)),

@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use cutwater_datalog::{plan::RelationId, profile::Profile};
+use cutwater_datalog::{plan::RelationId, preserved::Preserved, profile::Profile};
 use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, WorkLimit};
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Instant, Io, Job};
@@ -60,8 +60,8 @@ pub(crate) struct Runner {
 type Returned = (Box<DeltaRules>, Vec<Output>);
 
 impl Runner {
-    pub(crate) fn new(share: &Share, limits: Limits, steps: Steps) -> Self {
-        let (patience, evaluator) = (Patience::new(u64::MAX), DeltaRules::of_share(share, steps.parallelism));
+    pub(crate) fn new(share: &Share, tenants: &Preserved, limits: Limits, steps: Steps) -> Self {
+        let (patience, evaluator) = (Patience::new(u64::MAX), DeltaRules::of_share(share, tenants, steps.parallelism));
         let evaluator = Box::new(evaluator.on_idle_cores().with_work(WorkLimit::until(patience.clone())));
         Runner {
             steps,
@@ -95,6 +95,7 @@ impl Runner {
         }
         let Some(mut evaluator) = self.evaluator.take() else { return };
         evaluator.limit(self.limits.memory, self.limits.ceiling, self.limits.work);
+        evaluator.limit_turns(self.limits.turn.clone());
         let is_large = self.is_large();
         let mut input = Vec::new();
         if self.unfinished == 0 {

@@ -42,7 +42,8 @@ impl ProgramNode {
         if !std::mem::replace(&mut self.is_finished, true) {
             self.inlet.close(io);
             self.state.end_trial(io);
-            self.runner = self.setup.runner();
+            self.tenant_trials.end(io);
+            self.drop_evaluator(io);
         }
         if let Some(notice) = self.own_gaps.of(epoch)
             && !self.outlet.follow(self.publisher, notice.epoch, &notice.lineage)?

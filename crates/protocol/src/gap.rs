@@ -1,19 +1,43 @@
-//! Gaps: the ranges of cuts at which a program has no value, because it or one that it reads has outgrown its memory.
+//! Gaps: the ranges of cuts at which a program has no value, because it or one that it reads has failed. A gap is for all, or for one tenant.
 //!
 //! The cut log decides both ends of a failed program's gap, and tells its copies. All that lies downstream learns of the
 //! gap from the streams. docs/model.md has the argument.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch, Lineage};
+use crate::{Cut, Epoch, Lineage, report::Failure};
 
 /// Some gaps. Each begins at its first cut, and ends at the first cut after it. The last may still be open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gaps {
     /// Beginnings and ends in turn, rising strictly.
     bounds: Vec<Cut>,
+}
+
+/// The names of some tenants.
+pub type Tenants = BTreeSet<Arc<str>>;
+
+/// The gaps of a stream: those that are for all, and those of single tenants.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamGaps {
+    /// Within these it has no rows.
+    pub all: Gaps,
+    /// Within these it lacks one tenant's. None is empty.
+    pub tenants: BTreeMap<Arc<str>, Gaps>,
+}
+
+/// Which gaps a stream is in at one cut. With the logs and the rules, that determines its rows there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Marks {
+    /// One for all.
+    All,
+    /// Those of these tenants, which as a rule are none.
+    Of(Tenants),
 }
 
 /// A program's own gaps, as the cut log's leader tells its copies on their links of `Service::Report`.
@@ -26,9 +50,117 @@ pub struct GapNotice {
     /// The floor, which an input that has been replaced no longer tells of.
     pub floor: Cut,
     /// All that end above it.
-    pub gaps: Gaps,
+    pub gaps: StreamGaps,
+    /// More about each tenant that has any. For a staged version, also about those that have gaps in other programs.
+    pub attempts: BTreeMap<Arc<str>, Attempt>,
+    /// Where another copy has stopped for one tenant's delay, if that is news.
+    pub delay: Option<Failure>,
     /// The branches of the cuts, for a version that has been replaced and follows no input any more.
     pub lineage: Lineage,
+}
+
+/// How a tenant has last fared in a program.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The cut of its latest failure. Only a trial of that or a later one ends its gap.
+    pub failed_at: Cut,
+    /// The work of the trial that ended its last gap.
+    pub work: u64,
+}
+
+impl Default for Marks {
+    fn default() -> Marks {
+        Marks::Of(Tenants::new())
+    }
+}
+
+impl Marks {
+    /// The tenants that have marks of their own.
+    pub fn tenants(&self) -> &Tenants {
+        static NONE: Tenants = Tenants::new();
+        if let Marks::Of(tenants) = self { tenants } else { &NONE }
+    }
+
+    /// Whether a tenant's rows are missing.
+    pub fn include(&self, tenant: &str) -> bool {
+        *self == Marks::All || self.tenants().contains(tenant)
+    }
+
+    /// Those of the union of two streams.
+    pub fn union(self, other: Marks) -> Marks {
+        match (self, other) {
+            (Marks::Of(mut tenants), Marks::Of(others)) => {
+                tenants.extend(others);
+                Marks::Of(tenants)
+            }
+            _ => Marks::All,
+        }
+    }
+}
+
+impl StreamGaps {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty() && self.tenants.is_empty()
+    }
+
+    /// Whether any has yet to end.
+    pub fn is_open(&self) -> bool {
+        self.each().any(Gaps::is_open)
+    }
+
+    /// Those that a cut is in.
+    pub fn at(&self, cut: Cut) -> Marks {
+        if self.all.contains(cut) { Marks::All } else { Marks::Of(self.tenants_at(cut)) }
+    }
+
+    /// The tenants whose own gaps a cut is in.
+    pub fn tenants_at(&self, cut: Cut) -> Tenants {
+        self.tenants.iter().filter(|(_, gaps)| gaps.contains(cut)).map(|(tenant, _)| tenant.clone()).collect()
+    }
+
+    /// The cuts at which a tenant's rows are missing.
+    pub fn of(&self, tenant: &str) -> Gaps {
+        self.tenants.get(tenant).map_or_else(|| self.all.clone(), |own| own.union(&self.all))
+    }
+
+    /// Says which gaps `from` and all cuts after it are in, whatever was said of them before.
+    pub fn set(&mut self, from: Cut, marks: &Marks) {
+        self.all.set(from, *marks == Marks::All);
+        marks.tenants().iter().for_each(|tenant| _ = self.tenants.entry(tenant.clone()).or_default());
+        self.tenants.retain(|tenant, gaps| {
+            gaps.set(from, marks.tenants().contains(tenant));
+            !gaps.is_empty()
+        });
+    }
+
+    /// The first cut after this one at which any begins or ends.
+    pub fn next_bound(&self, after: Cut) -> Option<Cut> {
+        self.each().filter_map(|gaps| gaps.next_bound(after)).min()
+    }
+
+    /// Whether, from `first` to `last`, these lack all the rows that the others lack.
+    pub fn cover(&self, others: &StreamGaps, first: Cut, last: Cut) -> bool {
+        self.all.cover(&others.all, first, last) && self.cover_tenants(others, first, last)
+    }
+
+    /// The same, but for the others' gaps for all.
+    pub fn cover_tenants(&self, others: &StreamGaps, first: Cut, last: Cut) -> bool {
+        others.tenants.iter().all(|(tenant, gaps)| self.of(tenant).cover(gaps, first, last))
+    }
+
+    /// Forgets those that have ended by this cut.
+    pub fn forget_through(&mut self, cut: Cut) {
+        self.all.forget_through(cut);
+        self.tenants.retain(|_, gaps| {
+            gaps.forget_through(cut);
+            !gaps.is_empty()
+        });
+    }
+
+    fn each(&self) -> impl Iterator<Item = &Gaps> {
+        self.tenants.values().chain([&self.all])
+    }
 }
 
 impl Gaps {

@@ -32,7 +32,7 @@ pub mod watch;
 
 pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
-pub use gap::{GapNotice, Gaps};
+pub use gap::{Attempt, GapNotice, Gaps, Marks, StreamGaps, Tenants};
 pub use history::{Branch, Branches, History, LogEnd, Succession};
 pub use ids::{ClusterId, EntryId, Head, Mark};
 pub use lineage::{BranchId, Lineage};

@@ -2,7 +2,7 @@
 //!
 //! The floor, the pace, the refusal of writes under overload and the cluster's status all follow from these reports.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_runtime::{Build, Incarnation};
 use cutwater_topology::{Publisher, RevisionId, SourceId};
@@ -29,6 +29,8 @@ pub struct Report {
     pub process_memory: Option<u64>,
     /// A cut within its gap that a program's copy has been able to evaluate from scratch.
     pub evaluable: Option<(Epoch, Cut)>,
+    /// The same for tenants that have gaps of their own, each with the work that it took.
+    pub evaluable_tenants: BTreeMap<Arc<str>, (Epoch, Cut, u64)>,
     /// Which incarnation of its node it is, which the reporter fills in.
     pub incarnation: Incarnation,
     /// The version of its catalog, which the reporter fills in.
@@ -103,6 +105,9 @@ pub struct Failure {
     pub cause: Cause,
     /// Its program's `memory`, unless the process has a lower limit of its own.
     pub memory: u64,
+    /// The tenant whose rows are the cause, if the program can go on without them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<Arc<str>>,
 }
 
 /// Why a program has failed.
@@ -120,6 +125,8 @@ pub enum Cause {
         /// What is wrong, and in which rule.
         message: String,
     },
+    /// One tenant's part of the cut has kept the others waiting for too long. It may well be within the program's limits.
+    Delay,
 }
 
 impl Failure {

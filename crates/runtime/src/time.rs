@@ -6,7 +6,7 @@ use std::{
 };
 
 /// A reading of one node's monotonic clock. It means nothing to another node, or after a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(Duration);
 
 impl Instant {

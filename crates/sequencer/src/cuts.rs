@@ -3,14 +3,14 @@
 //! An entry records only what its leader had observed. The cut's number, vector and time are computed here, as the maximum
 //! with the cut before, since a new leader may have heard older positions or have a slower clock.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_datalog::clock;
 use cutwater_log_client::cut_follower::{CAUSE, HEAD, LAGGING, STALE, TIME, numbers};
 use cutwater_protocol::{
-    BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position,
+    Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position, StreamGaps,
     log::{Reply, Tip},
-    report::Failure,
+    report::{self, Failure},
 };
 use cutwater_rows::{Effects, Row, Sign, Value};
 use cutwater_topology::{Output, ProgramId, SourceId};
@@ -57,15 +57,42 @@ pub enum Begins {
     Fence(ProgramId, Failure, BranchId),
     /// One transaction's being in effect, and nothing else.
     Alone(Cause),
+    /// A tenant's being evaluated again by a program, after a trial of so much work. Its gap ends at this cut.
+    TenantRecovery(ProgramId, Arc<str>, u64),
 }
 
-/// A program's own gaps, while one of them ends above the floor.
+/// A program's own gaps, for all or for one tenant, while one of them ends above the floor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProgramGaps {
     /// The cuts that are in them.
     pub gaps: Gaps,
     /// What began the last of them, and when that was logged.
     pub failure: (Failure, u64),
+    /// What its copies need to know of a tenant.
+    #[serde(default, skip_serializing_if = "is_nobodys")]
+    pub attempt: Attempt,
+}
+
+fn is_nobodys(attempt: &Attempt) -> bool {
+    *attempt == Attempt::default()
+}
+
+impl ProgramGaps {
+    /// The `earlier` ones, and one that begins with a failure.
+    fn after(earlier: Option<ProgramGaps>, failure: Failure, time: u64) -> ProgramGaps {
+        let (mut gaps, cut) = (earlier.as_ref().map(|it| it.gaps.clone()).unwrap_or_default(), failure.cut);
+        // A program that fails again just where its gap ended has never recovered.
+        let failure = earlier.filter(|_| gaps.contains(cut.previous())).map_or((failure, time), |it| it.failure);
+        gaps.set(cut, true);
+        let attempt = failure.0.tenant.as_ref().map(|_| Attempt { failed_at: cut, work: 0 }).unwrap_or_default();
+        ProgramGaps { gaps, failure, attempt }
+    }
+
+    /// Returns whether any is left.
+    fn forget_through(&mut self, floor: Cut) -> bool {
+        self.gaps.forget_through(floor);
+        !self.gaps.is_empty()
+    }
 }
 
 /// The latest cut.
@@ -101,6 +128,9 @@ pub struct Cuts {
     /// For each of those, the time at which its position last moved, or else at which it came to be expected.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard: BTreeMap<usize, u64>,
+    /// The programs that have gaps of single tenants.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub failed_tenants: BTreeMap<ProgramId, BTreeMap<Arc<str>, ProgramGaps>>,
 }
 
 impl Cuts {
@@ -131,6 +161,12 @@ impl Cuts {
                 self.lineage.push(self.cut, id);
                 self.begin_gap(program, Failure { cut: self.cut, ..failure }, entry.time);
             }
+            Begins::TenantRecovery(program, ref tenant, work) => {
+                if let Some(failed) = self.failed_tenants.get_mut(&program).and_then(|it| it.get_mut(tenant)) {
+                    failed.gaps.set(self.cut, false);
+                    failed.attempt.work = work;
+                }
+            }
             Begins::Recovery(program) => {
                 self.failed.entry(program).and_modify(|failed| failed.gaps.set(self.cut, false));
             }
@@ -155,9 +191,10 @@ impl Cuts {
         self.entry = end;
         self.last_earlier = entry.is_earlier.then_some(self.cut).or(self.last_earlier);
         self.floor = self.floor.max(entry.floor);
-        self.failed.retain(|_, failed| {
-            failed.gaps.forget_through(self.floor);
-            !failed.gaps.is_empty()
+        self.failed.retain(|_, failed| failed.forget_through(self.floor));
+        self.failed_tenants.retain(|_, tenants| {
+            tenants.retain(|_, failed| failed.forget_through(self.floor));
+            !tenants.is_empty()
         });
         self.lagging = entry.lagging;
         self.emit_time(effects, Sign::Insert);
@@ -166,12 +203,15 @@ impl Cuts {
     }
 
     fn begin_gap(&mut self, program: ProgramId, failure: Failure, time: u64) {
-        let (mut gaps, cut) = (self.gaps(program), failure.cut);
-        // A program that fails again just where its gap ended has never recovered.
-        let earlier = self.failed.remove(&program).filter(|_| gaps.contains(cut.previous()));
-        let failure = earlier.map_or((failure, self.time.max(time)), |earlier| earlier.failure);
-        gaps.set(cut, true);
-        self.failed.insert(program, ProgramGaps { gaps, failure });
+        let time = self.time.max(time);
+        if let Some(tenant) = failure.tenant.clone() {
+            let tenants = self.failed_tenants.entry(program).or_default();
+            let gaps = ProgramGaps::after(tenants.remove(&tenant), failure, time);
+            tenants.insert(tenant, gaps);
+        } else {
+            let gaps = ProgramGaps::after(self.failed.remove(&program), failure, time);
+            self.failed.insert(program, gaps);
+        }
     }
 
     fn begin_epoch(&mut self, nonce: u64, time: u64) {
@@ -196,7 +236,24 @@ impl Cuts {
         silences.filter(|((_, expected), silence)| *silence >= expected.every).map(|((slot, _), _)| SourceId(slot - 1))
     }
 
-    /// A program's own gaps.
+    /// The tenants that have gaps of their own in a program.
+    pub fn tenants_of(&self, program: ProgramId) -> impl Iterator<Item = (&Arc<str>, &ProgramGaps)> {
+        self.failed_tenants.get(&program).into_iter().flatten()
+    }
+
+    /// A program's own gaps, of both kinds.
+    pub fn stream_gaps(&self, program: ProgramId) -> StreamGaps {
+        let tenants = self.tenants_of(program).map(|(tenant, it)| (tenant.clone(), it.gaps.clone())).collect();
+        StreamGaps { all: self.gaps(program), tenants }
+    }
+
+    /// Whether a staged program may have a gap for this failure. A tenant that fails already must not keep out every revision.
+    pub fn excuses(&self, failure: &Failure) -> bool {
+        let has_gaps = |tenant| self.failed_tenants.values().any(|tenants| tenants.contains_key(tenant));
+        failure.cause == report::Cause::Delay || failure.tenant.as_ref().is_some_and(has_gaps)
+    }
+
+    /// A program's own gaps for all.
     pub fn gaps(&self, program: ProgramId) -> Gaps {
         self.failed.get(&program).map(|failed| failed.gaps.clone()).unwrap_or_default()
     }

@@ -60,7 +60,7 @@ impl From<Cuts4> for Cuts {
 impl From<Cuts5> for Cuts {
     fn from(Cuts5(earlier, failed): Cuts5) -> Self {
         let failed = failed.into_iter().map(|(program, (gaps, failure, time))| {
-            (program, cuts::ProgramGaps { gaps, failure: (failure.into(), time) })
+            (program, cuts::ProgramGaps { attempt: Default::default(), gaps, failure: (failure.into(), time) })
         });
         Cuts { failed: failed.collect(), ..earlier.into() }
     }
@@ -79,7 +79,7 @@ struct Failure {
 impl From<Failure> for report::Failure {
     fn from(Failure { epoch, cut, relation, bytes, memory }: Failure) -> Self {
         let cause = if bytes == u64::MAX { Cause::Work } else { Cause::Memory { bytes } };
-        report::Failure { epoch, cut, relation, cause, memory }
+        report::Failure { epoch, cut, relation, cause, memory, tenant: None }
     }
 }
 

@@ -100,6 +100,9 @@ impl Cluster {
         retention: Duration,
     ) -> Cluster {
         network.limits = limits();
+        if spec.has_tenant_gaps {
+            network.limits.tenant_turn_work = crate::tenant_gaps::TURN_WORK;
+        }
         let network = Arc::new(network);
         let mut layout = Layout::plan(&network, placement).expect("a placement that fits");
         layout.add_relays(&network, spec.relays, &mut layout.nodes.len()).expect("ports for the relays");
@@ -153,6 +156,7 @@ impl Cluster {
         let check = host.borrow().catalog_check(me);
         let catalog = move |io: &mut dyn Io| host.borrow().start(io);
         let (program_mode, is_short_of_memory) = (self.program_mode.clone(), self.is_short_of_memory.clone());
+        let work = if self.spec.has_tenant_gaps { crate::tenant_gaps::WORK } else { failures::WORK };
         let (ulimit, is_starved) = (self.ulimit.clone(), self.spec.failures == Failures::Starved);
         let new_cut_memory = self.new_cut_memory.clone();
         let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
@@ -168,7 +172,7 @@ impl Cluster {
                 let may_run_away = catalog.program(program).is_some_and(|it| it.memory == failures::MEMORY);
                 let node = ProgramNode::new(io, catalog, me)?.with_at_most(ulimit.get());
                 let node = node.with_new_cuts_within(new_cut_memory.get());
-                let node = if may_run_away { node.with_work_of(failures::WORK) } else { node };
+                let node = if may_run_away { node.with_work_of(work) } else { node };
                 let node = if is_short_of_memory.get() { shorten(node, short_memory(draw)) } else { node };
                 Ok(if is_small { node.with_steps_of(SMALL_STEP_BYTES) } else { node })
             }),
@@ -313,6 +317,7 @@ impl Cluster {
 fn limits() -> Limits {
     let usual = Limits {
         log_low_watermark: LOW_WATERMARK,
+        tenant_turn: Duration::ZERO,
         large_step_work: if IS_CRAMPED { 4 } else { 32 },
         ..Limits::default()
     };

@@ -25,6 +25,7 @@ use crate::{
     random_network::{Query, RELATIONS, RandomNetwork},
     scenario::fail_on_timeout,
     subscriber::Subscriber,
+    tenant_gaps::Absent,
     transport::retry,
     writer::Writer,
 };
@@ -72,10 +73,20 @@ pub(crate) async fn stand_and_mend(rng: &mut Rng, mut writers: Vec<Writer<'_>>, 
     let (spec, catalog) = (cluster.history().revisions.present(), cluster.catalog());
     let failed = status.failures.keys().filter_map(|id| catalog.network().programs.get(id));
     let failed = BTreeSet::from_iter(failed.map(|it| it.name[1..].parse().expect("a program is named by its index")));
+    let mut absent = Absent::new();
+    for (program, failures) in
+        status.tenant_failures.iter().filter_map(|(id, it)| Some((catalog.network().programs.get(id)?, it)))
+    {
+        let index = program.name[1..].parse().expect("a program is named by its index");
+        absent.extend(failures.iter().filter_map(|(it, _)| Some((index, it.tenant.as_deref()?.to_owned()))));
+    }
     let positions = positions(&writers);
-    let is_spared = |subscriber: &&mut Subscriber| spec.programs_of(subscriber.queries()).is_disjoint(&failed);
+    let is_spared = |subscriber: &&mut Subscriber| {
+        spec.programs_of(subscriber.queries()).is_disjoint(&failed) && !spec.waits(subscriber.queries(), &absent)
+    };
     join_all(subscribers.iter_mut().filter(is_spared).map(|subscriber| task(subscriber.catch_up(&positions)))).await;
     cluster.history().standing = Some((status.cut, failed));
+    cluster.history().standing_tenants = absent;
 
     if spec.is_revised && rng.bool() {
         let mend = |network: &mut RandomNetwork| network.programs.iter_mut().for_each(|it| it.runs_away = false);
@@ -130,7 +141,9 @@ async fn mend(writers: &mut [Writer<'_>], seq: u64) {
     for writer in writers {
         writer.cluster.is_mended.set(true);
         let symbols = writer.symbols;
-        let rows = symbols.iter().flat_map(|a| symbols.iter().map(|b| vec![symbol(TRIGGER[0]), a.clone(), b.clone()]));
+        let tenants = writer.cluster.spec.reckless();
+        let pairs = || symbols.iter().flat_map(|a| symbols.iter().map(move |b| (a, b)));
+        let rows = tenants.iter().flat_map(|tenant| pairs().map(|(a, b)| vec![symbol(tenant), a.clone(), b.clone()]));
         let deletes = rows.flat_map(|row| (0..RELATIONS.len()).map(move |relation| (relation, row.clone())));
         writer.write_edit(seq, Edit { deletes: deletes.collect(), ..Edit::default() }).await;
     }
@@ -213,7 +226,13 @@ impl Record<'_> {
             let spec = self.spec_of(&self.state_of(before));
             let programs = spec.programs_of(queries);
             for other in self.history.events.iter().filter(|it| (begin..end).contains(&it.after.event_header.cut)) {
-                let is_spared = !spec.programs_of(&other.queries).is_superset(&programs);
+                let reads = |queries: &[Query]| {
+                    BTreeSet::from_iter(
+                        queries.iter().flat_map(|it| it.views_read().iter().map(|&view| (it.tenant, view))),
+                    )
+                };
+                let is_spared = !spec.programs_of(&other.queries).is_superset(&programs)
+                    || spec.has_tenant_gaps && !reads(&other.queries).is_superset(&reads(queries));
                 assert!(is_spared, "promise 9: a gap from {begin} to {end} has cut {}", other.after.event_header.cut);
             }
         }

@@ -61,6 +61,8 @@ pub(crate) struct History {
     pub(crate) skipped_cuts: usize,
     /// A cut of a cluster at rest, and the programs that its status named as failed.
     pub(crate) standing: Option<(Cut, BTreeSet<usize>)>,
+    /// The tenants that it named as waiting.
+    pub(crate) standing_tenants: crate::tenant_gaps::Absent,
 }
 
 /// How far the record had come, at a time when no client was at work.
@@ -202,6 +204,7 @@ impl History {
                 "diffs across gaps",
                 self.expiries.iter().filter(|it| it.merged && it.acknowledged == Some(false)).count(),
             ),
+            ("tenants named as waiting", self.standing_tenants.len()),
             ("cursors too old", self.expiries.iter().filter(|expiry| !expiry.merged).count()),
             ("forks", self.forks),
             ("cuts skipped by relays", self.skipped_cuts),

@@ -54,6 +54,7 @@ mod scenario;
 mod stalls;
 mod subscriber;
 mod supervisors;
+mod tenant_gaps;
 mod transport;
 #[cfg(test)]
 mod undone;
@@ -64,5 +65,5 @@ mod writer;
 pub use history::Summary;
 pub use scenario::{
     run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
-    run_with_trimming, run_with_workers,
+    run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };

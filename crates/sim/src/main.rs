@@ -14,7 +14,7 @@ use std::{
 use clap::Parser;
 use cutwater_sim::{
     Summary, run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
-    run_with_trimming, run_with_workers,
+    run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -57,6 +57,9 @@ struct Arguments {
     /// Has copies start with too little memory for the cuts that have been served, in runs of all kinds with failures.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming"])]
     starved: bool,
+    /// Has single tenants' rows run away in programs that keep tenants apart, in runs of all kinds with failures.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "starved"])]
+    tenants: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         trimming,
         causes,
         starved,
+        tenants,
         keep_going,
         digests,
         trace,
@@ -115,6 +119,7 @@ fn main() -> ExitCode {
         _ if causes => run_with_causes,
         _ if trimming => run_with_trimming,
         _ if starved => run_starved,
+        _ if tenants => run_with_tenant_gaps,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

@@ -20,6 +20,7 @@ use crate::{
     failures::TRIGGER,
     history::Edit,
     random_network::{COLUMNS, INPUTS, KEY, KEYED, Offer, Query, RELATIONS, RandomNetwork},
+    tenant_gaps::{Absent, RECKLESS},
 };
 
 /// The rows of each of [`RELATIONS`].
@@ -44,6 +45,8 @@ pub(crate) struct Oracle<'a> {
     views: BTreeMap<State, Rc<[Rows]>>,
     /// The programs that have no value there.
     failed: BTreeMap<State, BTreeSet<usize>>,
+    /// Those in which single tenants' rows run away.
+    absent: BTreeMap<State, Absent>,
     answers: BTreeMap<(Query, State), Rc<Database>>,
 }
 
@@ -88,6 +91,7 @@ impl<'a> Oracle<'a> {
             queries: BTreeMap::new(),
             views: BTreeMap::new(),
             failed: BTreeMap::new(),
+            absent: BTreeMap::new(),
             answers: BTreeMap::new(),
         }
     }
@@ -116,6 +120,13 @@ impl<'a> Oracle<'a> {
     /// Whether some queries depend on none of those.
     pub(crate) fn has_answers(&mut self, queries: &[Query], state: &State) -> bool {
         self.failed(state).is_disjoint(&self.specs[state.revision].programs_of(queries))
+            && !self.specs[state.revision].waits(queries, &self.absent[state])
+    }
+
+    /// The programs in which single tenants' rows run away, with those tenants.
+    pub(crate) fn absent(&mut self, state: &State) -> Absent {
+        self.views(state);
+        self.absent[state].clone()
     }
 
     fn evaluate(&mut self, query: &Query, state: &State) -> Rc<Database> {
@@ -131,7 +142,7 @@ impl<'a> Oracle<'a> {
     }
 
     fn views(&mut self, state: &State) -> Rc<[Rows]> {
-        let Oracle { specs, sources, programs, views, failed, .. } = self;
+        let Oracle { specs, sources, programs, views, failed, absent, .. } = self;
         let (spec, positions) = (specs[state.revision], &state.positions);
         let from_scratch = || {
             let mut derived: Vec<Rc<Database>> = Vec::new();
@@ -144,8 +155,15 @@ impl<'a> Oracle<'a> {
             };
             let (failed, trigger) =
                 (failed.entry(state.clone()).or_default(), TRIGGER.map(|it| Constant::Symbol(it.into())));
+            let absent = absent.entry(state.clone()).or_default();
             for (index, program) in spec.programs.iter().enumerate() {
-                let runs_away = program.runs_away && union(&derived, &program.inputs[0]).contains(&trigger[..]);
+                let runs_away_for = |tenant: &&str| {
+                    let row = [&[Constant::Symbol((*tenant).into())], &trigger[1..]].concat();
+                    program.runs_away && union(&derived, &program.inputs[0]).contains(&row)
+                };
+                let tenants = RECKLESS.into_iter().filter(|_| spec.has_tenant_gaps).filter(runs_away_for);
+                absent.extend(tenants.map(|tenant| (index, tenant.to_owned())));
+                let runs_away = !spec.has_tenant_gaps && runs_away_for(&TRIGGER[0]);
                 if runs_away || !spec.programs_before(index).is_disjoint(failed) {
                     failed.insert(index);
                 }

@@ -48,7 +48,11 @@ pub(crate) fn check(retention: Duration, history: &History) {
     record.what_is_alone_has_its_own_cut(oracle);
     record.the_log_names_the_right_cuts();
     record.gaps_are_crossed_alike(oracle, retention);
-    record.failed_programs_are_named(oracle);
+    if spec.has_tenant_gaps {
+        record.waiting_tenants_are_named(oracle)
+    } else {
+        record.failed_programs_are_named(oracle)
+    }
     record.cursors_last(oracle, retention);
     record.notifications_are_prompt();
     record.a_restarted_replica_waits_for_both_others();

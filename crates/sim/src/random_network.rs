@@ -68,6 +68,8 @@ pub(crate) struct RandomNetwork {
     /// Whether all subscribers are of one tenant.
     pub(crate) has_one_tenant: bool,
     pub(crate) failures: Failures,
+    /// Whether those are failures of single tenants.
+    pub(crate) has_tenant_gaps: bool,
     /// Each tenant's quota `history`, if that is so small that its diffs reach it.
     pub(crate) history: Option<u64>,
     /// Whether its writers use a long symbol, which its quota of work has to allow for.
@@ -160,7 +162,7 @@ impl RandomNetwork {
         self.programs_behind(self.programs[program].inputs.iter().flatten())
     }
 
-    fn programs_behind<'a>(&'a self, offers: impl Iterator<Item = &'a Offer>) -> BTreeSet<usize> {
+    pub(crate) fn programs_behind<'a>(&'a self, offers: impl Iterator<Item = &'a Offer>) -> BTreeSet<usize> {
         self.producers_of(offers).into_iter().filter_map(|producer| producer.checked_sub(self.sources)).collect()
     }
 
@@ -210,7 +212,10 @@ impl RandomNetwork {
         schema.rotate_left(usize::from(self.is_schema_reversed));
         let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
         let runaway = |index: usize| [failures::ENDLESS_LOOP, failures::RUNAWAY][(self.sources + index) % 2];
-        let text = |(index, it): (usize, &Program)| it.rules.clone() + if it.runs_away { runaway(index) } else { "" };
+        let text = |(index, it): (usize, &Program)| match self.has_tenant_gaps {
+            true => it.rules.clone() + &self.rules_for_tenant_gaps(index),
+            false => it.rules.clone() + if it.runs_away { runaway(index) } else { "" },
+        };
         let texts = Vec::from_iter(self.programs.iter().enumerate().map(text));
         let rules = paths.iter().zip(&texts).map(|(path, text)| (&**path, &**text));
         Definition::new(&self.manifest(), rules.chain([("source.dl", &*schema.concat())]))

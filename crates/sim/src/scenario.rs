@@ -102,6 +102,11 @@ pub fn run_starved(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::starved)
 }
 
+/// Any of those with failures, which are those of single tenants in programs that keep tenants apart.
+pub fn run_with_tenant_gaps(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::with_tenant_gaps)
+}
+
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let mut spec = RandomNetwork { relays: (seed % 3) as usize, has_pairs: seed % 2 == 1, ..network(&mut rng) };

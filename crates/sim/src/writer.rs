@@ -20,7 +20,7 @@ use fastrand::Rng;
 use crate::{
     causes::ALONE_SOURCE,
     cluster::Cluster,
-    failures::TRIGGER,
+    failures::symbol,
     history::{Edit, LogRead, Write},
     random_network::{KEY, KEYED, RELATIONS},
     scenario::{TENANTS, any_window, random_duration},
@@ -242,7 +242,8 @@ impl Writer<'_> {
             rows.push((rng.usize(..RELATIONS.len()), vec![tenant, a, b]));
         }
         if self.cluster.is_mended.get() {
-            edit.inserts.retain(|(_, row)| row[0] != Constant::Symbol(TRIGGER[0].into()));
+            let reckless = self.cluster.spec.reckless();
+            edit.inserts.retain(|(_, row)| reckless.iter().all(|tenant| row[0] != symbol(tenant)));
         }
         if self.cluster.spec.has_feeds {
             edit.clears = (0..RELATIONS.len()).filter(|_| rng.u8(..12) == 0).collect();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cutwater_sim::{
     Summary, run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
-    run_with_trimming, run_with_workers,
+    run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use test_case::{test_case, test_matrix};
 
@@ -30,6 +30,11 @@ fn seeds_with_feeds_keep_every_promise(part: u64) {
 #[test_matrix(1..=6)]
 fn seeds_with_failing_programs_keep_every_promise(part: u64) {
     ten(part).for_each(|seed| _ = run_with_failures(seed));
+}
+
+#[test_matrix(1..=4)]
+fn seeds_with_tenants_that_run_away_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_tenant_gaps(seed));
 }
 
 #[test_matrix(1..=4)]
@@ -67,6 +72,7 @@ fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
 #[test_case(run_with_causes, 30, &["cuts with a cause", "continued writes"]; "causes")]
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
+#[test_case(run_with_tenant_gaps, 40, &["diffs across gaps", "tenants named as waiting"]; "tenants")]
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]
 fn the_seeds_reach_the_rarer_events(run: fn(u64) -> Summary, seeds: u64, events: &[&str]) {

@@ -180,7 +180,7 @@ impl Compacted {
             let last = manifest.segments.push_mut(segment.seal()?).last;
             (manifest.next_block, manifest.upper) = (last.number + 1, last.through);
         }
-        manifest.gaps.set(manifest.upper.next(), manifest.gaps.contains(manifest.upper));
+        manifest.gaps.set(manifest.upper.next(), &manifest.gaps.at(manifest.upper));
         manifest.segments.retain(|segment| segment.last.through > manifest.since);
         match id.map_or(Ok(()), |id| self.fold(files, id)) {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => self.lacked_room = true,

@@ -5,7 +5,7 @@
 
 use std::{borrow::Cow, cell::RefCell, collections::VecDeque, io, sync::Arc};
 
-use cutwater_protocol::{Cut, Gaps, Lineage};
+use cutwater_protocol::{Cut, Lineage, StreamGaps};
 use cutwater_runtime::Instant;
 
 use crate::{
@@ -30,7 +30,7 @@ pub(crate) struct Content {
     pub(crate) lineage: Lineage,
     pub(crate) floor: Cut,
     /// From `since` on.
-    pub(crate) gaps: Gaps,
+    pub(crate) gaps: StreamGaps,
     pub(crate) incarnation: u64,
     pub(crate) manifest: Manifest,
     pub(crate) snapshot: Arc<[Block]>,
@@ -74,7 +74,7 @@ impl Content {
             last.map_or((manifest.next_block, manifest.upper), |last| (last.number + 1, last.through));
         let mut gaps = manifest.gaps.clone();
         for block in unsealed.iter().flat_map(|segment| &segment.blocks).filter(|block| block.header.has_mark) {
-            read_chunks(block)?.iter().for_each(|chunk| chunk.note_mark(&mut gaps));
+            read_chunks(block)?.iter().for_each(|chunk| chunk.note_marks(&mut gaps));
         }
         let mut content = Content {
             extent: Extent { epoch, since: manifest.since, upper },
@@ -103,9 +103,14 @@ impl Content {
     pub(crate) fn add(&mut self, cut: Cut, chunks: impl Iterator<Item = Chunk>, ends: bool) -> io::Result<()> {
         let upper = self.extent.upper;
         assert!(cut > upper && (self.is_whole || cut == upper.next()), "cut {cut} appended after cut {upper}");
+        // So the blocks of an unfinished cut hold nothing else, and can be taken back.
+        if self.is_whole && !ends {
+            self.extent.upper = cut.previous();
+            self.flush()?;
+        }
         let mut chunks = chunks.peekable();
         while let Some(chunk) = chunks.next() {
-            chunk.note_mark(&mut self.gaps);
+            chunk.note_marks(&mut self.gaps);
             self.tail.bytes += chunk.weight();
             self.tail.chunks.push(chunk);
             if self.tail.bytes >= BLOCK_BYTES {
@@ -118,6 +123,24 @@ impl Content {
             self.recent.clear();
             self.close_if_at_least(SEGMENT_BYTES)?;
         }
+        Ok(())
+    }
+
+    /// Drops all that it has of an unfinished cut, as a recovery would.
+    pub(crate) fn take_back(&mut self) -> io::Result<()> {
+        if let Some(open) = self.unsealed.get_mut(self.closed).filter(|open| !open.last().header.whole) {
+            let file = open.last().file().clone();
+            while let Some(block) = open.blocks.pop_if(|block| !block.header.whole) {
+                (self.tail.number, self.unfolded) = (block.header.number, self.unfolded.saturating_sub(weight(&block)));
+            }
+            // It is written to again, and what has been cut off must not come back among that.
+            file.truncate(open.blocks.last().map_or(0, Block::end)).and_then(|()| file.sync())?;
+        }
+        if let Some(empty) = self.unsealed.pop_if(|open| open.blocks.is_empty()) {
+            self.files.disk.remove(&empty.name)?;
+        }
+        (self.tail.chunks, self.tail.bytes, self.is_whole) = (Vec::new(), 0, true);
+        self.recent.clear();
         Ok(())
     }
 

@@ -13,7 +13,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
-use cutwater_protocol::{BranchId, Cut, Epoch, Gaps, Lineage};
+use cutwater_protocol::{BranchId, Cut, Epoch, Lineage, StreamGaps};
 use cutwater_runtime::{Disk, File, record, record::Scan, segment};
 use cutwater_topology::FORMAT;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -79,7 +79,7 @@ pub(crate) struct Manifest {
     /// The number of the block that follows them.
     pub(crate) next_block: u64,
     pub(crate) floor: Cut,
-    pub(crate) gaps: Gaps,
+    pub(crate) gaps: StreamGaps,
     pub(crate) lineage: Lineage,
 }
 

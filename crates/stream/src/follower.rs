@@ -24,13 +24,13 @@
 
 use std::time::Duration;
 
-use cutwater_protocol::{Cut, Epoch, Gaps};
+use cutwater_protocol::{Cut, Epoch, StreamGaps};
 use cutwater_runtime::{
     Instant, Io, Link, NodeId, Service,
     failover::{Lead, Outcome},
     slowness::{LATE, Penalty},
 };
-use cutwater_topology::Publisher;
+use cutwater_topology::{GapScope, Publisher};
 
 use crate::{
     Extent, Input, Selection,
@@ -87,7 +87,9 @@ pub(crate) struct Follower {
     selections: Vec<Selection>,
     standby: bool,
     /// The gaps among the cuts that have come.
-    pub(crate) gaps: Gaps,
+    pub(crate) gaps: StreamGaps,
+    /// What one tenant's gap among those means for the reader.
+    pub(crate) scope: GapScope,
     /// Where the reader wants its snapshot.
     pub(crate) wanted: Option<(Epoch, Cut)>,
     /// The subscription's way through a relay.
@@ -161,7 +163,8 @@ impl Follower {
             sender: None,
             selections: input.selections,
             standby: input.standby,
-            gaps: Gaps::default(),
+            gaps: StreamGaps::default(),
+            scope: GapScope::All,
             wanted: None,
             route: Route::new(input.slack),
             copies: input.copies.into_iter().map(|node| CopyLink { node, link: None, probed: None }).collect(),
@@ -355,10 +358,10 @@ impl Follower {
         let in_batches = self.standby && (self.current != 0 || !matches!(self.publisher, Publisher::Program(_)));
         let link = self.link(io, self.current);
         let selections = self.selections.clone();
-        let in_gap = frontier.is_some_and(|(_, cut)| self.gaps.contains(cut));
-        self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), in_gap);
+        let marks = frontier.map(|(_, cut)| self.gaps.at(cut)).unwrap_or_default();
+        self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), &marks);
         let (publisher, is_standby, after, wanted) = (self.publisher, self.standby, frontier, self.wanted);
-        io.send(link, &Request::Subscribe { publisher, selections, after, wanted, in_gap, in_batches, is_standby });
+        io.send(link, &Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby });
         self.subscribed = true;
         (self.is_late, self.late_rounds) = (false, 0);
         self.used_credit = 0;

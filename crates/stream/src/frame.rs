@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks, StreamGaps};
 use cutwater_rows::{ChangesBuilder, KeyRange, Sign, Value};
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Publisher, Shard};
@@ -21,7 +21,8 @@ pub(crate) const CREDIT_BYTES: usize = cutwater_runtime::kib(512);
 pub(crate) const BATCH_WAIT: Duration = Duration::from_millis(120);
 /// What a frame counts for beyond its rows: about what it takes to hold one.
 const FRAME_BYTES: usize = 96;
-/// The relation that has one row, the *mark*, while its stream is in a gap. It comes last in a cut, and every reader gets it.
+/// The relation that has a row, a *mark*, for each gap that its stream is in: a tenant's name, or the empty symbol for all.
+/// It comes last in a cut, and every reader gets it.
 pub(crate) const GAP: usize = usize::MAX;
 
 /// From a reader.
@@ -30,13 +31,13 @@ pub(crate) enum Request {
     /// Send these parts of a stream: the cuts after the given one, or else a snapshot and all that follows. That is
     /// at the cut that is `wanted` or before it, unless the stream begins later.
     /// If `in_batches`, new cuts wait for the end of a batch, but no longer than [`BATCH_WAIT`].
-    /// `in_gap` says whether the reader has the given cut as one within a gap.
+    /// `marks` are those with which the reader has the given cut.
     Subscribe {
         publisher: Publisher,
         selections: Vec<Selection>,
         after: Option<(Epoch, Cut)>,
         wanted: Option<(Epoch, Cut)>,
-        in_gap: bool,
+        marks: Marks,
         in_batches: bool,
         is_standby: bool,
     },
@@ -95,20 +96,25 @@ impl Chunk {
         FRAME_BYTES + self.changes.weight()
     }
 
-    /// The chunk with which a gap begins, or ends.
-    pub(crate) fn mark(cut: Cut, begins: bool) -> Chunk {
-        let mut mark = ChangesBuilder::default();
-        mark.push_values(if begins { Sign::Insert } else { Sign::Delete }, [Value::Number(0)]);
-        Chunk { cut, relation: GAP, changes: mark.finish().into() }
+    /// The chunk that changes a stream's marks, unless they are the same.
+    pub(crate) fn marking(cut: Cut, before: &Marks, after: &Marks) -> Option<Chunk> {
+        let names = |marks: &Marks| if *marks == Marks::All { ["".into()].into() } else { marks.tenants().clone() };
+        (before != after).then(|| {
+            let (before, after, mut rows) = (names(before), names(after), ChangesBuilder::default());
+            before.difference(&after).for_each(|name| rows.push_values(Sign::Delete, [Value::from(&**name)]));
+            after.difference(&before).for_each(|name| rows.push_values(Sign::Insert, [Value::from(&**name)]));
+            Chunk { cut, relation: GAP, changes: rows.finish().into() }
+        })
     }
 
     /// If it is such a chunk, records what it says.
-    pub(crate) fn note_mark(&self, gaps: &mut Gaps) {
+    pub(crate) fn note_marks(&self, gaps: &mut StreamGaps) {
         if self.relation == GAP {
-            gaps.set(
-                self.cut,
-                self.changes.clone().into_changes().iter().next().is_some_and(|(sign, _)| sign == Sign::Insert),
-            );
+            for (sign, row) in self.changes.clone().into_changes().iter() {
+                let name = row.value(0).to_string();
+                let own = if name.is_empty() { &mut gaps.all } else { gaps.tenants.entry(name.into()).or_default() };
+                own.set(self.cut, sign == Sign::Insert);
+            }
         }
     }
 

@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode_positional};
-use cutwater_topology::{Layout, Publisher};
+use cutwater_topology::{Catalog, GapScope, Layout, Publisher};
 
 use crate::{
     Delta, Payload, RelayClient, RelayEvent, Selection,
@@ -71,6 +71,28 @@ impl Input {
     }
 }
 
+/// What one tenant's gap in each of some streams means for their reader.
+#[derive(Clone, Debug, Default)]
+pub struct Scopes(BTreeMap<Publisher, GapScope>);
+
+impl Scopes {
+    /// For a reader of these inputs, which finds the tenant in some `column` of each selection, or in none.
+    pub fn new(catalog: &Catalog, inputs: &[Input], column: impl Fn(&Selection) -> Option<usize>) -> Scopes {
+        let scope = |input: &Input| {
+            let Publisher::Program(id) = input.publisher else { return None };
+            let program = catalog.program(id)?;
+            let each = input.selections.iter().map(|it| GapScope::of(program.tenant_column(it.relation), column(it)));
+            Some((input.publisher, each.max().unwrap_or(GapScope::Nobody)))
+        };
+        Scopes(inputs.iter().filter_map(scope).collect())
+    }
+
+    /// For one that finds it in the column by which it selects [tenants](Selection::tenants).
+    pub fn of_shards(catalog: &Catalog, inputs: &[Input]) -> Scopes {
+        Scopes::new(catalog, inputs, |selection| selection.tenants.map(|(column, _)| column))
+    }
+}
+
 /// What an inlet has for a reader that begins with a large cut before all of it has come.
 #[derive(Clone, Debug)]
 pub enum Arrival {
@@ -98,8 +120,9 @@ pub struct Inlet {
     floor: Cut,
     /// Whether the reader has yet to hear that its rows of the next cut do not count.
     withdrawn: bool,
-    /// How many inputs are in a gap at the last cut that was released.
-    marks: i64,
+    /// Those of the last cut that was released, and whether any has ever come.
+    marks: Marks,
+    has_had_marks: bool,
 }
 
 impl Inlet {
@@ -123,7 +146,8 @@ impl Inlet {
             epoch: None,
             floor: Cut(0),
             withdrawn: false,
-            marks: 0,
+            marks: Marks::default(),
+            has_had_marks: false,
         }
     }
 
@@ -136,6 +160,15 @@ impl Inlet {
     /// Whether it is [pinned](Inlet::pinned) to a cut that a copy has compacted.
     pub fn has_missed_start(&self) -> bool {
         self.has_missed_start
+    }
+
+    /// The same inlet, for a reader that keeps tenants apart.
+    pub fn scoped(mut self, scopes: &Scopes) -> Self {
+        for follower in &mut self.followers {
+            follower.scope = scopes.0.get(&follower.publisher()).copied().unwrap_or(GapScope::All);
+        }
+        self.update_marks();
+        self
     }
 
     /// The same inlet, for a reader that adds up all rows: its snapshot may have deletes that cancel inserts.
@@ -169,11 +202,13 @@ impl Inlet {
             lineages,
             ..Inlet::new(inputs)
         };
-        for in_gap in earlier.iter().flat_map(|inlet| &inlet.followers).filter(|follower| follower.gaps.contains(cut)) {
-            let same = inlet.followers.iter_mut().find(|follower| follower.has_stream_of(in_gap));
-            same.into_iter().for_each(|follower| follower.gaps.set(cut, true));
+        for known in earlier.iter().flat_map(|inlet| &inlet.followers).filter(|it| it.gaps.at(cut) != Marks::default())
+        {
+            let same = inlet.followers.iter_mut().find(|follower| follower.has_stream_of(known));
+            same.into_iter().for_each(|follower| follower.gaps.set(cut, &known.gaps.at(cut)));
+            inlet.has_had_marks = true;
         }
-        inlet.marks = inlet.followers.iter().filter(|follower| follower.gaps.contains(cut)).count() as i64;
+        inlet.update_marks();
         inlet
     }
 
@@ -205,7 +240,7 @@ impl Inlet {
     /// Fails unless the streams that both inlets follow have the same rows at a cut that both have reached. They have not if
     /// one read a copy that finished the cut, and the other a copy that has it within a gap.
     pub fn check_gaps_against(&self, other: &Inlet, cut: Cut) -> Result<(), Fatal> {
-        let differ = |a: &Follower, b: &Follower| a.has_stream_of(b) && a.gaps.contains(cut) != b.gaps.contains(cut);
+        let differ = |a: &Follower, b: &Follower| a.has_stream_of(b) && a.gaps.at(cut) != b.gaps.at(cut);
         let any_differ = self.followers.iter().any(|a| other.followers.iter().any(|b| differ(a, b)));
         if any_differ { Err(Fatal::OtherGaps) } else { Ok(()) }
     }
@@ -229,7 +264,22 @@ impl Inlet {
     /// Whether that cut is within a gap of any input. Such an input has no rows there, which says nothing about the sources.
     /// Both ends of a gap are released as cuts of their own.
     pub fn is_in_gap(&self) -> bool {
-        self.marks > 0
+        self.marks == Marks::All
+    }
+
+    /// The same, for single tenants too. Unless it is [scoped](Inlet::scoped), their gaps count as gaps for all.
+    pub fn marks(&self) -> &Marks {
+        &self.marks
+    }
+
+    fn update_marks(&mut self) {
+        let Some(cut) = self.released().filter(|_| self.has_had_marks) else { return };
+        let seen = |follower: &Follower| match (follower.gaps.at(cut), follower.scope) {
+            (Marks::Of(_), GapScope::Nobody) => Marks::default(),
+            (Marks::Of(tenants), GapScope::All) if !tenants.is_empty() => Marks::All,
+            (marks, _) => marks,
+        };
+        self.marks = self.followers.iter().map(seen).fold(Marks::default(), Marks::union);
     }
 
     /// The input that is furthest behind: the one that the next cut waits for.
@@ -289,7 +339,8 @@ impl Inlet {
                 if !self.multiplexer.is_taken_early {
                     chunk.changes = chunk.changes.into_changes().into();
                 }
-                chunk.note_mark(&mut self.followers[input].gaps);
+                self.has_had_marks |= chunk.relation == GAP;
+                chunk.note_marks(&mut self.followers[input].gaps);
                 self.multiplexer.receive(input, chunk);
             }
             Frame::Progress { upper, floor } => {
@@ -392,9 +443,8 @@ impl Inlet {
     /// The next whole cut, without its marks.
     fn release_cut(&mut self, limit: Cut) -> Option<Delta<Payload>> {
         let mut delta = self.multiplexer.release(limit)?;
-        for (_, marks) in delta.changes.extract_if(.., |(label, _)| *label == GAP) {
-            self.marks += marks.into_changes().iter().map(|(sign, _)| sign.count()).sum::<i64>();
-        }
+        delta.changes.retain(|(label, _)| *label != GAP);
+        self.update_marks();
         Some(delta)
     }
 
@@ -496,8 +546,10 @@ mod tests {
     #[test]
     fn two_inlets_of_one_stream_must_agree_on_whether_a_cut_is_in_a_gap() {
         let finished = inlet_after([progress(11)]).unwrap();
-        let [in_gap, too] =
-            [(); 2].map(|()| inlet_after([Frame::Rows(Chunk::mark(Cut(10), true)), progress(11)]).unwrap());
+        let [in_gap, too] = [(); 2].map(|()| {
+            inlet_after([Frame::Rows(Chunk::marking(Cut(10), &Marks::default(), &Marks::All).unwrap()), progress(11)])
+                .unwrap()
+        });
         assert!(
             finished.check_gaps_against(&in_gap, Cut(9)).is_ok() && too.check_gaps_against(&in_gap, Cut(11)).is_ok()
         );

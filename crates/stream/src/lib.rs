@@ -33,7 +33,7 @@ mod stream;
 pub use compaction::Policy;
 pub use delta::Delta;
 pub use frame::{Extent, Selection};
-pub use inlet::{Arrival, Inlet, Input};
+pub use inlet::{Arrival, Inlet, Input, Scopes};
 pub use outlet::Outlet;
 pub use payload::{Payload, Sharding};
 pub use relay::{RelayClient, RelayEvent, Tracker};

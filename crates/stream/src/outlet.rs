@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, decode};
 use cutwater_topology::Publisher;
 
@@ -75,8 +75,8 @@ struct Reader {
     /// Until it has one: where it wants its snapshot, and what is left to send of that.
     wanted: Option<(Epoch, Cut)>,
     snapshot: Option<SnapshotRead>,
-    /// Whether it has its frontier as a cut within a gap, until this has been checked.
-    in_gap: Option<bool>,
+    /// The marks with which it has its frontier, until this has been checked.
+    marks: Option<Marks>,
     /// The lineage that it was sent last.
     lineage: Option<Lineage>,
     in_batches: bool,
@@ -126,6 +126,15 @@ impl Outlet {
         if is_known { Ok(true) } else { self.stream_mut(publisher).follow(epoch, lineage) }
     }
 
+    /// Drops the rows of a stream's unfinished cut. Its readers lose their links, and so drop those that they have been sent.
+    pub fn take_back(&mut self, io: &mut dyn Io, publisher: Publisher) -> Result<(), Fatal> {
+        for link in Vec::from_iter(self.offers[&publisher].readers.keys().copied()) {
+            io.close(link);
+            self.handle(io, link, Event::Closed)?;
+        }
+        self.stream_mut(publisher).take_back()
+    }
+
     /// Has a batch end at a cut, once a stream has that. If all publishers name the same cuts, a fan-in gets its inputs' batches together.
     pub fn end_batch_at(&mut self, cut: Cut) {
         self.batch_end = cut;
@@ -141,7 +150,7 @@ impl Outlet {
             return Ok(());
         };
         match decode(&message)? {
-            Request::Subscribe { publisher, selections, after, wanted, in_gap, in_batches, is_standby } => {
+            Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby } => {
                 // The reader may have heard of a new source before this node has.
                 let Some(offer) = self.offers.get_mut(&publisher) else {
                     io.close(link);
@@ -153,7 +162,7 @@ impl Outlet {
                     frontier: after,
                     wanted,
                     snapshot: None,
-                    in_gap: after.map(|_| in_gap),
+                    marks: after.map(|_| marks),
                     lineage: None,
                     in_batches,
                     is_standby,
@@ -336,7 +345,7 @@ impl Reader {
                     Some(frontier) if frontier > (extent.epoch, extent.upper) => return Ok(false),
                     Some(frontier) if frontier < (extent.epoch, extent.since) => self.send_gone(io, link),
                     // Two copies that agree on this have the same rows at that cut, whatever gaps they had before.
-                    Some((_, cut)) if self.in_gap.take() == Some(!content.gaps.contains(cut)) => {
+                    Some((_, cut)) if self.marks.take().is_some_and(|marks| marks != content.gaps.at(cut)) => {
                         self.send_gone(io, link)
                     }
                     Some((_, cut)) => {
@@ -468,7 +477,7 @@ mod tests {
                 selections,
                 after: None,
                 wanted: None,
-                in_gap: false,
+                marks: Marks::default(),
                 in_batches: false,
                 is_standby: false,
             };

@@ -120,7 +120,7 @@ impl Payload {
     }
 
     /// The changes that undo these.
-    pub(crate) fn negated(&self) -> Payload {
+    pub fn negated(&self) -> Payload {
         self.clone().into_changes().negated().into()
     }
 

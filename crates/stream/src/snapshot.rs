@@ -5,7 +5,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, Marks};
 
 use crate::{
     content::Content,
@@ -27,7 +27,7 @@ pub(crate) struct SnapshotRead {
 pub(crate) enum SnapshotPart {
     Rows(Vec<Chunk>),
     Undo(Vec<Chunk>),
-    /// That was all but the mark, if the cut is within a gap.
+    /// That was all but the marks, if the cut is within any gap.
     End(Option<Chunk>),
     /// The stream no longer has the cut.
     Gone,
@@ -53,7 +53,7 @@ impl SnapshotRead {
             return Ok(SnapshotPart::Rows(chunks.map(|chunk| Chunk { cut, ..chunk }).collect()));
         }
         let Some(number) = self.undone.next_back() else {
-            return Ok(SnapshotPart::End(content.gaps.contains(cut).then(|| Chunk::mark(cut, true))));
+            return Ok(SnapshotPart::End(Chunk::marking(cut, &Marks::default(), &content.gaps.at(cut))));
         };
         let block = content.read(number)?.expect("a stream has every block after `since`");
         let chunks = block.chunks.iter().rev().filter(|it| it.relation != GAP && cut < it.cut && it.cut <= base);

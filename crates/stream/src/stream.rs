@@ -1,11 +1,12 @@
 //! One copy of a stream, as its publisher writes it.
 //!
-//! Within a gap a stream has no rows but its mark, and its cuts go on. So each cut has one of two values, and the mark
-//! says which. Keeping the rows from before the gap would not do: a copy that is rebuilt within it cannot know them.
+//! Within a gap a stream has a mark in place of all rows, or of one tenant's, and its cuts go on. So the marks say which value a cut
+//! has. Keeping the rows from before the gap would not do: a copy that is rebuilt within it cannot know them.
 
 use std::{io, sync::Arc};
 
-use cutwater_protocol::{Cut, Epoch, Gaps, Lineage};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks, StreamGaps};
+use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Fatal, Instant, Io, is_damage};
 
 use crate::{
@@ -41,10 +42,10 @@ impl Draft {
         self,
         rows: impl IntoIterator<Item = io::Result<(usize, Rows)>>,
     ) -> io::Result<FirstSnapshot> {
-        let (cut, mut gaps) = (self.id.cut, Gaps::default());
+        let (cut, mut gaps) = (self.id.cut, StreamGaps::default());
         let chunks = rows.into_iter().flat_map(|rows| match rows {
             Ok((relation, rows)) => {
-                Chunk::split(cut, relation, rows).inspect(|it| it.note_mark(&mut gaps)).map(Ok).collect()
+                Chunk::split(cut, relation, rows).inspect(|it| it.note_marks(&mut gaps)).map(Ok).collect()
             }
             Err(error) => vec![Err(error)],
         });
@@ -107,9 +108,16 @@ impl Stream {
         Ok(())
     }
 
-    /// The same, at a cut that is within a gap.
-    pub fn begin_in_gap(&mut self, io: &mut dyn Io, epoch: Epoch, lineage: &Lineage, cut: Cut) -> Result<(), Fatal> {
-        self.begin(io, epoch, lineage, Delta { cut, changes: vec![(GAP, Chunk::mark(cut, true).changes)] })
+    /// The same, at a cut that may be within gaps.
+    pub fn begin_marked(
+        &mut self,
+        io: &mut dyn Io,
+        (epoch, lineage): (Epoch, &Lineage),
+        mut snapshot: Delta<Payload>,
+        marks: &Marks,
+    ) -> Result<(), Fatal> {
+        snapshot.changes.extend(Chunk::marking(snapshot.cut, &Marks::default(), marks).map(|it| (GAP, it.changes)));
+        self.begin(io, epoch, lineage, snapshot)
     }
 
     /// Discards all that it holds.
@@ -119,32 +127,47 @@ impl Stream {
     }
 
     /// Its gaps, from its snapshot on; `None` until it has begun.
-    pub fn gaps(&self) -> Option<&Gaps> {
+    pub fn gaps(&self) -> Option<&StreamGaps> {
         self.content.as_ref().map(|content| &content.gaps)
     }
 
     /// Adds the first cut of a gap, which deletes every row, those that the cut has been extended by too.
     pub fn open_gap(&mut self, cut: Cut) -> Result<(), Fatal> {
-        let deleted = self.delete_all(cut);
-        self.discard_if_damaged(deleted)?;
-        self.append(Delta { cut, changes: vec![(GAP, Chunk::mark(cut, true).changes)] })
+        self.delete(cut, |_, rows| rows)?;
+        self.append_marked(Delta { cut, changes: Vec::new() }, &Marks::All)
     }
 
-    fn delete_all(&mut self, cut: Cut) -> Result<(), Fatal> {
+    /// Extends a cut by deleting those rows that `select` picks from each list of each relation's.
+    pub fn delete(&mut self, cut: Cut, select: impl Fn(usize, Changes) -> Changes) -> Result<(), Fatal> {
+        let deleted = self.try_to_delete(cut, select);
+        self.discard_if_damaged(deleted)
+    }
+
+    pub(crate) fn take_back(&mut self) -> Result<(), Fatal> {
+        Ok(self.content.as_mut().map_or(Ok(()), Content::take_back)?)
+    }
+
+    fn try_to_delete(&mut self, cut: Cut, select: impl Fn(usize, Changes) -> Changes) -> Result<(), Fatal> {
         let content = self.content.as_ref().expect("a stream begins with a snapshot");
         let (snapshot, tail) = (content.snapshot.clone(), content.tail.chunks.clone());
         let mut deltas = sealed_above_base(&content.manifest, &self.files)?;
         deltas.extend(content.unsealed_blocks().cloned());
         for chunk in fold(&snapshot, tail.into_iter().rev().map(Ok).chain(newest_first(&deltas)), cut) {
             let Chunk { relation, changes, .. } = chunk?;
-            self.extend(Delta { cut, changes: vec![(relation, changes.negated())] })?;
+            let selected = (relation != GAP).then(|| select(relation, changes.clone().into_changes()));
+            if let Some(selected) = selected.filter(|rows| !rows.is_empty()) {
+                let deletes =
+                    if selected.size() == changes.size() { changes.negated() } else { selected.negated().into() };
+                self.extend(Delta { cut, changes: vec![(relation, deletes)] })?;
+            }
         }
         Ok(())
     }
 
-    /// Adds the first cut after a gap, with all the rows that there are at that cut.
-    pub fn close_gap(&mut self, mut rows: Delta<Payload>) -> Result<(), Fatal> {
-        rows.changes.push((GAP, Chunk::mark(rows.cut, false).changes));
+    /// As [`Stream::append`], for a cut that is within exactly these gaps. Where one ends, the changes insert all the rows that it lacked.
+    pub fn append_marked(&mut self, mut rows: Delta<Payload>, marks: &Marks) -> Result<(), Fatal> {
+        let before = self.gaps().expect("a stream begins with a snapshot").at(rows.cut);
+        rows.changes.extend(Chunk::marking(rows.cut, &before, marks).map(|it| (GAP, it.changes)));
         self.append(rows)
     }
 

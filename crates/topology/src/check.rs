@@ -65,10 +65,20 @@ impl Network {
         let programs =
             programs.iter().zip(plans.iter().cloned()).zip(wired).map(|((program, plan), Wired { inputs, .. })| {
                 let (name, workers, memory) = (program.name.to_string(), program.workers, program.memory);
-                Program { name, plan: plan.expect(sound), inputs, sources: Vec::new(), workers, memory }
+                Program {
+                    name,
+                    plan: plan.expect(sound),
+                    inputs,
+                    sources: Vec::new(),
+                    workers,
+                    memory,
+                    tenant_turn: program.tenant_turn,
+                    tenant_columns: BTreeMap::new(),
+                }
             });
         let definition = Arc::new(definition.clone());
-        Ok(Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) })
+        Ok(Network { quotas, definition, ..assemble(sources.collect(), programs.collect(), views, &order) }
+            .with_tenant_columns())
     }
 }
 

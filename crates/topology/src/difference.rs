@@ -1,7 +1,7 @@
 //! Whether two networks are the same one, and where they are not.
 //!
 //! What is compared is the checked network and not its text, so comments, spacing, the names of files and the order of
-//! the network file may all change. The *settings*, which are the quotas and each program's `memory`, are no part of the data, and
+//! the network file may all change. The *settings*, which are the quotas and each program's `memory` and `tenant_turn`, are no part of the data, and
 //! are compared apart.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +71,9 @@ impl Network {
                 changes.push(format!("source `{name}` has `alone` at {is_alone}, and not {}", !is_alone));
             }
         }
+        let turns = BTreeMap::from_iter(earlier.programs.values().map(|program| (&program.name, program.tenant_turn)));
+        let changed = self.programs.values().filter(|it| turns.get(&it.name).is_some_and(|&old| old != it.tenant_turn));
+        changes.extend(changed.map(|it| format!("program `{}` has another `tenant_turn`", it.name)));
         let (old, new) = (&earlier.quotas, &self.quotas);
         let named = BTreeSet::from_iter(old.named.keys().chain(new.named.keys()));
         let named = named.into_iter().map(|name| (format!("{name:?}"), old.of(name), new.of(name)));
@@ -95,8 +98,10 @@ impl Network {
             let relations = source.schema().map(|(index, it)| (&it.name, (&it.columns, source.keys.get(&index))));
             (&source.name, (BTreeMap::from_iter(relations), source.is_alone, source.expect_every))
         }));
-        let programs =
-            self.programs.values().map(|it| (&it.name, (&it.plan, it.workers, it.memory, self.inputs_by_name(it))));
+        let programs = self
+            .programs
+            .values()
+            .map(|it| (&it.name, (&it.plan, it.workers, it.memory, it.tenant_turn, self.inputs_by_name(it))));
         let views = self.views.values().map(|it| (&it.name, (it.audience, &it.columns, self.names(&it.from))));
         let parts = (sources, BTreeMap::from_iter(programs), BTreeMap::from_iter(views), &self.quotas);
         let digest = Sha256::digest(postcard::to_stdvec(&parts).expect("every network can be encoded"));

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Network, Output, ProgramId, Publisher};
+use crate::{GapScope, Network, Output, ProgramId, Publisher};
 
 /// For each program that has no rows, the failed programs that are the reason. One that has failed is among its own.
 #[derive(Debug, Default)]
@@ -43,6 +43,15 @@ impl Untried {
              mend `{behind}` first or in the same revision, or leave `{program}` as it is"
         )
     }
+
+    /// The same, if the failure is one tenant's.
+    pub fn reason_of_tenant(self, network: &Network) -> String {
+        let [program, behind] = [self.program, self.behind].map(|id| &network.programs[&id].name);
+        format!(
+            "the program `{program}` would stop all tenants, as it does not keep them apart, and one of them waits in `{behind}`; \
+             `cutwater status` names the tenant, and `cutwater check` the rule"
+        )
+    }
 }
 
 impl Network {
@@ -55,6 +64,17 @@ impl Network {
             outage.0.extend((!failed.is_empty()).then_some((id, failed)));
         }
         outage
+    }
+
+    /// The programs of its successor that single tenants' gaps would leave without rows for anybody, unless their namesakes have none either.
+    pub fn stopped_in(&self, next: &Network, has_gaps: impl Fn(ProgramId) -> bool) -> Vec<Untried> {
+        let stopped = |network: &Network| {
+            let behind =
+                network.behind_tenants(&has_gaps).into_iter().filter(|(_, (scope, _))| *scope == GapScope::All);
+            Vec::from_iter(behind.map(|(program, (_, behind))| Untried { program, behind }))
+        };
+        let before = BTreeSet::from_iter(stopped(self).iter().map(|it| &self.programs[&it.program].name));
+        stopped(next).into_iter().filter(|it| !before.contains(&next.programs[&it.program].name)).collect()
     }
 
     /// The new programs of its successor that must be tried, and cannot be while some of its own have failed.

@@ -30,6 +30,10 @@ pub struct Limits {
     pub large_step_work: usize,
     /// The work that any program may do for one cut. One that has more bytes of `memory` may do a unit for each.
     pub program_work: u64,
+    /// A tenant whose part of one cut takes a program more than this work, and more than this time, is evaluated apart from the others.
+    pub tenant_turn_work: u64,
+    /// That time, unless the program has its own.
+    pub tenant_turn: Duration,
 
     // A query evaluator.
     /// How many tenants' queries are evaluated at once, apart from small changes. Each may be using up its quota of memory.
@@ -70,6 +74,8 @@ impl Default for Limits {
             // Programs and queries.
             large_step_work: 128 << 10,
             program_work: 1 << 29,
+            tenant_turn_work: 1 << 24,
+            tenant_turn: Duration::from_secs(1),
 
             // A query evaluator.
             evaluator_threads: 32,

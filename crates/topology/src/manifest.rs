@@ -3,7 +3,7 @@
 //! The TOML is walked by hand, as a derived reader would stop at the first wrong key. Whatever is malformed is reported
 //! and left out, and names are not resolved yet.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use toml::{
     Spanned,
@@ -55,6 +55,7 @@ pub struct ProgramEntry {
     // Use them when a copy does not fit one host, or its storms need more cores. See journal/workers-in-parts.md.
     pub workers: u32,
     pub memory: u64,
+    pub tenant_turn: Option<Duration>,
 }
 
 /// `[views.NAME]`
@@ -115,13 +116,15 @@ impl SourceEntry {
 
 impl ProgramEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> ProgramEntry {
-        let [rules, inputs, workers, memory] = keys(fields, ["rules", "inputs", "workers", "memory"], report);
+        let [rules, inputs, workers, memory, tenant_turn] =
+            keys(fields, ["rules", "inputs", "workers", "memory", "tenant_turn"], report);
         let inputs = inputs.and_then(|inputs| table(inputs, report)).unwrap_or_default().into_iter();
         ProgramEntry {
             inputs: inputs.map(|(input, from)| (owned(input), strings(from, report))).collect(),
             rules: required(rules, &name, "rules", "\"FILE.dl\"", report),
             workers: workers.and_then(|workers| worker_count(workers, report)).unwrap_or(1),
             memory: memory.and_then(|memory| size(memory, report)).unwrap_or(DEFAULT_MEMORY),
+            tenant_turn: tenant_turn.and_then(|turn| duration(turn, report)),
             name,
         }
     }
@@ -258,6 +261,14 @@ fn size(value: Value, report: &mut Errors) -> Option<u64> {
     };
     let size = text.parse().map(|ByteSize(bytes)| bytes);
     size.map_err(|help| report.error(value.span(), format!("`{text}` is not a size"), help)).ok()
+}
+
+fn duration(value: Value, report: &mut Errors) -> Option<Duration> {
+    let help = "write it in quotes, with a unit, as in \"30s\"";
+    let Some(text) = value.get_ref().as_str() else { return mistyped(&value, "a duration", help, report) };
+    humantime::parse_duration(text)
+        .map_err(|_| report.error(value.span(), format!("`{text}` is not a duration"), help))
+        .ok()
 }
 
 fn table<'a>(value: Value<'a>, report: &mut Errors) -> Option<DeTable<'a>> {

@@ -3,11 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use cutwater_datalog::{
     Diagnostics, ambiguity, clock, earlier,
     plan::{Column, Plan, Relation, RelationId},
+    preserved::Preserved,
     provenance::Rules,
 };
 use serde::{Deserialize, Serialize};
@@ -186,14 +188,26 @@ pub struct Program {
     pub workers: u32,
     /// How many bytes each of its processes may hold. At a cut that needs more, it fails.
     pub memory: u64,
+    /// In place of [`Limits::tenant_turn`].
+    pub tenant_turn: Option<Duration>,
+    /// If it keeps tenants apart, the column that names the tenant in each relation that has one.
+    pub tenant_columns: Preserved,
 }
 
 impl Program {
     /// Whether the two have the same stream and the same nodes, so that one can stay where a revision has the other.
     pub fn is_same_version(&self, other: &Program) -> bool {
-        let Program { name, plan, inputs, sources: _, workers, memory } = self;
-        (name, plan, inputs, workers, memory)
-            == (&other.name, &other.plan, &other.inputs, &other.workers, &other.memory)
+        let Program { name, plan, inputs, sources: _, workers, memory, tenant_turn, tenant_columns } = self;
+        (name, plan, inputs, workers, memory, tenant_turn, tenant_columns)
+            == (
+                &other.name,
+                &other.plan,
+                &other.inputs,
+                &other.workers,
+                &other.memory,
+                &other.tenant_turn,
+                &other.tenant_columns,
+            )
     }
 
     /// The work that each of its processes may do for one cut, before what it holds is added.

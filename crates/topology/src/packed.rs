@@ -7,11 +7,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
+    time::Duration,
 };
 
 use cutwater_datalog::{
     Plan,
     plan::{Relation, RelationId},
+    preserved::Preserved,
 };
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -58,6 +60,8 @@ struct PackedProgram {
     sources: Vec<SourceId>,
     workers: u32,
     memory: u64,
+    tenant_turn: Option<Duration>,
+    tenant_columns: Preserved,
 }
 
 impl PackedCatalog {
@@ -116,14 +120,17 @@ impl Shared {
             expect_every,
         };
         let sources = sources.into_iter().map(source).collect();
-        let mut program = |Program { name, plan, inputs, sources, workers, memory }| PackedProgram {
-            name,
-            plan: index_in(&mut self.plans, plan),
-            inputs,
-            sources,
-            workers,
-            memory,
-        };
+        let mut program =
+            |Program { name, plan, inputs, sources, workers, memory, tenant_turn, tenant_columns }| PackedProgram {
+                name,
+                plan: index_in(&mut self.plans, plan),
+                inputs,
+                sources,
+                workers,
+                memory,
+                tenant_turn,
+                tenant_columns,
+            };
         let programs = programs.into_iter().map(|(id, it)| (id, program(it))).collect();
         PackedNetwork { sources, programs, views, quotas, definition }
     }
@@ -155,6 +162,8 @@ impl Shared {
                 sources: packed.sources.clone(),
                 workers: packed.workers,
                 memory: packed.memory,
+                tenant_turn: packed.tenant_turn,
+                tenant_columns: packed.tenant_columns.clone(),
             })
         };
         Some(Network {

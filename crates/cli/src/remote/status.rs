@@ -7,6 +7,7 @@ use cutwater_api::{
     RolloutState, Subject,
     status::{
         Build, FloorHolder, Health, Host, HostHealth, Node, ProgramFailure, SinglePointOfFailure, Status as Cluster,
+        WaitingTenant,
     },
 };
 use cutwater_topology::{ByteSize, FORMAT};
@@ -70,13 +71,17 @@ impl Status {
         let more = if all { "" } else { "; --all lists the healthy programs too" };
         writeln!(out, "\n{healthy} of {} nodes are healthy at cut {cut}, taken {time}{more}", nodes.len())?;
         for program in &programs {
-            if let Some(ProgramFailure { cut, out_of_work, error, relation, memory, .. }) = &program.failure {
-                let cause = match error {
-                    Some(error) => format!("as {error}"),
-                    None if *out_of_work => format!("beyond its limit of work; it was working on {relation}"),
-                    None => format!("beyond its memory of {}; its largest relation is {relation}", ByteSize(*memory)),
+            let name = &program.name;
+            if let Some(failure) = &program.failure {
+                writeln!(out, "the program {name} has failed at cut {}, {}", failure.cut, describe_cause(failure))?;
+            }
+            for WaitingTenant { tenant, delayed_others, failure } in &program.waiting_tenants {
+                let cause = match delayed_others {
+                    true => format!("as its rows of {} kept the other tenants waiting", failure.relation),
+                    false => format!("where its rows made that fail, {}", describe_cause(failure)),
                 };
-                writeln!(out, "the program {} has failed at cut {cut}, {cause}", program.name)?;
+                let (tenant, cut) = (tenant.escape_debug(), failure.cut);
+                writeln!(out, "the tenant {tenant} waits for the program {name} since cut {cut}, {cause}")?;
             }
         }
         writeln!(out, "revision {revision} is in force")?;
@@ -164,6 +169,14 @@ fn describe_builds(format: u32, hosts: &[Host]) -> impl Iterator<Item = String> 
 fn describe_holder(FloorHolder { name, reason, tenant }: &FloorHolder) -> String {
     let tenant = tenant.as_deref().map(|tenant| format!(" {}", show_value(&Value::from(tenant)))).unwrap_or_default();
     format!("{name} ({reason}{tenant})")
+}
+
+fn describe_cause(ProgramFailure { out_of_work, error, relation, memory, .. }: &ProgramFailure) -> String {
+    match error {
+        Some(error) => format!("as {error}"),
+        None if *out_of_work => format!("beyond its limit of work; it was working on {relation}"),
+        None => format!("beyond its memory of {}; its largest relation is {relation}", ByteSize(*memory)),
+    }
 }
 
 fn describe_node(Node { name, role, host, health, cut, lag_ms, waiting_for, .. }: &Node) -> String {

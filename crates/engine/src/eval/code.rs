@@ -251,6 +251,8 @@ pub struct Code {
     pub origins: Vec<Option<Origin>>,
     pub triggers: Vec<Trigger>,
     pub ops: Vec<Op>,
+    /// For each of those in a program that keeps tenants apart, the register of the tenant, if it has been or is being bound.
+    pub tenant_registers: Vec<Option<Register>>,
     /// The registers and offsets of keys, patterns and heads.
     pub numbers: Vec<u32>,
     /// The constants, and room for all other values.
@@ -276,8 +278,19 @@ impl Code {
     }
 
     pub fn bytes(&self) -> usize {
-        let Code { strata, rules, triggers, ops, numbers, registers, symbols, origins: _, errors: _, batch_rows: _ } =
-            self;
+        let Code {
+            strata,
+            rules,
+            triggers,
+            ops,
+            tenant_registers: _,
+            numbers,
+            registers,
+            symbols,
+            origins: _,
+            errors: _,
+            batch_rows: _,
+        } = self;
         let words = numbers.len() + registers.len() + symbols.len();
         size_of_val(&**strata) + size_of_val(&**rules) + size_of_val(&**triggers) + size_of_val(&**ops) + 4 * words
     }

@@ -9,7 +9,7 @@
 //! - `store` holds the tables with their projections and aggregates (`aggregate`, `heaps`).
 //! - `dred` deletes in recursive strata, and `pruning` keeps subsumed rows out of them.
 //! - `dry_run` finds beforehand what a query needs of public views.
-//! - `stopwatch` notes where a program's time goes.
+//! - `stopwatch` notes where a program's time goes, and `sampler` whose it is.
 
 pub(crate) mod aggregate;
 pub(crate) mod code;
@@ -18,6 +18,7 @@ mod dry_run;
 mod heaps;
 pub mod join;
 pub(crate) mod pruning;
+pub(crate) mod sampler;
 pub(crate) mod stopwatch;
 pub mod store;
 

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use cutwater_datalog::{
     Plan,
     plan::{self, Atom, Constant, Expression, Fold, Length, Literal, RelationId, Term},
+    preserved::Preserved,
 };
 use cutwater_store::{symbols::Symbols, table::Table};
 
@@ -61,7 +62,17 @@ pub enum Inputs<'a> {
 
 /// Compiles a plan. The table of a relation that is no input has the relation's number.
 pub fn compile(plan: &Plan, inputs: Inputs, symbols: &mut Symbols, meter: &mut Meter) -> Metered<Derived> {
-    let mut planner = Planner::new(plan, inputs, symbols, meter);
+    compile_with_tenants((plan, &Preserved::new()), inputs, symbols, meter)
+}
+
+/// The same for a plan whose relations name tenants in these columns.
+pub(crate) fn compile_with_tenants(
+    (plan, tenants): (&Plan, &Preserved),
+    inputs: Inputs,
+    symbols: &mut Symbols,
+    meter: &mut Meter,
+) -> Metered<Derived> {
+    let mut planner = Planner { tenants: tenants.clone(), ..Planner::new(plan, inputs, symbols, meter) };
     for stratum in &plan.strata {
         planner.stratum(stratum)?;
     }
@@ -135,6 +146,7 @@ struct Planner<'a, 'i> {
     plan: &'a Plan,
     /// By relation.
     uses: Vec<Use>,
+    tenants: Preserved,
     inputs: Inputs<'i>,
     symbols: &'a mut Symbols,
     meter: &'a mut Meter,
@@ -171,6 +183,7 @@ impl<'a, 'i> Planner<'a, 'i> {
         let mut planner = Planner {
             plan,
             uses: uses(plan),
+            tenants: Preserved::new(),
             inputs,
             symbols,
             meter,

@@ -365,6 +365,15 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
 
     pub fn push(&mut self, op: Op) {
         self.planner.code.ops.push(op);
+        if !self.planner.tenants.is_empty() {
+            let head = &self.body.info.rule.head;
+            let register = match self.planner.tenants.get(&head.relation).map(|&column| &head.terms[column]) {
+                Some(Term::Variable(tenant)) => self.registers[tenant.0],
+                _ => None,
+            };
+            self.planner.code.tenant_registers.resize(self.planner.code.ops.len() - 1, None);
+            self.planner.code.tenant_registers.push(register);
+        }
     }
 }
 

@@ -10,13 +10,19 @@
 //! depend on how the program came to that cut. Meanwhile a step may add that much to what was there, all of which may be garbage or
 //! about to be deleted. A step that goes beyond either, or its [`WorkLimit`], is left half done, and the evaluator does nothing more.
 
+mod blame;
 pub(crate) mod loader;
 mod profile;
 pub(crate) mod ranked;
 
-use std::{borrow::Cow, collections::VecDeque, ops::Range};
+use std::{borrow::Cow, collections::VecDeque, ops::Range, sync::Arc};
 
-use cutwater_datalog::{Plan, plan::RelationId, profile::Profile};
+use cutwater_datalog::{
+    Plan,
+    plan::RelationId,
+    preserved::{Analysis, Preserved},
+    profile::Profile,
+};
 use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES};
 use cutwater_store::{
     parallel::{BULK_MORSELS, Parallelism, parallel_map},
@@ -29,9 +35,12 @@ use cutwater_store::{
 };
 use smallvec::SmallVec;
 
-use self::loader::{InputLoader, Loaders};
+use self::{
+    blame::TenantTables,
+    loader::{InputLoader, Loaders},
+};
 use crate::{
-    Evaluator, Exhausted, Part, Patience, Share, WorkLimit,
+    Cause, Evaluator, Exhausted, Part, Patience, Share, Turn, WorkLimit,
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Derived, Run,
@@ -86,6 +95,7 @@ pub struct DeltaRules {
     is_full: bool,
     /// The name of each relation.
     relations: Vec<Box<str>>,
+    tenant_tables: TenantTables,
     /// The tables that several workers hold alike, each with their number. This one is charged for only its part of those.
     replicated: Vec<(TableId, u32)>,
 }
@@ -117,11 +127,25 @@ impl DeltaRules {
 
     /// The same, dividing its large tasks in this way.
     pub fn with_parallelism(plan: &Plan, parallelism: Parallelism) -> DeltaRules {
+        DeltaRules::with_tenants(plan, &Preserved::new(), parallelism)
+    }
+
+    /// The same for a plan that keeps tenants apart by these columns. If it is exhausted, it says by whom.
+    pub fn with_tenants(plan: &Plan, tenants: &Preserved, parallelism: Parallelism) -> DeltaRules {
         let mut context = Context { parallelism, threading: Some(Threading::Always), ..Context::default() };
         let mut loaders = Vec::new();
         let plan = &rewrite(plan, None);
-        let derived =
-            planner::compile(plan, Inputs::Program(&mut loaders), &mut context.symbols, &mut Meter::unlimited());
+        let tenants = &if tenants.is_empty() {
+            Preserved::new()
+        } else {
+            Analysis::new(plan).follow(tenants.clone()).unwrap_or_else(|_| tenants.clone())
+        };
+        let derived = planner::compile_with_tenants(
+            (plan, tenants),
+            Inputs::Program(&mut loaders),
+            &mut context.symbols,
+            &mut Meter::unlimited(),
+        );
         let derived = derived.expect("planning a program has no limits");
         context.stopwatch = Stopwatch::new(derived.code.rules.len(), derived.store.tables.len());
         let mut scratch = Scratch::default();
@@ -129,6 +153,7 @@ impl DeltaRules {
         scratch.pending.resize(derived.store.tables.len(), Vec::new());
         DeltaRules {
             derived,
+            tenant_tables: TenantTables::new(plan, tenants, &loaders),
             loaders: Loaders::new(loaders, plan),
             outputs: plan.outputs().map(|(relation, _)| relation).collect(),
             uncounted: Uncounted::All,
@@ -156,8 +181,8 @@ impl DeltaRules {
     }
 
     /// The same for one worker.
-    pub fn of_share(share: &Share, parallelism: Parallelism) -> DeltaRules {
-        let mut evaluator = DeltaRules::with_parallelism(&share.plan, parallelism);
+    pub fn of_share(share: &Share, tenants: &Preserved, parallelism: Parallelism) -> DeltaRules {
+        let mut evaluator = DeltaRules::with_tenants(&share.plan, tenants, parallelism);
         let holders = evaluator.table_relations().into_iter().map(|at| share.holders.get(at).copied().unwrap_or(1));
         evaluator.replicated = (0..).zip(holders).filter(|&(_, holders)| holders > 1).collect();
         evaluator
@@ -173,6 +198,11 @@ impl DeltaRules {
     pub fn limit(&mut self, memory: u64, ceiling: u64, work: u64) {
         [self.memory, self.ceiling] = [memory, ceiling].map(|bytes| bytes.min(Meter::UNLIMITED as u64) as i64);
         self.work_limit.base = work;
+    }
+
+    /// Changes how much of a step one tenant may take.
+    pub fn limit_turns(&mut self, turn: Option<Arc<Turn>>) {
+        self.context.sampler.turn = turn;
     }
 
     /// The same evaluator, which is also exhausted once a step takes more work than this allows.
@@ -285,6 +315,9 @@ impl DeltaRules {
             work: Meter::UNLIMITED + (self.work - self.earlier_work.unwrap_or(0)) as i64,
             memory: self.held + self.growth + headroom,
         });
+        if !self.tenant_tables.is_empty() {
+            context.sampler.resume(meter.work, self.work - self.earlier_work.unwrap_or(0));
+        }
         // The input alone may have been too much.
         meter.grow(Size::default())?;
         let done = task(derived, Run { context, scratch, meter, reader: None, shared: None });
@@ -294,6 +327,7 @@ impl DeltaRules {
     }
 
     fn run(&mut self) -> Metered<Phase> {
+        self.context.sampler.begin_step();
         self.loaders
             .finish(&mut self.derived.store, std::mem::take(&mut self.counted) >= self.context.parallelism.rows());
         let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
@@ -402,6 +436,30 @@ impl DeltaRules {
         (self.held, self.growth) = (stored + context.symbols.bytes() as i64, 0);
     }
 
+    fn describe(&self, limit: Limit) -> Option<Exhausted> {
+        if limit == Limit::Work {
+            let cause = if self.context.sampler.delaying.is_some() { Cause::Delay } else { Cause::Work };
+            return Some(Exhausted { cause, ..Exhausted::of_work(self.latest_relation()) });
+        }
+        if limit == Limit::Error {
+            return self.derived.error(&self.context.symbols).map(Exhausted::from);
+        }
+        let tables = &self.derived.store.tables;
+        // Symbols are shared among the tables, and finding whose they are takes a pass over every row.
+        let symbols = &self.context.symbols;
+        let has_large_symbols = symbols.bytes() as i64 > self.derived.store.size().bytes;
+        let size = |table: &Table| {
+            let (offsets, rows) = (table.symbol_offsets(), table.ids().take_while(|_| has_large_symbols));
+            let texts = rows.map(|id| table.key(id, &offsets).map(|it| symbols.text(it).len()).sum::<usize>());
+            table.bytes() + texts.sum::<usize>().min(symbols.bytes())
+        };
+        let relations = self.relations.iter().zip(tables).zip(&self.scratch.outputs);
+        let derived =
+            relations.map(|((name, table), output)| (&**name, size(table) + output.unstored_bytes.max(0) as usize));
+        let input = |loader: &InputLoader| (&*self.relations[loader.input.0], size(&tables[loader.table as usize]));
+        Some(Exhausted::largest_of(self.loaders.all.iter().map(input).chain(derived)))
+    }
+
     fn fits(&self) -> bool {
         let unstored = self.scratch.outputs.iter().map(|output| output.unstored_bytes).sum::<i64>();
         self.derived.store.size().bytes + self.context.symbols.bytes() as i64 + unstored <= self.allowance()
@@ -450,26 +508,7 @@ impl Evaluator for DeltaRules {
 
     fn exhausted(&self) -> Option<Exhausted> {
         let Phase::Exhausted(limit) = self.phase else { return None };
-        if limit == Limit::Work {
-            return Some(Exhausted::of_work(self.latest_relation()));
-        }
-        if limit == Limit::Error {
-            return self.derived.error(&self.context.symbols).map(Exhausted::from);
-        }
-        let tables = &self.derived.store.tables;
-        // Symbols are shared among the tables, and finding whose they are takes a pass over every row.
-        let symbols = &self.context.symbols;
-        let has_large_symbols = symbols.bytes() as i64 > self.derived.store.size().bytes;
-        let size = |table: &Table| {
-            let (offsets, rows) = (table.symbol_offsets(), table.ids().take_while(|_| has_large_symbols));
-            let texts = rows.map(|id| table.key(id, &offsets).map(|it| symbols.text(it).len()).sum::<usize>());
-            table.bytes() + texts.sum::<usize>().min(symbols.bytes())
-        };
-        let relations = self.relations.iter().zip(tables).zip(&self.scratch.outputs);
-        let derived =
-            relations.map(|((name, table), output)| (&**name, size(table) + output.unstored_bytes.max(0) as usize));
-        let input = |loader: &InputLoader| (&*self.relations[loader.input.0], size(&tables[loader.table as usize]));
-        Some(Exhausted::largest_of(self.loaders.all.iter().map(input).chain(derived)))
+        Some(Exhausted { tenant: self.blame(limit), ..self.describe(limit)? })
     }
 
     fn profile(&self) -> Profile {

@@ -20,7 +20,8 @@ pub struct Workers {
 
 impl Workers {
     pub fn new(plan: &Plan, workers: u32) -> Workers {
-        let start = |share: Share| (share.clone(), DeltaRules::of_share(&share, Parallelism::default()));
+        let start =
+            |share: Share| (share.clone(), DeltaRules::of_share(&share, &Default::default(), Parallelism::default()));
         Workers {
             all: Partition::all(workers).map(|it| start(Share::new(plan, it))).collect(),
             done: 0,

@@ -45,7 +45,7 @@ fn work(cluster: &Cluster, program: &Program) -> WorkLimit {
 fn failure(program: &Program, exhausted: &Exhausted) -> Failure {
     let (name, memory, relation) = (&program.name, ByteSize(memory(program)), &exhausted.relation);
     Failure::TooLarge(match &exhausted.cause {
-        Cause::Work => format!("the program `{name}` would take too much work, in `{relation}`"),
+        Cause::Work | Cause::Delay => format!("the program `{name}` would take too much work, in `{relation}`"),
         Cause::Memory { .. } => {
             format!("the program `{name}` would outgrow its memory of {memory}, most of all in `{relation}`")
         }

@@ -41,6 +41,7 @@ pub(super) fn commands() -> Vec<Command> {
 
 pub(super) fn cuts() -> Vec<CutEntry> {
     let failure = Failure {
+        tenant: None,
         epoch: EPOCH,
         cut: Cut(3),
         relation: "depth".into(),

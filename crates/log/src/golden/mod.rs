@@ -220,6 +220,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     let head = |index| Head { end: EntryId { term: 3, index }, position: Position(index - 1), ..Head::default() };
     let heads = vec![(0, head(200)), (1, head(300))];
     let failure = Failure {
+        tenant: None,
         epoch: EPOCH,
         cut: Cut(2),
         relation: "depth".into(),

@@ -23,16 +23,16 @@ impl Role for Upstream {
     }
 }
 
-struct Trying(Trial, Outcome);
+struct Trying(Box<Trial>, Outcome, Setup);
 
 impl Role for Trying {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        self.0.inlet.as_mut().map_or(Ok(()), |inlet| inlet.handle(io, link, event))
+        self.0.inlet_of(link).map_or(Ok(()), |inlet| inlet.handle(io, link, event))
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        if let Trying(trial, outcome @ Outcome::Pending(_)) = self {
-            *outcome = trial.poll(io)?;
+        if let Trying(trial, outcome @ Outcome::Pending(_), setup) = self {
+            *outcome = trial.poll(io, setup)?;
         }
         Ok(if let Outcome::Pending(deadline) = self.1 { deadline } else { Instant::NEVER })
     }
@@ -54,9 +54,8 @@ fn succeeds_over(epoch: Epoch) -> bool {
         let me = layout.iter().find(|(_, node)| matches!(node.kind, NodeKind::Program { .. })).unwrap().0;
         let mut setup = ProgramNode::new(io, Catalog::first(Arc::new(network), Arc::new(layout)), me)?.setup;
         setup.inputs = vec![Input { copies: vec![upstream], ..setup.inputs.remove(0) }];
-        let inlet = Some(setup.inlet(Some((EPOCH, Cut(0)))));
-        let trial = Trial { inlet, runner: setup.runner(), epoch: EPOCH, began: io.now() };
-        Ok(Trying(trial, Outcome::Pending(Instant::START)))
+        let trial = Trial::new(io.now(), &setup, (EPOCH, Cut(0)), Filter::Without(Tenants::new()), 1);
+        Ok(Trying(trial, Outcome::Pending(Instant::START), setup))
     });
     world.run_until(|world| !matches!(world.role::<Trying>(copy).1, Outcome::Pending(_)));
     matches!(world.role::<Trying>(copy).1, Outcome::Evaluated(_))

@@ -669,6 +669,9 @@ pub struct Status {
     pub stale: Vec<SourceId>,
     /// The programs that have failed, and whose gaps are open, each with the time of the cut that said so.
     pub failures: BTreeMap<ProgramId, (Failure, u64)>,
+    /// The same for the gaps of single tenants.
+    #[serde(default)]
+    pub tenant_failures: BTreeMap<ProgramId, Vec<(Failure, u64)>>,
     /// `None` for a node that has not been heard.
     pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
     /// By name.

@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_protocol::{Cut, Gaps};
+use cutwater_protocol::{Cut, StreamGaps};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Io, Job};
 use cutwater_tenant::{Pin, PublicView};
@@ -64,7 +64,7 @@ pub(crate) struct Backlog {
     /// The upper of each view that is followed; `None` until its snapshot.
     pub(crate) views: HashMap<ViewId, Option<Cut>>,
     /// The gaps of each view that has any which a tenant has yet to pass.
-    pub(crate) gaps: BTreeMap<ViewId, Gaps>,
+    pub(crate) gaps: BTreeMap<ViewId, StreamGaps>,
     pub(crate) public_views: BTreeMap<ViewId, PublicBacklog>,
     pub(crate) interests: Interests,
     recent_bytes: usize,

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use cutwater_protocol::{Cut, Epoch, Gaps, Lineage, QueryId};
+use cutwater_protocol::{Cut, Epoch, Gaps, Lineage, Marks, QueryId};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, is_damage, record, record::Scan};
 use cutwater_topology::{FORMAT, RevisionId, Shard, ViewId};
@@ -32,8 +32,8 @@ pub(crate) struct Resume {
     pub(crate) epoch: Epoch,
     pub(crate) lineage: Lineage,
     pub(crate) cut: Cut,
-    /// Whether each view is in a gap there.
-    pub(crate) gaps: BTreeMap<ViewId, bool>,
+    /// Which gaps each view is in there.
+    pub(crate) gaps: BTreeMap<ViewId, Marks>,
     /// The cut at which the last process without a manifest started.
     pub(crate) first_cut: Cut,
 }

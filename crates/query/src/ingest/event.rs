@@ -1,6 +1,6 @@
 //! What ingestion returns, and what it may see of how that has been applied.
 
-use cutwater_protocol::{Cut, Epoch};
+use cutwater_protocol::{Cut, Epoch, Marks};
 use cutwater_stream::Delta;
 use cutwater_tenant::{Basis, Published};
 use cutwater_topology::{Revision, ViewId};
@@ -22,8 +22,8 @@ pub(crate) enum Ingested {
     ViewOpened { view: ViewId, is_public: bool },
     /// A view's next delta.
     View(ViewId, Cut, ViewUpdate),
-    /// Whether a view is in a gap from a cut on. Tenants must not be stepped between its rows and this.
-    Gap { view: ViewId, cut: Cut, is_in_gap: bool },
+    /// Which gaps a view is in from a cut on. Tenants must not be stepped between its rows and this.
+    Gap { view: ViewId, cut: Cut, marks: Marks },
     /// A view has been removed, and holds back no tenant any more.
     ViewEnded(ViewId),
 }

@@ -49,11 +49,11 @@ impl InputStream {
     /// The deltas of one round, up to a cut. Only the last can be larger than `round_bytes`, or begin or end a gap.
     pub(super) fn release_round(&mut self, limit: Cut, round_bytes: usize) -> Vec<Delta> {
         let (mut deltas, mut bytes) = (Vec::new(), 0);
-        let is_in_gap = self.inlet.is_in_gap();
+        let marks = self.inlet.marks().clone();
         while self.has_more(limit)
             && deltas.len() < ROUND_DELTAS
             && bytes <= round_bytes
-            && self.inlet.is_in_gap() == is_in_gap
+            && *self.inlet.marks() == marks
         {
             self.due = Instant::START;
             match self.inlet.release_through(limit) {

@@ -117,8 +117,8 @@ impl InputStreams {
     /// What a later process must know to start at a cut that every stream has reached; `None` if that would be of no use.
     pub(crate) fn resume_at(&self, cut: Cut, Applied { backlog, .. }: Applied) -> Option<Resume> {
         let Origin { epoch, first_cut, .. } = self.origin.filter(|origin| cut >= origin.cut.max(self.floor()))?;
-        let is_in_gap = |view| backlog.gaps.get(&view).is_some_and(|gaps| gaps.contains(cut));
-        let gaps = backlog.views.keys().map(|&view| (view, is_in_gap(view))).collect();
+        let marks = |view| backlog.gaps.get(&view).map(|gaps| gaps.at(cut)).unwrap_or_default();
+        let gaps = backlog.views.keys().map(|&view| (view, marks(view))).collect();
         Some(Resume { shard: self.reader.shard, epoch, lineage: self.lineage().clone(), cut, gaps, first_cut })
     }
 
@@ -171,7 +171,7 @@ impl InputStreams {
         };
         let opened = self.views.push_mut(ViewStream::open(io, &self.reader, applied.revisions, view, (epoch, cut))?);
         let resume = self.resume.as_ref().filter(|resume| resume.cut == cut);
-        opened.began_in_gap = resume.and_then(|resume| resume.gaps.get(&view).copied());
+        opened.first_marks = resume.and_then(|resume| resume.gaps.get(&view).cloned());
         Ok(Some(Ingested::ViewOpened { view, is_public: opened.is_public() }))
     }
 

@@ -13,7 +13,7 @@ use crate::backlog::{Owner, partition_by_tenant};
 pub(crate) type ViewRows = Vec<(ViewId, Changes)>;
 
 pub(crate) struct PastViews {
-    tenant: Box<[u8]>,
+    tenant: Box<str>,
     epoch: Epoch,
     cut: Cut,
     views: Vec<PastView>,
@@ -46,16 +46,12 @@ impl InputStreams {
         let open = |id| {
             let view = network.views.get(&id)?;
             let owner = self.reader.owner(view.audience);
-            let inputs = self.reader.inputs(owner, &labelled(&view.from)).ok()?;
-            Some(PastView {
-                id,
-                owner,
-                inlet: Inlet::pinned(inputs, (epoch, cut)).taken_early(),
-                rows: Tally::default(),
-            })
+            let inlet =
+                self.reader.inlet(owner, &labelled(&view.from), |inputs| Inlet::pinned(inputs, (epoch, cut))).ok()?;
+            Some(PastView { id, owner, inlet: inlet.taken_early(), rows: Tally::default() })
         };
         let views = views.into_iter().map(open).collect::<Option<_>>()?;
-        Some(PastViews { tenant: tenant.as_bytes().into(), epoch, cut, views, has_failed: false })
+        Some(PastViews { tenant: tenant.into(), epoch, cut, views, has_failed: false })
     }
 }
 
@@ -76,8 +72,9 @@ impl PastViews {
     pub(crate) fn poll(&mut self, io: &mut dyn Io, lineage: &Lineage, floor: Cut) -> Reading {
         let mut deadline = Instant::NEVER;
         for view in self.views.iter_mut().filter(|view| view.inlet.released().is_none()) {
-            deadline = deadline.min(view.poll(io, &self.tenant));
-            self.has_failed |= view.inlet.is_in_gap() || view.inlet.check_against(self.epoch, lineage).is_err();
+            deadline = deadline.min(view.poll(io, self.tenant.as_bytes()));
+            self.has_failed |=
+                view.inlet.marks().include(&self.tenant) || view.inlet.check_against(self.epoch, lineage).is_err();
         }
         let unfinished = || self.views.iter().filter(|view| view.inlet.released().is_none());
         if self.has_failed || floor > self.cut && unfinished().next().is_some() {

@@ -11,10 +11,10 @@
 
 use std::sync::Arc;
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_rows::Tally;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId};
-use cutwater_stream::{Delta, Inlet, Input, Selection};
+use cutwater_stream::{Delta, Inlet, Input, Scopes, Selection};
 use cutwater_tenant::PublicView;
 use cutwater_topology::{Audience, Catalog, Output, Publisher, Revision, RevisionId, Shard, ViewId};
 
@@ -56,14 +56,21 @@ impl Reader {
         if relations.any(is_gone) { Err(revision_is_gone()) } else { Ok(()) }
     }
 
-    /// The inputs for this shard's rows of some relations, each under its label.
-    pub(super) fn inputs(&self, owner: Owner, wanted: &[(Output, usize)]) -> Result<Vec<Input>, Fatal> {
+    /// An inlet for this shard's rows of some relations, each under its label.
+    pub(super) fn inlet(
+        &self,
+        owner: Owner,
+        wanted: &[(Output, usize)],
+        open: impl FnOnce(Vec<Input>) -> Inlet,
+    ) -> Result<Inlet, Fatal> {
         self.check(wanted.iter().map(|(from, _)| from))?;
         let tenants = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
         let select = |&(from, label): &(Output, usize)| {
             (from.publisher, Selection { tenants, ..Selection::all(from.relation, label) })
         };
-        Ok(Input::gather(&self.catalog.layout, self.me, wanted.iter().map(select)))
+        let inputs = Input::gather(&self.catalog.layout, self.me, wanted.iter().map(select));
+        let scopes = Scopes::of_shards(&self.catalog, &inputs);
+        Ok(open(inputs).scoped(&scopes))
     }
 }
 
@@ -79,8 +86,8 @@ pub(super) struct ViewStream {
     from: Vec<Output>,
     /// A cut at which it has those. Its snapshot is needed at the first such cut.
     since: Cut,
-    /// If a manifest ends there: whether that has it in a gap, until the snapshot has shown the same.
-    pub(super) began_in_gap: Option<bool>,
+    /// If a manifest ends there: the marks with which that has it, until the snapshot has shown the same.
+    pub(super) first_marks: Option<Marks>,
     stream: InputStream,
     /// A large delta that is being prepared on another thread.
     preparing: Option<Job<(Cut, ViewUpdate)>>,
@@ -101,14 +108,15 @@ impl ViewStream {
     ) -> Result<Self, Fatal> {
         let found = revisions.at(since).network.views.get(&view).ok_or_else(revision_is_gone)?;
         let (owner, from) = (reader.owner(found.audience), found.from.clone());
-        let stream = InputStream::new(Inlet::pinned(reader.inputs(owner, &labelled(&from))?, (epoch, since)));
+        let stream =
+            InputStream::new(reader.inlet(owner, &labelled(&from), |inputs| Inlet::pinned(inputs, (epoch, since)))?);
         let mut opened = ViewStream {
             view,
             owner,
             epoch,
             from,
             since,
-            began_in_gap: None,
+            first_marks: None,
             stream,
             preparing: None,
             difference: None,
@@ -156,8 +164,9 @@ impl ViewStream {
         let Some((revision, from, at)) = next else { return Ok(()) };
         let gained = from.iter().filter(|it| !self.from.contains(it)).map(|&it| (it, GAINED));
         let lost = self.from.iter().filter(|it| !from.contains(it)).map(|&it| (it, LOST));
-        let inputs = reader.inputs(self.owner, &Vec::from_iter(gained.chain(lost)))?;
-        let inlet = Inlet::resuming(inputs, Some((self.epoch, self.stream.cut().unwrap_or(self.since))));
+        let start = Some((self.epoch, self.stream.cut().unwrap_or(self.since)));
+        let inlet =
+            reader.inlet(self.owner, &Vec::from_iter(gained.chain(lost)), |inputs| Inlet::resuming(inputs, start))?;
         self.difference = Some(Difference::new(revision, from, at, inlet));
         Ok(())
     }
@@ -254,14 +263,16 @@ impl ViewStream {
         }
         let last = deltas.last().map(|delta| delta.cut);
         // A snapshot within a gap has a round of its own.
-        if self.began_in_gap.take() == Some(!(self.stream.inlet.is_in_gap() && last == Some(self.since))) {
+        let of_snapshot =
+            || if last == Some(self.since) { self.stream.inlet.marks().clone() } else { Marks::default() };
+        if self.first_marks.take().is_some_and(|marks| marks != of_snapshot()) {
             return Err(Fatal::OtherGaps);
         }
         for delta in deltas {
             events.extend(self.deliver(io, delta, round_bytes, applied));
         }
         if let Some(cut) = last {
-            events.push(Ingested::Gap { view: self.view, cut, is_in_gap: self.stream.inlet.is_in_gap() });
+            events.push(Ingested::Gap { view: self.view, cut, marks: self.stream.inlet.marks().clone() });
         }
         self.switch(io, reader, registry.lineage(), applied, &mut events)?;
         Ok(events)
@@ -310,13 +321,14 @@ impl ViewStream {
         self.stream.inlet.close(io);
         if self.from.is_empty() {
             self.carried = Some(difference.into_tally(io));
-            events.push(Ingested::Gap { view: self.view, cut: at, is_in_gap: false });
+            events.push(Ingested::Gap { view: self.view, cut: at, marks: Marks::default() });
             events.extend(self.deliver(io, Delta { cut: at, changes: Vec::new() }, self.round_bytes(applied), applied));
             return Ok(());
         }
-        let (inputs, earlier) =
-            (reader.inputs(self.owner, &labelled(&self.from))?, [&self.stream.inlet, &difference.stream.inlet]);
-        let inlet = Inlet::after(inputs, (self.epoch, last), lineage, &earlier);
+        let earlier = [&self.stream.inlet, &difference.stream.inlet];
+        let inlet = reader.inlet(self.owner, &labelled(&self.from), |inputs| {
+            Inlet::after(inputs, (self.epoch, last), lineage, &earlier)
+        })?;
         self.carried = Some(difference.into_tally(io));
         self.stream = InputStream::new(inlet);
         self.look_ahead(io, reader, applied.revisions)

@@ -4,7 +4,7 @@ use cutwater_datalog::clock;
 use cutwater_datalog::shape::Text;
 use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
-use cutwater_protocol::{Cut, Gaps, QueryId};
+use cutwater_protocol::{Cut, Marks, QueryId};
 use cutwater_rows::Sign;
 use cutwater_store::parallel::Parallelism;
 use cutwater_stream::Delta;
@@ -40,7 +40,7 @@ impl Tenants {
             }
             Ingested::ViewOpened { view, is_public } => self.backlog.add_view(view, is_public),
             Ingested::View(view, cut, update) => self.ingest_view(view, cut, update),
-            Ingested::Gap { view, cut, is_in_gap } => self.mark_view(view, cut, is_in_gap),
+            Ingested::Gap { view, cut, marks } => self.mark_view(view, cut, &marks),
             Ingested::ViewEnded(view) => self.end_view(view),
         }
     }
@@ -80,9 +80,9 @@ impl Tenants {
         self.wake(Upstream::View(view), cut);
     }
 
-    fn mark_view(&mut self, view: ViewId, cut: Cut, is_in_gap: bool) {
-        if self.backlog.gaps.get(&view).is_some_and(Gaps::is_open) != is_in_gap {
-            self.backlog.gaps.entry(view).or_default().set(cut, is_in_gap);
+    fn mark_view(&mut self, view: ViewId, cut: Cut, marks: &Marks) {
+        if self.backlog.gaps.get(&view).map(|gaps| gaps.at(cut)).unwrap_or_default() != *marks {
+            self.backlog.gaps.entry(view).or_default().set(cut, marks);
             for id in Vec::from_iter(self.readers(view)) {
                 self.schedule(id);
             }

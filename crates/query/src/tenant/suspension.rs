@@ -113,6 +113,7 @@ impl Tenant {
         for (view, gaps) in &backlog.gaps {
             let Some(readers) = self.views.get(view).map(|state| &state.readers) else { continue };
             let Some(&(first, _)) = readers.first() else { continue };
+            let gaps = gaps.of(&self.name);
             let mut starts = readers.range((self.cut.next(), QueryId(0))..).map(|&(start, _)| start);
             next = earliest(next, gaps.next_bound(self.cut.max(first)));
             next = earliest(next, starts.find(|&start| gaps.contains(start)));
@@ -122,7 +123,7 @@ impl Tenant {
 
     /// What the gaps at a cut call for.
     pub(super) fn switch_at(&self, cut: Cut, backlog: &Backlog) -> Switch {
-        let views = backlog.gaps.iter().filter(|(_, gaps)| gaps.contains(cut));
+        let views = backlog.gaps.iter().filter(|(_, gaps)| gaps.of(&self.name).contains(cut));
         let readers = views.filter_map(|(view, _)| self.views.get(view)).flat_map(|state| &state.readers);
         let started = readers.filter(|&&(start, _)| start <= cut);
         let mut switch =

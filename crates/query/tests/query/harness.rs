@@ -392,7 +392,7 @@ impl Harness {
         let bound = self.bounds.remove(&(publisher, cut));
         self.with_stream(publisher, |stream| match bound {
             Some(true) => stream.open_gap(cut),
-            Some(false) => stream.close_gap(delta),
+            Some(false) => stream.append_marked(delta, &Default::default()),
             None => stream.append(delta),
         });
     }

@@ -136,7 +136,7 @@ impl Runner for Story {
                 "append" => self.write(copy, |stream| stream.append(delta.clone()))?,
                 "extend" => self.write(copy, |stream| stream.extend(delta.clone()))?,
                 "open_gap" => self.write(copy, |stream| stream.open_gap(cut))?,
-                "close_gap" => self.write(copy, |stream| stream.close_gap(delta.clone()))?,
+                "close_gap" => self.write(copy, |stream| stream.append_marked(delta.clone(), &Default::default()))?,
                 "compact" => {
                     self.write(copy, |stream| stream.raise_floor(cut))?;
                     let extent = |world: &World| world.role::<Publishing>(copy).outlet.stream(STREAM).extent();

@@ -145,6 +145,8 @@ impl Join<'_, '_> {
         let head = &self.store.tables[self.head as usize];
         let fits = (most_rows * head.row_bytes()) as i64 <= self.meter.headroom.bytes;
         let may_share = fits && lanes.len() > 1 && head.index_count() <= COUNTED_INDEXES;
+        // The sampler sees nothing of other threads.
+        let may_share = may_share && self.code.tenant_registers.is_empty();
         let checkpoint = self.meter.suspend_watchdog();
         match may_share.then(|| self.context.threads()).flatten() {
             Some(parallelism) => self.run_on_threads(task, lanes, parallelism)?,

@@ -34,6 +34,7 @@ use crate::{
     budget::{Meter, Metered, Size},
     eval::{
         code::{Code, Maintenance, Op, Source, Span},
+        sampler::Sampler,
         stopwatch::Stopwatch,
         store::{Store, TableId},
     },
@@ -68,6 +69,8 @@ pub struct Context {
     pub is_step_large: bool,
     /// Where a program's time goes.
     pub stopwatch: Stopwatch,
+    /// Whose it is.
+    pub sampler: Sampler,
     /// The tables that come to a fixed point before each round of the others, and so add nothing to the order of their ranks.
     pub eager: BTreeSet<usize>,
 }
@@ -278,6 +281,7 @@ impl<'a> Join<'a, '_> {
         let op = &self.code.ops[at];
         if !matches!(op, Op::ScanIfFewer { .. } | Op::Jump(_)) {
             self.meter.spend(self.scratch.frame.bindings())?;
+            self.sample_if_due(at)?;
         }
         let holds = match *op {
             Op::Scan { .. } => {
@@ -302,7 +306,12 @@ impl<'a> Join<'a, '_> {
             Op::ScanIfFewer { bounds, scan } => return Ok(self.scan_if_fewer(bounds, scan as usize).then_some(at + 1)),
             Op::Jump(to) => return Ok(Some(to as usize)),
             Op::InRange { bounds, number } => self.is_in_range(bounds, number),
-            Op::Derive(head) => self.derive(head).map(|()| false)?,
+            Op::Derive(head) => {
+                if self.maintenance == Maintenance::Stateless {
+                    self.sample_unstored(at);
+                }
+                self.derive(head).map(|()| false)?
+            }
         };
         Ok(holds.then_some(at + 1))
     }

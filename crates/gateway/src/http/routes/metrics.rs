@@ -200,6 +200,9 @@ fn add_failures(registry: &Registry, status: &Status) {
     for (program, failure) in failures() {
         cuts.with_label_values(&[program, &failure.relation]).set(failure.cut as f64);
     }
+    let waiting = status.programs.iter().flat_map(|program| &program.waiting_tenants).map(|it| &it.tenant);
+    let help = "Tenants that wait for a program which goes on for the others.";
+    gauge(registry, "waiting_tenants", help, std::collections::BTreeSet::from_iter(waiting).len() as f64);
 }
 
 /// A report's counters, and those of its fields that are metrics too.

@@ -15,16 +15,16 @@ use cutwater_api::{
     ErrorCode, Subject,
     status::{
         FloorHolder, GATEWAY_MOVES, Gateway, Health, Hold, Inputs, Node, Pace, Program, ProgramFailure, Relation,
-        Source, Status, Version, ViewStatus,
+        Source, Status, Version, ViewStatus, WaitingTenant,
     },
 };
 use cutwater_protocol::{
     Cut, format_time, log,
     log::NodeStatus,
-    report::{Cause, Progress, SourceReport},
+    report::{Cause, Failure, Progress, SourceReport},
 };
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Catalog, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
+use cutwater_topology::{Catalog, GapScope, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
 
 use super::{
     queries::{describe_columns, describe_view},
@@ -138,11 +138,16 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
     let mut nodes: Nodes = layout.iter().map(node).collect();
     // For each program that is in a gap, for how many milliseconds. Its copies' lag says that too, while `time` stands still.
     let (mut programs, mut gaps) = (Programs::new(), BTreeMap::new());
+    let behind_tenants = network.behind_tenants(|id| status.tenant_failures.contains_key(&id));
     for (&id, program) in &network.programs {
         let copies = layout.copies(Publisher::Program(id));
         let failure = status.failures.get(&id);
         let inputs = program.inputs.iter().flat_map(|(_, outputs)| outputs);
         let waits = inputs.filter_map(|output| Some((output.publisher, *gaps.get(&output.publisher)?)));
+        let waits = waits.chain(behind_tenants.get(&id).filter(|gap| gap.0 == GapScope::All).map(|&(_, cause)| {
+            let since = status.tenant_failures[&cause].iter().map(|&(_, since)| since).min().unwrap_or(status.time);
+            (Publisher::Program(cause), status.time.saturating_sub(since))
+        }));
         // Within a gap the copies report cut after cut, but have no rows for any since it began.
         let lag = copies.iter().filter_map(|copy| nodes.get(copy)?.lag_ms).min().unwrap_or(0);
         let own = failure.map(|&(_, since)| (Publisher::Program(id), status.time.saturating_sub(since).max(lag)));
@@ -151,16 +156,9 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
             let input = name_of(catalog, cause).filter(|_| failure.is_none());
             copies.iter().for_each(|copy| put_in_gap(nodes.get_mut(copy), input, lasted));
         }
-        let failure = failure.map(|(failure, since)| ProgramFailure {
-            cut: failure.cut.0,
-            time: format_time(*since),
-            relation: failure.relation.clone(),
-            out_of_work: failure.is_of_work(),
-            error: if let Cause::Error { message } = &failure.cause { Some(message.clone()) } else { None },
-            relation_bytes: if let Cause::Memory { bytes } = failure.cause { bytes } else { 0 },
-            memory: failure.memory,
-        });
-        programs.insert(id, describe_program(network, program, failure, &programs, &nodes, &copies));
+        let waiting_tenants = status.tenant_failures.get(&id).into_iter().flatten().map(describe_tenant).collect();
+        let described = describe_program(network, program, failure.map(describe_failure), &programs, &nodes, &copies);
+        programs.insert(id, Program { waiting_tenants, ..described });
     }
     let source = |(index, source): (usize, &cutwater_topology::Source)| Source {
         name: source.name.clone(),
@@ -279,6 +277,23 @@ fn put_in_gap(node: Option<&mut Node>, input: Option<&str>, lag_ms: u64) {
     }
 }
 
+fn describe_failure((failure, since): &(Failure, u64)) -> ProgramFailure {
+    ProgramFailure {
+        cut: failure.cut.0,
+        time: format_time(*since),
+        relation: failure.relation.clone(),
+        out_of_work: matches!(failure.cause, Cause::Work | Cause::Delay),
+        error: if let Cause::Error { message } = &failure.cause { Some(message.clone()) } else { None },
+        relation_bytes: if let Cause::Memory { bytes } = failure.cause { bytes } else { 0 },
+        memory: failure.memory,
+    }
+}
+
+fn describe_tenant(logged @ (failure, _): &(Failure, u64)) -> WaitingTenant {
+    let tenant = failure.tenant.as_deref().unwrap_or_default().to_owned();
+    WaitingTenant { tenant, delayed_others: failure.cause == Cause::Delay, failure: describe_failure(logged) }
+}
+
 fn describe_program(
     network: &Network,
     program: &cutwater_topology::Program,
@@ -301,6 +316,7 @@ fn describe_program(
         inputs,
         nodes: names(nodes, copies),
         failure,
+        waiting_tenants: Vec::new(),
         pace: Pace { lag_ms, held_back_by },
     }
 }
@@ -390,6 +406,7 @@ mod tests {
         let (floor, floor_holders, seal_is_overdue) = (cut, Vec::new(), false);
         let reported = log::Status {
             stale: Vec::new(),
+            tenant_failures: Default::default(),
             epoch,
             cut,
             time: 0,

@@ -1,0 +1,76 @@
+//! Whether a plan keeps tenants apart.
+//!
+//! It does if its rules [preserve](crate::preserved) the columns that name tenants, and take each such name from another such column.
+//! Then to leave one tenant's rows out of the inputs leaves exactly that tenant's rows out of the outputs.
+
+use crate::{
+    Plan, clock,
+    plan::{Literal, RelationId, Rule, Term},
+    preserved::{Analysis, Preserved, Unpreserved},
+};
+
+/// Why a plan does not keep tenants apart, or does so only in part.
+#[derive(Clone, Copy, Debug)]
+pub enum Mixing<'a> {
+    /// A rule drops the tenant of a relation that it reads, or combines it with another.
+    Drops(Unpreserved<'a>),
+    /// A rule makes up the tenant in its head.
+    Invents(&'a Rule),
+    /// A rule derives rows of no tenant from the inputs. A failure there is one for all.
+    Lacks(&'a Rule),
+}
+
+impl<'a> Mixing<'a> {
+    /// The rule to change.
+    pub fn rule(self) -> &'a Rule {
+        match self {
+            Mixing::Drops(Unpreserved { rule, .. }) | Mixing::Invents(rule) | Mixing::Lacks(rule) => rule,
+        }
+    }
+}
+
+/// The column that names the tenant in each relation that has one, given some of those.
+pub fn tenant_columns(
+    plan: &Plan,
+    known: impl IntoIterator<Item = (RelationId, usize)>,
+) -> Result<Preserved, Mixing<'_>> {
+    let analysis = Analysis::new(plan);
+    let columns = analysis.follow(known).map_err(Mixing::Drops)?;
+    let has_tenant =
+        |literal: &Literal| matches!(literal, Literal::Present(atom) if columns.contains_key(&atom.relation));
+    let invents = |rule: &&Rule| columns.contains_key(&rule.head.relation) && !rule.body.iter().any(has_tenant);
+    let Some(rule) = rules(plan).find(invents) else { return Ok(columns) };
+    // If it has the tenant from a relation, the fault is that of a rule which reads that relation without.
+    let tenant = &rule.head.terms[columns[&rule.head.relation]];
+    let dropped = rule.body.iter().filter_map(Literal::atom).find_map(|atom| {
+        let column = atom.terms.iter().position(|term| term == tenant && matches!(term, Term::Variable(_)))?;
+        analysis.follow(columns.clone().into_iter().chain([(atom.relation, column)])).err()
+    });
+    Err(dropped.map_or(Mixing::Invents(rule), Mixing::Drops))
+}
+
+/// The first rule that may make many rows of no tenant: one that joins, enumerates or recurses over what follows from the inputs.
+pub fn first_without_tenant<'a>(plan: &'a Plan, columns: &Preserved) -> Option<Mixing<'a>> {
+    let mut varies =
+        Vec::from_iter(plan.relations.iter().map(|relation| relation.input && relation.name != clock::NAME));
+    plan.strata.iter().find_map(|stratum| {
+        let mut atoms = stratum.rules.iter().flat_map(|rule| &rule.body).filter_map(Literal::atom);
+        atoms.any(|atom| varies[atom.relation.0]).then_some(())?;
+        stratum.relations.iter().for_each(|it| varies[it.0] = !clock::is_of_deadlines(&plan.relations[it.0].name));
+        let multiplies = |rule: &&Rule| {
+            let factors = rule.body.iter().filter(|it| matches!(it, Literal::Present(_) | Literal::Range(_))).count();
+            let recurses =
+                rule.body.iter().filter_map(Literal::atom).any(|it| stratum.relations.contains(&it.relation));
+            let head = rule.head.relation;
+            (factors > 1 || recurses)
+                && varies[head.0]
+                && !columns.contains_key(&head)
+                && !plan.only_signals_errors(head)
+        };
+        stratum.rules.iter().find(multiplies).map(Mixing::Lacks)
+    })
+}
+
+fn rules(plan: &Plan) -> impl Iterator<Item = &Rule> {
+    plan.strata.iter().flat_map(|stratum| &stratum.rules)
+}

@@ -1,0 +1,146 @@
+//! Estimates whose work a program's step is doing, as a sampling profiler would.
+//!
+//! Every so much work, the join is asked for the tenant of one of its bindings, which is charged for all since the last sample.
+//! Nothing that a program derives depends on this. It only says whom to leave out when a step fails.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use cutwater_store::{symbols::Symbols, table::words::word_at};
+
+use super::{
+    code::{Op, Register},
+    join::Join,
+};
+use crate::budget::{Limit, Metered};
+
+/// The work between two samples.
+const SAMPLE_WORK: i64 = 1 << 13;
+/// No turn ends with fewer samples than this, as one may stand for a long task of somebody else's.
+const LEAST_SAMPLES: u64 = 8;
+/// Of the rows of outputs that are not stored, one in about so many is looked at.
+const SAMPLED_ROWS: usize = 64;
+
+/// How much of one step a tenant may take before it counts as [delaying](crate::Cause::Delay) the others. It must exceed both limits.
+#[derive(Clone, Debug)]
+pub struct Turn {
+    /// The time.
+    pub time: Duration,
+    /// The work of some tenants.
+    pub work_of: BTreeMap<Arc<str>, u64>,
+    /// That of any other.
+    pub work: u64,
+}
+
+/// What a program has sampled. That of a query does nothing.
+#[derive(Default)]
+pub struct Sampler {
+    pub turn: Option<Arc<Turn>>,
+    /// A sample is due once the meter has less work left than this. It is 0 if there are no tenants.
+    due: i64,
+    last: Option<Instant>,
+    /// Of this step, by the tenant's symbol.
+    shares: BTreeMap<Option<u32>, Share>,
+    /// The tenant whose turn has ended the step.
+    pub delaying: Option<u32>,
+    /// How many of the sampled rows of outputs that are not stored each tenant has, and how many rows come before the next such.
+    pub unstored: BTreeMap<Box<[u8]>, i64>,
+    unsampled_rows: usize,
+    random: u32,
+}
+
+#[derive(Default)]
+struct Share {
+    samples: u64,
+    work: u64,
+    time: Duration,
+}
+
+impl Sampler {
+    pub fn begin_step(&mut self) {
+        self.shares.clear();
+    }
+
+    /// The step goes on, with a new meter that has so much work left. It had done `done`.
+    pub fn resume(&mut self, left: i64, done: u64) {
+        (self.due, self.last) =
+            (left - SAMPLE_WORK + done as i64 % SAMPLE_WORK, (!self.shares.is_empty()).then(Instant::now));
+    }
+
+    /// The tenant that has taken most of the step's work, unless more was nobody's.
+    pub fn busiest(&self) -> Option<u32> {
+        *self.shares.iter().max_by_key(|(_, share)| share.work)?.0
+    }
+
+    /// Fixed intervals could fall in step with the rows.
+    fn random_below(&mut self, bound: usize) -> usize {
+        self.random = self.random.wrapping_add(0x9e37_79b9);
+        ((u64::from(self.random) * bound as u64) >> 32) as usize
+    }
+
+    fn charge(&mut self, tenant: Option<u32>, left: i64, symbols: &Symbols) -> Metered {
+        let (now, share) = (Instant::now(), self.shares.entry(tenant).or_default());
+        share.samples += 1;
+        share.work += (std::mem::replace(&mut self.due, left - SAMPLE_WORK) + SAMPLE_WORK - left) as u64;
+        share.time += self.last.replace(now).map_or(Duration::ZERO, |last| now - last);
+        let (Some(turn), Some(word)) = (&self.turn, tenant) else { return Ok(()) };
+        let work = |name| turn.work_of.get(name).copied().unwrap_or(turn.work);
+        let is_over = share.samples >= LEAST_SAMPLES
+            && share.time >= turn.time
+            && tenant_name(symbols.text(word)).is_some_and(|name| share.work > work(name));
+        self.delaying = tenant.filter(|_| is_over);
+        if is_over { Err(Limit::Work) } else { Ok(()) }
+    }
+}
+
+/// A tenant's name, unless the symbol is none that could be logged as one.
+pub(crate) fn tenant_name(symbol: &[u8]) -> Option<&str> {
+    const MOST_BYTES: usize = 1024;
+    str::from_utf8(symbol).ok().filter(|name| (1..=MOST_BYTES).contains(&name.len()))
+}
+
+impl Join<'_, '_> {
+    /// Before the step at this place is executed.
+    #[inline(always)]
+    pub(super) fn sample_if_due(&mut self, at: usize) -> Metered {
+        if self.meter.work < self.context.sampler.due { self.sample(at) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn sample(&mut self, at: usize) -> Metered {
+        let binds = |register: &Register| match self.code.ops[at] {
+            Op::Scan { pattern, .. } | Op::IntervalScan { pattern, .. } => {
+                self.code.numbers(pattern.binds).iter().skip(1).step_by(2).any(|bound| bound == register)
+            }
+            Op::ChoosePlan(_) | Op::Jump(_) | Op::ScanIfFewer { .. } | Op::Endpoint { .. } => true,
+            _ => false,
+        };
+        let register = self.code.tenant_registers[at];
+        // A later step will know.
+        if register.as_ref().is_some_and(binds) {
+            return Ok(());
+        }
+        let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
+        let binding = sampler.random_below(frame.bindings());
+        let tenant = register.map(|register| word_at(frame.read(&[register])[0], binding));
+        sampler.charge(tenant, self.meter.work, &self.context.symbols)
+    }
+
+    /// The step at this place is about to derive rows that are not stored.
+    pub(super) fn sample_unstored(&mut self, at: usize) {
+        let Some(&Some(register)) = self.code.tenant_registers.get(at) else { return };
+        let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
+        while sampler.unsampled_rows < frame.bindings() {
+            let tenant = self.context.symbols.text(word_at(frame.read(&[register])[0], sampler.unsampled_rows));
+            match sampler.unstored.get_mut(tenant) {
+                Some(rows) => *rows += self.pass.change,
+                None => _ = sampler.unstored.insert(tenant.into(), self.pass.change),
+            }
+            sampler.unsampled_rows += 1 + sampler.random_below(2 * SAMPLED_ROWS);
+        }
+        sampler.unsampled_rows -= frame.bindings();
+    }
+}

@@ -1,0 +1,114 @@
+//! Whose rows have made a step fail, in a program that keeps tenants apart.
+//!
+//! It is an estimate, which two copies need not share: the cut log records one tenant for all of them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cutwater_datalog::{Plan, plan::Literal, preserved::Preserved};
+use cutwater_store::table::Table;
+
+use super::{DeltaRules, loader::InputLoader};
+use crate::{
+    budget::Limit,
+    eval::{sampler::tenant_name, store::TableId},
+};
+
+/// About so many rows of each table are looked at.
+const SAMPLED_ROWS: usize = 1 << 12;
+
+/// Where the tenants are in a program's tables.
+#[derive(Default)]
+pub(super) struct TenantTables {
+    /// The column of each table that has one.
+    columns: BTreeMap<TableId, usize>,
+    /// The tables whose rows are errors, the first to be reported first.
+    errors: Vec<TableId>,
+}
+
+impl TenantTables {
+    pub fn new(plan: &Plan, tenants: &Preserved, loaders: &[InputLoader]) -> TenantTables {
+        let loaded = loaders.iter().filter_map(|loader| {
+            Some((loader.table, loader.columns.iter().position(|column| Some(column) == tenants.get(&loader.input))?))
+        });
+        let rules = plan.strata.iter().flat_map(|it| &it.rules).filter(|rule| Some(rule.head.relation) == plan.errors);
+        TenantTables {
+            columns: tenants.iter().map(|(relation, &column)| (relation.0 as TableId, column)).chain(loaded).collect(),
+            errors: rules
+                .flat_map(|rule| &rule.body)
+                .filter_map(Literal::atom)
+                .map(|it| it.relation.0 as TableId)
+                .collect(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.columns.is_empty()
+    }
+}
+
+impl DeltaRules {
+    /// The tenant without whose rows it would not have met a limit.
+    pub(super) fn blame(&self, limit: Limit) -> Option<Arc<str>> {
+        let (sampler, symbols) = (&self.context.sampler, &self.context.symbols);
+        let tenant = match limit {
+            _ if self.tenant_tables.is_empty() => None,
+            Limit::Work => sampler.delaying.or(sampler.busiest()).map(|word| symbols.text(word)),
+            Limit::Error => self.tenant_of_error(),
+            _ => self.largest_tenant(),
+        };
+        tenant_name(tenant?).map(Arc::from)
+    }
+
+    fn tenant_of_error(&self) -> Option<&[u8]> {
+        let table = |id: TableId| &self.derived.store.tables[id as usize];
+        let &first = self.tenant_tables.errors.iter().find(|&&id| table(id).present() > 0)?;
+        let offset = table(first).offsets(*self.tenant_tables.columns.get(&first)?).start;
+        table(first).present_ids().map(|row| self.context.symbols.text(table(first).word(row, offset))).min()
+    }
+
+    /// Unless it has less than belongs to no tenant, and the rest would not fit without it.
+    fn largest_tenant(&self) -> Option<&[u8]> {
+        let (store, symbols) = (&self.derived.store, &self.context.symbols);
+        let (mut sizes, mut columns) = (BTreeMap::<&[u8], i64>::new(), self.tenant_tables.columns.clone());
+        for summary in &store.summaries {
+            let column = summary.shape.columns.iter().position(|it| Some(it) == columns.get(&summary.shape.source));
+            columns.extend(column.map(|column| (summary.table, column)));
+        }
+        // Symbols are divided as the texts of the rows are, and what is not stored as its sampled rows are.
+        let (mut texts, mut all_texts) = (BTreeMap::<&[u8], i64>::new(), 0);
+        for (id, table) in (0..).zip(&store.tables) {
+            let (step, offsets) = (sampling_step(table), table.symbol_offsets());
+            let tenant_offset = columns.get(&id).map(|&column| table.offsets(column).start);
+            for row in table.ids().step_by(step) {
+                let text = (step * table.key(row, &offsets).map(|word| symbols.text(word).len()).sum::<usize>()) as i64;
+                all_texts += text;
+                if let Some(tenant) = tenant_offset.map(|offset| symbols.text(table.word(row, offset))) {
+                    *sizes.entry(tenant).or_default() += (step * table.bytes() / table.held()) as i64;
+                    *texts.entry(tenant).or_default() += text;
+                }
+            }
+        }
+        let mut add_share = |tenant, bytes: i64, part: i64, whole: i64| {
+            *sizes.entry(tenant).or_default() +=
+                (i128::from(bytes) * i128::from(part) / i128::from(whole.max(1))) as i64;
+        };
+        texts.into_iter().for_each(|(tenant, text)| add_share(tenant, symbols.bytes() as i64, text, all_texts));
+        let unstored = |of_tenants: bool| {
+            let outputs = (0..).zip(&self.scratch.outputs).filter(|(id, _)| columns.contains_key(id) == of_tenants);
+            outputs.map(|(_, output)| output.unstored_bytes).sum::<i64>()
+        };
+        let sampled = || self.context.sampler.unstored.iter().filter(|(_, rows)| **rows > 0);
+        let (of_tenants, all_sampled) = (unstored(true), sampled().map(|(_, rows)| rows).sum());
+        sampled().for_each(|(tenant, &rows)| add_share(tenant, of_tenants, rows, all_sampled));
+
+        let total = store.size().bytes + symbols.bytes() as i64 + of_tenants + unstored(false);
+        let common = total - sizes.values().sum::<i64>();
+        let (tenant, size) = sizes.into_iter().max_by_key(|&(_, size)| size)?;
+        (size >= common || total - size <= self.memory).then_some(tenant)
+    }
+}
+
+/// It is odd, as rows often come in pairs.
+fn sampling_step(table: &Table) -> usize {
+    (table.held() / SAMPLED_ROWS) | 1
+}

@@ -1,0 +1,266 @@
+//! Which programs keep tenants apart, and how far one tenant's gap reaches.
+//!
+//! The views say which columns name tenants. Those are followed back through the programs, and then forward to the readers that no such view has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cutwater_datalog::{
+    origin::places,
+    plan::{RelationId, declared_name},
+    preserved::{Preserved, Unpreserved},
+    tenancy::{Mixing, first_without_tenant, tenant_columns},
+};
+
+use crate::{Audience, Network, Output, Program, ProgramId, Publisher, View};
+
+/// Whose rows a reader lacks, while a stream that it reads lacks one tenant's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GapScope {
+    /// Nobody's: it reads only relations without a tenant.
+    Nobody,
+    /// That tenant's.
+    Tenant,
+    /// Everybody's, as it does not keep the tenants apart.
+    All,
+}
+
+impl GapScope {
+    /// That of a reader who finds the tenant in the column `read` of a relation, whose publisher has it in the column `published`.
+    pub fn of(published: Option<usize>, read: Option<usize>) -> GapScope {
+        match published {
+            None => GapScope::Nobody,
+            Some(_) if published == read => GapScope::Tenant,
+            Some(_) => GapScope::All,
+        }
+    }
+}
+
+impl Program {
+    /// The column of a relation that names its tenant.
+    pub fn tenant_column(&self, relation: usize) -> Option<usize> {
+        self.tenant_columns.get(&RelationId(relation)).copied()
+    }
+
+    /// Each relation that it reads, with the column in which it finds the tenant.
+    fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
+        self.inputs.iter().flat_map(|(input, from)| from.iter().map(|&output| (output, self.tenant_column(input.0))))
+    }
+}
+
+impl View {
+    fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
+        let column = if let Audience::Tenant { column } = self.audience { Some(column) } else { None };
+        self.from.iter().map(move |&output| (output, column))
+    }
+}
+
+/// By program, the columns in which its readers find tenants. The first reader of a relation decides.
+#[derive(Default)]
+struct Wanted(BTreeMap<ProgramId, Preserved>);
+
+impl Wanted {
+    fn add(&mut self, reads: impl Iterator<Item = (Output, Option<usize>)>) {
+        for (Output { publisher, relation }, column) in reads {
+            if let (Publisher::Program(id), Some(column)) = (publisher, column) {
+                self.0.entry(id).or_default().entry(RelationId(relation)).or_insert(column);
+            }
+        }
+    }
+}
+
+impl Network {
+    pub(crate) fn with_tenant_columns(mut self) -> Network {
+        let mut wanted = Wanted::default();
+        wanted.add(self.views.values().flat_map(View::reads));
+        for (id, program) in self.programs.iter_mut().rev() {
+            let columns = wanted.0.remove(id).and_then(|known| tenant_columns(&program.plan, known).ok());
+            program.tenant_columns = columns.unwrap_or_default();
+            wanted.add(program.reads());
+        }
+        for id in Vec::from_iter(self.programs.keys().copied()) {
+            let program = &self.programs[&id];
+            let known = Preserved::from_iter(self.offered_columns(program).chain(program.tenant_columns.clone()));
+            if known != program.tenant_columns
+                && let Ok(columns) = tenant_columns(&program.plan, known)
+            {
+                self.programs.entry(id).and_modify(|program| program.tenant_columns = columns);
+            }
+        }
+        self
+    }
+
+    /// The columns of a program's inputs in which their publishers have tenants.
+    fn offered_columns(&self, program: &Program) -> impl Iterator<Item = (RelationId, usize)> {
+        let inputs = program.inputs.iter().flat_map(|(input, from)| from.iter().map(move |output| (*input, output)));
+        inputs.filter_map(|(input, output)| Some((input, self.tenant_column(*output)?)))
+    }
+
+    fn tenant_column(&self, Output { publisher, relation }: Output) -> Option<usize> {
+        if let Publisher::Program(id) = publisher { self.programs[&id].tenant_column(relation) } else { None }
+    }
+
+    /// For each program that lacks any rows while some have gaps of single tenants: whose rows, and a program that is the reason.
+    pub fn behind_tenants(&self, has_gaps: impl Fn(ProgramId) -> bool) -> BTreeMap<ProgramId, (GapScope, ProgramId)> {
+        let mut behind = BTreeMap::new();
+        for (&id, program) in &self.programs {
+            let own = has_gaps(id).then_some((GapScope::Tenant, id));
+            behind.extend(own.max(self.widest_gap(&behind, program.reads())).map(|gap| (id, gap)));
+        }
+        behind
+    }
+
+    fn widest_gap(
+        &self,
+        behind: &BTreeMap<ProgramId, (GapScope, ProgramId)>,
+        reads: impl Iterator<Item = (Output, Option<usize>)>,
+    ) -> Option<(GapScope, ProgramId)> {
+        let gap = |(output, column): (Output, _)| {
+            let Publisher::Program(read) = output.publisher else { return None };
+            let &(scope, reason) = behind.get(&read)?;
+            let scope = if scope == GapScope::All { scope } else { GapScope::of(self.tenant_column(output), column) };
+            (scope != GapScope::Nobody).then_some((scope, reason))
+        };
+        reads.filter_map(gap).max()
+    }
+
+    /// Whether some view that depends on a program goes on for the other tenants, while one has a gap there.
+    pub fn goes_on_without_a_tenant(&self, program: ProgramId) -> bool {
+        let behind = self.behind_tenants(|id| id == program);
+        self.views.values().any(|view| matches!(self.widest_gap(&behind, view.reads()), Some((GapScope::Tenant, _))))
+    }
+
+    /// A note for each program in which one tenant's facts can stop other tenants, with the rule to change. Programs that share the rule share the note.
+    pub fn notes_on_tenants(&self) -> Vec<String> {
+        let (mut wanted, mut read) = (Wanted::default(), BTreeSet::new());
+        let views = || self.views.values().filter(|view| matches!(view.audience, Audience::Tenant { .. }));
+        wanted.add(views().flat_map(View::reads));
+        read.extend(
+            self.views
+                .values()
+                .filter(|view| view.audience.admits(false))
+                .flat_map(|view| &view.from)
+                .map(|output| output.publisher),
+        );
+        let (mut notes, mut described) = (BTreeMap::<String, Vec<&str>>::new(), BTreeMap::new());
+        for (&id, program) in self.programs.iter().rev().filter(|_| views().next().is_some()) {
+            wanted.add(program.reads());
+            if !read.contains(&Publisher::Program(id)) {
+                continue;
+            }
+            read.extend(program.reads().map(|(output, _)| output.publisher));
+            let known = self.offered_columns(program).chain(wanted.0.remove(&id).unwrap_or_default());
+            let plan = &*program.plan;
+            let mixing = tenant_columns(plan, known).map_or_else(Some, |columns| {
+                let any_rule =
+                    plan.strata.iter().flat_map(|it| &it.rules).find(|it| it.origin.is_some() && columns.is_empty());
+                first_without_tenant(plan, &columns).or(any_rule.map(Mixing::Lacks))
+            });
+            if let Some(mixing) = mixing {
+                let note = described
+                    .entry(std::ptr::from_ref(mixing.rule()))
+                    .or_insert_with(|| self.describe(program, mixing));
+                notes.entry(note.clone()).or_default().insert(0, &program.name);
+            }
+        }
+        let note = |(why, names): (String, Vec<&str>)| {
+            let (noun, verb) = if names.len() == 1 { ("program", "does") } else { ("programs", "do") };
+            format!("note: the {noun} `{}` {verb} not keep tenants apart{why}", names.join("`, `"))
+        };
+        notes.into_iter().map(note).collect()
+    }
+
+    fn describe(&self, program: &Program, mixing: Mixing) -> String {
+        let name = |relation: RelationId| declared_name(&program.plan.relations[relation.0].name);
+        let head = name(mixing.rule().head.relation);
+        let help = match mixing {
+            Mixing::Drops(Unpreserved { relation, column, .. }) => format!(
+                "column {} of `{}` names the tenant; have the same variable there and as the tenant of `{head}`",
+                column + 1,
+                name(relation)
+            ),
+            Mixing::Invents(_) => format!("take the tenant of `{head}` from an atom that is not negated"),
+            Mixing::Lacks(rule) if program.plan.relations[rule.head.relation.0].name != head => {
+                "some of these atoms are joined before any that has a tenant; give one of them a column for the tenant"
+                    .to_owned()
+            }
+            Mixing::Lacks(_) => {
+                format!("no view or reader finds a tenant in `{head}`; give it a column for the tenant")
+            }
+        };
+        let places = places(&self.definition.rules_of(&program.name)).unwrap_or_default();
+        let place = mixing.rule().origin.as_ref().and_then(|origin| places.get(origin));
+        let place = place.map(|it| format!("\n --> {}:{}\n  | {}", it.file, it.line, it.text)).unwrap_or_default();
+        format!("{place}\n  = help: {help}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Definition;
+
+    /// `second` reads `first`, and a view shows each tenant its rows of `second`.
+    fn network(first: &str, second: &str) -> Network {
+        let text = "sources.s.schema = 's.dl'
+            programs.first = { rules = 'first.dl', inputs.i = 's.i', inputs.c = 's.c' }
+            programs.second = { rules = 'second.dl', inputs.i = 'first.o', inputs.c = 's.c' }
+            views.v = { from = 'second.o', tenant_column = 't' }";
+        let schema = ".decl i(t: symbol, x: number) .decl c(x: number)";
+        let [first, second] = [first, second]
+            .map(|rules| format!("{schema} .decl o(t: symbol, x: number) .input i, c .output o\n{rules}"));
+        Network::check(&Definition::new(text, [("s.dl", schema), ("first.dl", &first), ("second.dl", &second)]))
+            .unwrap()
+    }
+
+    const COPY: &str = "o(t, x) :- i(t, x).";
+
+    fn scope_at_second(network: &Network) -> Option<GapScope> {
+        network.behind_tenants(|id| id == ProgramId(0)).get(&ProgramId(1)).map(|gap| gap.0)
+    }
+
+    #[test]
+    fn joins_negations_aggregates_arithmetic_and_common_rows_keep_tenants_apart() {
+        for rules in [
+            "o(t, x) :- i(t, x), c(x), !i(t, x + 1).",
+            "o(t, x) :- i(t, x), i(t, y), x + y < now().",
+            "o(t, x + y) :- o(t, x), i(t, y), x < 9. o(t, 0) :- i(t, _).",
+            "o(t, n * 2) :- i(t, _), n = sum x * x : { i(t, x), !c(x) }.",
+            "o(t, n) :- i(t, y), n = count : { i(t, x), x < y }. o(t, a) <= o(t, b) :- b <= a.",
+        ] {
+            let network = network(rules, rules);
+            assert_eq!(
+                (network.notes_on_tenants(), scope_at_second(&network)),
+                (vec![], Some(GapScope::Tenant)),
+                "{rules}"
+            );
+            assert!(network.goes_on_without_a_tenant(ProgramId(0)));
+        }
+    }
+
+    #[test]
+    fn the_rule_that_mixes_tenants_is_named() {
+        for rule in [
+            "o(t, x) :- i(t, x), i(_, x + 1).",
+            "o(t, x) :- i(t, x), !i(\"admin\", x).",
+            "o(t, n) :- i(t, _), n = count : { i(_, _) }.",
+            "o(cat(t, \"s\"), x) :- i(t, x).",
+            "o(\"admin\", x) :- c(x).",
+        ] {
+            let network = network(COPY, &format!("{COPY}\n{rule}"));
+            let named =
+                format!("note: the program `second` does not keep tenants apart\n --> second.dl:3\n  | {rule}\n");
+            let notes = network.notes_on_tenants();
+            assert!(notes.iter().any(|note| note.starts_with(&named)), "{notes:?}");
+            assert!(network.programs.values().all(|program| program.tenant_columns.is_empty()));
+        }
+    }
+
+    #[test]
+    fn a_recursion_without_a_tenant_is_named_and_the_other_rules_stay_apart() {
+        let network =
+            network(".decl r(x: number) r(x) :- c(x).\nr(x + 1) :- r(x), c(x).\no(t, x) :- i(t, x), r(x).", COPY);
+        let [note] = &network.notes_on_tenants()[..] else { panic!("one note") };
+        assert!(note.contains("`first`") && note.contains("first.dl:3"), "{note}");
+        assert_eq!(scope_at_second(&network), Some(GapScope::Tenant));
+    }
+}
