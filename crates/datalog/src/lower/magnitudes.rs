@@ -10,20 +10,31 @@ use crate::plan::{Arithmetic, Constant, Expression, Extreme, Functor, Literal, T
 /// A variable's bound is given up beyond this size, as each use repeats it.
 const MOST_TERMS: usize = 128;
 
+#[derive(Default)]
 struct Magnitudes {
-    /// The variables that have values before the first range.
+    /// The variables that have values without any range.
     known: BTreeSet<Variable>,
     /// A bound on some of the others.
     bounds: BTreeMap<Variable, Expression>,
 }
 
-/// For a test of an overflow at the end of a body: the place of the first range, and a test there that holds wherever the other comes to.
-pub(super) fn before_ranges(body: &[Literal], test: &Literal) -> Option<(usize, Literal)> {
+/// For a test of an overflow at the end of a body with ranges: the literals that need none of those, and a test after them that holds
+/// wherever the other comes to.
+pub(super) fn without_ranges(body: &[Literal], test: &Literal) -> Option<(Vec<Literal>, Literal)> {
     let Literal::Test(_, Expression::Apply(Functor::FaultOf(partial), arguments), _) = test else { return None };
-    let first = body.iter().position(|it| matches!(it, Literal::Range(_)))?;
-    let mut magnitudes =
-        Magnitudes { known: body[..first].iter().flat_map(Literal::variables).collect(), bounds: BTreeMap::new() };
-    for literal in &body[first..] {
+    let is_range = |literal: &Literal| matches!(literal, Literal::Range(_));
+    if !body.iter().any(is_range) {
+        return None;
+    }
+    let (mut magnitudes, mut kept, mut ranging) = (Magnitudes::default(), Vec::new(), BTreeSet::new());
+    for literal in body {
+        let variables = literal.variables();
+        if !is_range(literal) && variables.is_disjoint(&ranging) {
+            magnitudes.known.extend(variables);
+            kept.push(literal.clone());
+            continue;
+        }
+        ranging.extend(variables.difference(&magnitudes.known));
         let bound = match literal {
             Literal::Range(range) => magnitudes.of_result(Functor::Max, &[range.from.clone(), range.to.clone()]),
             Literal::Let(_, value) => magnitudes.of(value),
@@ -34,7 +45,7 @@ pub(super) fn before_ranges(body: &[Literal], test: &Literal) -> Option<(usize, 
         magnitudes.bounds.extend(literal.result().zip(bound).filter(is_small));
     }
     let bound = magnitudes.of_result(partial.functor(), arguments)?;
-    Some((first, Literal::Test(Test::Equal, bound, number(i64::MAX))))
+    Some((kept, Literal::Test(Test::Equal, bound, number(i64::MAX))))
 }
 
 impl Magnitudes {

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use cutwater_rows::Type;
 
-use super::{Lowering, magnitudes::before_ranges, simplify, variables, variables::Part};
+use super::{Lowering, magnitudes::without_ranges, simplify, variables, variables::Part};
 use crate::{
     plan::{Arithmetic, Atom, Constant, Expression, Fold, Functor, Literal, Rule, Test, Variable},
     problem::Problem,
@@ -27,12 +27,13 @@ impl Lowering<'_> {
             variables.push(Type::Number);
             for (at, literal) in body.iter().enumerate() {
                 for test in tests_of(literal, sum_result) {
-                    let (at, test) = before_ranges(&body[..at], &test).unwrap_or((at, test));
+                    let (before, test) =
+                        without_ranges(&body[..at], &test).unwrap_or_else(|| (body[..at].to_vec(), test));
                     let mut needed = Vec::new();
                     test.visit_operands(&mut |variable| needed.push(variable));
                     // A query reads a view only under the keys that its rule has for it.
-                    let scan = (!self.is_query).then(|| scan_for(&body[..at], &needed)).flatten();
-                    let mut part = scan.unwrap_or_else(|| linked_to(&body[..at], &needed, variables.len()));
+                    let scan = (!self.is_query).then(|| scan_for(&before, &needed)).flatten();
+                    let mut part = scan.unwrap_or_else(|| linked_to(&before, &needed, variables.len()));
                     part.push(test);
                     self.spend(&part)?;
                     simplify::drop_unused(&head, &mut part, variables.len());
