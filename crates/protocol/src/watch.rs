@@ -95,8 +95,8 @@ pub struct Subscription {
 /// Such a watch goes on when one of its queries is deleted, for as long as that is evaluated. It may have no query at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    /// With [`Start::After`], if the client has other queries. The first event is then at this cut, or the first after it that can be served.
-    pub change: Option<Cut>,
+    /// Unless the client is within the span already, its first event is at this cut, or at the first after it that can be served.
+    pub first: Option<Cut>,
     /// That event has the whole answers of the last so many queries.
     pub added: usize,
     /// The first cut of the next span, which is no later than `known`. Before it the watch ends, with [`EndReason::Reached`].

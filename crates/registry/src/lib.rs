@@ -346,7 +346,7 @@ impl Registry {
         if self.names[tenant].is_empty() {
             self.names.remove(tenant);
         }
-        if self.subscriptions.on_deleted(tenant, id, self.next) && self.queries[&id].known.failure.is_none() {
+        if self.subscriptions.on_deleted(tenant, id, self.next) {
             self.subscriptions.deleted.entry(tenant.to_owned()).or_default().insert(id);
             self.queries[&id].emit(effects, Sign::Insert, QueryAttribute::Deleted);
         } else {

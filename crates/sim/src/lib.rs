@@ -53,6 +53,8 @@ mod scenario;
 #[cfg(test)]
 mod stalls;
 mod subscriber;
+#[cfg(test)]
+mod subscriptions;
 mod supervisors;
 mod tenant_gaps;
 mod transport;

@@ -164,6 +164,30 @@ def test_a_query_without_answers_makes_it_wait_until_that_is_taken_out(query):
         assert brief(next(fresh)) == ({"even": [2]}, [], [])
 
 
+@pytest.mark.bug(273)
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_failure_takes_no_earlier_diff_from_a_reader_that_is_behind(is_deleted):
+    with Cluster(FILES, "--replicas", 1) as cluster:
+        cluster.register("t", "late", ".decl a(x: number) .output a a(x) :- e(y), x = range(1, y).")
+        add(cluster, "even")
+        define(cluster, "*")
+        live = read(cluster)
+        start, seen = next(live)["id"], []
+        for change in "insert", "delete":
+            cluster.write("s", **{change: {"e": [[2]]}})
+            seen.append(next(live))
+        add(cluster, "odd")
+        seen.append(next(live))
+        if is_deleted:
+            cluster.ok(T, "DELETE", "/v1/queries/late")
+            seen.append(next(live))
+        insert(cluster, 9000)
+        last = next(live)
+        replay = read(cluster, f"after={start}")
+        assert [next(replay) for _ in seen] == seen
+        assert next(replay)["kind"] == last["kind"] == ("diff" if is_deleted else "waiting")
+
+
 def test_a_large_diff_is_held_whole_until_its_owner_releases_it():
     with Cluster(FILES) as cluster:
         add(cluster, "all", "even")

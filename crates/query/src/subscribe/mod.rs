@@ -99,6 +99,10 @@ impl Watches {
             Request::Cancel(id) => self.remove(key(id), tenants),
             Request::Credit(id, bytes) => {
                 let key = key(id);
+                // It is for pieces of the gateway's previous subscription, which this one's first credit has left out.
+                if let Some((_, subscription)) = self.pending.get_mut(&key) {
+                    subscription.credit += bytes;
+                }
                 let Some(watch) = self.watches.get_mut(&key) else { return Ok(()) };
                 let was_spent = watch.credit <= 0;
                 watch.credit += bytes as isize;
@@ -154,7 +158,7 @@ impl Watches {
         let mut keys = Vec::new();
         self.subscribers.for_each(query, |key, _| keys.push(key));
         for key in keys {
-            if let Some(end_reason) = self.watches[&key].end_reason(tenants) {
+            if let Some(end_reason) = self.watches[&key].end_reason(query, tenants) {
                 self.end(io, key, end_reason, tenants);
             }
         }

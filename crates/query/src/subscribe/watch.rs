@@ -60,7 +60,8 @@ pub(crate) struct Watch {
     state: State,
     /// Only if its gateway takes no chunks.
     expander: Option<Expander>,
-    span: Option<Box<Span>>,
+    /// With the failure of a query, if it has been cut short for that.
+    span: Option<Box<(Span, Option<EndReason>)>>,
 }
 
 enum State {
@@ -132,7 +133,7 @@ pub(crate) enum Next {
 impl Watch {
     /// Validates a subscription of this epoch, once the registry has been read as far as the gateway knew it.
     pub(crate) fn validate(subscription: &Subscription, start: Cut, tenants: &mut Tenants) -> io::Result<Admission> {
-        let span = subscription.span.as_deref().copied().unwrap_or_default();
+        let mut span = subscription.span.as_deref().copied().unwrap_or_default();
         if subscription.queries.is_empty() {
             return Ok(span::without_queries(subscription, span, tenants));
         }
@@ -142,6 +143,10 @@ impl Watch {
         let reached = tenants.cut_of(tenant, &subscription.queries);
         let queries = match live(tenants, tenant, &subscription.queries, subscription.span.is_some()) {
             Ok(queries) => queries,
+            Err(end_reason) => return Ok(Admission::Reject(end_reason)),
+        };
+        let failure = match span::end_at_failure(&mut span, subscription, &queries) {
+            Ok(failure) => failure,
             Err(end_reason) => return Ok(Admission::Reject(end_reason)),
         };
         let mut watch = Box::new(Watch {
@@ -163,10 +168,10 @@ impl Watch {
             start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
             expander: (!subscription.takes_chunks).then(Expander::default),
-            span: subscription.span.clone(),
+            span: subscription.span.as_ref().map(|_| Box::new((span, failure))),
         });
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
-        let mut first = since.max(subscription.not_before).max(span.change.unwrap_or_default());
+        let mut first = since.max(subscription.not_before).max(span.first.unwrap_or_default());
         // A first read waits out any gap. Only at the span's end is it known whether that outlasts the span.
         let may_read = span.until.is_none_or(|until| until <= reached.next());
         let (from, is_cursor) =
@@ -208,13 +213,13 @@ impl Watch {
             return Ok(Admission::Reject(EndReason::Gone));
         }
         let is_kept = |(NextEvent::Diff(cut) | NextEvent::Merged(cut))| cut >= subscription.not_before;
-        if span.change.is_none() && cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
+        if span.first.is_none() && cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });
         }
         if !may_read {
             return Ok(Admission::Defer);
-        } else if span.change.is_some() && queries.iter().all(|query| cursor >= query.since) {
+        } else if span.first.is_some() && queries.iter().all(|query| cursor >= query.since) {
             watch.state = State::Reading(PieceKind::Diff);
             return Ok(Admission::Accept(watch, Some((first, ReadRequest::Change(ids.clone(), cursor, kept.len())))));
         }
@@ -252,7 +257,7 @@ impl Watch {
     pub(crate) fn receive(&mut self, ReadResult { cut, parts, .. }: ReadResult) {
         let State::Reading(kind) = self.state else { panic!("rows for a watch that requested none") };
         let kind = if kind == PieceKind::Diff && cut > self.cut.next() { PieceKind::Merged } else { kind };
-        if let Some(limit) = self.row_limit(cut).filter(|_| kind != PieceKind::Snapshot)
+        if let Some(limit) = self.row_limit(kind, cut)
             && let rows = parts.iter().map(|part| part.rows.len() as u64).sum()
             && limit < rows
         {
@@ -318,8 +323,12 @@ impl Watch {
     }
 
     /// Why it cannot go on, if one of its queries has ended.
-    pub(crate) fn end_reason(&self, tenants: &Tenants) -> Option<EndReason> {
-        live(tenants, self.tenant, &self.queries, self.span.is_some()).err()
+    pub(crate) fn end_reason(&self, ended: QueryId, tenants: &Tenants) -> Option<EndReason> {
+        match self.span {
+            // Its gateway asks anew, for what is left of the span.
+            Some(_) => tenants.get(self.tenant).and_then(|it| it.live(ended)).is_none().then_some(EndReason::Stalled),
+            None => live(tenants, self.tenant, &self.queries, false).err(),
+        }
     }
 
     /// Whether its queries have gaps, and it has no event left to send.
@@ -484,11 +493,11 @@ fn live<'a>(
     tenants: &'a Tenants,
     tenant: TenantId,
     queries: &[QueryId],
-    takes_deleted: bool,
+    is_of_span: bool,
 ) -> Result<Vec<&'a Query>, EndReason> {
-    let find = |(index, &query)| match tenants.query(tenant, query).filter(|it| takes_deleted || !it.is_deleted) {
+    let find = |(index, &query)| match tenants.query(tenant, query).filter(|it| is_of_span || !it.is_deleted) {
         None => Err(EndReason::Deleted(index)),
-        Some(Query { failure: Some(reason), .. }) => Err(EndReason::Failed(index, reason.clone())),
+        Some(Query { failure: Some(reason), .. }) if !is_of_span => Err(EndReason::Failed(index, reason.clone())),
         Some(query) => Ok(query),
     };
     queries.iter().enumerate().map(find).collect()

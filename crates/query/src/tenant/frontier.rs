@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, QueryId};
 use cutwater_tenant::Basis;
 
 use super::{
@@ -273,7 +273,8 @@ impl Tenant {
                 return;
             };
             let ((requested, requester), request) = due.remove_entry();
-            let has_diffs = |ids: &[_], after| ids.iter().all(|&id| self.live(id).is_some_and(|it| it.since <= after));
+            let has_diffs =
+                |ids: &[QueryId], after| ids.iter().all(|id| self.queries.get(id).is_some_and(|it| it.since <= after));
             let (ids, not_before, less) = match &request {
                 ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
                 ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
@@ -291,7 +292,9 @@ impl Tenant {
                     continue;
                 }
             };
-            let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
+            let kept = if let ReadRequest::Change(.., kept) = request { kept } else { 0 };
+            let find = |(index, id)| if index < kept { self.queries.get(id).map(Box::as_ref) } else { self.live(*id) };
+            let Some(queries) = ids.iter().enumerate().map(find).collect::<Option<Vec<_>>>() else { continue };
             let first = queries.iter().map(|query| query.since).fold(requested, Cut::max);
             let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
             let cut = match (&request, requester) {
@@ -317,7 +320,7 @@ impl Tenant {
                 continue;
             };
             let mut read = AsOfRead { requester, cut, sums: Vec::new(), queries: Vec::with_capacity(ids.len()) };
-            if let ReadRequest::Change(_, after, kept) = request {
+            if let ReadRequest::Change(_, after, _) = request {
                 read.sums.extend(ids[..kept].iter().map(|&id| history.diffs.reader(id, after.next(), cut)));
                 input.read_bytes += read.sums.iter().map(DiffReader::size).sum::<usize>();
             }

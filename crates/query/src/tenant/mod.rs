@@ -278,15 +278,25 @@ impl Tenant {
 
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
     pub(crate) fn end(&mut self, id: QueryId, failure: Option<&str>, history: &mut History) -> bool {
-        let Some(Query { registered, failure: earlier, plan_bytes, text, .. }) =
-            self.queries.swap_remove(&id).map(|it| *it)
-        else {
-            return false;
-        };
+        let Some(query) = self.queries.swap_remove(&id) else { return false };
+        let Query { registered, first_cut, since, last_answered, failure: earlier, plan_bytes, text, .. } = *query;
+        // Its gaps are forgotten, so its history ends before the first.
+        let reached = self.suspensions.gaps_of(&[id]).bounds().map(Cut::previous).fold(self.cut, Cut::min);
+        let last_answered =
+            failure.and(if earlier.is_some() { last_answered } else { (since < reached).then_some(reached) });
         text.iter().for_each(|text| text.patience.end());
         self.plan_bytes -= plan_bytes;
         if let Some(reason) = failure {
-            self.queries.insert(id, Box::new(Query { failure: Some(reason.to_owned()), ..Query::default() }));
+            self.queries.insert(
+                id,
+                Box::new(Query {
+                    failure: Some(reason.to_owned()),
+                    first_cut,
+                    since,
+                    last_answered,
+                    ..Query::default()
+                }),
+            );
         }
         self.uncompiled.remove(&(registered, id));
         self.unstarted.remove(&(registered, id));
@@ -296,7 +306,7 @@ impl Tenant {
         self.unread_views.extract_if((id, ViewId(0))..=(id, ViewId(usize::MAX)), |_| true).for_each(drop);
         self.suspensions.forget(id);
         self.removed.push(id);
-        if !self.id.is_fork() {
+        if !self.id.is_fork() && last_answered.is_none() {
             history.diffs.remove(id);
         }
         earlier.is_none()

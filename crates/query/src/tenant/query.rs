@@ -24,6 +24,8 @@ pub(crate) struct Query {
     /// The registry waits for no answer that is acknowledged below this cut, and takes no such acknowledgement.
     pub(crate) sealed: Cut,
     pub(crate) failure: Option<String>,
+    /// If it has failed, the cut up to which its diffs stay in the history, for the readers of named subscriptions.
+    pub(crate) last_answered: Option<Cut>,
     /// Whether it is evaluated only for named subscriptions, as it has been deleted.
     pub(crate) is_deleted: bool,
     /// Its own cursor and those of named subscriptions, in no order.

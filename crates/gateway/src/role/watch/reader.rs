@@ -10,7 +10,7 @@
 //! that the client has there, so every reader and every replay has the same events. No event goes out before the record is known
 //! to hold at its cut.
 //!
-//! A span in which a query has failed has no events. The reader waits there, and its next event is merged across it.
+//! A span ends early where the diffs of a failed query do. The reader waits there, and its next event is merged across the rest.
 
 use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
 
@@ -49,14 +49,18 @@ pub(super) struct Reader {
     is_looking_up: bool,
     /// Whether the span was planned from an earlier record.
     needs_review: bool,
-    /// The queries that the client has.
+    /// The queries that the client has, and a position of their span.
     has: Vec<(QueryId, String)>,
+    has_at: Position,
     /// Whether it has been told those of the span.
     is_announced: bool,
+    /// The failed queries of which it has had all diffs.
+    exhausted: BTreeSet<QueryId>,
     /// The spans before this position are over.
     position: Position,
     pub(super) span: Span,
-    /// The position at which that ends.
+    /// A position within that, and the one at which it ends.
+    span_at: Position,
     until: Option<Position>,
     /// The notice that the client has had since its last event.
     told: Option<Waiting>,
@@ -68,6 +72,7 @@ struct Plan {
     queries: Vec<(QueryId, String)>,
     views: BTreeSet<ViewId>,
     span: Span,
+    position: Position,
     until: Option<Position>,
 }
 
@@ -89,6 +94,9 @@ impl Reader {
             is_looking_up: false,
             needs_review: false,
             has: Vec::new(),
+            exhausted: BTreeSet::new(),
+            has_at: Position(0),
+            span_at: Position(0),
             is_announced: false,
             position: Position(0),
             span: Span::default(),
@@ -115,29 +123,32 @@ impl Reader {
         };
         let mut cut = not_before.max(after.unwrap_or_default());
         let mut position = self.position.max(record.complete_from);
+        let has = BTreeSet::from_iter(self.has.iter().map(|&(id, _)| id));
+        let has_no_diffs =
+            |it: &&Member| it.query.is_none() || !has.contains(&it.id) || self.exhausted.contains(&it.id);
         let until = loop {
             cut = first_with(cut, position)?;
             position = cuts.follower.at(cut).ok_or(Obstacle::Cuts((Publisher::Cuts, cut.0)))?.registry();
-            match (record.members_at(position).find_map(failure), record.next_change(position)) {
+            match (record.members_at(position).filter(has_no_diffs).find_map(failure), record.next_change(position)) {
                 (None, until) => break until,
                 (Some(_), Some(next)) => position = next,
                 (Some(why), None) => return Err(Obstacle::Failure(why)),
             }
         };
         let members = record.members_at(position);
-        let has = BTreeSet::from_iter(self.has.iter().map(|&(id, _)| id));
         let (kept, added): (Vec<_>, Vec<_>) = members.clone().partition(|member| has.contains(&member.id));
-        let is_changed = after.is_some() && (kept.len() < has.len() || !added.is_empty());
+        // Even with the same queries, no event may be of a span that is passed over.
+        let is_another = self.has_at < record.complete_from || record.next_change(self.has_at) != until;
         let released = record.summary.released.filter(|&(epoch, _)| epoch == cuts.epoch());
         let span = Span {
-            change: is_changed.then_some(cut),
+            first: (after.is_none() || is_another).then_some(cut),
             added: added.len(),
             until: until.map(|position| first_with(cut, position)).transpose()?,
             hold: record.summary.hold_above.map(|rows| (rows, released.map_or(Cut(0), |(_, cut)| cut))),
         };
         let queries = kept.into_iter().chain(added).map(|member| (member.id, member.name.clone())).collect();
         let views = members.flat_map(|member| &member.query).flat_map(|query| &query.views).copied().collect();
-        Ok(Plan { queries, views, span, until })
+        Ok(Plan { queries, views, span, position, until })
     }
 }
 
@@ -227,6 +238,7 @@ impl WatchState {
         };
         let has = record.members_at(position).filter(|_| after.is_some());
         (reader.has, reader.position) = (has.map(|member| (member.id, member.name.clone())).collect(), position);
+        reader.has_at = position;
         Ok(present.map(|acked| acked.cursor.1))
     }
 
@@ -235,8 +247,8 @@ impl WatchState {
         let (after, reader) = (self.after(), self.reader());
         reader.needs_review = false;
         match reader.plan(&context.shared.cuts, after, not_before) {
-            Ok(Plan { queries, views, span, until }) => {
-                (reader.span, reader.until, reader.is_announced) = (span, until, false);
+            Ok(Plan { queries, views, span, position, until }) => {
+                (reader.span, reader.span_at, reader.until, reader.is_announced) = (span, position, until, false);
                 (self.ids, self.request.queries) = queries.into_iter().unzip();
                 self.views = views.into_iter().collect();
                 Ok(true)
@@ -322,9 +334,12 @@ impl WatchState {
         if std::mem::replace(&mut reader.is_announced, true) {
             return None;
         }
+        reader.has_at = reader.span_at;
         let (ids, names) = (BTreeSet::from_iter(&self.ids), self.request.queries.clone());
         let had = std::mem::replace(&mut reader.has, self.ids.iter().copied().zip(names.clone()).collect());
-        let removed = had.into_iter().filter(|(id, _)| !ids.contains(id)).map(|(_, name)| name).collect();
+        reader.exhausted.retain(|id| ids.contains(id));
+        let removed =
+            BTreeSet::from_iter(had).into_iter().filter(|(id, _)| !ids.contains(id)).map(|(_, name)| name).collect();
         Some(QueryChange { names, added: reader.span.added, removed }.into())
     }
 
@@ -336,7 +351,10 @@ impl WatchState {
                 Duration::ZERO
             }
             (EndReason::Reached(_), None) => self.progress_interval(),
-            (EndReason::Deleted(_) | EndReason::Failed(..), _) => RETRY,
+            (&(EndReason::Deleted(index) | EndReason::Failed(index, _)), _) => {
+                let id = self.ids[index];
+                if self.reader().exhausted.insert(id) { Duration::ZERO } else { RETRY }
+            }
             _ => return false,
         };
         if let (&EndReason::Reached(reached), Some(cut)) = (ending, self.after()) {

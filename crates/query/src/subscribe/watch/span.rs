@@ -8,7 +8,7 @@ use cutwater_protocol::{
 };
 
 use super::{Admission, Next, NextEvent, State, Watch};
-use crate::schedule::Tenants;
+use crate::{schedule::Tenants, tenant::Query};
 
 /// Serves a span that has no queries, and so perhaps no tenant, as far as the registry has been read.
 pub(super) fn without_queries(subscription: &Subscription, span: Span, tenants: &Tenants) -> Admission {
@@ -19,7 +19,7 @@ pub(super) fn without_queries(subscription: &Subscription, span: Span, tenants: 
             last,
         )
     };
-    match (subscription.start, span.change) {
+    match (subscription.start, span.first) {
         (Start::After(cursor), Some(cut)) if cut == cursor.next() => event(PieceKind::Diff, cut),
         (Start::After(_), Some(cut)) => event(PieceKind::Merged, cut),
         (Start::After(cursor), None) if cursor < last && span.until.is_none() => event(PieceKind::Progress, last),
@@ -28,15 +28,46 @@ pub(super) fn without_queries(subscription: &Subscription, span: Span, tenants: 
     }
 }
 
+/// Cuts a span short where the diffs of a failed query end, and gives that failure if so. It is an error if nothing is left.
+pub(super) fn end_at_failure(
+    span: &mut Span,
+    subscription: &Subscription,
+    queries: &[&Query],
+) -> Result<Option<EndReason>, EndReason> {
+    let (kept, mut ending) = (&queries[..queries.len() - span.added], None);
+    for (index, query) in queries.iter().enumerate() {
+        let Some(failure) = query.failure.clone().map(|reason| EndReason::Failed(index, reason)) else { continue };
+        // None of its whole answers is left, so the client must have one from which all diffs lead on.
+        let goes_on = |last: &Cut| {
+            matches!(subscription.start, Start::After(cursor) if cursor < *last
+                && subscription.not_before <= cursor.next()
+                && kept.iter().all(|query| query.since <= cursor))
+        };
+        let Some(last) = query.last_answered.filter(|_| index < kept.len()).filter(goes_on) else {
+            return Err(failure);
+        };
+        if span.until.is_none_or(|until| last.next() < until) {
+            (span.until, ending) = (Some(last.next()), Some(failure));
+        }
+    }
+    Ok(ending)
+}
+
 impl Watch {
     pub(super) fn until(&self) -> Option<Cut> {
-        self.span.as_ref()?.until
+        self.span.as_ref()?.0.until
     }
 
-    /// How many rows the diff of a cut may have.
-    pub(super) fn row_limit(&self, cut: Cut) -> Option<u64> {
-        let Span { hold, until, .. } = **self.span.as_ref()?;
-        hold.filter(|&(_, released)| cut > released && until.is_none_or(|until| cut < until)).map(|(rows, _)| rows)
+    /// How many rows an event may have. A merged diff ends later each time that it is made, so it goes if it includes a released cut.
+    pub(super) fn row_limit(&self, kind: PieceKind, cut: Cut) -> Option<u64> {
+        let (rows, released) = self.span.as_ref()?.0.hold?;
+        let from = if kind == PieceKind::Merged { self.cut.next() } else { cut };
+        (kind != PieceKind::Snapshot && from > released && self.until().is_none_or(|until| cut < until)).then_some(rows)
+    }
+
+    /// How it ends, once it has sent all events up to a cut.
+    fn ending(&self, reached: Cut) -> EndReason {
+        self.span.as_ref().and_then(|span| span.1.clone()).unwrap_or(EndReason::Reached(reached))
     }
 
     /// What it sends in place of its next event, if anything.
@@ -53,7 +84,7 @@ impl Watch {
             (Some(NextEvent::Diff(cut)), _) if is_within(cut) => self.hold_if_large(cut, tenants).map(|()| None),
             (Some(NextEvent::Merged(cut)), _) if is_within(cut) => Ok(None),
             (_, Some(last)) if reached >= last => {
-                Ok(Some(Next::Ended(EndReason::Reached(self.gaps(tenants).last_outside(last)))))
+                Ok(Some(Next::Ended(self.ending(self.gaps(tenants).last_outside(last)))))
             }
             (_, Some(last)) if self.read_cut != Some(last) => Ok(Some(Next::AwaitCut(last))),
             _ => Ok(None),
@@ -62,11 +93,11 @@ impl Watch {
 
     /// How it ends if its first event would come after a gap that outlasts its span.
     pub(crate) fn give_up_span(&self) -> Option<EndReason> {
-        self.until().map(|_| EndReason::Reached(self.cut))
+        self.until().map(|_| self.ending(self.cut))
     }
 
     fn hold_if_large(&mut self, cut: Cut, tenants: &Tenants) -> io::Result<()> {
-        let Some(limit) = self.row_limit(cut).filter(|_| self.credit > 0) else { return Ok(()) };
+        let Some(limit) = self.row_limit(PieceKind::Diff, cut).filter(|_| self.credit > 0) else { return Ok(()) };
         let mut rows = 0;
         for query in self.next_diffs.queries_at(cut) {
             tenants.history.diffs.reader(query, cut, cut).drain(|diff| rows += diff.len() as u64)?;

@@ -1,0 +1,58 @@
+# Subscriptions as a sequence of watches
+
+## The problem
+
+A trial with a real consumer found that adding a query to a stream gave `410`, deleting one ended the stream, two instances both acted, and nothing showed that one had died.
+The contract asks that a change of a subscription's queries take effect at one cut, for every reader and every replay.
+
+Only the chosen designs were built. The others were ruled out by the arguments here, and have no figures.
+
+## Who knows the queries of a cut
+
+| option | verdict |
+|---|---|
+| The evaluator, from rows of the registry's stream | It would need the history of memberships below its manifest's cut, and a watch whose queries change in place. Both touch the code that every diff passes. |
+| Each reader looks its subscription up whenever a cut has moved the registry | Every acknowledgement moves it, so that is a linearizable read for each event of each reader. |
+| The gateway follows the registry's stream | A message for every cut, and a replay from the floor at each start, also without any subscription. |
+| **One call for the whole gateway: "which have changed after position p?"** | At most one in flight, none without readers, and it travels while the programs evaluate the cut. |
+
+So the gateway plans *spans*, and each is an ordinary watch that ends before a cut. The only new read is a span's first event. Putting the added queries last made the merged diff from saved answers work unchanged, as a missing earlier answer already counted as empty.
+A plain watch pays one test of an empty pointer at the gateway, and one at the evaluator. The price is that each change costs a reader time in proportion to all its queries.
+
+## Deleted queries
+
+An evaluator drops a deleted query's history at once. The usual sequence is to take a query out and then delete it, so a reader that was one second behind would have got a merged diff, where others got exact ones.
+The registry now keeps such a query without its name until the floor has passed its last span. Freezing its last answer instead would free the quota sooner, but a replay from the floor has to evaluate it anyway.
+The registry knows positions and no cuts, so its leader puts the floor's position into each seal.
+
+## One query, several cursors
+
+A query had one acknowledged cursor and one saved answer, and two subscriptions may share a query.
+
+- The earliest of their cursors would have let the one that is ahead expire.
+- A private copy of the query for each subscription would have doubled its memory and its work in a storm.
+- So cursors are counted references, by query and cut. The stream's rows and the requests already named the cut, and the old entries keep their effect.
+
+## Leases
+
+The number is a position of the registry, so it rises even if the subscription is deleted and made again. The leader's wall clock goes into the entry. It decides only when the next lease may be taken, and a clock that jumps either way ends a lease early.
+
+A gateway cannot tell a paused reader from a quiet one. If only acknowledgements renewed a lease, a plain `curl` would lose it unasked. If only the stream did, a paused sink would keep it. So the stream does by default, and the clients ask for `renew=acks`.
+A closed stream does not end a lease, since its reader may only be changing gateway.
+
+## Holding a diff
+
+The gateway would have had to buffer an event to count it. The evaluator has the rows, and a chunk knows its count. A release is a cut up to which all diffs go, so a replay is not held again.
+
+## Wrong guesses
+
+A span with a failed query has no events. If the spans before and after it have the same queries, I thought that the watch could simply go on, as all its rows would be right. They were, but its cursors then lay in the skipped span.
+A reader that resumed from one was told of the removal of a query that it had never had. Seven tests on real clusters passed; the first seed of `sim/src/subscriptions.rs` found it.
+
+I also took the cut log's tip to include every change that the lookup had seen. A change is in the registry some milliseconds before it is in a cut, so a snapshot could have the new queries at the cut before. Seed 13 found that.
+
+Seed 49 stalled for good. An evaluator dropped credit that came while a subscription waited to be validated. A plain watch could meet that only when it changed copy with a full window; a reader subscribes anew at every span.
+
+I had a failed query's whole span passed over, as its history was dropped. Another tester showed the cost (bug 273): a hole that opened and closed before the failure was never seen by a reader that was a second behind.
+An evaluator now keeps the diffs up to the failure. It has none of that query's whole answers, and a restart does not evaluate it again, so in those two cases the diff is still merged. Ending that needs the failure's cut in the registry.
+Sending the other queries' diffs without the failed one's was rejected: the events would claim an answer that did not hold.
