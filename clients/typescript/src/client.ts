@@ -1,5 +1,6 @@
 /** Writing, querying and watching. */
 
+import { Acknowledger } from "./acknowledger.js";
 import { latestWrite } from "./delivery.js";
 import {
   type Answer,
@@ -9,13 +10,15 @@ import {
   type Positions,
   readAtCut,
   readEvent,
+  readSubscription,
   type Row,
+  type Subscription,
   type Supposed,
   type Waiting,
   type WatchEvent,
 } from "./documents.js";
 import { type Problem, Refused, type RuleError } from "./errors.js";
-import { type Call, Gateways, ignore, segment, type Token } from "./gateways.js";
+import { type Call, Gateways, ignore, pause, segment, type Token } from "./gateways.js";
 import { stringifyValue } from "./json.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { readEvents } from "./sse.js";
@@ -60,6 +63,20 @@ export interface WatchOptions extends SnapshotOptions {
 export interface AskOptions extends CallOptions {
   /** The cut to ask about. The default is the latest. */
   cursor?: string | undefined;
+}
+
+export interface SubscriptionOptions extends CallOptions {
+  /** A diff of more rows is held until it is released. */
+  holdAbove?: number | undefined;
+}
+
+export interface SubscribeOptions extends CallOptions, Pick<WatchOptions, "onWaiting"> {
+  /** A cursor, or `null` for a snapshot. The default is the acknowledged cursor, or a snapshot if there is none. */
+  after?: string | null | undefined;
+  /** Waits until no other reader has a lease, and takes one. If it loses that, it throws `Refused`. */
+  leaseMs?: number | undefined;
+  /** With `false` it only looks. */
+  acknowledge?: boolean | undefined;
 }
 
 export interface WhyOptions extends AskOptions {
@@ -123,7 +140,7 @@ export class Client {
   /** Registers a query, and gives the warnings of its text. It is no error if the same one exists. */
   async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<string[]> {
     const body = { type: "text/plain", text: rules };
-    const answer = await this.#changeQuery({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    const answer = await this.#change({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
     return answer ? (JSON.parse(answer) as { warnings: RuleError[] }).warnings.map(({ rendered }) => rendered) : [];
   }
 
@@ -136,7 +153,7 @@ export class Client {
   /** Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it. */
   async removeQuery(name: string, { signal }: CallOptions = {}): Promise<void> {
     const path = `queries/${segment(name)}`;
-    await this.#changeQuery({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
+    await this.#change({ method: "DELETE", path, signal }).catch(ignore("unknown_query"));
   }
 
   /** A query's answer. It is no older than any that was served before. */
@@ -196,11 +213,97 @@ export class Client {
       throw new RangeError('a name has no comma; give each by itself, as in watch(["a", "b"])');
     }
     const fixed = { queries: names.join(), progress_ms: String(options.progressMs ?? 1000), notices: "true" };
+    return yield* this.#events("watch", fixed, names, options);
+  }
+
+  /** Makes or changes a subscription, and gives the first cut at which it has those queries, or with `"*"` all. */
+  async setSubscription(
+    name: string,
+    queries: string | readonly string[],
+    { holdAbove, signal }: SubscriptionOptions = {},
+  ): Promise<number> {
+    if (holdAbove !== undefined && !Number.isInteger(holdAbove)) throw new RangeError("holdAbove must be an integer");
+    const text = JSON.stringify({ queries: queries === "*" ? queries : [queries].flat(), hold_above: holdAbove });
+    const [path, body] = [`subscriptions/${segment(name)}`, { type: "application/json", text }];
+    return (JSON.parse(await this.#change({ method: "PUT", path, body, signal })) as { cut: number }).cut;
+  }
+
+  /** A subscription's queries, cursor and lag. */
+  async subscription(name: string, { signal }: CallOptions = {}): Promise<Subscription> {
+    const path = `subscriptions/${segment(name)}`;
+    return readSubscription(await this.#gateways.send({ method: "GET", path, signal }));
+  }
+
+  /** Deletes a subscription. It is no error if there is none. */
+  async removeSubscription(name: string, { signal }: CallOptions = {}): Promise<void> {
+    const path = `subscriptions/${segment(name)}`;
+    await this.#change({ method: "DELETE", path, signal }).catch(ignore("unknown_subscription"));
+  }
+
+  /** Lets a subscription's diffs up to a cursor go, whatever their size. */
+  async release(name: string, cursor: string, { signal }: CallOptions = {}): Promise<void> {
+    const body = { type: "application/json", text: JSON.stringify({ cursor }) };
+    await this.#gateways.change({ method: "POST", path: `subscriptions/${segment(name)}/release`, body, signal });
+  }
+
+  /** Each event of a subscription. One is acknowledged once the next is asked for. */
+  async *subscribe(name: string, options: SubscribeOptions = {}): AsyncGenerator<WatchEvent, never> {
+    const { after = ACKED, leaseMs, acknowledge = true } = options;
+    const path = `subscriptions/${segment(name)}`;
+    const acknowledger = new Acknowledger(this.#gateways, path, leaseMs);
+    let start = after ?? undefined;
+    let lastChange = after === ACKED ? undefined : start;
+    try {
+      for (;;) {
+        try {
+          for await (const event of this.#events<string>(
+            `${path}/events`,
+            {},
+            [],
+            { ...options, after: start },
+            acknowledger,
+          )) {
+            await acknowledger.checkLease(options.signal);
+            yield event;
+            if (event.kind !== "progress") lastChange = event.cursor;
+            if (acknowledge) acknowledger.applied = { cursor: event.cursor, unchanged_since: lastChange };
+          }
+        } catch (error) {
+          const code = error instanceof Refused && error.code;
+          const isStandby = code === "lease_conflict" && leaseMs && acknowledger.number === undefined;
+          if (!isStandby && code !== "not_acked") throw error;
+          start = (isStandby && after) || undefined;
+          if (isStandby) await pause();
+        }
+      }
+    } finally {
+      await acknowledger.finish();
+    }
+  }
+
+  /** Has the cluster keep a cursor good beyond the retention. Call it once the event is applied. */
+  async acknowledge(queries: string | readonly string[], cursor: string, { signal }: CallOptions = {}): Promise<void> {
+    const body = { type: "application/json", text: JSON.stringify({ queries: [queries].flat(), cursor }) };
+    // A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
+    const verdicts = [queries].flat().length > 1 ? [] : undefined;
+    await this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts);
+  }
+
+  /** The events of one stream after another. */
+  async *#events<Query extends string>(
+    target: string,
+    fixed: Record<string, string>,
+    names: readonly Query[],
+    options: WatchOptions,
+    acknowledger?: Acknowledger,
+  ): AsyncGenerator<WatchEvent<Query>, never> {
     let start = options.after ? { after: options.after } : this.#snapshotParameters(options);
     let lastChange = options.after ?? "";
     for (let resumes = false; ; resumes = true) {
-      const path = `watch?${new URLSearchParams({ ...fixed, ...start })}`;
-      const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes });
+      const path = `${target}?${new URLSearchParams({ ...fixed, ...start, ...acknowledger?.parameters() })}`;
+      const asked = performance.now();
+      const onOpened = (response: Response) => acknowledger?.onOpened(response, asked);
+      const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes }, onOpened);
       try {
         for await (const { event, id, data } of readEvents(stream)) {
           options.signal?.throwIfAborted();
@@ -211,8 +314,8 @@ export class Client {
             start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };
             yield read;
           } else if (event === "waiting") {
-            const { code, detail, since_cut } = JSON.parse(data) as Waiting & { since_cut: number };
-            options.onWaiting?.({ code, detail, sinceCut: since_cut });
+            const { since_cut, ...notice } = JSON.parse(data) as Waiting & { since_cut: number };
+            options.onWaiting?.({ ...notice, sinceCut: since_cut });
           } else if (event === "error") {
             const problem = JSON.parse(data) as Problem;
             if (!TRANSIENT.includes(problem.code)) throw new Refused(problem);
@@ -223,14 +326,6 @@ export class Client {
         throw error;
       }
     }
-  }
-
-  /** Has the cluster keep a cursor good beyond the retention. Call it once the event is applied. */
-  async acknowledge(queries: string | readonly string[], cursor: string, { signal }: CallOptions = {}): Promise<void> {
-    const body = { type: "application/json", text: JSON.stringify({ queries: [queries].flat(), cursor }) };
-    // A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
-    const verdicts = [queries].flat().length > 1 ? [] : undefined;
-    await this.#gateways.change({ method: "POST", path: "acks", body, signal }, verdicts);
   }
 
   #read<Document extends Cut>(text: string): Document {
@@ -247,7 +342,7 @@ export class Client {
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
-  async #changeQuery(call: Call): Promise<string> {
+  async #change(call: Call): Promise<string> {
     for (;;) {
       const known = await this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
       const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}`;

@@ -50,20 +50,43 @@ export interface Cause {
 /** One cut of a watch. A snapshot has the whole answers as inserts, and progress has no rows. */
 export interface WatchEvent<Query extends string = string> extends Cut {
   readonly kind: "snapshot" | "diff" | "progress";
-  /** For each watched query, whether it changed or not. */
+  /** For each watched query, whether it changed or not. A subscription's diff has those that changed or are added. */
   readonly changes: Readonly<Record<Query, Change>>;
   /** Whether it stands for several diffs that were too old to be kept apart. */
   readonly merged: boolean;
   /** In a diff, the only transaction that is new in its cut, if that was `alone`. */
   readonly cause?: Cause;
+  /** Where a subscription's queries change: those that it has from now on, whose whole answers are the inserts. */
+  readonly added?: readonly string[];
+  /** Those that it has no more. Forget their answers first, as another query of the same name may be added. */
+  readonly removed?: readonly string[];
+  /** The number of the reader's lease. */
+  readonly lease?: number;
 }
 
 /** The notice that a watch waits. Its next event ends the wait. */
 export interface Waiting {
   readonly code: string;
   readonly detail: string;
-  /** The first cut at which one of its queries has no answer. */
+  /** The first cut at which one of its queries has no answer, or whose diff is held. */
   readonly sinceCut: number;
+  /** With the code `held`: the cursor to release, and the size of its diff. */
+  readonly cursor?: string;
+  readonly rows?: number;
+}
+
+/** A named set of queries, and how far its reader has come. */
+export interface Subscription {
+  readonly queries: readonly string[];
+  /** Whether it has all queries, at any time. */
+  readonly all: boolean;
+  readonly holdAbove: number | null;
+  /** The cursor of the diff that is held for its size. */
+  readonly held: string | null;
+  readonly acked: string | null;
+  readonly lagMs: number;
+  /** The number of the lease, while one lasts. */
+  readonly lease: number | null;
 }
 
 /** What some transactions would do at one cut. The `tenant` of the operator's own queries is `null`. */
@@ -117,10 +140,12 @@ export function readEvent<Query extends string>(
   text: string,
   queries: readonly Query[],
 ): WatchEvent<Query> {
-  const sent = parse(text) as AsSent<WatchEvent>;
+  const sent = parse(text) as AsSent<WatchEvent> & { queries?: string[] };
   const { cut, revision, time, positions, history, stale, changes, merged = false, cause } = sent;
+  const { added, removed = [], lease } = sent;
   const changed = new Map(Object.entries(changes));
-  const all = Object.fromEntries(queries.map((query) => [query, { insert: [], delete: [], ...changed.get(query) }]));
+  const names = [...queries, ...(sent.queries ?? added ?? []), ...changed.keys()];
+  const all = Object.fromEntries(names.map((query) => [query, { insert: [], delete: [], ...changed.get(query) }]));
   return {
     kind,
     cursor,
@@ -133,5 +158,13 @@ export function readEvent<Query extends string>(
     merged,
     ...(stale && { stale }),
     ...(cause && { cause }),
+    ...(added && { added, removed }),
+    ...(lease && { lease }),
   };
+}
+
+export function readSubscription(text: string): Subscription {
+  type Sent = Subscription & { hold_above: number | null; lag_ms: number };
+  const { queries, all, hold_above, held, acked, lag_ms, lease } = JSON.parse(text) as Sent;
+  return { queries, all, holdAbove: hold_above, held, acked, lagMs: lag_ms, lease };
 }

@@ -24,7 +24,7 @@ export const MAX_PAUSE_MS = 250;
 /** A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause. */
 const STEADY_STREAM_MS = 1000;
 /** The refusals that the registry itself gives, knowing of all attempts that have taken effect. */
-const VERDICTS = ["cursor_gone", "query_conflict", "too_many_queries", "unknown_query"];
+const VERDICTS = ["cursor_gone", "query_conflict", "too_many_queries", "unknown_query", "unknown_subscription"];
 
 const TARGET_BYTES = 64 << 10;
 /** As a gateway refuses it. That closes the connection, so its answer may never be read. */
@@ -134,8 +134,9 @@ export class Gateways {
   }
 
   /** The body of a good response, as it comes. If that ends or breaks off, the gateway has failed. */
-  async *stream(call: Call): AsyncGenerator<string, void> {
+  async *stream(call: Call, onOpened?: (response: Response) => void): AsyncGenerator<string, void> {
     const [response, attempt, gateway] = await this.#retry(call, async (...opened) => opened);
+    onOpened?.(response);
     const began = performance.now();
     try {
       yield* attempt.pieces(response, SILENCE_TIMEOUT_MS);
@@ -223,7 +224,7 @@ export function segment(name: string): string {
   return encodeURIComponent(name);
 }
 
-function pause(): Promise<void> {
+export function pause(): Promise<void> {
   return sleep(Math.random() * MAX_PAUSE_MS);
 }
 

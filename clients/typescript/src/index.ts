@@ -1,7 +1,16 @@
 /** A client of Cutwater, which does what is easy to get wrong: retrying safely, failing over and resuming. */
 
 export { ACKED, Client } from "./client.js";
-export type { AskOptions, CallOptions, ClientOptions, SnapshotOptions, WatchOptions, WhyOptions } from "./client.js";
+export type {
+  AskOptions,
+  CallOptions,
+  ClientOptions,
+  SnapshotOptions,
+  SubscribeOptions,
+  SubscriptionOptions,
+  WatchOptions,
+  WhyOptions,
+} from "./client.js";
 export type {
   Answer,
   Cause,
@@ -14,6 +23,7 @@ export type {
   Positions,
   Row,
   Step,
+  Subscription,
   Supposed,
   Value,
   Waiting,

@@ -56,6 +56,8 @@ enum Command {
     Query(remote::Query),
     Answer(remote::Answer),
     Watch(remote::Watch),
+    Subscription(remote::Subscription),
+    Sink(remote::Sink),
     Why(remote::Why),
     Show(remote::Show),
     Ask(remote::Ask),
@@ -100,6 +102,7 @@ impl Command {
                 | Query(_)
                 | Answer(_)
                 | Watch(_)
+                | Subscription(_)
                 | Why(_)
                 | Show(_)
                 | Ask(_)
@@ -125,6 +128,8 @@ impl Command {
             Command::Query(query) => query.run(),
             Command::Answer(answer) => answer.run(),
             Command::Watch(watch) => watch.run(),
+            Command::Subscription(subscription) => subscription.run(),
+            Command::Sink(sink) => sink.run(),
             Command::Why(why) => why.run(),
             Command::Show(show) => show.run(),
             Command::Ask(ask) => ask.run(),

@@ -12,6 +12,8 @@ mod pipeline;
 mod producer;
 mod queries;
 mod revisions;
+mod sse;
+mod subscriptions;
 mod watch;
 mod writes;
 
@@ -33,6 +35,7 @@ pub use cutwater_api::{
     Answer, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Positions, Problem, Query,
     QueryChange, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery, Transaction, Waiting,
     Why,
+    subscriptions::{Queries, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
 use reqwest::{
     Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,
@@ -48,6 +51,7 @@ use self::{
 pub use self::{
     pipeline::{FirstAttempt, PIPELINE_DEPTH, Pipeline},
     producer::{Producer, Receipt},
+    subscriptions::{Acknowledger, Consumer},
     watch::{Start, Watch},
 };
 
@@ -266,7 +270,7 @@ impl Client {
 
     /// Watches queries. Nothing is sent until the first event is asked for.
     pub fn watch(&self, queries: &[impl AsRef<str>], start: Start) -> Watch<'_> {
-        Watch::new(self, queries.iter().map(|query| query.as_ref().to_owned()).collect(), start)
+        Watch::new(self, queries.iter().map(|query| query.as_ref().to_owned()).collect(), None, start)
     }
 
     /// Has the cluster remember a cursor for these queries, for [`Start::Acked`].

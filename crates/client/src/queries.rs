@@ -13,7 +13,7 @@ impl Client {
     /// Registers a query, and gives the warnings of its text. It is no error if the same one exists.
     pub fn add_query(&self, name: &str, rules: &str) -> Result<Vec<RuleError>, Error> {
         let with_rules = |request: RequestBuilder| request.header(CONTENT_TYPE, "text/plain").body(rules.to_owned());
-        let body = self.change_query(Method::PUT, name, with_rules)?;
+        let body = self.change_named(Method::PUT, ["queries", name], with_rules)?;
         Ok(if body.is_empty() { Vec::new() } else { parse::<QueryWarnings>(body)?.warnings })
     }
 
@@ -24,23 +24,25 @@ impl Client {
 
     /// Deletes a query. It is refused if there was none when the call began.
     pub fn remove_query(&self, name: &str) -> Result<(), Error> {
-        self.change_query(Method::DELETE, name, |request| request).map(drop)
+        self.change_named(Method::DELETE, ["queries", name], |request| request).map(drop).map(drop)
     }
 
-    fn change_query(
+    /// Changes a query or a subscription.
+    pub(crate) fn change_named(
         &self,
         method: Method,
-        name: &str,
+        [kind, name]: [&str; 2],
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
         loop {
-            let known: NameVersion = parse(self.call(Method::GET, &["queries", name, "version"], |request| request)?)?;
+            let known: NameVersion = parse(self.call(Method::GET, &[kind, name, "version"], |request| request)?)?;
             let at_version = |request: RequestBuilder| complete(request.query(&[("version", &known.version)]));
-            match self.change(method.clone(), &["queries", name], &mut Trail::default(), at_version) {
+            let is_gone = |code| {
+                method == Method::DELETE && matches!(code, ErrorCode::UnknownQuery | ErrorCode::UnknownSubscription)
+            };
+            match self.change(method.clone(), &[kind, name], &mut Trail::default(), at_version) {
                 Err(Error::Refused(why)) if why.code == ErrorCode::VersionConflict => {}
-                Err(Error::Refused(why)) if why.code == ErrorCode::UnknownQuery && known.exists => {
-                    return Ok(Bytes::new());
-                }
+                Err(Error::Refused(why)) if is_gone(why.code) && known.exists => return Ok(Bytes::new()),
                 outcome => return outcome,
             }
         }

@@ -9,6 +9,7 @@
 use std::{
     io,
     io::{BufRead, BufReader, Read},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -19,7 +20,8 @@ use reqwest::Response;
 
 use crate::{
     Attempt, Client, Error, Event, EventKind, Positions, Problem, RESPONSE_TIMEOUT, RETRY_INTERVAL,
-    STREAM_IDLE_TIMEOUT, Trail, parse,
+    STREAM_IDLE_TIMEOUT, Trail, parse, sse,
+    subscriptions::{Acknowledger, Subscriber},
 };
 
 /// The codes of an `error` event after which another stream may do better. A fixed token that has expired is then refused.
@@ -27,6 +29,8 @@ const TRANSIENT: [ErrorCode; 2] = [ErrorCode::Unavailable, ErrorCode::TokenExpir
 /// The value of `after` that stands for the acknowledged cursor.
 const ACKED: &str = "acked";
 
+/// How often a standby asks for the lease.
+const STANDBY_INTERVAL: Duration = Duration::from_millis(250);
 /// A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause.
 const STEADY_STREAM: Duration = Duration::from_secs(1);
 
@@ -52,6 +56,10 @@ pub struct Watch<'a> {
     stream: Option<BufReader<Body<'a>>>,
     has_lost_stream: bool,
     on_waiting: Box<dyn FnMut(Waiting) + Send + 'a>,
+    /// If it reads a named subscription.
+    subscriber: Option<Subscriber>,
+    /// Whether `start` is the cursor of an event that it has handed out.
+    has_delivered: bool,
 }
 
 /// A stream's bytes, as they come.
@@ -64,42 +72,61 @@ struct Body<'a> {
 }
 
 impl<'a> Watch<'a> {
-    pub(crate) fn new(client: &'a Client, queries: Vec<String>, start: Start) -> Watch<'a> {
+    pub(crate) fn new(
+        client: &'a Client,
+        queries: Vec<String>,
+        subscriber: Option<Subscriber>,
+        start: Start,
+    ) -> Watch<'a> {
         let last_change = if let Start::After(cursor) = &start { cursor } else { ACKED }.to_owned();
-        Watch { client, queries, start, last_change, stream: None, has_lost_stream: false, on_waiting: Box::new(drop) }
+        Watch {
+            client,
+            queries,
+            start,
+            last_change,
+            stream: None,
+            has_lost_stream: false,
+            on_waiting: Box::new(drop),
+            subscriber,
+            has_delivered: false,
+        }
     }
 
-    /// The same watch, which calls this when its queries wait for a failed program, and again if it reconnects meanwhile.
+    /// The same watch, which calls this when it waits, as for a failed program, and again if it reconnects meanwhile.
     pub fn on_waiting(self, on_waiting: impl FnMut(Waiting) + Send + 'a) -> Watch<'a> {
         Watch { on_waiting: Box::new(on_waiting), ..self }
     }
 
     /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
     pub fn next_event(&mut self) -> Result<Event, Error> {
-        let event = self.receive()?;
+        let event = self.next_with(parse_event)?;
         self.client.sightings.note(&event.cut_info.history, 1);
-        self.start = Start::After(event.cursor.clone());
-        if event.kind != EventKind::Progress {
-            self.last_change.clone_from(&event.cursor);
-        }
         Ok(event)
     }
 
-    /// Closes its connection, which counts against the tenant's quota. The next event is read by a new one.
-    pub fn disconnect(&mut self) {
-        self.has_lost_stream |= self.stream.take().is_some();
-    }
-
-    fn receive(&mut self) -> Result<Event, Error> {
+    /// The same in bounded memory: `take` gets the kind, the cursor and the JSON as it comes. If that is cut off, reading it fails,
+    /// and `take` is called anew. An event for which it fails otherwise comes again with the next call.
+    pub fn next_with<T, E: From<Error>>(
+        &mut self,
+        mut take: impl FnMut(EventKind, &str, &mut dyn Read) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let acknowledger = self.acknowledger().cloned();
+        if let (Some(acknowledger), Start::After(cursor), true) = (&acknowledger, &self.start, self.has_delivered) {
+            acknowledger.on_applied(cursor, Some(&*self.last_change).filter(|&since| since != ACKED));
+        }
         loop {
-            let mut stream = match self.stream.take() {
-                Some(stream) => stream,
-                None => BufReader::new(self.open()?),
-            };
-            if let Some(event) = read_event(&mut stream, &mut self.on_waiting)? {
-                self.stream = Some(stream);
+            let mut stream = self.take_stream()?;
+            let taken = read_event(&mut stream, &mut self.on_waiting, |kind, cursor, data| {
+                acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease())?;
+                take(kind, cursor, data).map(|taken| (kind, cursor.to_owned(), taken))
+            });
+            if let Some((kind, cursor, taken)) = taken? {
+                if kind != EventKind::Progress {
+                    self.last_change.clone_from(&cursor);
+                }
+                (self.stream, self.start, self.has_delivered) = (Some(stream), Start::After(cursor), true);
                 self.client.gateways.note_arrival();
-                return Ok(event);
+                return Ok(taken);
             }
             let Body { attempt, opened, .. } = stream.into_inner();
             self.client.gateways.note_failure(&attempt);
@@ -110,14 +137,59 @@ impl<'a> Watch<'a> {
         }
     }
 
+    /// Opens its stream now. It does not wait for another reader's lease.
+    pub fn connect(&mut self) -> Result<(), Error> {
+        if self.stream.is_none() {
+            self.stream = Some(BufReader::new(self.open()?));
+        }
+        Ok(())
+    }
+
+    /// Goes on from elsewhere, under the same lease. `unchanged_since` is the cursor of the last event that was no `progress`.
+    pub fn seek(&mut self, start: Start, unchanged_since: Option<String>) {
+        self.disconnect();
+        (self.start, self.last_change, self.has_delivered) = (start, unchanged_since.unwrap_or(ACKED.into()), false);
+    }
+
+    /// What acknowledges its events, if it reads a subscription.
+    pub fn acknowledger(&self) -> Option<&Arc<Acknowledger>> {
+        Some(&self.subscriber.as_ref()?.acknowledger)
+    }
+
+    /// Closes its connection, which counts against the tenant's quota. The next event is read by a new one.
+    pub fn disconnect(&mut self) {
+        self.has_lost_stream |= self.stream.take().is_some();
+    }
+
+    fn take_stream(&mut self) -> Result<BufReader<Body<'a>>, Error> {
+        let wanted = self.stream.is_none().then(|| self.start.clone());
+        loop {
+            let Err(error) = self.connect() else { return Ok(self.stream.take().expect("it has connected")) };
+            match (&error, self.acknowledger()) {
+                (Error::Refused(why), Some(_)) if why.code == ErrorCode::NotAcked => {
+                    self.start = Start::Snapshot(Positions::new())
+                }
+                (Error::Refused(why), Some(it)) if why.code == ErrorCode::LeaseConflict && it.is_standby() => {
+                    // The other reader may be the first to acknowledge.
+                    wanted.iter().for_each(|start| self.start.clone_from(start));
+                    thread::sleep(STANDBY_INTERVAL);
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+
     fn open(&self) -> Result<Body<'a>, Error> {
         if let Some(name) = self.queries.iter().find(|name| name.contains(',')) {
             return Err(Error::Unusable(format!("{name:?} is no query's name; give each name by itself")));
         }
         let client = self.client;
         let request = |url| {
-            let request =
-                client.http.get(url).query(&[("queries", self.queries.join(",").as_str()), ("notices", "true")]);
+            let request = client.http.get(url).query(&[("notices", "true")]);
+            let request = match self.acknowledger() {
+                Some(acknowledger) => acknowledger.ask_for_lease(request),
+                None => request.query(&[("queries", self.queries.join(","))]),
+            };
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
                 Start::After(cursor) if *cursor == self.last_change => request.query(&[("after", cursor)]),
@@ -128,11 +200,14 @@ impl<'a> Watch<'a> {
         let waits = matches!(&self.start, Start::Snapshot(at_least) if !at_least.is_empty() || !client.stale_ok);
         let within = if waits { RESPONSE_TIMEOUT } else { STREAM_IDLE_TIMEOUT };
         let mut trail = Trail { is_resuming: self.has_lost_stream, ..Trail::default() };
-        let opened = client.retry(&["watch"], within, &mut trail, request, async |_, head| Ok(head));
+        let (asked, path) =
+            (Instant::now(), self.acknowledger().map_or(vec!["watch"], |it| vec!["subscriptions", &it.name, "events"]));
+        let opened = client.retry(&path, within, &mut trail, request, async |_, head| Ok(head));
         if let (Err(error), Start::Snapshot(at_least)) = (&opened, &self.start) {
             client.sightings.note_failure(at_least, error);
         }
         let (attempt, response) = opened?;
+        self.acknowledger().inspect(|acknowledger| acknowledger.on_opened(&response, asked));
         Ok(Body { client, attempt, response, unread: Bytes::new(), opened: Instant::now() })
     }
 }
@@ -149,36 +224,35 @@ impl Read for Body<'_> {
 }
 
 /// The next whole event, or nothing if the stream is over and can be resumed.
-fn read_event(stream: &mut impl BufRead, mut on_waiting: impl FnMut(Waiting)) -> Result<Option<Event>, Error> {
-    let mut name = String::new();
-    let mut cursor = String::new();
-    let mut data = String::new();
-    for line in stream.lines().map_while(Result::ok) {
-        let (field, value) = line.split_once(':').unwrap_or((&line, ""));
-        match field {
-            "event" => value.trim().clone_into(&mut name),
-            "id" => value.trim().clone_into(&mut cursor),
-            "data" => data.push_str(value),
-            _ if line.is_empty() && !data.is_empty() => {
-                let kind = match name.as_str() {
-                    "snapshot" => EventKind::Snapshot,
-                    "diff" => EventKind::Diff,
-                    "progress" => EventKind::Progress,
-                    "error" => return resumable(parse::<StreamError>(&data)?.into()).map(|()| None),
-                    other => {
-                        if other == "waiting" {
-                            on_waiting(parse(&data)?);
-                        }
-                        data.clear();
-                        continue;
-                    }
-                };
-                return Ok(Some(Event { kind, cursor, ..parse(&data)? }));
+fn read_event<T, E: From<Error>>(
+    stream: &mut impl BufRead,
+    mut on_waiting: impl FnMut(Waiting),
+    take: impl FnOnce(EventKind, &str, &mut dyn Read) -> Result<T, E>,
+) -> Result<Option<T>, E> {
+    while let Some((name, cursor, mut data)) = sse::next_event(&mut *stream) {
+        let kind = match name.as_str() {
+            "snapshot" => EventKind::Snapshot,
+            "diff" => EventKind::Diff,
+            "progress" => EventKind::Progress,
+            other => {
+                match (other, io::read_to_string(data)) {
+                    (_, Err(_)) => break,
+                    ("error", Ok(text)) => return Ok(resumable(parse::<StreamError>(text)?.into()).map(|()| None)?),
+                    ("waiting", Ok(text)) => on_waiting(parse(text)?),
+                    _ => {}
+                }
+                continue;
             }
-            _ => {}
-        }
+        };
+        let taken = take(kind, &cursor, &mut data).inspect(|_| drop(io::copy(&mut data, &mut io::sink())));
+        return if data.is_cut_off { Ok(None) } else { taken.map(Some) };
     }
     Ok(None)
+}
+
+fn parse_event(kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<Event, Error> {
+    let text = io::read_to_string(data).map_err(|error| Error::Malformed(error.to_string()))?;
+    Ok(Event { kind, cursor: cursor.to_owned(), ..parse(text)? })
 }
 
 fn resumable(problem: Problem) -> Result<(), Error> {
@@ -194,10 +268,10 @@ mod tests {
 
     #[test]
     fn an_event_counts_only_with_its_blank_line() {
-        let event = read_event(&mut DIFF.as_bytes(), drop).unwrap().unwrap();
+        let event = read_event(&mut DIFF.as_bytes(), drop, parse_event).unwrap().unwrap();
         assert_eq!((event.kind, &*event.cursor, event.changes["a"].insert.len()), (EventKind::Diff, "c7", 1));
         for length in 0..DIFF.len() {
-            assert_eq!(read_event(&mut &DIFF.as_bytes()[..length], drop).unwrap(), None);
+            assert_eq!(read_event(&mut &DIFF.as_bytes()[..length], drop, parse_event).unwrap(), None);
         }
     }
 
@@ -206,14 +280,17 @@ mod tests {
         let (notice, mut told) = (Waiting::for_program(5), Vec::new());
         let data = serde_json::to_string(&notice).unwrap();
         let text = format!("event: waiting\ndata: {data}\n\nevent: later\ndata: ?\n\n{DIFF}");
-        let event = read_event(&mut text.as_bytes(), |notice| told.push(notice)).unwrap().unwrap();
+        let event = read_event(&mut text.as_bytes(), |notice| told.push(notice), parse_event).unwrap().unwrap();
         assert_eq!((&*event.cursor, told), ("c7", vec![notice]));
     }
 
     #[test]
     fn only_some_errors_end_a_watch_for_good() {
         let ending = |code| format!("event: error\ndata: {{\"code\": \"{code}\", \"detail\": \"why\"}}\n\n");
-        assert!(matches!(read_event(&mut ending("unavailable").as_bytes(), drop), Ok(None)));
-        assert!(matches!(read_event(&mut ending("query_deleted").as_bytes(), drop), Err(Error::Refused(_))));
+        assert!(matches!(read_event(&mut ending("unavailable").as_bytes(), drop, parse_event), Ok(None)));
+        assert!(matches!(
+            read_event(&mut ending("query_deleted").as_bytes(), drop, parse_event),
+            Err(Error::Refused(_))
+        ));
     }
 }

@@ -12,6 +12,7 @@ from .documents import (
     Positions,
     Row,
     Step,
+    Subscription,
     Supposed,
     Waiting,
 )
@@ -38,6 +39,7 @@ __all__ = [
     "Row",
     "Step",
     "Supposed",
+    "Subscription",
     "Unavailable",
     "Unresolved",
     "Waiting",

@@ -2,6 +2,7 @@
 
 import json
 import ssl
+import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Final, TypeVar
@@ -9,6 +10,7 @@ from typing import Any, Final, TypeVar
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
+from .acknowledger import Acknowledger
 from .delivery import Origin, encode, latest_write
 from .documents import (
     Answer,
@@ -17,16 +19,18 @@ from .documents import (
     LatestWrite,
     Positions,
     Stamp,
+    Subscription,
     Supposed,
     Waiting,
     read_answer,
     read_event,
     read_explanation,
+    read_subscription,
     read_supposed,
     read_waiting,
 )
 from .errors import Error, Refused
-from .gateways import VERDICTS, Gateways, segment
+from .gateways import VERDICTS, Gateways, pause, segment
 from .producer import BUFFER_BYTES, Producer
 
 ACKED: Final = "acked"
@@ -107,7 +111,7 @@ class Client:
 
     def add_query(self, name: str, rules: str) -> list[str]:
         """Registers a query, and gives the warnings of its text. It is no error if the same one exists."""
-        response = self._change_query("PUT", name, content=rules, headers={"Content-Type": "text/plain"})
+        response = self._change("PUT", _query(name), content=rules, headers={"Content-Type": "text/plain"})
         return [warning["rendered"] for warning in response.json()["warnings"]] if response.content else []
 
     def queries(self) -> dict[str, str]:
@@ -116,11 +120,7 @@ class Client:
 
     def remove_query(self, name: str) -> None:
         """Deletes a query. It is no error if there is none, as an attempt whose answer was lost may have deleted it."""
-        try:
-            self._change_query("DELETE", name)
-        except Refused as refusal:
-            if refusal.code != "unknown_query":
-                raise
+        self._remove(_query(name))
 
     def answer(
         self, name: str, *, at_least: Positions | None = None, history: str | None = None, stale: bool = False
@@ -186,14 +186,91 @@ class Client:
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
         fixed = {"queries": ",".join(queries), "progress_ms": progress_ms, "notices": "true"}
         start = {"after": after} if after else self._snapshot(at_least, history, stale)
-        last_change, resumes = after or "", False
+        with self._gateways.sightings.checking(at_least or {}):
+            yield from self._events("watch", fixed, start, queries, on_waiting)
+
+    def set_subscription(self, name: str, queries: str | Sequence[str], *, hold_above: int | None = None) -> int:
+        """Makes or changes a subscription, and gives the first cut at which it has those queries, or with `"*"` all.
+
+        A diff of more than `hold_above` rows is held until it is released.
+        """
+        named = [queries] if isinstance(queries, str) else list(queries)
+        body = {"queries": "*" if queries == "*" else named, "hold_above": hold_above}
+        return int(self._change("PUT", _subscription(name), json=body).json()["cut"])
+
+    def subscription(self, name: str) -> Subscription:
+        """A subscription's queries, cursor and lag."""
+        return read_subscription(self._gateways.send("GET", _subscription(name)).json())
+
+    def remove_subscription(self, name: str) -> None:
+        """Deletes a subscription. It is no error if there is none."""
+        self._remove(_subscription(name))
+
+    def release(self, name: str, cursor: str) -> None:
+        """Lets a subscription's diffs up to a cursor go, whatever their size."""
+        self._gateways.change("POST", f"{_subscription(name)}/release", json={"cursor": cursor})
+
+    def subscribe(
+        self,
+        name: str,
+        *,
+        after: str | None = ACKED,
+        lease: float | None = None,
+        acknowledge: bool = True,
+        on_waiting: Callable[[Waiting], object] | None = None,
+    ) -> Generator[Event, None, None]:
+        """Each event of a subscription. One is acknowledged once the next is asked for, unless `acknowledge` is off.
+
+        It goes on `after` a cursor, by default the acknowledged one. If there is none, it begins with a snapshot.
+        With a `lease` of so many seconds it waits until no other reader has one. If it loses that, it raises `Refused`.
+        """
+        path = _subscription(name)
+        with Acknowledger(self._gateways, path, lease) as acknowledger:
+            start, last_change = after, None if after == ACKED else after
+            while True:
+                try:
+                    where = {"after": start} if start else {}
+                    for event in self._events(f"{path}/events", {}, where, (), on_waiting, acknowledger):
+                        acknowledger.check_lease()
+                        yield event
+                        last_change = last_change if event.kind == "progress" else event.cursor
+                        if acknowledge:
+                            since = last_change or event.cursor
+                            acknowledger.applied = {"cursor": event.cursor, "unchanged_since": since}
+                except Refused as refusal:
+                    if refusal.code == "not_acked":
+                        start = None
+                    elif refusal.code == "lease_conflict" and lease and not acknowledger.number:
+                        start = after
+                        pause()
+                    else:
+                        raise
+
+    def acknowledge(self, *queries: str, cursor: str) -> None:
+        """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
+        # A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
+        verdicts = VERDICTS if len(queries) == 1 else ()
+        self._gateways.change("POST", "acks", verdicts, json={"queries": queries, "cursor": cursor})
+
+    def _events(
+        self,
+        path: str,
+        fixed: dict[str, Any],
+        start: dict[str, str],
+        queries: Sequence[str],
+        on_waiting: Callable[[Waiting], object] | None,
+        acknowledger: Acknowledger | None = None,
+    ) -> Generator[Event, None, None]:
+        """The events of one stream after another."""
+        last_change, resumes = start.get("after", ""), False
         while True:
-            parameters = fixed | start
-            waits = "after" not in start and (bool(at_least) or not stale)
-            opening = self._gateways.stream(
-                "watch", params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
-            )
-            with self._gateways.sightings.checking(at_least or {}), opening as stream:
+            parameters, asked = fixed | start | (acknowledger.parameters() if acknowledger else {}), time.monotonic()
+            waits = "after" not in start and ("at_least" in start or "stale" not in start)
+            with self._gateways.stream(
+                path, params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
+            ) as stream:
+                if acknowledger:
+                    acknowledger.on_opened(stream, asked)
                 resumes = True
                 for sent in _whole_events(stream, on_waiting):
                     self._gateways.note_event()
@@ -204,12 +281,6 @@ class Client:
                     else:
                         last_change = event.cursor
                     yield event
-
-    def acknowledge(self, *queries: str, cursor: str) -> None:
-        """Has the cluster keep a cursor good for as long as the queries exist. Call it once the event is applied."""
-        # A refusal for one of several queries says nothing of what an earlier attempt has done to the others.
-        verdicts = VERDICTS if len(queries) == 1 else ()
-        self._gateways.change("POST", "acks", verdicts, json={"queries": queries, "cursor": cursor})
 
     def _snapshot(self, at_least: Positions | None, history: str | None, stale: bool) -> dict[str, str]:
         parameters = {"stale": "ok"} if stale else {}
@@ -223,12 +294,19 @@ class Client:
         self._gateways.sightings.note(document.history)
         return document
 
-    def _change_query(self, method: str, name: str, **parts: Any) -> httpx.Response:
+    def _remove(self, path: str) -> None:
+        try:
+            self._change("DELETE", path)
+        except Refused as refusal:
+            if refusal.code not in ("unknown_query", "unknown_subscription"):
+                raise
+
+    def _change(self, method: str, path: str, **parts: Any) -> httpx.Response:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
         while True:
-            version = self._gateways.send("GET", f"{_query(name)}/version").json()["version"]
+            version = self._gateways.send("GET", f"{path}/version").json()["version"]
             try:
-                return self._gateways.change(method, _query(name), params={"version": version}, **parts)
+                return self._gateways.change(method, path, params={"version": version}, **parts)
             except Refused as refusal:
                 if refusal.code != "version_conflict":
                     raise
@@ -248,3 +326,7 @@ def _whole_events(stream: httpx.Response, on_waiting: Callable[[Waiting], object
 
 def _query(name: str) -> str:
     return f"queries/{segment(name)}"
+
+
+def _subscription(name: str) -> str:
+    return f"subscriptions/{segment(name)}"

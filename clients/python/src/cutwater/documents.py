@@ -72,11 +72,17 @@ class Event(Stamp):
 
     kind: Literal["snapshot", "diff", "progress"]
     changes: Mapping[str, Change]
-    """For each watched query, whether it changed or not."""
+    """For each watched query, whether it changed or not. A subscription's diff has those that changed or are added."""
     merged: bool
     """Whether it stands for several diffs that were too old to be kept apart."""
     cause: Cause | None = None
     """In a diff, the only transaction that is new in its cut, if that was `alone`."""
+    added: tuple[str, ...] = ()
+    """The queries that a subscription has from this cut on, whose whole answers are the inserts."""
+    removed: tuple[str, ...] = ()
+    """Those that it has no more. Forget their answers first, as another query of the same name may be added."""
+    lease: int | None = None
+    """The number of the reader's lease."""
 
 
 @dataclass(frozen=True)
@@ -136,7 +142,26 @@ class Waiting:
     code: str
     detail: str
     since_cut: int
-    """The first cut at which one of its queries has no answer."""
+    """The first cut at which one of its queries has no answer, or whose diff is held."""
+    cursor: str | None = None
+    rows: int | None = None
+    """With the code `held`: the cursor to release, and the size of its diff."""
+
+
+@dataclass(frozen=True)
+class Subscription:
+    """A named set of queries, and how far its reader has come."""
+
+    queries: list[str]
+    all: bool
+    """Whether it has all queries, at any time."""
+    hold_above: int | None
+    held: str | None
+    """The cursor of the diff that is held for its size."""
+    acked: str | None
+    lag_ms: int
+    lease: int | None
+    """The number of the lease, while one lasts."""
 
 
 @dataclass(frozen=True)
@@ -177,9 +202,22 @@ def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) ->
     def change(query: str) -> Change:
         return _change(document["changes"].get(query, {}))
 
-    changes, named = {query: change(query) for query in queries}, document.get("cause")
+    added, removed = (tuple(document.get(key, ())) for key in ("added", "removed"))
+    names = [*queries, *document.get("queries", added), *document["changes"]]
+    changes, named = {query: change(query) for query in names}, document.get("cause")
     cause = named and Cause(named["source"], named["position"], named.get("meta"))
-    return Event(cursor, *_cut(document), kind, changes, document.get("merged", False), cause, stale=_stale(document))
+    return Event(
+        cursor,
+        *_cut(document),
+        kind,
+        changes,
+        document.get("merged", False),
+        cause,
+        added,
+        removed,
+        document.get("lease"),
+        stale=_stale(document),
+    )
 
 
 def _time(text: str) -> datetime:
@@ -187,7 +225,13 @@ def _time(text: str) -> datetime:
 
 
 def read_waiting(document: Any) -> Waiting:
-    return Waiting(document["code"], document["detail"], document["since_cut"])
+    return Waiting(
+        document["code"], document["detail"], document["since_cut"], document.get("cursor"), document.get("rows")
+    )
+
+
+def read_subscription(document: Any) -> Subscription:
+    return Subscription(*(document[field.name] for field in fields(Subscription)))
 
 
 def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:

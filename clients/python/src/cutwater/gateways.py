@@ -33,7 +33,7 @@ LONGEST_PAUSE = 0.25
 """Pauses are random, so that the clients do not all come back at once after an outage."""
 STEADY_STREAM = 1.0
 """A stream that has lasted for this long is resumed at once. One that keeps breaking is given a pause."""
-VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query"}
+VERDICTS = {"cursor_gone", "query_conflict", "too_many_queries", "unknown_query", "unknown_subscription"}
 """The refusals that the registry itself gives, knowing of all attempts that have taken effect."""
 TOO_LONG = {
     "code": "bad_request",

@@ -18,7 +18,9 @@ mod read;
 mod revoke;
 mod row_file;
 mod show;
+mod sink;
 mod status;
+mod subscription;
 mod token;
 mod why;
 mod write;
@@ -47,7 +49,9 @@ pub use self::{
     read::{Answer, Watch},
     revoke::Revoke,
     show::Show,
+    sink::Sink,
     status::{Status, some_of},
+    subscription::Subscription,
     token::Token,
     why::Why,
     write::WriteRows,

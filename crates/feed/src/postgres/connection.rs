@@ -3,13 +3,11 @@
 use std::{fmt, str::FromStr};
 
 use anyhow::{Context, Result};
+pub(super) use cutwater_libpq::identifier;
+use cutwater_libpq::{self as libpq, Conninfo, Handle};
 use pg_walstream::{format_lsn, parse_lsn};
 
-use super::{
-    catalog,
-    conninfo::Conninfo,
-    libpq::{self, Handle},
-};
+use super::catalog;
 
 /// Keeps other users' functions and operators out of the feed's queries (CVE-2018-1058).
 pub(super) const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp";
@@ -27,19 +25,8 @@ const SETTINGS: &str = "SET datestyle = 'ISO'; SET timezone = 'UTC'; SET interva
 /// The versions that brought slots for failover and `transaction_timeout`, and the publishing of generated columns.
 pub(super) const POSTGRES_17: i32 = 17_00_00;
 pub(super) const POSTGRES_18: i32 = 18_00_00;
-/// How the SQLSTATEs begin of what another session has caused, and of a server that goes down or has too many.
-const TRANSIENT_SQLSTATES: [&str; 6] = ["40P01", "55P03", "57014", "08", "57P", "53300"];
 /// Those of a slot that is gone or has lost log, or whose log is from when the publication was gone.
 const SPOILT_SQLSTATES: [&str; 2] = ["55000", "42704"];
-/// libpq gives no SQLSTATE for a login. These refusals would come again; after any other the feed tries again.
-const LASTING_REFUSALS: [&str; 6] = [
-    "authentication failed",
-    "pg_hba.conf",
-    "does not exist",
-    "permission denied",
-    "not permitted to log in",
-    "must be superuser or replication role",
-];
 /// What Postgres may say of a new slot, if it has reloaded its settings while it made that.
 const DISTURBED_SLOT: &str = "cannot build an initial slot snapshot";
 
@@ -70,10 +57,9 @@ pub(super) struct Connection(pub(super) Handle);
 
 impl Connection {
     pub(super) fn open(conninfo: &Conninfo) -> Result<Connection> {
-        let handle = conninfo.connect().map_err(|libpq::Error { message, .. }| {
-            let is_lasting = LASTING_REFUSALS.iter().any(|refusal| message.contains(refusal));
-            let message = message.replace("server is in hot standby mode", catalog::IN_RECOVERY);
-            if is_lasting { anyhow::Error::msg(message) } else { Interrupted(message).into() }
+        let handle = conninfo.connect().map_err(|error| {
+            let message = error.message.replace("server is in hot standby mode", catalog::IN_RECOVERY);
+            if error.refuses_login() { anyhow::Error::msg(message) } else { Interrupted(message).into() }
         });
         let mut connection = Connection(handle.context("cannot connect to Postgres")?);
         if connection.0.server_version() >= POSTGRES_17 {
@@ -111,10 +97,7 @@ impl Connection {
 
 /// Whether another session may do better. Any other error would come again and again.
 pub(super) fn is_transient(error: &anyhow::Error) -> bool {
-    let is_passing = |libpq::Error { code, message }: &libpq::Error| {
-        code.as_ref().is_none_or(|code| TRANSIENT_SQLSTATES.iter().any(|start| code.starts_with(start)))
-            || message.contains(DISTURBED_SLOT)
-    };
+    let is_passing = |error: &libpq::Error| error.is_transient() || error.message.contains(DISTURBED_SLOT);
     error.is::<Interrupted>() || error.downcast_ref().is_some_and(is_passing)
 }
 
@@ -130,9 +113,4 @@ pub(super) fn has_sqlstate(error: &anyhow::Error, sqlstate: &str) -> bool {
 /// A string, quoted for SQL.
 pub(super) fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
-}
-
-/// A name, quoted for SQL.
-pub(super) fn identifier(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }

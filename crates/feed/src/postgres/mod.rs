@@ -11,10 +11,8 @@
 mod catalog;
 mod checkpoint;
 mod connection;
-mod conninfo;
 mod fingerprint;
 mod large_values;
-mod libpq;
 mod progress;
 mod publication;
 mod reader;
@@ -26,11 +24,11 @@ use std::{collections::BTreeMap, convert::Infallible, thread, time::Duration};
 
 use anyhow::{Result, ensure};
 use cutwater_client::Client;
+use cutwater_libpq::Conninfo;
 
 use self::{
     checkpoint::Checkpoint,
     connection::{Connection, is_transient, spoils_slot},
-    conninfo::Conninfo,
     fingerprint::Fingerprinter,
     large_values::{LargeValues, Unlogged},
     progress::{Diverged, Progress},

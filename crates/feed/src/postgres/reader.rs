@@ -6,12 +6,11 @@
 use std::{borrow::Cow, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use cutwater_libpq::{Conninfo, Received};
 
 use super::{
     catalog::Leaf,
     connection::{Connection, Interrupted, has_sqlstate, identifier, literal},
-    conninfo::Conninfo,
-    libpq::Received,
     table::{Cell, Table},
 };
 

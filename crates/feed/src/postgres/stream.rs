@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use cutwater_libpq::{self as libpq, Received};
 use foldhash::HashMap;
 use pg_walstream::{
     ColumnData, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData, parse_keepalive_message,
@@ -20,7 +21,6 @@ use super::{
     checkpoint::{Checkpoint, Commit},
     connection::{Connection, Interrupted, Lsn, identifier, is_transient, literal, spoils_slot},
     fingerprint,
-    libpq::{self, Received},
     progress::Progress,
     publication,
     table::Cell,

@@ -1,5 +1,7 @@
-//! The calls of libpq that the feed needs, made safe. No Rust driver has replication, `COPY` and all of a connection string.
+//! The calls of libpq that the feed and the sink need, made safe. No Rust driver has replication, `COPY` and all of a connection string.
 #![expect(unsafe_code, reason = "libpq is a C library; see journal/libpq.md")]
+
+mod conninfo;
 
 use std::{
     collections::BTreeMap,
@@ -12,39 +14,69 @@ use std::{
 
 use pq_sys::*;
 
+pub use self::conninfo::Conninfo;
+
+/// How the SQLSTATEs begin of what another session has caused, and of a server that goes down or has too many.
+const TRANSIENT_SQLSTATES: [&str; 6] = ["40P01", "55P03", "57014", "08", "57P", "53300"];
+/// libpq gives no SQLSTATE for a login. These refusals would come again.
+const LASTING_REFUSALS: [&str; 6] = [
+    "authentication failed",
+    "pg_hba.conf",
+    "does not exist",
+    "permission denied",
+    "not permitted to log in",
+    "must be superuser or replication role",
+];
+
 /// The keywords of a connection string, with their values.
-pub(super) type Parameters = BTreeMap<String, String>;
+type Parameters = BTreeMap<String, String>;
 
 /// What Postgres or libpq has said.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
-pub(super) struct Error {
+pub struct Error {
     /// Its SQLSTATE. An error of the connection has none.
-    pub(super) code: Option<String>,
-    pub(super) message: String,
+    pub code: Option<String>,
+    /// For a person.
+    pub message: String,
+}
+
+impl Error {
+    /// Whether another session may do better.
+    pub fn is_transient(&self) -> bool {
+        self.code.as_ref().is_none_or(|code| TRANSIENT_SQLSTATES.iter().any(|start| code.starts_with(start)))
+    }
+
+    /// For a failure to connect: whether it would come again.
+    pub fn refuses_login(&self) -> bool {
+        LASTING_REFUSALS.iter().any(|refusal| self.message.contains(refusal))
+    }
 }
 
 /// An open connection.
-pub(super) struct Handle(NonNull<PGconn>);
+pub struct Handle(NonNull<PGconn>);
 
 // SAFETY: libpq lets any thread use a connection, as long as only one does at a time.
 unsafe impl Send for Handle {}
 
 /// What has come of a `COPY`, or of a replication stream.
-pub(super) enum Received {
+pub enum Received {
+    /// A message.
     Data(Data),
+    /// None yet.
     Nothing,
+    /// There are no more.
     End,
 }
 
 /// One message, which libpq has allocated.
-pub(super) struct Data {
+pub struct Data {
     start: NonNull<c_char>,
     length: usize,
 }
 
 /// Reads a connection string, and fills in no defaults. An error may quote any part of it.
-pub(super) fn parse(text: &str) -> Result<Parameters, String> {
+fn parse(text: &str) -> Result<Parameters, String> {
     let (text, mut error) = (CString::new(text).map_err(|_| "it has a zero byte")?, ptr::null_mut());
     // SAFETY: the options end with one that has no keyword. They and the error are copied before they are freed.
     unsafe {
@@ -63,7 +95,7 @@ pub(super) fn parse(text: &str) -> Result<Parameters, String> {
 
 impl Handle {
     /// What the parameters leave unsaid comes from a service file, the environment and the password file.
-    pub(super) fn connect(parameters: &Parameters) -> Result<Handle, Error> {
+    fn connect(parameters: &Parameters) -> Result<Handle, Error> {
         let (keywords, values): (Vec<_>, Vec<_>) =
             parameters.iter().map(|(keyword, value)| (c_string(keyword), c_string(value))).unzip();
         let list = |texts: &[CString]| Vec::from_iter(texts.iter().map(|it| it.as_ptr()).chain([ptr::null()]));
@@ -77,13 +109,13 @@ impl Handle {
     }
 
     /// As in 150004.
-    pub(super) fn server_version(&self) -> i32 {
+    pub fn server_version(&self) -> i32 {
         // SAFETY: the connection is live, here as in every other method.
         unsafe { PQserverVersion(self.0.as_ptr()) }
     }
 
     /// The parameters that name just the server which has answered.
-    pub(super) fn server(&self) -> Parameters {
+    fn server(&self) -> Parameters {
         let connection = self.0.as_ptr();
         // SAFETY: each is a string of the connection's, and is copied at once.
         let values = unsafe { [copy(PQhost(connection)), copy(PQhostaddr(connection)), copy(PQport(connection))] };
@@ -91,13 +123,43 @@ impl Handle {
     }
 
     /// Runs statements, and gives the rows of the last, with `NULL` as the empty string. It may also begin a `COPY` or a stream.
-    pub(super) fn execute(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Error> {
+    pub fn execute(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Error> {
         // SAFETY: the result is new.
         unsafe { self.take_rows(PQexec(self.0.as_ptr(), c_string(sql).as_ptr())) }
     }
 
+    /// The same for one statement, with parameters as text.
+    pub fn execute_with(&mut self, sql: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>, Error> {
+        let (sql, texts) = (c_string(sql), Vec::from_iter(parameters.iter().copied().map(c_string)));
+        let (values, count) = (Vec::from_iter(texts.iter().map(|text| text.as_ptr())), texts.len() as c_int);
+        // SAFETY: there are so many values, which outlive the call. The result is new.
+        unsafe {
+            self.take_rows(PQexecParams(
+                self.0.as_ptr(),
+                sql.as_ptr(),
+                count,
+                ptr::null(),
+                values.as_ptr(),
+                ptr::null(),
+                ptr::null(),
+                0,
+            ))
+        }
+    }
+
+    /// Ends a `COPY … FROM STDIN`, and gives its outcome.
+    pub fn end_copy(&mut self) -> Result<(), Error> {
+        // SAFETY: the result is new.
+        unsafe {
+            match PQputCopyEnd(self.0.as_ptr(), ptr::null()) {
+                1 => self.take_rows(PQgetResult(self.0.as_ptr())).map(drop),
+                _ => Err(self.failure()),
+            }
+        }
+    }
+
     /// Waits for about so long at most.
-    pub(super) fn receive(&mut self, timeout: Duration) -> Result<Received, Error> {
+    pub fn receive(&mut self, timeout: Duration) -> Result<Received, Error> {
         let connection = self.0.as_ptr();
         // TLS may hold bytes that the socket no longer shows, so it is read once before any wait.
         for wait in [Some(Duration::ZERO), Some(timeout), None] {
@@ -122,8 +184,8 @@ impl Handle {
         Ok(Received::Nothing)
     }
 
-    /// Sends a message on a replication stream.
-    pub(super) fn send(&mut self, message: &[u8]) -> Result<(), Error> {
+    /// Sends a message on a replication stream, or data to a `COPY`.
+    pub fn send(&mut self, message: &[u8]) -> Result<(), Error> {
         let (connection, length) = (self.0.as_ptr(), message.len() as c_int);
         // SAFETY: libpq copies the message.
         let is_sent =
@@ -188,6 +250,11 @@ impl Drop for Data {
         // SAFETY: nothing else has the bytes.
         unsafe { PQfreemem(self.start.as_ptr().cast()) }
     }
+}
+
+/// A name, quoted for SQL.
+pub fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn c_string(text: &str) -> CString {

@@ -1,4 +1,4 @@
-//! Where and how to connect: the operator's connection string as libpq reads it, and the feed's defaults.
+//! Where and how to connect: the operator's connection string as libpq reads it, and our defaults.
 //!
 //! libpq and Postgres quote what they cannot use, and in a mistyped string that may be part of a password. So an error of
 //! the parser is cut off before its first quotation, and a string whose password may have run into another field is refused.
@@ -7,7 +7,7 @@ use std::env;
 
 use anyhow::{Result, anyhow, ensure};
 
-use super::libpq::{self, Handle, Parameters};
+use crate::{Error, Handle, Parameters};
 
 /// Each keyword has the variable that also overrules it, if there is one. A host that does not answer, or is a standby, is
 /// passed over. The last three end a connection that is lost in silence: the timeout counts only while something is unacknowledged.
@@ -22,12 +22,14 @@ const DEFAULTS: [(&str, &str, Option<&str>); 6] = [
 /// What libpq takes for `sslrootcert` if it is given none, within the home folder.
 const DEFAULT_ROOTS: &str = ".postgresql/root.crt";
 
+/// A connection string that has been checked.
 #[derive(Clone)]
-pub(super) struct Conninfo(Parameters);
+pub struct Conninfo(Parameters);
 
 impl Conninfo {
-    pub(super) fn parse(text: &str) -> Result<Conninfo> {
-        let mut parameters = libpq::parse(text).map_err(|reason| {
+    /// Reads the value of `--database`.
+    pub fn parse(text: &str) -> Result<Conninfo> {
+        let mut parameters = crate::parse(text).map_err(|reason| {
             let reason = reason.replacen("missing \"=\" after", "missing `=` after a word", 1).replacen(
                 "separator \"=\"",
                 "separator",
@@ -62,17 +64,19 @@ impl Conninfo {
         Ok(stricter.into_iter().fold(conninfo, |conninfo, (keyword, value)| conninfo.with(keyword, value)))
     }
 
-    pub(super) fn with(mut self, keyword: &str, value: &str) -> Conninfo {
+    /// Sets a keyword.
+    pub fn with(mut self, keyword: &str, value: &str) -> Conninfo {
         self.0.insert(keyword.into(), value.into());
         self
     }
 
     /// For further connections to the server of this one, whichever of the hosts that is.
-    pub(super) fn pinned_to(&self, connection: &Handle) -> Conninfo {
+    pub fn pinned_to(&self, connection: &Handle) -> Conninfo {
         Conninfo(self.0.clone().into_iter().chain(connection.server()).collect())
     }
 
-    pub(super) fn connect(&self) -> Result<Handle, libpq::Error> {
+    /// Opens a connection.
+    pub fn connect(&self) -> Result<Handle, Error> {
         Handle::connect(&self.0)
     }
 }

@@ -1,0 +1,97 @@
+//! `cutwater sink`: carries a subscription's diffs to where they are acted on.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use cutwater_sink::{Options, http, postgres};
+use reqwest::Url;
+
+use super::access::{Owner, read_certificate};
+use crate::{data_dir::read_secret, logging::Logging};
+
+/// Carry a subscription's diffs into Postgres or to a webhook. Run two, and one is a standby
+#[derive(clap::Args)]
+pub struct Sink {
+    #[command(subcommand)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Target {
+    /// Keep a table equal to each answer, with one transaction for each event
+    #[command(after_help = "Example:\n  cutwater sink postgres quarantine --database postgres://sink@db/firewall")]
+    Postgres {
+        /// A connection string, as in postgres://USER@HOST/DATABASE?sslmode=verify-full. The password may be in PGPASSWORD
+        #[arg(long, value_name = "URL", env = "CUTWATER_POSTGRES", hide_env_values = true)]
+        database: String,
+        /// The schema of all its tables [default: the first of the search path]
+        #[arg(long, value_name = "NAME")]
+        schema: Option<String>,
+        /// Keep a query's answer in this table [default: the table of its name]
+        #[arg(long = "table", value_name = "QUERY=TABLE", value_parser = parse_table)]
+        tables: Vec<(String, String)>,
+        /// Also append each insert and delete to this table, with its cut and time
+        #[arg(long, value_name = "TABLE")]
+        changes: Option<String>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Send one POST for each diff, in order and at least once
+    #[command(after_help = "Example:\n  cutwater sink http quarantine --to https://firewall/diffs --key-file key")]
+    Http {
+        /// The receiver
+        #[arg(long, value_name = "URL")]
+        to: Url,
+        /// Sign each POST with this key, as in Standard Webhooks
+        #[arg(long, value_name = "FILE", env = "CUTWATER_SINK_KEY_FILE")]
+        key_file: Option<PathBuf>,
+        /// Trust only this certificate for the receiver, in PEM
+        #[arg(long, value_name = "FILE")]
+        to_ca_cert: Option<PathBuf>,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+/// What every sink takes.
+#[derive(clap::Args)]
+struct Common {
+    /// The subscription
+    subscription: String,
+    /// A standby takes over so long after this sink has died
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    lease: Duration,
+    /// Begin with the present answers, and pass over the diffs that lead there, held ones too
+    #[arg(long)]
+    resnapshot: bool,
+    #[command(flatten)]
+    owner: Owner,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+impl Sink {
+    pub fn run(self) -> Result<()> {
+        let (Target::Postgres { common, .. } | Target::Http { common, .. }) = &self.target;
+        common.logging.start();
+        let client = common.owner.client()?;
+        let options =
+            Options { subscription: common.subscription.clone(), lease: common.lease, resnapshot: common.resnapshot };
+        match self.target {
+            Target::Postgres { database, schema, tables, changes, .. } => {
+                let layout = postgres::Layout { schema, tables: tables.into_iter().collect(), changes };
+                cutwater_sink::run(&client, &options, postgres::Database::new(&client, &options, &database, layout)?)
+            }
+            Target::Http { to, key_file, to_ca_cert, .. } => {
+                let key = key_file.as_deref().map(read_secret).transpose()?;
+                let root = to_ca_cert.as_deref().map(read_certificate).transpose()?;
+                cutwater_sink::run(&client, &options, http::Webhook::new(&options, to, key, root)?)
+            }
+        }
+    }
+}
+
+fn parse_table(text: &str) -> Result<(String, String), &'static str> {
+    let (query, table) = text.split_once('=').ok_or("write QUERY=TABLE")?;
+    Ok((query.to_owned(), table.to_owned()))
+}

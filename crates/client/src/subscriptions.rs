@@ -1,0 +1,209 @@
+//! Named subscriptions: changing them, and what a watch of one does beyond any other.
+//!
+//! An event counts as applied once the next is asked for. A task acknowledges the latest such event, which also renews the lease. So
+//! a reader keeps its lease however long an event takes, and loses it when its process dies, is paused or is cut off.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use cutwater_api::{
+    status::Column,
+    subscriptions::{
+        Defined, LEASE, Release, Subscription, SubscriptionAck, SubscriptionDefinition, SubscriptionState,
+    },
+};
+use reqwest::{Method, RequestBuilder, Response};
+use tokio::{runtime::Handle, task::AbortHandle};
+
+use crate::{
+    Client, Credential, Error, ErrorCode, Start, TOKEN_TTL, Trail, Watch, execute,
+    gateways::{Gateways, below},
+    parse,
+};
+
+/// How often events are acknowledged, unless the lease needs more.
+const ACK_INTERVAL: Duration = Duration::from_secs(1);
+/// A lease is renewed at least so many times within its duration.
+const RENEWALS: u32 = 4;
+
+/// What a reader of a subscription is to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consumer {
+    /// It only looks, and acknowledges nothing.
+    Passive,
+    /// It acknowledges each event once it asks for the next.
+    Active,
+    /// The same, while it has a lease of this duration. It waits for that, and once it has lost it, is refused.
+    Leased(Duration),
+}
+
+impl Client {
+    /// Makes or changes a subscription. Gives the first cut at which it has those queries.
+    pub fn set_subscription(&self, name: &str, definition: &SubscriptionDefinition) -> Result<u64, Error> {
+        let body = self.change_named(Method::PUT, ["subscriptions", name], |request| request.json(definition))?;
+        parse(body).map(|Defined { cut }| cut)
+    }
+
+    /// Deletes a subscription. It is refused if there was none when the call began.
+    pub fn remove_subscription(&self, name: &str) -> Result<(), Error> {
+        self.change_named(Method::DELETE, ["subscriptions", name], |request| request).map(drop)
+    }
+
+    /// A subscription's queries, cursor and lag.
+    pub fn subscription(&self, name: &str) -> Result<Subscription, Error> {
+        parse(self.call(Method::GET, &["subscriptions", name], |request| request)?)
+    }
+
+    /// The subject's subscriptions, or for the operator those of all tenants.
+    pub fn subscriptions(&self, of_all: bool) -> Result<Vec<SubscriptionState>, Error> {
+        parse(self.call(Method::GET, &["tenants", "subscriptions"][usize::from(!of_all)..], |request| request)?)
+    }
+
+    /// The columns of a query that a subscription has at a cursor.
+    pub fn columns(&self, subscription: &str, query: &str, cursor: &str) -> Result<Vec<Column>, Error> {
+        let at = |request: RequestBuilder| request.query(&[("query", query), ("cursor", cursor)]);
+        parse(self.call(Method::GET, &["subscriptions", subscription, "columns"], at)?)
+    }
+
+    /// Lets a subscription's diffs up to a cursor go, whatever their size.
+    pub fn release(&self, subscription: &str, cursor: &str) -> Result<(), Error> {
+        let (path, body) = (["subscriptions", subscription, "release"], Release { cursor: cursor.to_owned() });
+        self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(&body)).map(drop)
+    }
+
+    /// Reads a subscription. With [`Start::Acked`], one that has never been acknowledged begins with a snapshot.
+    pub fn subscribe(&self, name: &str, start: Start, consumer: Consumer) -> Watch<'_> {
+        let acknowledger = Arc::new(Acknowledger {
+            name: name.to_owned(),
+            consumer,
+            gateways: self.gateways.clone(),
+            http: self.http.clone(),
+            credential: self.credential.clone(),
+            runtime: self.runtime.handle().clone(),
+            state: Mutex::new(State { ack: SubscriptionAck::default(), renewed: Instant::now() }),
+        });
+        let task = self.runtime.spawn(acknowledger.clone().run()).abort_handle();
+        Watch::new(self, Vec::new(), Some(Subscriber { acknowledger, task }), start)
+    }
+}
+
+/// A watch's share of its [`Acknowledger`].
+pub(crate) struct Subscriber {
+    pub(crate) acknowledger: Arc<Acknowledger>,
+    task: AbortHandle,
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.task.abort();
+        self.acknowledger.finish();
+    }
+}
+
+/// Acknowledges a subscription's events, and renews its lease.
+pub struct Acknowledger {
+    pub(crate) name: String,
+    consumer: Consumer,
+    gateways: Arc<Gateways>,
+    http: reqwest::Client,
+    credential: Credential,
+    runtime: Handle,
+    state: Mutex<State>,
+}
+
+struct State {
+    ack: SubscriptionAck,
+    /// When the last request was sent that has renewed the lease.
+    renewed: Instant,
+}
+
+impl Acknowledger {
+    /// Tries once to acknowledge what has been applied, and to give the lease up. A watch does so when it is dropped.
+    pub fn finish(&self) {
+        self.runtime.block_on(async {
+            let outcome = self.acknowledge().await;
+            let lease = std::mem::take(&mut self.state().ack).lease;
+            if let (Ok(()), Some(number)) = (outcome, lease) {
+                drop(self.send(Method::DELETE, &["leases", &number.to_string()], |request| request).await);
+            }
+        });
+    }
+
+    /// Whether it wants a lease, and has had none yet.
+    pub(crate) fn is_standby(&self) -> bool {
+        self.lease().is_some() && self.state().ack.lease.is_none()
+    }
+
+    pub(crate) fn ask_for_lease(&self, request: RequestBuilder) -> RequestBuilder {
+        let Some(lasts) = self.lease() else { return request };
+        let request = request.query(&[("lease", format!("{}ms", lasts.as_millis()).as_str()), ("renew", "acks")]);
+        request.query(&[("lease_number", self.state().ack.lease)])
+    }
+
+    pub(crate) fn on_opened(&self, response: &Response, asked: Instant) {
+        let mut state = self.state();
+        state.ack.lease = response.headers().get(LEASE).and_then(|number| number.to_str().ok()?.parse().ok());
+        state.renewed = asked;
+    }
+
+    pub(crate) fn on_applied(&self, cursor: &str, unchanged_since: Option<&str>) {
+        if self.consumer != Consumer::Passive {
+            let ack = &mut self.state().ack;
+            (ack.cursor, ack.unchanged_since) = (Some(cursor.to_owned()), unchanged_since.map(str::to_owned));
+        }
+    }
+
+    /// After a pause, the events that have been waiting may have gone to another reader.
+    pub(crate) fn check_lease(&self) -> Result<(), Error> {
+        let has_lapsed = self.lease().is_some_and(|lasts| self.state().renewed.elapsed() >= lasts);
+        if has_lapsed { self.runtime.block_on(self.acknowledge()) } else { Ok(()) }
+    }
+
+    fn lease(&self) -> Option<Duration> {
+        if let Consumer::Leased(lasts) = self.consumer { Some(lasts) } else { None }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it has the lock")
+    }
+
+    /// A failure needs no more than the next attempt. If the lease is lost, the stream ends.
+    async fn run(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(self.lease().map_or(ACK_INTERVAL, |lasts| ACK_INTERVAL.min(lasts / RENEWALS))).await;
+            drop(self.acknowledge().await);
+        }
+    }
+
+    async fn acknowledge(&self) -> Result<(), Error> {
+        let (sent, ack) = (Instant::now(), self.state().ack.clone());
+        if ack == SubscriptionAck::default() {
+            return Ok(());
+        }
+        let outcome = self.send(Method::POST, &["acks"], |request| request.json(&ack)).await;
+        let mut state = self.state();
+        // An event from beyond the retention cannot be acknowledged. Later ones can.
+        let is_gone = matches!(&outcome, Err(Error::Refused(why)) if why.code == ErrorCode::CursorGone);
+        if (outcome.is_ok() || is_gone) && state.ack.cursor == ack.cursor {
+            (state.ack.cursor, state.ack.unchanged_since) = (None, None);
+        }
+        outcome.map(|()| state.renewed = state.renewed.max(sent))
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<(), Error> {
+        let attempt = self.gateways.attempt();
+        let request =
+            self.http.request(method, below(&below(&attempt.url, &["v1", "subscriptions", &self.name]), path));
+        let request = complete(request).bearer_auth(self.credential.token(TOKEN_TTL)?).build();
+        let (request, trail) = (request.map_err(|error| Error::Unusable(error.to_string()))?, &mut Trail::default());
+        let within = self.lease().map_or(ACK_INTERVAL, |lasts| ACK_INTERVAL.max(lasts / RENEWALS));
+        attempt.wait(within, execute(&self.http, &self.gateways, &attempt, request, trail)).await?.map(drop)
+    }
+}

@@ -1,0 +1,126 @@
+"""One suite for the subscriptions of all three clients. Each has a driver that takes the same command line."""
+
+import json
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BINARY, Cluster, eventually, wait_for
+from harness.command import Command
+
+HERE = Path(__file__).parent
+DRIVERS = {
+    "rust": [BINARY, "subscription"],
+    "python": [sys.executable, HERE / "driver.py"],
+    "typescript": ["node", HERE / "driver.mjs"],
+}
+FILES = {
+    "network.toml": "sources.s.schema = 's.dl'\nviews.e = { from = 's.e', public = true }",
+    "s.dl": ".decl e(x: number)",
+}
+
+
+class Driver:
+    def __init__(self, cluster, words):
+        self.cluster, self.words = cluster, words
+        more = {"CUTWATER_TOKEN": cluster.token("tenant:t"), "PYTHONPATH": str(HERE.parents[2] / "clients/python/src")}
+        self.environment = cluster.access() | more
+
+    def run(self, *words):
+        return subprocess.run([*self.words, *words], env=self.environment, capture_output=True, text=True, timeout=90)
+
+    def ok(self, *words):
+        done = self.run(*words)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def state(self):
+        return json.loads(self.ok("show", "s"))
+
+    def read(self, *flags):
+        return Command(*self.words, "read", "s", *flags, environment=self.environment)
+
+    def insert(self, *values):
+        self.cluster.write("s", insert={"e": [[value] for value in values]})
+
+    def await_ack(self, event):
+        assert wait_for(
+            lambda: self.cluster.ok("tenant:t", "GET", "/v1/subscriptions/s")["unchanged_since"] == event["cursor"]
+        )
+
+
+def printed(reader):
+    return [json.loads(line) for line in reader.said().split("\n")[:-1] if line.startswith('{"')]
+
+
+def nth(reader, index):
+    assert wait_for(lambda: len(printed(reader)) > index), reader.said()
+    return printed(reader)[index]
+
+
+def inserts(event):
+    return {
+        query: sorted(x for (x,) in change["insert"]) for query, change in event["changes"].items() if change["insert"]
+    }
+
+
+@pytest.fixture(params=DRIVERS)
+def client(request):
+    with Cluster(FILES) as cluster:
+        cluster.register("t", "all", ".decl a(x: number) .output a a(x) :- e(x).")
+        cluster.register("t", "odd", ".decl a(x: number) .output a a(x) :- e(x), x % 2 = 1.")
+        yield Driver(cluster, DRIVERS[request.param])
+
+
+def test_a_reader_follows_changes_and_holds_and_the_next_goes_on_where_it_was(client):
+    assert "no query `none`" in client.run("set", "s", "none").stderr
+    client.ok("set", "s", "all")
+    client.insert(1)
+    start = json.loads(client.ok("read", "s", "--count", "1"))
+    assert start["event"] == "snapshot" and client.state()["acked"] is None
+    reader = client.read("--ack")
+    eventually(lambda: any(inserts(event) for event in printed(reader)))
+    seen = len(printed(reader))
+    assert "no query `none`" in client.run("set", "s", "odd", "none").stderr
+    client.ok("set", "s", "odd", "--hold-above", "2")
+    change = nth(reader, seen)
+    assert (change["added"], change["removed"], inserts(change)) == (["odd"], ["all"], {"odd": [1]})
+    client.insert(3, 5, 7)
+    held = nth(reader, seen + 1)
+    assert (held["code"], held["rows"]) == ("held", 3) and wait_for(lambda: client.state()["held"] == held["cursor"])
+    client.await_ack(change)
+    client.ok("release", "s", held["cursor"])
+    client.await_ack(nth(reader, seen + 2))
+    reader.process.kill()
+    reader.process.wait()
+
+    client.insert(9)
+    for _ in "it was not followed by a request for the next", "so it comes again":
+        assert inserts(json.loads(client.ok("read", "s", "--ack", "--count", "1"))) == {"odd": [9]}
+    replay = client.read("--after", change["cursor"])
+    assert inserts(nth(replay, 0)) == {"odd": [3, 5, 7]}
+    client.ok("remove", "s")
+    assert wait_for(replay.has_ended) and "no subscription" in replay.said()
+
+
+def test_a_standby_takes_over_from_a_paused_reader_which_gets_no_further_event(client):
+    client.ok("set", "s", "*")
+    client.ok("read", "s", "--lease", "3600s", "--count", "1")
+    first = client.read("--lease", "6s")
+    lease = nth(first, 0)["lease"]
+    for gateway in client.cluster.nodes("gateway"):
+        client.cluster.signal(gateway["name"])
+    client.insert(2)
+    assert (inserts(nth(first, 1)), nth(first, 1)["lease"]) == ({"all": [2]}, lease)
+    client.await_ack(nth(first, 1))
+
+    standby = client.read("--lease", "6s")
+    assert not wait_for(standby.said, 7), "the first has not renewed its lease"
+    first.signal(signal.SIGSTOP)
+    client.insert(4)
+    assert inserts(nth(standby, 0)) == {"all": [4]} and nth(standby, 0)["lease"] > lease
+    first.signal(signal.SIGCONT)
+    assert wait_for(first.has_ended) and "another reader" in first.said()
+    assert len(printed(first)) == 2
