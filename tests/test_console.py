@@ -65,6 +65,16 @@ def test_a_monitor_sees_the_network_and_no_queries(page, demo):
     expect(page.get_by_role("link", name="Queries")).to_be_hidden()
 
 
+def test_the_lag_of_a_subscription_is_shown_to_its_tenant_and_to_the_operator(page, demo):
+    demo.client("tenant:acme").set_subscription("quarantine", "alarms")
+    for subject in "operator", "tenant:acme":
+        page.goto(demo.gateways[0])
+        sign_in(page, demo.token(subject))
+        expect(page.locator(".subscriptions li")).to_have_text(re.compile(r"quarantine[\d.]+ snever acknowledgedacme"))
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.locator("#token")).to_be_visible()
+
+
 def test_a_held_back_diamond_is_plain_to_see(page, demo):
     page.goto(demo.console)
     expect(page.locator("#summary")).to_have_text("All 16 nodes keep up")

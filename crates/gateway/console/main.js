@@ -4,6 +4,7 @@ import { signIn, signOut, subject } from "./api.js";
 import { find } from "./dom.js";
 import { startNetwork } from "./network.js";
 import { startQueries } from "./queries.js";
+import { startSubscriptions } from "./subscriptions.js";
 
 /** A token may come in the address, after the `#`, which no server sees. It is not left in the history. */
 function takeToken() {
@@ -42,7 +43,11 @@ function open(who) {
       link.ariaCurrent = name === shown ? "page" : null;
       find(link.hash).hidden = name !== shown;
     }
-    if (!started.has(shown)) pages[shown]();
+    if (!started.has(shown)) {
+      pages[shown]();
+      if (shown === "queries") startSubscriptions("#queries", "subscriptions");
+      else if (who === "operator") startSubscriptions("#network", "tenants/subscriptions");
+    }
     started.add(shown);
     scrollTo(0, 0);
   };

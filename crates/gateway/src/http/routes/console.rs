@@ -30,6 +30,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("network.js", SCRIPT),
     asset!("program.js", SCRIPT),
     asset!("queries.js", SCRIPT),
+    asset!("subscriptions.js", SCRIPT),
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
