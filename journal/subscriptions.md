@@ -47,7 +47,7 @@ The gateway would have had to buffer an event to count it. The evaluator has the
 ## Wrong guesses
 
 A span with a failed query has no events. If the spans before and after it have the same queries, I thought that the watch could simply go on, as all its rows would be right. They were, but its cursors then lay in the skipped span.
-A reader that resumed from one was told of the removal of a query that it had never had. Seven tests on real clusters passed; the first seed of `sim/src/subscriptions.rs` found it.
+A reader that resumed from one was told of the removal of a query that it had never had. Seven tests on real clusters passed; the first seed of `sim/src/subscriptions.rs` found it (bug 277).
 
 I also took the cut log's tip to include every change that the lookup had seen. A change is in the registry some milliseconds before it is in a cut, so a snapshot could have the new queries at the cut before. Seed 13 found that.
 

@@ -200,9 +200,10 @@ def test_tables_follow_the_queries_with_any_text_and_only_differences_are_writte
         flags = "--database", postgres.url, "--changes", "changes", "--table", "low=alarms"
         running = sink(cluster, "postgres", "s", *flags)
         rows = sorted([*((text, n) for n, text in enumerate(TEXTS)), (os.urandom(50_000).hex(), -(2**63))])
-        cluster.write("s", insert={"e": [*rows, ["a\0b", 2**63 - 1]]})
-        assert wait_for(lambda: table(postgres) == sorted([*rows, ("a\ufffdb", 2**63 - 1)])), running.said()
-        assert len(table(postgres, '"User.x-1"', '"select"')) == len(rows) + 1 and table(postgres, '"any"', "") == [()]
+        cluster.write("s", insert={"e": [*rows, ["\0", 2**63 - 1], ["\uffff0", 2**63 - 1]]})
+        escaped = [("\uffff0", 2**63 - 1), ("\uffff\uffff0", 2**63 - 1)]
+        assert wait_for(lambda: table(postgres) == sorted(rows + escaped)), running.said()
+        assert len(table(postgres, '"User.x-1"', '"select"')) == len(rows) + 2 and table(postgres, '"any"', "") == [()]
         cluster.write("s", clear=["e"], insert={"e": [["a", 1], ["b", 2]]})
         assert wait_for(lambda: table(postgres) == [("a", 1), ("b", 2)]), running.said()
         assert table(postgres, '"any"', "") == [] and "snapshot" not in running.said()

@@ -8,7 +8,7 @@ mod event;
 mod table;
 mod transaction;
 
-use std::{collections::BTreeMap, io::Read, rc::Rc};
+use std::{collections::BTreeMap, io::Read, rc::Rc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_api::subscriptions::SubscriptionState;
@@ -22,6 +22,7 @@ const SINKS: &str = "cutwater_sinks";
 const TABLES: &str = "cutwater_sink_tables";
 /// The first half of the key of the sinks' advisory locks.
 const LOCK_CLASS: i32 = i32::from_be_bytes(*b"cwsk");
+const LOCK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Which tables a sink writes.
 pub struct Layout {
@@ -112,8 +113,12 @@ impl<'a> Database<'a> {
             "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND classid = {LOCK_CLASS} AND objid = ({key})
                 AND objsubid = 2 AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid <> pg_backend_pid()"
         );
-        connection.query(&holders, &[&name])?;
-        connection.query(&format!("SELECT pg_advisory_lock({LOCK_CLASS}, {key})"), &[&name]).map(drop)
+        while connection.query(&format!("SELECT WHERE pg_try_advisory_lock({LOCK_CLASS}, {key})"), &[&name])?.is_empty()
+        {
+            connection.query(&holders, &[&name])?;
+            thread::sleep(LOCK_INTERVAL);
+        }
+        Ok(())
     }
 
     /// The compare-and-set.

@@ -107,9 +107,9 @@ impl<'a> Transaction<'a> {
     pub(super) fn push(&mut self, mut row: Row) -> Result<()> {
         let list = self.list.as_mut().expect("a row is in a list");
         for value in &mut row {
-            // No text of Postgres can have it, and one tenant's symbol must not stop the sink of all.
-            if let Some(text) = value.as_str().filter(|text| text.contains('\0')) {
-                *value = text.replace('\0', "\u{fffd}").into();
+            // No text of Postgres can have a zero, and one tenant's symbol must not stop the sink of all.
+            if let Some(text) = value.as_str().filter(|text| text.contains('\0') || text.contains('\u{ffff}')) {
+                *value = text.replace('\u{ffff}', "\u{ffff}\u{ffff}").replace('\0', "\u{ffff}0").into();
             }
         }
         list.count += 1;
