@@ -80,7 +80,8 @@ impl<'a> Database<'a> {
             query text NOT NULL, change text NOT NULL, \"row\" jsonb NOT NULL";
         let own = [
             (SINKS, "subscription text PRIMARY KEY, tenant text NOT NULL, cursor text NOT NULL, unchanged_since text NOT NULL,
-                cut bigint NOT NULL, time timestamptz NOT NULL, positions jsonb NOT NULL, lease bigint NOT NULL"),
+                cut bigint NOT NULL, time timestamptz NOT NULL, positions jsonb NOT NULL, lease bigint NOT NULL,
+                stale jsonb NOT NULL"),
             (TABLES, "name text PRIMARY KEY, subscription text NOT NULL, query text NOT NULL, columns jsonb NOT NULL"),
         ];
         for (name, columns) in own.into_iter().chain(self.layout.changes.as_deref().zip(Some(changes))) {
@@ -124,8 +125,9 @@ impl<'a> Database<'a> {
     /// The compare-and-set.
     fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<()> {
         let sql = format!(
-            "INSERT INTO {} AS old VALUES ($1, $2, $3, $3, $4, $5, $6, $7) ON CONFLICT (subscription) DO UPDATE
-                SET cursor = $3, unchanged_since = CASE WHEN $8 THEN old.unchanged_since ELSE $3 END, cut = $4, time = $5, positions = $6, lease = $7
+            "INSERT INTO {} AS old VALUES ($1, $2, $3, $3, $4, $5, $6, $7, $10) ON CONFLICT (subscription) DO UPDATE
+                SET cursor = $3, unchanged_since = CASE WHEN $8 THEN old.unchanged_since ELSE $3 END,
+                cut = $4, time = $5, positions = $6, lease = $7, stale = $10
                 WHERE old.cursor = $9 RETURNING 1",
             connection.qualified(SINKS)?
         );
@@ -142,6 +144,7 @@ impl<'a> Database<'a> {
             &lease,
             &is_progress,
             &self.cursor,
+            &serde_json::to_string(&event.cut_info.stale)?,
         ];
         ensure!(!connection.query(&sql, &values)?.is_empty(), Setback::Elsewhere);
         Ok(())
