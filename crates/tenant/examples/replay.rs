@@ -44,11 +44,8 @@ fn main() {
     let network = Network::load(&folder.join("network.toml")).unwrap();
     let parallelism =
         Parallelism::default().with_at_most(flag("--threads").map_or(1, |at| arguments[at + 1].parse().unwrap()));
-    let parts = flag("--parts").map_or(1, |at| arguments[at + 1].parse().unwrap());
-    let mut programs = Vec::from_iter(network.programs.values().map(|it| {
-        let shares = cutwater_rows::Partition::all(parts).map(|p| cutwater_engine::Share::new(&it.plan, p));
-        Vec::from_iter(shares.map(|share| (DeltaRules::of_share(&share, parallelism), share)))
-    }));
+    let mut programs =
+        Vec::from_iter(network.programs.values().map(|it| DeltaRules::with_parallelism(&it.plan, parallelism)));
     let mut tenants = flag("--queries").map(|_| Tenants::new(folder, &network, parallelism));
     let (mut facts, mut totals) = (HashMap::new(), BTreeMap::<String, Total>::new());
     let cut_ms = flag("--cut-ms").map_or(18, |at| arguments[at + 1].parse().unwrap());
@@ -64,31 +61,7 @@ fn main() {
             if input.is_empty() && cut > 1 {
                 continue;
             }
-            for (output, list) in timed(&mark, &mut total.seconds[0], || {
-                let mut all = Vec::new();
-                for (part, share) in evaluator.iter_mut() {
-                    let own = Vec::from_iter(
-                        input
-                            .iter()
-                            .filter_map(|(id, rows)| {
-                                Some((
-                                    *id,
-                                    share
-                                        .inputs
-                                        .iter()
-                                        .find(|it| it.0 == *id)?
-                                        .1
-                                        .map_or(rows.clone(), |k| k.select(rows)),
-                                ))
-                            })
-                            .filter(|it| !it.1.is_empty()),
-                    );
-                    if !own.is_empty() || cut == 1 {
-                        all.extend(part.step(vec![own]).remove(0));
-                    }
-                }
-                all
-            }) {
+            for (output, list) in timed(&mark, &mut total.seconds[0], || evaluator.step(vec![input])).remove(0) {
                 let output = Output { publisher: Publisher::Program(id), relation: output.0 };
                 total.note((cut, id.0, output.relation), &list);
                 streams.entry(output).or_default().push(list);
@@ -102,14 +75,13 @@ fn main() {
         );
     }
     for (program, evaluator) in network.programs.values().zip(&programs).filter(|_| flag("--work").is_some()) {
-        evaluator[0]
-            .0
+        evaluator
             .profile()
             .relations
             .iter()
             .for_each(|(name, it)| println!("work {} {name} {}", program.name, it.cost.work));
     }
-    println!("the programs hold {} MiB", programs.iter().flatten().map(|it| it.0.profile().bytes()).sum::<u64>() >> 20);
+    println!("the programs hold {} MiB", programs.iter().map(|it| it.profile().bytes()).sum::<u64>() >> 20);
     std::process::exit(0);
 }
 
