@@ -15,7 +15,7 @@ use super::{
     code::{Op, Register},
     join::Join,
 };
-use crate::budget::{Limit, Metered};
+use crate::budget::{Limit, Meter, Metered};
 
 /// The work between two samples.
 const SAMPLE_WORK: i64 = 1 << 13;
@@ -81,11 +81,43 @@ impl Sampler {
         ((u64::from(self.random) * bound as u64) >> 32) as usize
     }
 
-    fn charge(&mut self, tenant: Option<u32>, left: i64, symbols: &Symbols) -> Metered {
-        let (now, share) = (Instant::now(), self.shares.entry(tenant).or_default());
-        share.samples += 1;
-        share.work += (std::mem::replace(&mut self.due, left - SAMPLE_WORK) + SAMPLE_WORK - left) as u64;
-        share.time += self.last.replace(now).map_or(Duration::ZERO, |last| now - last);
+    /// One for a lane on another thread, whose meter is unlimited.
+    pub(super) fn for_lane(&self) -> Sampler {
+        let mut lane = Sampler {
+            due: if self.due == 0 { 0 } else { Meter::UNLIMITED },
+            random: self.random,
+            ..Sampler::default()
+        };
+        lane.unsampled_rows = lane.random_below(SAMPLED_ROWS);
+        lane
+    }
+
+    /// Takes what such lanes have sampled. Their tenants divide all that has been spent since the last sample.
+    pub(super) fn merge(&mut self, lanes: Vec<Sampler>, left: i64, symbols: &Symbols) -> Metered {
+        let all = lanes.iter().flat_map(|lane| lane.shares.values()).map(|share| share.samples).sum::<u64>();
+        let Share { work, time, .. } = if all > 0 { self.spent(left) } else { Share::default() };
+        for lane in lanes {
+            self.random = lane.random;
+            lane.unstored.into_iter().for_each(|(tenant, rows)| *self.unstored.entry(tenant).or_default() += rows);
+            for (tenant, Share { samples, .. }) in lane.shares {
+                let (work, time) = (work * samples / all, time * samples as u32 / all as u32);
+                self.charge(tenant, Share { samples, work, time }, symbols)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What has been spent since the last sample, as one more.
+    fn spent(&mut self, left: i64) -> Share {
+        let (now, due) = (Instant::now(), std::mem::replace(&mut self.due, left - SAMPLE_WORK));
+        let time = self.last.replace(now).map_or(Duration::ZERO, |last| now - last);
+        Share { samples: 1, work: (due + SAMPLE_WORK - left).max(0) as u64, time }
+    }
+
+    fn charge(&mut self, tenant: Option<u32>, more: Share, symbols: &Symbols) -> Metered {
+        let share = self.shares.entry(tenant).or_default();
+        *share =
+            Share { samples: share.samples + more.samples, work: share.work + more.work, time: share.time + more.time };
         let (Some(turn), Some(word)) = (&self.turn, tenant) else { return Ok(()) };
         let work = |name| turn.work_of.get(name).copied().unwrap_or(turn.work);
         let is_over = share.samples >= LEAST_SAMPLES
@@ -126,15 +158,17 @@ impl Join<'_, '_> {
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
         let binding = sampler.random_below(frame.bindings());
         let tenant = register.map(|register| word_at(frame.read(&[register])[0], binding));
-        sampler.charge(tenant, self.meter.work, &self.context.symbols)
+        let spent = sampler.spent(self.meter.work);
+        sampler.charge(tenant, spent, &self.context.symbols)
     }
 
     /// The step at this place is about to derive rows that are not stored.
     pub(super) fn sample_unstored(&mut self, at: usize) {
         let Some(&Some(register)) = self.code.tenant_registers.get(at) else { return };
+        let symbols = self.lent_symbols().unwrap_or(&self.context.symbols);
         let (frame, sampler) = (&mut self.scratch.frame, &mut self.context.sampler);
         while sampler.unsampled_rows < frame.bindings() {
-            let tenant = self.context.symbols.text(word_at(frame.read(&[register])[0], sampler.unsampled_rows));
+            let tenant = symbols.text(word_at(frame.read(&[register])[0], sampler.unsampled_rows));
             match sampler.unstored.get_mut(tenant) {
                 Some(rows) => *rows += self.pass.change,
                 None => _ = sampler.unstored.insert(tenant.into(), self.pass.change),

@@ -75,3 +75,21 @@ fn no_verdict_depends_on_the_threads() {
     }
     assert_eq!(verdicts.len(), 2);
 }
+
+/// The join begins with the rows of a smaller tenant, on one thread.
+#[test]
+fn the_tenant_is_named_whose_rows_have_run_away_on_other_threads() {
+    for (condition, memory, base) in [("a bxor b < 0", u64::MAX, 200_000), ("a != b", 1 << 20, u64::MAX)] {
+        let text = format!(
+            ".decl vm(t: symbol, n: number) .decl pair(t: symbol, a: number, b: number) .input vm .output pair
+            pair(t, a, b) :- vm(t, a), vm(t, b), {condition}."
+        );
+        let plan = compile(&[File::new("p.dl", text)]).unwrap();
+        let tenants = plan.inputs().chain(plan.outputs()).map(|(relation, _)| (relation, 0)).collect();
+        let evaluator = DeltaRules::with_tenants(&plan, &tenants, Parallelism { work: 512, threads: 4 });
+        let mut evaluator = evaluator.with_memory(memory).with_work(WorkLimit { base, patience: Patience::new(1) });
+        let rows = changes((0..1300).map(|n| format!("+{},{n}", if n < 100 { "ada" } else { "bob" })));
+        evaluator.step(vec![Vec::new(), vec![(plan.inputs().next().unwrap().0, rows)]]);
+        assert_eq!(evaluator.exhausted().unwrap().tenant.as_deref(), Some("bob"), "{condition}");
+    }
+}

@@ -145,8 +145,6 @@ impl Join<'_, '_> {
         let head = &self.store.tables[self.head as usize];
         let fits = (most_rows * head.row_bytes()) as i64 <= self.meter.headroom.bytes;
         let may_share = fits && lanes.len() > 1 && head.index_count() <= COUNTED_INDEXES;
-        // The sampler sees nothing of other threads.
-        let may_share = may_share && self.code.tenant_registers.is_empty();
         let checkpoint = self.meter.suspend_watchdog();
         match may_share.then(|| self.context.threads()).flatten() {
             Some(parallelism) => self.run_on_threads(task, lanes, parallelism)?,
@@ -181,7 +179,7 @@ impl Join<'_, '_> {
         let threads = parallelism.for_bulk(lanes.len() * self.turn_work() / COUNT_WORK);
         let mut harvests = parallel_map(threads, lanes, |lane| {
             let (store, meter) = (&mut Store::default(), &mut Meter::new(Meter::UNLIMITED, headroom));
-            let context = Context { parallelism, ..Context::default() };
+            let context = Context { parallelism, sampler: self.context.sampler.for_lane(), ..Context::default() };
             let mut harvest = Harvest { scratch: Scratch::default(), context, work: 0 };
             let Harvest { scratch, context, .. } = &mut harvest;
             scratch.outputs.resize_with(
@@ -200,6 +198,8 @@ impl Join<'_, '_> {
             self.context.undefined += context.undefined;
             self.meter.spend(*work as usize)?;
         }
+        let samplers = harvests.iter_mut().map(|it| std::mem::take(&mut it.context.sampler)).collect();
+        self.context.sampler.merge(samplers, self.meter.work, &self.context.symbols)?;
         match maintenance {
             Maintenance::Counting | Maintenance::Dred => self.count_in_bulk(&harvests, parallelism),
             Maintenance::Stateless => harvests.iter_mut().try_for_each(|it| self.take_output(&mut it.scratch)),
