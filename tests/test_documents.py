@@ -32,6 +32,7 @@ PAGES = [
         "tests/*.md",
         "tests/*/*.md",
         "clients/*/*.md",
+        "examples/*/*.md",
     )
     for path in sorted(ROOT.glob(pattern))
 ]
@@ -97,7 +98,10 @@ class Reader:
                 process.wait()
 
 
-@pytest.mark.parametrize("name", ["README.md", "docs/tutorial.md", "docs/recipes.md", "docs/network-file.md"])
+@pytest.mark.parametrize(
+    "name",
+    ["README.md", "docs/tutorial.md", "docs/recipes.md", "docs/network-file.md", "examples/network-policy/README.md"],
+)
 def test_a_reader_sees_what_the_document_shows(name, tmp_path, port):
     reader = Reader(tmp_path, port)
     try:
