@@ -25,6 +25,8 @@ An atom that the number helps to find, by a key, an equation or an interval, is 
 
 **The cost.** In such a rule, the literals that bind the bounds run twice, and a query reads them twice. On workers, a range of over 65,536 numbers is tested against every row of its atom, however many those are.
 
+That could double a rule's `work`, and fail what had run in 0.5.0. So the two rules are now charged as the costlier of them alone (`Twin` in `engine/src/eval/code.rs`). Making the second free would have left it without a limit.
+
 **Not mended.** Nothing is solved for the number: `ip(i + 1), i = range(0, n)` enumerates, where `ip(x), x - 1 = range(0, n)` does not. Nor does `i < 5` shorten a range.
 
 **The tests.** `engine/tests/delta/ranges.rs` runs nine shapes in shuffled orders as a program, on workers, and as a query of own and of public views. `tests/system/language/test_ranges.py` has the first reports, and what the first fix broke.

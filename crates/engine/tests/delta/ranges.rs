@@ -94,7 +94,7 @@ fn a_long_range_is_still_enumerated_where_the_atom_has_far_more_rows() {
 
 #[test]
 fn what_comes_before_a_range_of_varying_length_is_charged_once() {
-    let [fixed, varying] = ["range(1, 2)", "range(c, 2)"].map(|range| {
+    let [fixed, varying] = ["range(1, 2)", "range(a bxor b, 2)"].map(|range| {
         let plan = program(&format!("step(a, c), step(b, c), a bxor b = 1, i = {range}, shared(i, _)"));
         let (mut evaluator, rows) = (DeltaRules::new(&plan), changes((0..200).map(|a| format!("+{a},1"))));
         evaluator.step(vec![Vec::new(), vec![(plan.inputs().next().unwrap().0, rows)]]);
