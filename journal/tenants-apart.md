@@ -27,6 +27,7 @@ In a debug build on a busy machine, the others' p99 was 1.1 to 1.3 s for a runaw
 - A trial's limit of work doubled each time, so a corrected tenant could wait for as long again as it had failed. The simulation found that. It now grows by a quarter.
 - A healthy worker may be past the cut at which another fails. It then loaded again, found that its stream lacked the mark, and discarded it, and its readers restarted after it.
   No row was wrong, so the simulation, which allows restarts, passed. A run with 80 cuts a second and no fault showed it. The worker now leaves the tenant out from its next cut on.
+- On a busy host the standby copy defers large steps, for up to 4 s, and a gap waits for every copy. Seed 171 of the simulation showed that. The standby is now told, and goes on at once.
 
 **What it costs.** A lawful storm of one tenant that takes over a second is now evaluated two or three times, and comes as a merged diff. Meanwhile whatever combines tenants waits, as it did. `tenant_turn` sets the second.
 

@@ -129,7 +129,7 @@ impl GapKeeper {
         }
     }
 
-    /// A copy has stopped for a tenant's delay.
+    /// A copy has stopped for a tenant. No other may now defer its work.
     fn on_delay(
         &mut self,
         now: Instant,
@@ -140,7 +140,7 @@ impl GapKeeper {
     ) {
         for (copy, (report, _)) in copies.iter().filter_map(|&copy| Some((copy, health.last_report(now, copy)?))) {
             if report.progress.is_some_and(|it| (it.epoch, it.cut) >= (delay.epoch, delay.cut)) {
-                self.doubted.insert(link);
+                self.doubted.extend((delay.cause == Cause::Delay).then_some(link));
             } else if report.failure.is_none() {
                 self.delays.insert(copy, delay.clone());
                 self.owed.extend(self.links.iter().filter(|&&(of, open)| of == program && open.peer == copy));
@@ -158,7 +158,7 @@ impl GapKeeper {
         health: &Health,
     ) -> Option<Verdict> {
         let copies = copies_of(&catalog.layout, link.peer);
-        if let Some(delay) = report.failure.as_ref().filter(|failure| failure.cause == Cause::Delay) {
+        if let Some(delay) = report.failure.as_ref().filter(|failure| failure.tenant.is_some()) {
             self.on_delay(now, (program, link), delay, &copies, health);
         }
         if now < self.has_heard_all && copies.iter().any(|&copy| health.last_report(now, copy).is_none()) {

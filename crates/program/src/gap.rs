@@ -80,6 +80,8 @@ pub(crate) struct OwnGaps {
     link: Option<Link>,
     /// The cut of the first notice of that epoch.
     first_cut: Option<(Epoch, Cut)>,
+    /// The latest cut at which another copy has stopped for a tenant. Everybody waits until this one has come there.
+    awaited: Option<(Epoch, Cut)>,
 }
 
 impl OwnGaps {
@@ -94,6 +96,7 @@ impl OwnGaps {
         if !(is_late && self.link.is_some()) {
             self.first_cut =
                 Some((notice.epoch, self.first_cut(notice.epoch).map_or(notice.cut, |first| first.min(notice.cut))));
+            self.awaited = notice.delay.as_ref().map(|it| (it.epoch, it.cut)).or(self.awaited);
             (self.notice, self.link) = (Some(notice), Some(link));
         }
         Ok(())
@@ -371,10 +374,17 @@ impl ProgramNode {
         Ok(AGAIN)
     }
 
+    /// Whether another copy has stopped for a tenant, at a cut that this one has yet to finish.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.inlet.epoch().zip(self.runner.next_cut()).is_some_and(|next| Some(next) <= self.own_gaps.awaited)
+    }
+
     /// The delay for which another copy has stopped, if this one can stop at that cut too.
     pub(crate) fn take_delay(&mut self) -> Option<(Cut, Exhausted)> {
         let (next, is_new) = (self.inlet.epoch().zip(self.runner.next_cut()), self.standing() == Standing::New);
-        let is_next = |delay: &mut Failure| is_new && Some((delay.epoch, delay.cut)) == next;
+        let is_next = |delay: &mut Failure| {
+            is_new && delay.cause == report::Cause::Delay && Some((delay.epoch, delay.cut)) == next
+        };
         let Failure { cut, relation, tenant, .. } = self.own_gaps.notice.as_mut()?.delay.take_if(is_next)?;
         let is_present = tenant.as_ref().is_some_and(|tenant| !self.absences.by_cut.at(cut).include(tenant));
         is_present.then_some((cut, Exhausted { relation, cause: Cause::Delay, tenant }))

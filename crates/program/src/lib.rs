@@ -264,7 +264,7 @@ impl ProgramNode {
         self.apply_limits();
         let (is_full, admissible) = (!self.runner.has_room(), self.admissible());
         // A copy that is still loading stands in for nobody yet, so it does not wait.
-        let may_defer = self.cut.is_some() && self.runner.has_large_step();
+        let may_defer = self.cut.is_some() && self.runner.has_large_step() && !self.is_awaited();
         let deferred = if may_defer { self.deferral.defer(io) } else { None };
         let is_before_gap = |runner: &Staging| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
         let deadline = match deferred {

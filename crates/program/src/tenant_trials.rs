@@ -114,6 +114,7 @@ impl TenantTrials {
             match trial.poll(io, setup)? {
                 Outcome::Pending(next) => deadline = deadline.min(next),
                 outcome => {
+                    tracing::debug!(tenant = &**tenant, ?outcome, "a trial ends");
                     self.waiting.get_mut(tenant).expect("it waits").conclude(now, trial, outcome);
                     self.next_long = if is_long { now + (now - trial.began) } else { self.next_long };
                     (*running, deadline) = (None, Instant::START);
@@ -182,6 +183,7 @@ impl TenantTrials {
         }
         (waiting.has_changed, waiting.others_bytes) = (false, tenants_bytes(setup, &profile()));
         waiting.last_began = now;
+        tracing::debug!(tenant = &**tenant, %cut, "a trial begins");
         let mut trial =
             Trial::new(now, setup, start, Filter::Only(tenant.clone()), waiting.extra_patience.saturating_add(1));
         trial.runner.limit(setup.limits(Standing::New).less(waiting.others_bytes));

@@ -15,6 +15,7 @@ pub(crate) struct Trial {
     pub(crate) began: Instant,
 }
 
+#[derive(Debug)]
 pub(crate) enum Outcome {
     Pending(Instant),
     Evaluated(Cut),

@@ -53,7 +53,7 @@ pub struct GapNotice {
     pub gaps: StreamGaps,
     /// More about each tenant that has any. For a staged version, also about those that have gaps in other programs.
     pub attempts: BTreeMap<Arc<str>, Attempt>,
-    /// Where another copy has stopped for one tenant's delay, if that is news.
+    /// Where another copy has stopped for one tenant, if that is news.
     pub delay: Option<Failure>,
     /// The branches of the cuts, for a version that has been replaced and follows no input any more.
     pub lineage: Lineage,
