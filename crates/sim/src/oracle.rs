@@ -169,7 +169,7 @@ impl<'a> Oracle<'a> {
                 }
                 let inputs = INPUTS.iter().zip(&program.inputs);
                 let inputs = inputs.map(|(input, from)| (input.to_string(), union(&derived, from))).collect();
-                let rules = programs.entry(&program.rules).or_insert_with(|| Rules::new(&program.rules));
+                let rules = programs.entry(&program.rules).or_insert_with(|| Rules::new(&spec.rules_of(program)));
                 derived.push(rules.evaluate(inputs));
             }
             spec.views.iter().map(|view| union(&derived, &view.from)).collect()

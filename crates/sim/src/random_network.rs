@@ -213,7 +213,7 @@ impl RandomNetwork {
         let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
         let runaway = |index: usize| [failures::ENDLESS_LOOP, failures::RUNAWAY][(self.sources + index) % 2];
         let text = |(index, it): (usize, &Program)| match self.has_tenant_gaps {
-            true => it.rules.clone() + &self.rules_for_tenant_gaps(index),
+            true => self.rules_of(it) + &self.rules_for_tenant_gaps(index),
             false => it.rules.clone() + if it.runs_away { runaway(index) } else { "" },
         };
         let texts = Vec::from_iter(self.programs.iter().enumerate().map(text));

@@ -10,7 +10,7 @@ use crate::{
     failures::{Failures, TRIGGER},
     oracle::Oracle,
     promises::Record,
-    random_network::{Query, RandomNetwork},
+    random_network::{Program, Query, RandomNetwork},
 };
 
 /// Those who can run away, by the row `(tenant, "0", "1")` in a program's input `l`.
@@ -58,6 +58,12 @@ impl RandomNetwork {
     /// The tenants whose rows can make a program fail.
     pub(crate) fn reckless(&self) -> &'static [&'static str] {
         if self.has_tenant_gaps { &RECKLESS } else { &TRIGGER[..1] }
+    }
+
+    /// A program's rules, with no fact of a reckless tenant's: no write could mend what follows from that.
+    pub(crate) fn rules_of(&self, program: &Program) -> String {
+        let without = |rules: String, tenant| rules.replace(&format!(r#"("{tenant}", "#), r#"("ada", "#);
+        self.reckless().iter().fold(program.rules.clone(), without)
     }
 
     /// What a program has in such a run, beyond the rules that the oracle evaluates.
