@@ -196,6 +196,11 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The first k of each group](the-first-k.md)
 - [An overflow in any expression is an error](overflowing-expressions.md)
 - [Sources that fall silent](silent-sources.md)
+- [Pairs: two replicas go on through their own restarts](pairs.md)
+- [Sinks](sinks.md)
+- [Subscriptions as a sequence of watches](subscriptions.md)
+- [One tenant waits alone](tenants-apart.md)
+- [A program's large step on several cores](threads-within-a-program.md)
 
 ## Bugs
 

@@ -5,7 +5,7 @@ import random
 
 import cutwater
 import pytest
-from harness import Cluster, node
+from harness import Cluster, eventually, node
 
 FILES = {
     "net.dl": """.decl link(t: symbol, a: symbol, b: symbol) .decl size(t: symbol, vm: symbol, n: number)
@@ -141,3 +141,8 @@ def test_a_question_that_is_wrong_or_too_large_is_refused_with_its_cause(cluster
     links = [["t0", vm, vm] for vm in "ab"]
     supposed = cluster.clients[None].suppose({"net": {"insert": {"size": sizes, "link": links}}})
     assert list(supposed.broken) == [("t0", "total")]
+
+    answers(cluster, cluster.write("net", insert={"size": sizes}))
+    cluster.write("net", insert={"link": [["t0", "a", "a"], ["t0", "a", "b"]]})
+    eventually(lambda: cluster.ok("operator", "GET", "/v1/relations/net/link")["rows"])
+    assert refusal("operator", inserting(bad=[["z"]])).startswith("409 program_failed")

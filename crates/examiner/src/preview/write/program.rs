@@ -35,7 +35,9 @@ pub(super) async fn effect(
     }
     let loaded = cluster.load_at(Vec::from_iter(wanted.iter().map(|it| it.1)), cluster.at.cut).await?;
     let mut trial = Trial::new(cluster, program);
-    trial.step(wanted.iter().map(|(input, wanted)| (*input, loaded[wanted].clone())).collect())?;
+    let present = wanted.iter().map(|(input, wanted)| (*input, loaded[wanted].clone()));
+    // If that fails, so has the program, for all or for a tenant, and the changes are not to blame.
+    trial.step(present.collect()).map_err(|_| Failure::InGap)?;
     drop(loaded);
     let mut outputs = BTreeMap::<_, ChangesBuilder>::new();
     for (relation, rows) in trial.step(changed.clone())? {
