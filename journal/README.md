@@ -465,3 +465,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 270: a restart made a query younger than its cursors](bug-270-a-restart-makes-a-query-younger.md)
 - [Bug 272: a folder that is swapped during a start](bug-272-a-folder-swapped-during-a-start.md)
 - [Bug 274: a worker lacked a deadline](bug-274-a-worker-lacks-a-deadline.md)
+- [Bug 278: a pair waits for a third that was briefly back](bug-278-a-pair-waits-for-a-third-that-was-briefly-back.md)

@@ -1,5 +1,6 @@
 """One host of three is down, and the other two restart."""
 
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -82,3 +83,25 @@ def test_two_hosts_restart_in_turn_and_together_and_no_wrong_disk_loses_a_write(
         cluster.crash(1)
         cluster.add(2)
         cluster.assert_serves_all(2, 3)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(278, match="the pair waits for its third")
+def test_a_pair_goes_on_though_its_third_was_back_for_a_moment_as_a_partner_started():
+    with Hosts() as cluster:
+        lose_host_3(cluster)
+        cluster.crash(1)
+        cluster.signal_host(2, signal.SIGSTOP)
+        pass_packets()
+        cluster.launch(1)
+        cluster.launch(3)
+        cluster.await_warning(1, "waits to hear from log-1 on 127.0.0.2.")
+        cluster.signal_host(3, signal.SIGSTOP)
+        cluster.signal_host(2, signal.SIGCONT)
+        status, _ = cluster.offer(1, 2, patience=20)
+
+        # The remedy.
+        cluster.crash(1, 3)
+        cluster.launch(1)
+        cluster.add(2)
+        assert status == 200, "the pair waits for its third"
