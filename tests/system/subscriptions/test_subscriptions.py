@@ -291,3 +291,19 @@ def test_its_token_does_nothing_else_and_mistakes_change_nothing():
         assert cluster.ok("tenant:a", "GET", "/v1/subscriptions") == []
         state = cluster.ok(own, "GET", S + "s")
         assert (state["queries"], state["acked"]) == (["all"], cursor)
+
+
+@pytest.mark.known_issue(273, match="an earlier diff is missing")
+def test_a_failure_takes_no_earlier_diff_from_a_replay_after_a_restart():
+    with Cluster(FILES) as cluster:
+        add(cluster, "even", "runaway")
+        define(cluster, "*")
+        live = read(cluster)
+        start = next(live)["id"]
+        insert(cluster, 2)
+        seen = next(live)
+        insert(cluster, 9001)
+        assert next(live)["code"] == "query_failed"
+        cluster.crash()
+        cluster.start()
+        assert next(read(cluster, f"after={start}")) == seen, "an earlier diff is missing"
