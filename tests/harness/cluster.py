@@ -11,6 +11,7 @@ import signal
 import subprocess
 import tempfile
 import time
+import tomllib
 from collections.abc import Iterator, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
@@ -87,6 +88,11 @@ class Cluster:
         self.needs_init = False
         return subprocess.run([self.binary, "init", "--data", self.data(host)], capture_output=True, text=True)
 
+    def is_tiny(self) -> bool:
+        """Whether a small machine would give the network one shard."""
+        network = tomllib.loads((self.folder / "network.toml").read_text())
+        return len(network.get("sources", {})) + len(network.get("programs", {})) <= 8
+
     def launch(self, host: int = 1, *flags: object, join: bool = False) -> None:
         """Starts `cutwater up` for one host, and does not wait. The first of several gets one `init`."""
         if self.needs_init and host == 1:
@@ -97,6 +103,9 @@ class Cluster:
             what = ["--join", ",".join(self.urls()), "--host", address]
         else:
             what = [self.folder / "network.toml", "--port", self.port, *self.flags]
+            if self.hosts == 1 and "--shards" not in [*what, *flags] and not self.data(host).exists() and self.is_tiny():
+                # Whatever the machine, tests can then tell which evaluators have a tenant.
+                what += ["--shards", 1]
             if self.hosts > 1:
                 what += ["--hosts", ",".join(f"127.0.0.{n + 1}" for n in range(self.hosts)), "--host", address]
         command = [self.binary, "up", *what, "--data", self.data(host), "--secret-file", self.folder / "secret", *flags]

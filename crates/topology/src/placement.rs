@@ -25,6 +25,8 @@ const LOG_REPLICAS: usize = 3;
 const SOURCES_PER_LOG_SET: usize = 64;
 /// A network of at most this many sources and programs is tiny.
 const TINY: usize = 8;
+/// Its two gateways can pass on the diffs of about this many shards.
+const MAX_TINY_SHARDS: usize = 4;
 /// A network of at most this many sources and programs is small.
 const SMALL: usize = 200;
 /// A large cluster gets a set of log servers, a shard of tenants, and a gateway for this many hosts each.
@@ -192,6 +194,10 @@ impl Counts {
         let (hosts, sources) = (placement.hosts.len().min(MAX_HOSTS_COUNTED), network.sources.len());
         let zones = placement.hosts.iter().map(|host| &host.zone).collect::<BTreeSet<_>>().len();
         let Counts { log_sets, shards, gateways } = match (sources + network.programs.len(), placement.machine) {
+            // However few programs it has, it may have many queries.
+            (..=TINY, Some(Machine { cores, .. })) if hosts == 1 => {
+                Counts { log_sets: 1, shards: (cores / CORES_PER_SHARD).clamp(1, MAX_TINY_SHARDS), gateways: 2 }
+            }
             (..=TINY, _) => Counts { log_sets: 1, shards: 1, gateways: 2 },
             (_, Some(machine)) if hosts == 1 => Counts::for_machine(machine),
             (..=SMALL, _) => Counts { log_sets: 1, shards: 2, gateways: 2 },

@@ -64,7 +64,8 @@ fn on_one_host_servers_follow_its_cores_and_its_limit_on_open_files() {
     assert_eq!(sizes(60, with(32, 20_000, on(1, 1))), (3, 4, 4));
     assert_eq!(sizes(60, with(32, 1024, on(1, 1))), (3, 4, 8));
     assert_eq!(sizes(60, with(128, usize::MAX, on(1, 1))), (15, 16, 8));
-    assert_eq!(sizes(1, with(128, 1024, on(1, 1))), (3, 1, 2));
+    assert_eq!(sizes(1, with(128, 1024, on(1, 1))), (3, 4, 2));
+    assert_eq!(sizes(1, with(12, 1024, on(1, 1))), (3, 1, 2));
 }
 
 #[test]

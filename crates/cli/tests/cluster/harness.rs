@@ -65,9 +65,10 @@ impl Cluster {
         printed(&mut self.command(&["init", "--data", "data"]));
     }
 
-    /// Runs `up`, until it says that the cluster is ready.
+    /// Runs `up`, until it says that the cluster is ready. A new one has one shard on any machine, unless the flags say otherwise.
     pub fn up(&mut self, flags: &[&str]) {
-        self.run(self.up_command().args(flags));
+        let is_free = !flags.contains(&"--shards") && !self.path("data").exists();
+        self.run(self.up_command().args(flags).args(is_free.then_some("--shards=1")));
     }
 
     /// Runs a command that starts a cluster, until it says that the cluster is ready.

@@ -13,7 +13,7 @@ use crate::{
 /// Starts the cluster with its log in a new file, at the default level.
 fn up(cluster: &mut Cluster, flags: &[&str]) {
     let file = File::create(cluster.path("up.log")).unwrap();
-    cluster.run(cluster.up_command().args(flags).env_remove("CUTWATER_LOG").stderr(file));
+    cluster.run(cluster.up_command().arg("--shards=1").args(flags).env_remove("CUTWATER_LOG").stderr(file));
 }
 
 fn logged(cluster: &Cluster) -> String {
