@@ -72,6 +72,9 @@ impl AccessPath {
     /// The hashes of so many keys that are end to end, and the work of going over their texts. A key may be a computed symbol that
     /// no table holds, whose word could change while the read lasts. So it is the text that counts.
     pub fn hashes(&self, keys: &[u32], count: usize, symbols: &Symbols) -> (Vec<u32>, usize) {
+        if count > 1 && self.is_symbol.contains(&true) {
+            symbols.prefetch(keys);
+        }
         // Neighbouring keys tend to share symbols. For each word of a key, this has the last one with its hash and its length.
         let (mut last, mut work) = (SmallVec::<[Option<(u32, u64, usize)>; 8]>::from_elem(None, self.offsets.len()), 0);
         let hash = |at: usize| {
