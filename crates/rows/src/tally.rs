@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::{HashTable, hash_table::Entry};
+use hashbrown::HashTable;
 
 use crate::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign};
 
@@ -14,15 +14,20 @@ use crate::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign};
 const SWEEP_ROWS: usize = 1024;
 /// The same for their bytes, as a few rows may be long.
 const SWEEP_BYTES: usize = 1 << 20;
+/// While no row is added, that waits until they are this many times as many.
+const SHRINKAGE: usize = 8;
 
 /// Rows with counts other than zero.
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
-    /// The slots whose count is not zero.
-    index: HashTable<u32>,
+    /// The last slot of each row, with its hash. So growing reads no row.
+    index: HashTable<(u32, u32)>,
     hasher: RandomState,
+    /// The slot after the last that was found. Rows tend to go in the order in which they came.
+    finger: usize,
+    forgotten_rows: usize,
     forgotten_bytes: usize,
 }
 
@@ -42,13 +47,7 @@ impl Slot {
 impl Tally {
     /// Counts one change, and returns the row's new count.
     pub fn add(&mut self, sign: Sign, row: Row<'_>) -> i64 {
-        let count = self.add_count(row, sign.count() as i32);
-        if self.slots.len() - self.len() > self.len().max(SWEEP_ROWS)
-            || self.forgotten_bytes > (self.bytes.len() - self.forgotten_bytes).max(SWEEP_BYTES)
-        {
-            self.sweep();
-        }
-        count.into()
+        self.add_count(row, sign.count() as i32).into()
     }
 
     /// Counts every change of a list.
@@ -66,11 +65,12 @@ impl Tally {
     pub fn cancel(&mut self, changes: &Changes) -> Changes {
         let (has_deletes, has_later_deletes) = (changes.growth() < changes.len() as i64, !self.is_empty());
         let mut is_kept = |sign, row: Row<'_>| {
-            let is_counted = sign == Sign::Delete || self.count(row) < 0;
-            if is_counted {
+            if sign == Sign::Delete {
                 self.add(sign, row);
+                return false;
             }
-            !is_counted
+            let delete = self.find(row).filter(|&at| self.slots[at].count < 0);
+            delete.map(|at| self.change(at, 1)).is_none()
         };
         if !has_deletes {
             return if has_later_deletes { changes.filter(|row| is_kept(Sign::Insert, row)) } else { changes.clone() };
@@ -86,23 +86,22 @@ impl Tally {
 
     /// The sum of a row's signs.
     pub fn count(&self, row: Row<'_>) -> i64 {
-        let found = self.index.find(self.hasher.hash_one(row), |&at| self.slots[at as usize].row(&self.bytes) == row);
-        found.map_or(0, |&at| self.slots[at as usize].count.into())
+        self.find(row).map_or(0, |at| self.slots[at].count.into())
     }
 
     /// How many rows have a count.
     pub fn len(&self) -> usize {
-        self.index.len()
+        self.slots.len() - self.forgotten_rows
     }
 
     /// Whether all changes have cancelled out.
     pub fn is_empty(&self) -> bool {
-        self.index.is_empty()
+        self.len() == 0
     }
 
     /// About how much memory it takes.
     pub fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.slots[..]) + size_of::<u32>() * self.index.len()
+        self.bytes.len() + size_of_val(&self.slots[..]) + size_of::<(u32, u32)>() * self.index.len()
     }
 
     /// Each row with its count.
@@ -119,26 +118,52 @@ impl Tally {
         self.iter().flat_map(repeated).collect()
     }
 
-    fn add_count(&mut self, row: Row<'_>, count: i32) -> i32 {
-        let Tally { bytes, slots, index, hasher, forgotten_bytes } = self;
-        let row_at = |&at: &u32| slots[at as usize].row(bytes);
-        match index.entry(hasher.hash_one(row), |at| row_at(at) == row, |at| hasher.hash_one(row_at(at))) {
-            Entry::Occupied(entry) => {
-                let slot = &mut slots[*entry.get() as usize];
-                slot.count += count;
-                if slot.count == 0 {
-                    entry.remove();
-                    *forgotten_bytes += slot.length as usize;
-                }
-                slot.count
-            }
-            Entry::Vacant(entry) => {
-                entry.insert(slots.len() as u32);
-                slots.push(Slot { start: bytes.len(), length: row.as_bytes().len() as u32, count });
-                bytes.extend_from_slice(row.as_bytes());
-                count
-            }
+    /// The slot of a row that has a count.
+    fn find(&self, row: Row<'_>) -> Option<usize> {
+        let has_row =
+            |at: usize| self.slots.get(at).is_some_and(|slot| slot.count != 0 && slot.row(&self.bytes) == row);
+        if has_row(self.finger) {
+            return Some(self.finger);
         }
+        let hash = self.hasher.hash_one(row) as u32;
+        self.index.find(widen(hash), |&(own, at)| own == hash && has_row(at as usize)).map(|&(_, at)| at as usize)
+    }
+
+    fn change(&mut self, at: usize, change: i32) -> i32 {
+        let slot = &mut self.slots[at];
+        (slot.count, self.finger) = (slot.count + change, at + 1);
+        if slot.count != 0 {
+            return slot.count;
+        }
+        self.forgotten_rows += 1;
+        self.forgotten_bytes += slot.length as usize;
+        // One that only shrinks is swept late, or each row would be moved once more on average.
+        if self.has_garbage(SHRINKAGE) {
+            self.sweep();
+        }
+        0
+    }
+
+    fn add_count(&mut self, row: Row<'_>, count: i32) -> i32 {
+        if let Some(at) = self.find(row) {
+            return self.change(at, count);
+        }
+        if self.has_garbage(1) {
+            self.sweep();
+        }
+        let Tally { bytes, slots, index, hasher, .. } = self;
+        let hash = hasher.hash_one(row) as u32;
+        let is_earlier = |&(own, at): &(u32, u32)| own == hash && slots[at as usize].count == 0;
+        index.entry(widen(hash), is_earlier, |&(hash, _)| widen(hash)).insert((hash, slots.len() as u32));
+        slots.push(Slot { start: bytes.len(), length: row.as_bytes().len() as u32, count });
+        bytes.extend_from_slice(row.as_bytes());
+        count
+    }
+
+    /// Whether the forgotten rows are worth a sweep, and are more than so many times the others.
+    fn has_garbage(&self, times: usize) -> bool {
+        self.forgotten_rows > (times * self.len()).max(SWEEP_ROWS)
+            || self.forgotten_bytes > (times * (self.bytes.len() - self.forgotten_bytes)).max(SWEEP_BYTES)
     }
 
     fn sweep(&mut self) {
@@ -147,6 +172,11 @@ impl Tally {
             self.add_count(row, count as i32);
         }
     }
+}
+
+/// The table takes bits from both ends of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 #[cfg(test)]
@@ -163,6 +193,21 @@ mod tests {
         }
         assert_eq!(format!("{:?}", tally.to_changes()), "[-(0) +(10000)]");
         assert!(tally.slots.len() <= 2 * SWEEP_ROWS);
+    }
+
+    #[test]
+    fn it_agrees_with_a_map_while_runs_of_rows_come_and_go() {
+        let (mut tally, mut model, mut random) = (Tally::default(), vec![0; 6000], fastrand::Rng::with_seed(1));
+        for _ in 0..400 {
+            let (first, is_cancelling) = (random.usize(..3000), random.u8(..3) > 0);
+            for (n, count) in model.iter_mut().enumerate().skip(first).take(random.usize(..3000)) {
+                let sign =
+                    if if is_cancelling { *count > 0 } else { random.bool() } { Sign::Delete } else { Sign::Insert };
+                *count += sign.count();
+                assert_eq!(tally.add(sign, Row::from_bytes(&Row::encode([(n as i64).into()]))), *count);
+            }
+            assert_eq!([tally.len(), tally.iter().count()], [model.iter().filter(|&&count| count != 0).count(); 2]);
+        }
     }
 
     #[test]
