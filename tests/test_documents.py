@@ -2,7 +2,7 @@
 
 In a document, a block marked `title="NAME"` is a file to write. In a `console` block a line that starts with `$` is a
 command, `^C` stops all that still run, and every other line must be printed after the latest command began.
-Cuts, times and the demo's positions may differ, and `…` stands for anything.
+Cuts, times, the number of nodes and the demo's positions may differ, and `…` stands for anything.
 """
 
 import os
@@ -18,7 +18,7 @@ from cluster import BINARY, ROOT, wait_for
 BLOCK = re.compile(r"^```(.*?)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 STEP = re.compile(r"^\$ ((?:\\\n|[^'\n]|'[^']*')*)\n|^(.+)\n", re.MULTILINE)
 STARTS_CLUSTER = re.compile(r"^cutwater (up|demo)\b")
-VARIES = re.compile(r"cut \d+|\d[-\d]+T\S+Z|after [\d.]+ s|infra:\d+")
+VARIES = re.compile(r"cut \d+|\d[-\d]+T\S+Z|after [\d.]+ s|infra:\d+|\d+ nodes")
 GOES_ON = re.compile(r"^cutwater (up|demo|watch|feed)\b(?!.*--count)|python3? (follow|pager)")
 PATH = f"{BINARY.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
 """The binary under test comes first, and then the Python that has the client installed."""

@@ -82,10 +82,17 @@ impl Demo {
         })
     }
 
-    /// `up`, with every other flag at its default.
+    /// `up`, with one shard on any machine, and every other flag at its default.
     fn up(&self, network: &Path, data: &DataDir) -> Result<Up> {
         let port = format!("--port={}", self.port);
-        let words = [OsStr::new("up"), network.as_ref(), "--data".as_ref(), data.0.as_ref(), port.as_ref()];
+        let words = [
+            OsStr::new("up"),
+            network.as_ref(),
+            "--data".as_ref(),
+            data.0.as_ref(),
+            port.as_ref(),
+            "--shards=1".as_ref(),
+        ];
         Ok(Up::from_arg_matches(&Up::augment_args(clap::Command::new("up")).try_get_matches_from(words)?)?)
     }
 
