@@ -15,9 +15,9 @@ import httpx
 from cutwater import Client
 
 ROOT, BINARY = harness.ROOT, Path(harness.BINARY).resolve()
-PORTS = range(8100, 8400)
+PORTS = range(7950, 8400)
 """Below the ports that the kernel hands out, and apart from those of the tests in Rust."""
-PORTS_PER_CLUSTER = 20
+PORTS_PER_CLUSTER = 30
 
 
 def wait_for(condition):
@@ -80,7 +80,7 @@ class Cluster:
     def up(cls, folder, port, *flags, network=ROOT / "examples/cloud/network.toml"):
         """`cutwater up` with these flags. By default it has the demo's network, without its rows."""
         command = [BINARY, "up", network, "--data", folder / "data", "--port", str(port), "--log", "warn"]
-        process = start([*command, *flags])
+        process = start([*command, "--shards=1", *flags])
         cluster = cls(folder, folder / "data")
         cluster.process = process
         try:

@@ -103,7 +103,8 @@ class Cluster:
             what = ["--join", ",".join(self.urls()), "--host", address]
         else:
             what = [self.folder / "network.toml", "--port", self.port, *self.flags]
-            if self.hosts == 1 and "--shards" not in [*what, *flags] and not self.data(host).exists() and self.is_tiny():
+            is_new = self.hosts == 1 and not self.data(host).exists()
+            if is_new and "--shards" not in [*what, *flags] and self.is_tiny():
                 # Whatever the machine, tests can then tell which evaluators have a tenant.
                 what += ["--shards", 1]
             if self.hosts > 1:

@@ -94,7 +94,7 @@ export class Cluster {
     const [port, claim] = await claimPorts();
     writeFileSync(join(cluster.folder, "shop.dl"), SCHEMA);
     writeFileSync(join(cluster.folder, "network.toml"), NETWORK);
-    const command = ["up", "network.toml", "--data", "data", "--port", String(port)];
+    const command = ["up", "network.toml", "--data", "data", "--shards=1", "--port", String(port)];
     const up = run(BINARY, command, cluster.folder);
     const ended = once(up, "exit");
     test.after(async () => {

@@ -70,7 +70,7 @@ pub struct PlacementFlags {
 
 impl PlacementFlags {
     /// A number of nodes that no flag gives stays as in the `earlier` layout, whatever this version's default is, unless
-    /// the number of hosts has changed. A cluster on one machine gets more shards and gateways if that has grown.
+    /// the number of hosts has changed. A cluster on one machine gets more gateways if that has grown.
     pub fn layout(&self, network: &Network, earlier: Option<&Layout>) -> Result<Layout> {
         ensure!(self.round_trip <= MAX_ROUND_TRIP, "--round-trip may be at most {MAX_ROUND_TRIP:?}");
         let mut placement = Placement {
@@ -93,7 +93,7 @@ impl PlacementFlags {
         let least = if placement.hosts.len() == 1 { &by_flags } else { earlier };
         let is_gateway = |kind: &NodeKind| *kind == NodeKind::Gateway;
         placement.log_servers.get_or_insert(count(earlier, |kind| matches!(kind, NodeKind::Log { .. })));
-        placement.shards.get_or_insert(earlier.shards.max(least.shards) as usize);
+        placement.shards.get_or_insert(earlier.shards as usize);
         placement.gateways.get_or_insert(count(earlier, is_gateway).max(count(least, is_gateway)));
         Ok(Layout::plan(network, &placement)?)
     }

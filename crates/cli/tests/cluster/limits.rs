@@ -41,7 +41,7 @@ impl SmallCluster {
         let up = cluster.up_command();
         let mut shell = Command::new("sh");
         shell.args(["-c", &format!("ulimit -n {FILES} && exec \"$@\""), "sh"]).arg(up.get_program());
-        cluster.run(shell.args(up.get_args()).current_dir(cluster.path("")));
+        cluster.run(shell.args(up.get_args()).arg("--shards=1").current_dir(cluster.path("")));
         SmallCluster(cluster)
     }
 

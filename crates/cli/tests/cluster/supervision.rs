@@ -68,7 +68,8 @@ fn the_list_of_nodes_is_written_once_it_can_be() {
 #[test]
 fn the_nodes_are_those_of_the_plan_and_the_secret_is_private() {
     let cluster = Cluster::start();
-    let plan = printed(&mut cluster.command(&["plan", "network.toml", "--port", &cluster.port.to_string()]));
+    let plan =
+        printed(&mut cluster.command(&["plan", "network.toml", "--shards=1", "--port", &cluster.port.to_string()]));
     let running: Vec<_> = cluster.nodes().into_iter().map(|node| Listing { pid: None, dir: None, ..node }).collect();
     assert_eq!(serde_json::from_str::<Vec<Listing>>(&plan).unwrap(), running);
     assert_eq!(fs::metadata(cluster.path("data/secret")).unwrap().permissions().mode() & 0o777, 0o600);
