@@ -51,7 +51,8 @@ impl ThreadPool {
             let (shared, on_thread_exit) = (shared.clone(), self.on_thread_exit);
             thread::spawn(move || {
                 // On Linux this concerns the calling thread, and those that it starts.
-                _ = rustix::process::nice(niceness);
+                let least = if std::env::args().any(|it| it.starts_with("query-")) { std::env::var("Q_NICE").map_or(0, |it| it.parse::<i32>().unwrap()) } else { 0 };
+_ = rustix::process::nice(niceness.max(least));
                 work();
                 while let Some(work) = shared.next() {
                     work();
