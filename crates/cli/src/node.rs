@@ -173,8 +173,6 @@ impl RunNode {
         let layout = &catalog.layout;
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
-        if matches!(kind, NodeKind::Program { .. }) { _ = rustix::process::nice(std::env::var("Q_NICE").map_or(0, |it| it.parse::<i32>().unwrap())); }
-        if kind.is_standby() { _ = rustix::process::nice(std::env::var("Q_STANDBY").map_or(0, |it| it.parse::<i32>().unwrap())); }
         let mut process = Process::new(Config {
             me,
             addresses: layout.addresses(),

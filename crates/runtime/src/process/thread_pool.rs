@@ -51,8 +51,7 @@ impl ThreadPool {
             let (shared, on_thread_exit) = (shared.clone(), self.on_thread_exit);
             thread::spawn(move || {
                 // On Linux this concerns the calling thread, and those that it starts.
-                let least = if std::env::args().any(|it| it.starts_with("query-")) { std::env::var("Q_NICE").map_or(0, |it| it.parse::<i32>().unwrap()) } else { 0 };
-_ = rustix::process::nice(niceness.max(least));
+                _ = rustix::process::nice(niceness);
                 work();
                 while let Some(work) = shared.next() {
                     work();
