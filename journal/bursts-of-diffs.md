@@ -40,9 +40,11 @@ To reshard by measured load would spare those, but it doubles the work just when
 |---|---|---|---|
 | one shard: p99 at 100,000 diffs/s | 45, 26, 26 ms | 23, 26, 30 | |
 | at 300,000 | not settled 10 s later, three times | 1.5, 1.5, 6.7 s | |
-| four shards, at 300,000 | | 48 ms | 100 |
+| four shards, now the default there, at 300,000 | | 48, 42, 45 ms | 100 |
+| the same for one tenant, and so on one evaluator (one run) | | 40 ms | 100 |
 | one change to a million answers of 10,000 tenants, on one shard: the last diff | | 1.28, 1.10, 0.99 s in one cluster | 1.5 |
-| a copy with those is whole again (one run) | | 5.2 s | 10 |
+| the same of one tenant | | 2.08, 1.26, 1.32 s in one cluster | 1.5 |
+| a copy with the 10,000 tenants is whole again (one run) | | 5.2 s | 10 |
 | 100,000 idle streams (one run) | | 1.76 cores | 0.7 |
 | one of their 8 gateways dies: p99 until its streams' next event (one run) | | 1.6 s | 2 |
 
@@ -54,4 +56,5 @@ On a busy machine, the main thread's time for each diff of the burst of 400,000 
 ## What is left
 
 - One tenant's queries are compiled one at a time at each gateway, about 5,000 a second.
+- The first burst of one tenant misses the aim, probably because all its memory is fresh and the history's table grows meanwhile.
 - A burst beyond about 1.7 million short diffs is still flushed before it is sent.

@@ -24,3 +24,20 @@ A write passes a dozen such threads, and the next of its lane waits for it. The 
 - **A lower priority for all that is derived** halves the writes' wait, and doubles the diffs'. Rejected.
 - **Shorter rounds in the gateway's fair queue** were the first guess, as a round serves every tenant. But the storm's whole rendering is 0.6 CPU seconds, over a dozen threads. Not built.
 - **Less CPU for each cut and each storm** is what is left. The target is not met by this build.
+
+## Again, with the batch engine
+`bench/timeline` shows the same cause, and that it is there before the storm. In calm traffic the cluster and the driver take 25 of 32 cores, and the gateways' threads run on 3 cores and wait for 6 more.
+In the storm they get 1 or 2 and wait for 8, so their queues grow for as long as it lasts. The driver's threads wait likewise, and that counts too.
+
+Three variants of one build, in turn, with 14 s of the same traffic. The commits are "Try more HTTP threads, and a lower priority for programs and queries' workers" and the next, which removes them.
+During the runs marked * the virtual cores waited for their host at least three times as long as in the others.
+
+| | p99 of writes | the storm's last diff | the restore's | the gateways' cores |
+|---|---|---|---|---|
+| as it is | 1,010*, 677, 644 ms | 3.3*, 1.6, 1.7 s | 2.1*, 1.8, 1.7 s | 2.5 to 2.8 |
+| four HTTP threads in each gateway | 763*, 575 | 1.6*, 1.8 | 2.3*, 2.2 | 3.2 to 3.7 |
+| and a niceness of 5 for programs and the evaluators' jobs | 886*, 342, 335 | 3.4*, 2.5, 2.1 | 3.1*, 2.7, 2.2 | 3.4 to 3.8 |
+| and 10 more for all standbys | 471* | 2.2* | 3.1* | 3.8 |
+
+Each only moves the wait from writes to diffs, which are the main job, so none stays. The storm's 12 CPU seconds over the 7 spare cores come to 1.7 s, which is what is measured.
+For 1 s, the calm traffic must take five cores less, or the storm [two fifths less](fetching-public-rows.md).
