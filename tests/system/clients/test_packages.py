@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 from harness import BINARY, ROOT, Cluster
 
@@ -23,7 +24,7 @@ with cutwater.Client([url], tenant) as reader, cutwater.Client([url], source) as
     events = iter(reader.watch("q"))
     next(events)
     writer.producer("net").write(insert={"open": [("acme", 22), ("globex", 23)]})
-    print(json.dumps(list(next(events).changes["q"].insert)))
+    print(json.dumps(list(next(it for it in events if it.kind != "progress").changes["q"].insert)))
 """
 JAVASCRIPT = """
 import { Client } from "cutwater";
@@ -31,8 +32,11 @@ const [url, tenant, source] = process.argv.slice(1);
 const events = new Client([url], tenant).watch("q")[Symbol.asyncIterator]();
 await events.next();
 await new Client([url], source).producer("net").write({ insert: { open: [["acme", 80], ["globex", 81]] } });
-console.log(JSON.stringify((await events.next()).value.changes.q.insert));
-process.exit();
+for await (const event of events) {
+  if (event.kind === "progress") continue;
+  console.log(JSON.stringify(event.changes.q.insert));
+  process.exit();
+}
 """
 
 
@@ -40,7 +44,7 @@ def test_each_installed_client_carries_a_write_to_its_diff(tmp_path):
     offline = {
         "PYTHON": sys.executable,
         "PIP_NO_INDEX": "1",
-        "PIP_FIND_LINKS": BINARY.parent.parent / "wheels",
+        "PIP_FIND_LINKS": Path(BINARY).parents[1] / "wheels",
         "npm_config_offline": "true",
         "npm_config_update_notifier": "false",
     }
