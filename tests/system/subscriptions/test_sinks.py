@@ -13,6 +13,7 @@ from subprocess import CalledProcessError
 
 from harness import PORT, ROOT, Cluster, Postgres, eventually, wait_for
 from harness.command import Command, start
+from harness.faults import filter_packets
 from harness.steps import await_floor, run
 
 FILES = {
@@ -192,6 +193,17 @@ def test_a_standby_ends_the_transaction_in_which_a_sink_was_paused():
             "DELETE FROM cutwater_sinks; INSERT INTO cutwater_sinks TABLE earlier; DELETE FROM alarms WHERE vm = 'b'"
         )
         assert wait_for(lambda: table(postgres) == [("a", 1), ("b", 2)]), standby.said()
+
+
+def test_a_sink_that_is_cut_off_from_postgres_alone_gives_its_lease_up():
+    with Cluster(FILES) as cluster, Postgres("listen_addresses=127.0.0.1,127.0.0.2") as postgres:
+        subscribe(cluster, "s", "alarms")
+        sink(cluster, "postgres", "s", "--database", postgres.url.replace("127.0.0.1", "127.0.0.2"))
+        eventually(lambda: select(postgres, "SELECT cut FROM cutwater_sinks"))
+        standby = sink(cluster, "postgres", "s", "--database", postgres.url)
+        filter_packets("ip daddr 127.0.0.2 drop")
+        cluster.write("s", insert={"e": [["a", 1]]})
+        assert wait_for(lambda: table(postgres) == [("a", 1)], 25), standby.said()
 
 
 def test_tables_follow_the_queries_with_any_text_and_only_differences_are_written():
