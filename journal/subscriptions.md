@@ -43,6 +43,7 @@ A closed stream does not end a lease, since its reader may only be changing gate
 ## Holding a diff
 
 The gateway would have had to buffer an event to count it. The evaluator has the rows, and a chunk knows its count. A release is a cut up to which all diffs go, so a replay is not held again.
+A merged diff can be held again after its release, as its cut moves with the floor. I tried letting one go if it included a released cut. That let a later `clear` through unreleased (bug 279), so being held twice stays.
 
 ## Wrong guesses
 

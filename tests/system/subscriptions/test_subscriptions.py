@@ -216,6 +216,20 @@ def test_a_large_diff_is_held_whole_until_its_owner_releases_it():
         assert next(live)["added"] == ["even"]
 
 
+@pytest.mark.bug(279)
+def test_a_release_does_not_cover_what_is_merged_with_its_diff():
+    with Cluster(FILES, "--retention", "3s") as cluster:
+        add(cluster, "all")
+        define(cluster, ["all"], hold_above=2)
+        assert wait_for(lambda: cluster.call(T, "POST", S + "s/acks", {"cursor": next(read(cluster))["id"]})[0] == 204)
+        insert(cluster, 1, 2, 3)
+        cluster.ok(T, "POST", S + "s/release", {"cursor": next(read(cluster, "at_least=s:1"))["id"]})
+        insert(cluster, 4, 5, 6)
+        cluster.ok(T, "GET", "/v1/queries/all/answer?at_least=s:2")
+        await_floor(cluster)
+        assert next(read(cluster, "after=acked")).get("rows") == 6
+
+
 def test_a_lease_lasts_while_it_is_renewed_and_fences_its_predecessors():
     with Cluster(FILES) as cluster:
         add(cluster, "all")

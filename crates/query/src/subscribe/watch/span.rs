@@ -58,11 +58,10 @@ impl Watch {
         self.span.as_ref()?.0.until
     }
 
-    /// How many rows an event may have. A merged diff ends later each time that it is made, so it goes if it includes a released cut.
+    /// How many rows an event may have. A merged diff that goes beyond a released cut has rows that nobody has released.
     pub(super) fn row_limit(&self, kind: PieceKind, cut: Cut) -> Option<u64> {
         let (rows, released) = self.span.as_ref()?.0.hold?;
-        let from = if kind == PieceKind::Merged { self.cut.next() } else { cut };
-        (kind != PieceKind::Snapshot && from > released && self.until().is_none_or(|until| cut < until)).then_some(rows)
+        (kind != PieceKind::Snapshot && cut > released && self.until().is_none_or(|until| cut < until)).then_some(rows)
     }
 
     /// How it ends, once it has sent all events up to a cut.
