@@ -140,6 +140,15 @@ def test_a_query_is_asked_once_and_not_registered(page, demo):
     assert demo.client("tenant:acme").queries() == before
 
 
+def test_a_number_stays_on_one_line_beside_a_long_symbol(page, demo):
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")
+    page.get_by_label("Rules").fill(f'.decl q(text: symbol, n: number) .output q q("{"x" * 900}", 1234567).')
+    page.get_by_role("button", name="Ask once").click()
+    lines = "it => { const text = new Range(); text.selectNodeContents(it); return text.getClientRects().length }"
+    assert page.locator("#answer td", has_text="1234567").evaluate(lines) == 1
+
+
 def test_a_watch_that_resumes_waits_out_a_quota(page, demo):
     def serve(route):
         """One whole event, then a 429, and then the gateway's own streams."""

@@ -97,7 +97,7 @@ function showRows(answer) {
     html(
       "tr",
       name ? explainable(() => showDerivation(name, row, answer.cursor, `Why this row is in ${name}`)) : {},
-      row.map((value) => html("td", {}, String(value))),
+      row.map((value) => html("td", typeof value === "string" ? {} : { class: "number" }, String(value))),
     );
   const lines = new Set(shown.map((entry) => (entry.line ??= draw(entry.row))));
   for (const line of [...body.children]) if (!lines.has(line)) line.remove();
