@@ -162,8 +162,9 @@ impl Cluster {
     pub fn wipe(&self, names: &[&str]) {
         self.signal(names, Signal::STOP);
         for name in names {
-            // A thread may still finish making a file after the signal was sent.
-            wait_for("the folder to go", || fs::remove_dir_all(self.node(name).dir.unwrap()).ok());
+            // A thread may still finish making a file after the signal was sent. A node that was just wiped may have no folder yet.
+            let folder = self.node(name).dir.unwrap();
+            wait_for("the folder to go", || (fs::remove_dir_all(&folder).is_ok() || !folder.exists()).then_some(()));
         }
         self.restart(names);
     }
