@@ -8,7 +8,7 @@ from clients import Client, token
 TENANT, SOURCE, MONITOR = "tenant:stranger", "source:east", "monitor"
 # Whom a route lets in besides the operator. A route that is not here is the operator's alone.
 ADMITTED = {
-    r"/v1/(queries.*|watch|acks|views)": [TENANT],
+    r"/v1/(queries.*|subscriptions.*|watch|acks|views|ask)": [TENANT],
     r"/v1/gateways": [TENANT, SOURCE],
     r"/v1/status|/metrics": [MONITOR],
 }
@@ -55,6 +55,7 @@ def check_access(run, rng, host, victim):
     why(404)
     why(403, tenant=tenant)
     why(403, program="closure", relation="path")
+    client.expect([403], "POST", "/v1/ask", json.dumps({"suppose": {"east": {}}}))
     client.expect([404], "GET", f"/v1/watch?queries={name}&after={cursor}", is_stream=True)
     client.hang_up()
     return client
