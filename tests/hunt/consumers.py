@@ -27,6 +27,7 @@ from consumers_model import (
     RUNAWAY,
     STEADY,
     TENANTS,
+    WAITERS,
     Call,
     Record,
     Stream,
@@ -160,7 +161,7 @@ def follow(response, stream, until):
         elif kind != "comment":
             counts[f"{kind} {event['code']}"] += 1
             if kind == "waiting":
-                expect("I9d", stream.who in ("operator", f"tenant:{RUNAWAY}"), (stream.who, event))
+                expect("I9d", stream.who in WAITERS, (stream.who, event))
         if time.time() > until:
             return
 

@@ -10,6 +10,7 @@ from itertools import pairwise, permutations
 from rig import counts, expect
 
 TENANTS, RUNAWAY, HUGE = ("a", "b", "u"), "u", 2**40
+WAITERS = ("operator", f"tenant:{RUNAWAY}")
 RELATIONS = {"busy": "link", "firewall": "open", "waivers": "waiver", "weights": "weight", "counter": "n"}
 COLUMNS = {"link": "a, b", "open": "b", "waiver": "a, until", "weight": "x", "reach": "a, b", "exposed": "a, b"}
 
@@ -137,13 +138,27 @@ class Record:
     def waits(self, who, queries, cut):
         return "exposed" in queries and (RUNAWAY, HUGE) in seen_by(who, self.facts(cut)["weight"])
 
+    def cuts_in_gaps(self):
+        """A gap outlasts its row until a trial has succeeded, but no cut at which anyone was served."""
+        served = {
+            cut
+            for (who, _), agreed in self.agreed.items()
+            for cut, members in agreed.items()
+            if who in WAITERS and "exposed" in members
+        }
+        is_open = False
+        for cut in sorted(self.cuts):
+            if is_open := self.waits("operator", QUERIES, cut) or is_open and cut not in served:
+                yield cut
+
     def judge(self):
         self.judge_cuts()
         self.agreed = {}
         for stream in self.streams:
             self.judge_members(stream)
+        gaps = set(self.cuts_in_gaps())
         for stream in self.streams:
-            self.judge_diffs(stream)
+            self.judge_diffs(stream, gaps)
         self.judge_leases()
         self.judge_questions()
         self.judge_conditions()
@@ -197,7 +212,7 @@ class Record:
             if members is not None:
                 expect("U1", agreed.setdefault(event["cut"], members) == members, (stream.who, members, event))
 
-    def judge_diffs(self, stream):
+    def judge_diffs(self, stream, gaps):
         who, last, agreed = stream.who, self.start(stream), self.agreed[stream.who, stream.name]
         for event in stream.events:
             cut, is_snapshot = event["cut"], event["event"] == "snapshot"
@@ -223,7 +238,7 @@ class Record:
             if event.get("merged"):
                 is_old = event["arrival"] - seconds(self.cuts[before]) > self.retention
                 counts["merged"] += 1
-                expect("I9d", is_old or any(self.waits(who, QUERIES, each) for each in between), where)
+                expect("I9d", is_old or who in WAITERS and not gaps.isdisjoint(between), where)
             elif between:
                 old = {query: self.answer(who, query, before) for query in agreed.get(before, staying)}
                 missed = [(q, each) for each in between for q in old if self.answer(who, q, each) != old[q]]
