@@ -99,21 +99,22 @@ class Era(Hunt):
         return super().clients() + self.strangers
 
     def behind(self, status, goal):
-        """Not what has been replaced, nor what depends on a program that has failed. But `status` must name that."""
-        named = [program["name"] for program in status["programs"] if program.get("failure")]
-        nodes = [
-            node
-            for node in status["nodes"]
-            if node.get("version") != "replaced" and not (self.is_failed and node.get("program") in ("depth", "relay"))
+        """Not what has been replaced, nor who reads a tenant's rows that have run away. `status` must name those."""
+        named = [
+            (program["name"], failure.get("tenant"))
+            for program in status["programs"]
+            for failure in filter(None, [program.get("failure"), *program.get("waiting_tenants", ())])
         ]
+        nodes = [node for node in status["nodes"] if node.get("version") != "replaced"]
+        waiting = [designs.CYCLE[0], None] * self.is_failed
         excused = [
             reader.name
             for reader in self.readers
-            if reader.habit == "spy" or self.is_failed and "walks" in reader.kinds
+            if reader.habit == "spy" or reader.tenant in waiting and "walks" in reader.kinds
         ]
         return [
             *(late for late in super().behind(status | {"nodes": nodes}, goal) if late not in excused),
-            *([f"the failed programs are {named}"] if named != ["depth"] * self.is_failed else []),
+            *([f"the failed programs are {named}"] if named != [("depth", designs.CYCLE[0])] * self.is_failed else []),
         ]
 
     def disturb(self, seconds):

@@ -129,7 +129,7 @@ class World(model.World):
         return not self.design.is_capped and tuple(CYCLE[1:]) in self.rows["ladder", "rung", CYCLE[0]]
 
     def walk(self, t):
-        if self.has_failed():
+        if self.has_failed() and t in (CYCLE[0], None):
             return NO_ANSWER
         rungs = self.rows["ladder", "rung", t]
 

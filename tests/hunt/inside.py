@@ -238,7 +238,7 @@ def judge_parts(writes, events):
 
 def judge_merges(writes, events):
     """A reader that has acknowledged nothing gets a merged diff only across a cycle, and only if its tenant reads
-    `walks`.
+    the cycle in `walks`.
     """
     cycles = {
         position
@@ -246,7 +246,7 @@ def judge_merges(writes, events):
         if source == "ladder" and designs.CYCLE in json.loads(body)["insert"]["rung"]
     }
     positions = {seen.cut: seen.positions["ladder"] for seen in events if "ladder" in seen.positions}
-    waiting = {seen.tenant for seen in events if "walks" in seen.kinds}
+    waiting = {seen.tenant for seen in events if "walks" in seen.kinds} & {designs.CYCLE[0], None}
     digests = {(seen.reader, seen.cut): seen.digests for seen in events}
     for seen in events:
         if not seen.is_merged or seen.has_acked:
