@@ -201,6 +201,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Subscriptions as a sequence of watches](subscriptions.md)
 - [One tenant waits alone](tenants-apart.md)
 - [A program's large step on several cores](threads-within-a-program.md)
+- [Bursts of diffs](bursts-of-diffs.md)
+- [What the wide storm costs the queries](fetching-public-rows.md)
 
 ## Bugs
 
