@@ -21,6 +21,7 @@ Each expression that may overflow gets a literal of its own, and is then treated
   Now a bound on the magnitude follows from the ends of the range, and those tests are as they were.
 
 **What it still costs.** The cases are compiled, and have their indexes. A query with a star of ten atoms and a sum of ten terms in its head takes 370 kB, where 100 fitted in 10 MB. A query whose only arithmetic is in its head does its join twice.
+An upgrade would have ended such stored queries. So that code is now free, but a query is charged at least a quarter of all its code.
 Registering shortest paths takes between 1,000 and 2,000 units of work, where it took under 1,000.
 
 **What the random programs found.**

@@ -45,6 +45,19 @@ impl Plan {
         self.numbered().filter(|(_, relation)| relation.output)
     }
 
+    /// For each relation, whether it is derived only to find errors.
+    pub fn checks(&self) -> Vec<bool> {
+        let mut checks =
+            Vec::from_iter(self.relations.iter().map(|it| self.errors.is_some() && !it.output && !it.input));
+        for stratum in self.strata.iter().rev() {
+            if stratum.relations.iter().any(|relation| !checks[relation.0]) {
+                let reads = stratum.rules.iter().flat_map(|rule| &rule.body).filter_map(Literal::atom);
+                reads.for_each(|atom| checks[atom.relation.0] = false);
+            }
+        }
+        checks
+    }
+
     /// Whether a relation only says that there is an error, or that there may be one. Each part of the inputs can have its own rows of that.
     pub fn only_signals_errors(&self, relation: RelationId) -> bool {
         Some(relation) == self.errors || self.relations[relation.0].is_suspicion()

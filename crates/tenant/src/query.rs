@@ -265,8 +265,9 @@ impl Query {
     pub fn measure(&mut self) -> Size {
         let Derived { code, store, .. } = &self.derived;
         let fixed = size_of::<Query>() + code.bytes();
-        let surcharge = self.group.as_ref().map(|group| group.surcharge(store, fixed + size_of_val(&*store.tables)));
-        let size = store.need() + Size::of_bytes(fixed) + surcharge.unwrap_or_default();
+        let empty = fixed + size_of_val(&*store.tables) - code.uncharged_bytes;
+        let surcharge = self.group.as_ref().map(|group| group.surcharge(store, empty)).unwrap_or_default();
+        let size = store.need() + Size::of_bytes(fixed) - Size::of_bytes(code.uncharged_bytes) + surcharge;
         size - std::mem::replace(&mut self.size, size)
     }
 

@@ -263,6 +263,8 @@ pub struct Code {
     pub errors: Option<TableId>,
     /// The most bindings of a batch. They are fewer if its joins have very many registers.
     pub batch_rows: usize,
+    /// How much of it, and of its empty tables, counts against no quota.
+    pub uncharged_bytes: usize,
 }
 
 impl Code {
@@ -290,6 +292,7 @@ impl Code {
             origins: _,
             errors: _,
             batch_rows: _,
+            uncharged_bytes: _,
         } = self;
         let words = numbers.len() + registers.len() + symbols.len();
         size_of_val(&**strata) + size_of_val(&**rules) + size_of_val(&**triggers) + size_of_val(&**ops) + 4 * words

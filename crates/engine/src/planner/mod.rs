@@ -44,6 +44,8 @@ pub use self::explain::explain;
 
 /// How many values the registers of a join may hold for a batch. That memory is charged to nobody.
 const FRAME_VALUES: usize = 1 << 16;
+/// The author has not asked for the code that finds errors. So that is free, but a query is charged at least all its code divided by this.
+const LEAST_CHARGED_SHARE: usize = 4;
 
 /// Where a plan's inputs come from.
 pub enum Inputs<'a> {
@@ -146,6 +148,12 @@ struct Planner<'a, 'i> {
     plan: &'a Plan,
     /// By relation.
     uses: Vec<Use>,
+    checks: Vec<bool>,
+    /// Whether the stratum that is being written is of such checks.
+    is_check: bool,
+    /// The bytes so far: of all, and of the checks.
+    bytes: usize,
+    check_bytes: usize,
     tenants: Preserved,
     inputs: Inputs<'i>,
     symbols: &'a mut Symbols,
@@ -183,6 +191,10 @@ impl<'a, 'i> Planner<'a, 'i> {
         let mut planner = Planner {
             plan,
             uses: uses(plan),
+            checks: plan.checks(),
+            is_check: false,
+            bytes: plan.relations.len() * size_of::<Table>(),
+            check_bytes: 0,
             tenants: Preserved::new(),
             inputs,
             symbols,
@@ -205,6 +217,8 @@ impl<'a, 'i> Planner<'a, 'i> {
     }
 
     fn stratum(&mut self, stratum: &plan::Stratum) -> Metered {
+        self.is_check = stratum.relations.iter().all(|relation| self.checks[relation.0]);
+        self.check_bytes += usize::from(self.is_check) * stratum.relations.len() * size_of::<Table>();
         let prunings: Box<_> = stratum.relations.iter().filter_map(|&relation| self.pruning(relation)).collect();
         let (first_summary, first_fact) = (self.store.summaries.len(), self.code.rules.len());
         let is_fact = |rule: &&plan::Rule| rule.body.iter().all(|literal| literal.atom().is_none());
@@ -391,6 +405,10 @@ impl<'a, 'i> Planner<'a, 'i> {
     fn charge(&mut self, bytes_before: usize) -> Metered {
         let bytes = self.code.bytes() - bytes_before;
         self.meter.spend(bytes / size_of::<u32>())?;
-        self.meter.grow(Size::of_bytes(bytes))
+        self.bytes += bytes;
+        self.check_bytes += usize::from(self.is_check) * bytes;
+        let uncharged = self.check_bytes.min(self.bytes - self.bytes / LEAST_CHARGED_SHARE);
+        let earlier = std::mem::replace(&mut self.code.uncharged_bytes, uncharged);
+        self.meter.grow(Size::of_bytes(bytes + earlier) - Size::of_bytes(uncharged))
     }
 }

@@ -134,8 +134,7 @@ fn an_interval_index_takes_three_of_a_views_indexes_for_as_long_as_a_query_needs
 fn a_hundredth_of_the_bytes_holds_a_hundred_joins_of_ten_atoms() {
     let mut tenant = Tenant::new(Budget { bytes: Budget::default().bytes / 100, ..Budget::default() });
     let list = |item: fn(usize) -> String, between| Vec::from_iter((0..10).map(item)).join(between);
-    let star =
-        format!("answer({}) :- {}.", list(|n| format!("x{n}"), " bxor "), list(|n| format!("step(k, x{n})"), ", "));
+    let star = format!("answer({}) :- {}.", list(|n| format!("x{n}"), " + "), list(|n| format!("step(k, x{n})"), ", "));
     (0..100).for_each(|query| add(&mut tenant, query, "n: number", &star));
     assert_eq!(commit(&mut tenant), NOTHING);
 }
