@@ -30,5 +30,6 @@ In a debug build on a busy machine, the others' p99 was 1.1 to 1.3 s for a runaw
 - On a busy host the standby copy defers large steps, for up to 4 s, and a gap waits for every copy. Seed 171 of the simulation showed that. The standby is now told, and goes on at once.
 
 **What it costs.** A lawful storm of one tenant that takes over a second is now evaluated two or three times, and comes as a merged diff. Meanwhile whatever combines tenants waits, as it did. `tenant_turn` sets the second.
+The count is 25 million, so that no storm of the workloads is set aside however slow the host. Restoring the deep storm takes 18 million units in `exposure`, and so was beyond 2^24, the first choice.
 
 **Not built.** An operator's query waits while any tenant that it reads does. To go on without that tenant it would need the tenant's part of its answer as of the gap's beginning, which a rebuilt copy cannot compute once the floor has passed that cut.

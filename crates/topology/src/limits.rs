@@ -74,7 +74,7 @@ impl Default for Limits {
             // Programs and queries.
             large_step_work: 128 << 10,
             program_work: 1 << 29,
-            tenant_turn_work: 1 << 24,
+            tenant_turn_work: 25_000_000,
             tenant_turn: Duration::from_secs(1),
 
             // A query evaluator.

@@ -152,7 +152,7 @@ def test_a_long_storm_needs_no_help_and_may_be_given_a_longer_turn(turn, merges)
         FILES | {"network.toml": NETWORK.replace("memory", f'tenant_turn = "{turn}", memory')}, "--replicas", 1
     ) as cluster:
         log, (big,) = begin(cluster, "big")
-        log.toggle("big", [[-1, 0, 10_000_000], [2, 3, 1]])
+        log.toggle("big", [[-1, 0, 20_000_000], [2, 3, 1]])
         big.reach(log)
         big.check(log)
         assert (len(big.diffs()), big.merges()) == (1, merges)
