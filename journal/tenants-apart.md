@@ -28,6 +28,7 @@ In a debug build on a busy machine, the others' p99 was 1.1 to 1.3 s for a runaw
 - A healthy worker may be past the cut at which another fails. It then loaded again, found that its stream lacked the mark, and discarded it, and its readers restarted after it.
   No row was wrong, so the simulation, which allows restarts, passed. A run with 80 cuts a second and no fault showed it. The worker now leaves the tenant out from its next cut on.
 - On a busy host the standby copy defers large steps, for up to 4 s, and a gap waits for every copy. Seed 171 of the simulation showed that. The standby is now told, and goes on at once.
+- A gap for all could outlast its cause, if a tenant ran away meanwhile (seed 361). Its trials now leave out the tenants that they fail for.
 
 **What it costs.** A lawful storm of one tenant that takes over a second is now evaluated two or three times, and comes as a merged diff. Meanwhile whatever combines tenants waits, as it did. `tenant_turn` sets the second.
 The count is 25 million, so that no storm of the workloads is set aside however slow the host. Restoring the deep storm takes 18 million units in `exposure`, and so was beyond 2^24, the first choice.

@@ -36,7 +36,7 @@ use crate::{
     Pending, ProgramNode, Setup,
     filter::Filter,
     limits::Standing,
-    tenants::Absences,
+    tenants::{Absences, MOST_AT_ONE_CUT, MOST_OPEN},
     trial::{Outcome, Trial},
 };
 
@@ -69,6 +69,8 @@ pub(crate) struct Trials {
     is_repeat: bool,
     /// How many times the limit of work a trial may take.
     patience: u64,
+    /// The tenants that trials have failed for. Later ones leave them out, as they can have gaps of their own once this one has ended.
+    blamed: Tenants,
     succeeded: Option<(Epoch, Cut)>,
 }
 
@@ -289,8 +291,16 @@ impl ProgramNode {
         self.drop_evaluator(io);
         self.tenant_trials.end(io);
         self.publish(io, cut, None)?;
-        let trials =
-            Trials { running: None, tried, is_sure, due: io.now(), is_repeat: false, patience: 1, succeeded: None };
+        let trials = Trials {
+            running: None,
+            tried,
+            is_sure,
+            due: io.now(),
+            is_repeat: false,
+            patience: 1,
+            blamed: Tenants::new(),
+            succeeded: None,
+        };
         self.state = State::InGap(is_own.then_some(trials));
         self.reporter.expedite();
         Ok(AGAIN)
@@ -439,16 +449,24 @@ impl Trials {
             }
             self.is_repeat = !has_changed;
             self.tried = cut;
-            self.running = Some(Trial::new(io.now(), setup, start, Filter::Without(absent), self.patience));
+            self.running =
+                Some(Trial::new(io.now(), setup, start, Filter::Without(&absent | &self.blamed), self.patience));
         } else if let Some(trial) = self.running.as_ref().filter(|_| gives_way) {
             trial.runner.patience().end();
         }
         let trial = self.running.as_mut().expect("one has been started");
-        match trial.poll(io, setup)? {
+        let outcome = trial.poll(io, setup)?;
+        let has_room = self.blamed.len() < MOST_AT_ONE_CUT && absent.len() + self.blamed.len() < MOST_OPEN;
+        let blamed = trial.runner.exhausted().and_then(|(_, exhausted)| exhausted.tenant.clone()).filter(|_| has_room);
+        match outcome {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
-            Outcome::Failed => self.is_sure = true,
             Outcome::OutOfWork if trial.runner.patience().times() == 0 => {}
+            Outcome::Failed | Outcome::OutOfWork if blamed.as_ref().is_some_and(|it| !self.blamed.contains(it)) => {
+                self.blamed.extend(blamed);
+                self.is_sure = false;
+            }
+            Outcome::Failed => self.is_sure = true,
             Outcome::OutOfWork => {
                 self.is_sure = false;
                 self.patience = self.patience.saturating_add(self.patience.div_ceil(PATIENCE_SHARE));

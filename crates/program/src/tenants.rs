@@ -21,9 +21,9 @@ use crate::{
 };
 
 /// Once so many tenants' gaps begin at one cut, the cause is likely to be common to all, and the next failure is one for all.
-const MOST_AT_ONE_CUT: usize = 16;
+pub(crate) const MOST_AT_ONE_CUT: usize = 16;
 /// The same once so many are open.
-const MOST_OPEN: usize = 256;
+pub(crate) const MOST_OPEN: usize = 256;
 /// A tenant that returns has a turn that is longer by so many times the work of its trial.
 const RETURN_MARGIN: u64 = 4;
 
