@@ -68,16 +68,17 @@ class Log:
 class Subscriber(threading.Thread):
     """Records a tenant's events, and resumes from its cursor."""
 
-    def __init__(self, cluster, tenant, after=None):
+    def __init__(self, cluster, tenant, after=None, at_least=0):
         super().__init__(daemon=True)
         self.cluster, self.tenant, self.cursor, self.events, self.notices = cluster, tenant, after, [], []
+        self.at_least = at_least
         self.start()
         eventually(lambda: self.events)
 
     def run(self):
         while self.cluster.ups:
             target = "/v1/watch?queries=q&notices=true&progress_ms=50" + (
-                f"&after={self.cursor}" if self.cursor else ""
+                f"&after={self.cursor}" if self.cursor else f"&at_least=s:{self.at_least}"
             )
             with suppress(OSError, HTTPException, IndexError):
                 for kind, cursor, data in events(self.cluster.open(f"tenant:{self.tenant}", "GET", target)):
@@ -114,7 +115,7 @@ def begin(cluster, *tenants):
     for tenant in tenants:
         cluster.register(tenant, "q", QUERY)
         log.toggle(tenant, [[0, 1, 5], [1, 2, 5], [6, 7, 1]])
-    return log, [Subscriber(cluster, tenant) for tenant in tenants]
+    return log, [Subscriber(cluster, tenant, at_least=log.position) for tenant in tenants]
 
 
 def waiting(cluster):
