@@ -361,6 +361,7 @@ impl Inlet {
         let mut has_advanced = false;
         for (input, follower) in self.followers.iter_mut().enumerate() {
             follower.route.on_event(io, event);
+            self.floor = self.floor.max(follower.route.floor);
             if let Some(upper) = follower.route.upper.filter(|&upper| Some(upper) > self.multiplexer.upper(input)) {
                 self.multiplexer.advance(input, upper);
                 follower.on_frame(io.now(), 0, false);

@@ -406,7 +406,8 @@ impl Reader {
             }
         }
         if let Some(upper) = upper.filter(|&upper| Some(upper) > frontier) {
-            if !self.relayed.as_ref().is_some_and(|relayed| relayed.carries(upper, content.floor, &content.lineage)) {
+            self.relayed.iter_mut().for_each(|relayed| relayed.floor = content.floor);
+            if !self.relayed.as_ref().is_some_and(|relayed| relayed.carries(upper, &content.lineage)) {
                 self.send(io, link, Frame::Progress { upper, floor: content.floor });
             }
             self.frontier = Some((content.extent.epoch, upper));
@@ -418,7 +419,8 @@ impl Reader {
         let Some(relayed) = &mut self.relayed else { return };
         relayed.is_muted = is_muted;
         io.set_quiet(link, is_muted);
-        if let Some(((sent, floor), (_, upper))) = relayed.sent.zip(self.frontier)
+        let floor = relayed.floor;
+        if let Some((sent, (_, upper))) = relayed.sent.zip(self.frontier)
             && !is_muted
             && sent < upper
         {

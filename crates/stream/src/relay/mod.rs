@@ -38,6 +38,8 @@ pub(crate) struct SubscriptionId(#[serde(with = "postcard::fixint::le")] u64);
 pub(crate) struct Watermark {
     pub(crate) sent: Cut,
     pub(crate) upper: Cut,
+    /// The last floor that its publisher has told of.
+    pub(crate) floor: Cut,
 }
 
 /// With `None`, the publisher has *withdrawn* a subscription: its reader is behind, or it has ended.

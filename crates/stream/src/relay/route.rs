@@ -27,6 +27,8 @@ pub(crate) struct Route {
     pending: Option<Watermark>,
     /// The last cut that a watermark has made whole.
     pub(crate) upper: Option<Cut>,
+    /// The highest floor in such a watermark.
+    pub(crate) floor: Cut,
     /// The earliest progress that has come on the link and not yet through the relay, and when.
     unconfirmed: Option<(Cut, Instant)>,
     penalty: Penalty,
@@ -35,8 +37,18 @@ pub(crate) struct Route {
 
 impl Route {
     pub(crate) fn new(slack: Duration) -> Route {
-        let (way, is_muted, received, pending, upper, unconfirmed) = Default::default();
-        Route { way, is_muted, received, pending, upper, unconfirmed, penalty: Penalty::new(FIRST_PENALTY), slack }
+        let (way, is_muted, received, pending, upper, floor, unconfirmed) = Default::default();
+        Route {
+            way,
+            is_muted,
+            received,
+            pending,
+            upper,
+            floor,
+            unconfirmed,
+            penalty: Penalty::new(FIRST_PENALTY),
+            slack,
+        }
     }
 
     /// The subscription is over.
@@ -102,8 +114,9 @@ impl Route {
     }
 
     fn apply_pending(&mut self) {
-        let applied = self.pending.take_if(|watermark| Some(watermark.sent) <= self.received);
-        self.upper = self.upper.max(applied.map(|watermark| watermark.upper));
+        if let Some(applied) = self.pending.take_if(|watermark| Some(watermark.sent) <= self.received) {
+            (self.upper, self.floor) = (self.upper.max(Some(applied.upper)), self.floor.max(applied.floor));
+        }
     }
 }
 
@@ -112,8 +125,10 @@ pub(crate) struct Relayed {
     pub(crate) relay: NodeId,
     id: SubscriptionId,
     pub(crate) is_muted: bool,
-    /// The last progress that was sent on the link, with its floor. `None` while rows of a later cut have been sent.
-    pub(crate) sent: Option<(Cut, Cut)>,
+    /// The last progress that was sent on the link. `None` while rows of a later cut have been sent.
+    pub(crate) sent: Option<Cut>,
+    /// The floor of the last progress, whichever way that went.
+    pub(crate) floor: Cut,
     last_rows: Cut,
     reported: Option<Watermark>,
 }
@@ -128,29 +143,29 @@ pub(crate) struct Report {
 
 impl Relayed {
     pub(crate) fn new(relay: NodeId, id: SubscriptionId) -> Relayed {
-        Relayed { relay, id, is_muted: false, sent: None, last_rows: Cut(0), reported: None }
+        Relayed { relay, id, is_muted: false, sent: None, floor: Cut(0), last_rows: Cut(0), reported: None }
     }
 
     /// A frame is sent on the link. Progress may follow the first rows of a later cut.
     pub(crate) fn on_sent(&mut self, frame: &Frame) {
         match *frame {
             Frame::Rows(ref chunk) => (self.sent, self.last_rows) = (None, chunk.cut),
-            Frame::Progress { upper, floor } if upper >= self.last_rows => self.sent = Some((upper, floor)),
+            Frame::Progress { upper, .. } if upper >= self.last_rows => self.sent = Some(upper),
             _ => self.sent = None,
         }
     }
 
-    /// Whether some progress is left to the relay. A new floor and the first cut of a branch must reach the reader itself.
-    pub(crate) fn carries(&self, upper: Cut, floor: Cut, lineage: &Lineage) -> bool {
-        let is_bare = |(sent, its_floor)| floor == its_floor && lineage.branch_at(sent) == lineage.branch_at(upper);
-        self.is_muted && self.sent.is_some_and(is_bare)
+    /// Whether some progress is left to the relay. The first cut of a branch must reach the reader itself.
+    pub(crate) fn carries(&self, upper: Cut, lineage: &Lineage) -> bool {
+        self.is_muted && self.sent.is_some_and(|sent| lineage.branch_at(sent) == lineage.branch_at(upper))
     }
 
     /// What to tell the relay, given the last cut of a reader that has been served all that there is.
     pub(crate) fn report(&mut self, served: Option<Cut>) -> Option<Report> {
-        let watermark = self.sent.zip(served).map(|((sent, _), upper)| Watermark { sent, upper });
+        let watermark = self.sent.zip(served).map(|(sent, upper)| Watermark { sent, upper, floor: self.floor });
         let before = std::mem::replace(&mut self.reported, watermark);
-        let is_bare = before.zip(watermark).is_some_and(|(before, now)| before.sent == now.sent);
+        let is_bare =
+            before.zip(watermark).is_some_and(|(before, now)| (before.sent, before.floor) == (now.sent, now.floor));
         (before != watermark).then_some(Report { relay: self.relay, news: (self.id, watermark), is_bare })
     }
 }
