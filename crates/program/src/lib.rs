@@ -387,7 +387,8 @@ impl ProgramNode {
         }
         self.absences.by_cut.forget_through(cut);
         self.absences.departures.remove(&cut);
-        stream.raise_floor(self.inlet.floor())
+        stream.raise_floor(self.inlet.floor());
+        Ok(())
     }
 
     /// Whether the stream has a cut already, from an earlier process or group.

@@ -4,6 +4,7 @@
 //! segments. A file is removed only once a manifest without it has been written, and for a large stream synced.
 //!
 //! The copies of a stream get the same cuts, and so come to compact at the same moment. They take turns by the wall clock.
+//! A new floor comes to all streams with one cut, so nothing is written for it before such a turn.
 
 use std::{
     io,
@@ -27,6 +28,8 @@ const FOLD_DELAY: Duration = Duration::from_secs(20);
 const GARBAGE_SHARE: usize = 16;
 /// A stream of no more than this is not synced. It is read whole at a start, and is soon derived again.
 const SMALL_BYTES: usize = mib(4);
+/// To compact one costs mostly the making and removing of files, so that waits for this long after the last time.
+const SMALL_INTERVAL: Duration = Duration::from_secs(10);
 /// A file takes this much of a disk, however little it holds.
 const PAGE_BYTES: usize = kib(4);
 /// A fold syncs, and checks the disk's room, after so many bytes. So no fsync of a log waits behind more of it.
@@ -70,9 +73,13 @@ pub(crate) struct Compacted {
 }
 
 impl Content {
-    /// The size from which on a rise of the floor closes a segment.
-    pub(crate) fn least_segment_bytes(&self) -> u64 {
-        (self.manifest.snapshot.weight / GARBAGE_SHARE).max(PAGE_BYTES) as u64
+    /// Between cuts: if the floor has risen, writes the tail, and closes the segment unless that is small.
+    pub(crate) fn write_floor(&mut self) -> io::Result<()> {
+        if !std::mem::take(&mut self.has_new_floor) {
+            return Ok(());
+        }
+        self.flush()?;
+        self.close_if_at_least((self.manifest.snapshot.weight / GARBAGE_SHARE).max(PAGE_BYTES) as u64)
     }
 
     /// Moves compaction along. `needed` gives the earliest cut from which on a reader must be served, if any.
@@ -94,13 +101,19 @@ impl Content {
                 Compaction::Idle if io.now() < self.fold_due => return Ok(self.fold_due),
                 Compaction::Idle => Compaction::Considered,
                 Compaction::PutOff => return Ok(Instant::NEVER),
-                Compaction::Considered => match self.is_worth_compacting(io.now()) {
+                Compaction::Considered => match self.has_new_floor || self.is_worth_compacting(io.now()) {
                     true => Compaction::Due(self.next_turn(io, policy)),
                     false => Compaction::Idle,
                 },
                 Compaction::Due(due) if io.now() < *due => return Ok(*due),
                 Compaction::Due(_) if !self.is_whole => return Ok(Instant::NEVER),
-                Compaction::Due(_) => Compaction::Running(self.start(io, policy)?),
+                Compaction::Due(_) => {
+                    self.write_floor()?;
+                    match self.is_worth_compacting(io.now()) {
+                        true => Compaction::Running(self.start(io, policy)?),
+                        false => Compaction::Idle,
+                    }
+                }
                 Compaction::Running(job) => match job.finished() {
                     Some(outcome) => self.finish(outcome)?,
                     None => return Ok(Instant::NEVER),
@@ -133,6 +146,9 @@ impl Content {
         let turn = 1000 * bytes.div_ceil(TURN_BYTES).next_power_of_two() as u128;
         let (round, now) = (TURNS * turn, io.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis());
         let wait = (policy.turn as u128 * turn + round - now % round) % round;
+        let is_small = !is_large(&self.manifest) && self.unfolded < SMALL_BYTES;
+        let rest = self.compacted.filter(|_| is_small).map_or(0, |last| (last + SMALL_INTERVAL - io.now()).as_millis());
+        let wait = wait + rest.saturating_sub(wait).next_multiple_of(round);
         io.now() + Duration::from_millis(wait as u64 + io.random() % 1000)
     }
 
@@ -148,6 +164,7 @@ impl Content {
         let manifest = Manifest { since, floor, gaps, lineage, ..self.manifest.clone() };
         let unchanged = Compacted { manifest, snapshot: self.snapshot.clone(), lacked_room: false };
         let (files, closed) = (self.files.clone(), self.unsealed[..self.closed].to_vec());
+        self.compacted = Some(io.now());
         Ok(Job::start_in_background(io, move || unchanged.compact(&files, &closed, id)))
     }
 

@@ -29,6 +29,8 @@ pub(crate) struct Content {
     pub(crate) extent: Extent,
     pub(crate) lineage: Lineage,
     pub(crate) floor: Cut,
+    /// Whether that has risen since the stream's last turn at housekeeping.
+    pub(crate) has_new_floor: bool,
     /// From `since` on.
     pub(crate) gaps: StreamGaps,
     pub(crate) incarnation: u64,
@@ -48,6 +50,8 @@ pub(crate) struct Content {
     /// Whether it holds nothing of a cut after `upper`.
     pub(crate) is_whole: bool,
     pub(crate) compaction: Compaction,
+    /// When the last one began.
+    pub(crate) compacted: Option<Instant>,
 }
 
 pub(crate) struct Tail {
@@ -80,6 +84,7 @@ impl Content {
             extent: Extent { epoch, since: manifest.since, upper },
             lineage: manifest.lineage.clone(),
             floor: last.map_or(manifest.floor, |last| last.floor.max(manifest.floor)),
+            has_new_floor: false,
             gaps,
             incarnation,
             snapshot: manifest.snapshot.blocks(&*files.disk)?,
@@ -94,6 +99,7 @@ impl Content {
             tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
             is_whole: true,
             compaction: Compaction::Considered,
+            compacted: None,
         };
         content.unfolded = content.weight_through(upper);
         Ok(content)

@@ -202,14 +202,11 @@ impl Stream {
         Ok(content.add(cut, chunks, ends)?)
     }
 
-    /// Records the floor, passes it on to the readers, and in time compacts what lies below it. Only between cuts.
-    pub fn raise_floor(&mut self, floor: Cut) -> Result<(), Fatal> {
-        let Some(content) = self.content.as_mut().filter(|content| floor > content.floor) else { return Ok(()) };
-        content.floor = floor;
-        content.flush()?;
-        content.close_if_at_least(content.least_segment_bytes())?;
+    /// Records the floor, passes it on to the readers, and in time writes it down and compacts what lies below it.
+    pub fn raise_floor(&mut self, floor: Cut) {
+        let Some(content) = self.content.as_mut().filter(|content| floor > content.floor) else { return };
+        (content.floor, content.has_new_floor) = (floor, true);
         content.compaction.consider();
-        Ok(())
     }
 
     pub(crate) fn content(&self) -> Option<&Content> {
@@ -254,7 +251,8 @@ mod tests {
             stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), delta(1, 1 << 20)).unwrap();
             for cut in 2..100 {
                 stream.append(delta(cut, 1)).unwrap();
-                stream.raise_floor(Cut(cut)).unwrap();
+                stream.raise_floor(Cut(cut));
+                stream.content.as_mut().unwrap().write_floor().unwrap();
                 stream = Stream::recover(io.disk(), "stream").unwrap();
             }
             for cut in 2..100 {

@@ -481,7 +481,7 @@ impl Replica {
         boundaries.trim(published)?;
         let floor = boundaries.floor.cut;
         if published.is_some_and(|(epoch, upper)| epoch == boundaries.epoch && floor <= upper) {
-            outlet.stream_mut(self.log).raise_floor(floor)?;
+            outlet.stream_mut(self.log).raise_floor(floor);
         }
         Ok(())
     }

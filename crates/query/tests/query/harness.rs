@@ -276,7 +276,12 @@ impl Harness {
 
     /// Raises the floor with the next cut.
     pub fn set_floor(&mut self, floor: Cut) {
-        STREAMS.into_iter().for_each(|publisher| self.with_stream(publisher, |stream| stream.raise_floor(floor)));
+        STREAMS.into_iter().for_each(|publisher| {
+            self.with_stream(publisher, |stream| {
+                stream.raise_floor(floor);
+                Ok(())
+            })
+        });
     }
 
     /// Restarts an evaluator. Further watches go to its new life.

@@ -138,7 +138,10 @@ impl Runner for Story {
                 "open_gap" => self.write(copy, |stream| stream.open_gap(cut))?,
                 "close_gap" => self.write(copy, |stream| stream.append_marked(delta.clone(), &Default::default()))?,
                 "compact" => {
-                    self.write(copy, |stream| stream.raise_floor(cut))?;
+                    self.write(copy, |stream| {
+                        stream.raise_floor(cut);
+                        Ok(())
+                    })?;
                     let extent = |world: &World| world.role::<Publishing>(copy).outlet.stream(STREAM).extent();
                     self.world.run_until(|world| extent(world).is_some_and(|extent| extent.since == cut));
                 }

@@ -288,7 +288,7 @@ impl Role for Node {
             None => (Some(self.copy_the_model(io)?), io.now() + TICK),
         };
         if let Some(floor) = floor {
-            self.outlet.stream_mut(self.me.publisher).raise_floor(floor)?;
+            self.outlet.stream_mut(self.me.publisher).raise_floor(floor);
         }
         let deadline = deadline.min(self.outlet.poll(io)?);
         self.relays.route(io, self.union.iter_mut().map(|union| &mut union.inlet), |_| Some(self.relay));
