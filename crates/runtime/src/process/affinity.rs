@@ -4,7 +4,7 @@
 //! and in a virtual machine the core may first have to wait for its host. For a turn of microseconds that is much of the
 //! cost. On a few cores such turns follow one another instead.
 //!
-//! A process that has large work is unpinned until it has had none for a while. All of this is advice: if the kernel
+//! Jobs run anywhere, and a role that has large work is unpinned until it has had none for a while. All of this is advice: if the kernel
 //! refuses it, or the operator has set another affinity since, nothing is lost but speed.
 
 use std::{ops::Range, time::Duration};
@@ -55,6 +55,12 @@ impl Affinity {
         if self.unpinned_until.replace(now + UNPINNED_FOR).is_none() {
             change(&self.few, &self.all);
         }
+    }
+
+    /// What unpins another thread, which has inherited the affinity.
+    pub(super) fn unpinning(&self) -> impl FnOnce() + Send + use<> {
+        let (few, all) = (self.few, self.all);
+        move || change(&few, &all)
     }
 
     /// A turn is over.

@@ -199,17 +199,11 @@ impl Process {
     /// Waits for events, but not beyond the deadline. If that saves wake-ups, it lets them accumulate for a while.
     fn wait(&mut self, deadline: Instant) -> io::Result<()> {
         if self.links.is_bulk_transfer() {
-            self.unpin();
+            self.affinity.iter_mut().for_each(|affinity| affinity.unpin(self.now));
         } else if !self.awaited.is_empty() && !self.is_idle && deadline > self.now && !self.links.has_urgent_work() {
             return self.links.wait_for(&self.awaited, (deadline - self.now).min(MAX_DEFERRAL));
         }
         self.links.wait((deadline < Instant::NEVER).then(|| deadline - self.now))
-    }
-
-    fn unpin(&mut self) {
-        if let Some(affinity) = &mut self.affinity {
-            affinity.unpin(self.now);
-        }
     }
 
     fn read_clock(&mut self) {
@@ -308,10 +302,9 @@ impl Jobs for Process {
     }
 
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
-        // A new thread inherits the affinity.
-        self.unpin();
-        let waker = self.waker();
+        let (waker, unpin) = (self.waker(), self.affinity.as_ref().map(Affinity::unpinning));
         self.thread_pool.run(Box::new(move || {
+            unpin.into_iter().for_each(|unpin| unpin());
             work();
             waker.wake();
         }));
