@@ -44,6 +44,8 @@ pub(super) struct Connection {
     blocked: bool,
     /// How many bytes have been written in all, which is the offset of the next message through shared memory.
     written: u64,
+    /// The same for what has been read, until the handshake is over.
+    handshake_bytes: u64,
     shm: Shm,
 }
 
@@ -55,13 +57,13 @@ enum State {
     Failed,
 }
 
-/// Its end of the shared-memory channel that a link within a host has.
-enum Shm {
-    None,
-    In(ShmReceiver),
-    /// The dialer has sent this, and has yet to authenticate.
-    Offered(ShmHandles),
-    Out(ShmSender),
+/// Its ends of the shared-memory channels of a link within a host. One leads to the dialer, and [some links](is_busy_both_ways) have one back.
+#[derive(Default)]
+struct Shm {
+    receiver: Option<ShmReceiver>,
+    /// The peer has sent these, and has yet to authenticate.
+    offered: Option<ShmHandles>,
+    sender: Option<ShmSender>,
 }
 
 impl Connection {
@@ -93,22 +95,29 @@ impl Connection {
             sent: 0,
             blocked: false,
             written: 0,
-            shm: Shm::None,
+            handshake_bytes: 0,
+            shm: Shm::default(),
         })
     }
 
-    /// Gives a connection that has just been dialed a shared-memory channel, which the peer may use once it has authenticated.
+    /// How much it has read, if its handshake has just ended and it is to be offered a channel now.
+    pub(super) fn wants_channel_at(&self) -> Option<u64> {
+        let is_wanted = self.link.is_some_and(|link| !link.dialed && is_busy_both_ways(link.service));
+        (is_wanted && self.socket.is_local()).then_some(self.handshake_bytes)
+    }
+
+    /// Gives it a shared-memory channel, which the peer may use once it has authenticated.
     pub(super) fn offer(&mut self, receiver: ShmReceiver) {
-        self.shm = Shm::In(receiver);
+        self.shm.receiver = Some(receiver);
     }
 
     /// The notifier slot of the channel from which it reads, if it has one.
     pub(super) fn slot(&self) -> Option<usize> {
-        if let Shm::In(receiver) = &self.shm { Some(receiver.slot) } else { None }
+        self.shm.receiver.as_ref().map(|receiver| receiver.slot)
     }
 
     pub(super) fn set_quiet(&mut self, is_quiet: bool) {
-        if let Shm::Out(sender) = &mut self.shm {
+        if let Some(sender) = &mut self.shm.sender {
             sender.is_quiet = is_quiet;
         }
     }
@@ -153,9 +162,15 @@ impl Connection {
         if let State::Encrypted(cipher) = &mut self.state {
             cipher.encrypt(&std::mem::take(&mut self.queued), &mut self.outgoing);
         }
+        if let (State::Plain, Some(first)) = (&self.state, self.outgoing.get(self.sent..=self.sent))
+            && let Some(receiver) = &mut self.shm.receiver
+        {
+            let length = receiver.send_handles(&self.socket, first);
+            (self.sent, self.written) = (self.sent + length, self.written + length as u64);
+        }
         while self.sent < self.outgoing.len() {
             let bytes = &self.outgoing[self.sent..];
-            let is_sent = matches!(&self.shm, Shm::Out(sender) if sender.try_send(self.written, bytes));
+            let is_sent = self.shm.sender.as_ref().is_some_and(|sender| sender.try_send(self.written, bytes));
             let length = match if is_sent { Ok(bytes.len()) } else { self.socket.write(bytes) } {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 length => length?,
@@ -178,14 +193,11 @@ impl Connection {
 
     /// Reads the socket once, and returns how many bytes came. They must then be [received](Connection::receive).
     pub(super) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut handles = None;
-        let read = match self.link {
-            Some(_) => self.socket.read(buffer),
-            None => shm_channel::read_with_handles(&self.socket, buffer, &mut handles),
+        let may_be_offered = self.link.is_none_or(|link| link.dialed && is_busy_both_ways(link.service));
+        let read = match may_be_offered && self.shm.sender.is_none() && self.socket.is_local() {
+            true => shm_channel::read_with_handles(&self.socket, buffer, &mut self.shm.offered),
+            false => self.socket.read(buffer),
         };
-        if let Some(handles) = handles {
-            self.shm = Shm::Offered(handles);
-        }
         match read {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
@@ -201,13 +213,19 @@ impl Connection {
         addresses: &AddressBook,
         mut deliver: impl FnMut(Link, Bytes),
     ) -> io::Result<()> {
-        match &mut self.shm {
-            Shm::In(receiver) => receiver.take(read, &mut self.incoming),
-            _ => self.incoming.extend_from_slice(read),
+        if self.is_in_handshake() {
+            self.handshake_bytes += read.len() as u64;
+        }
+        match &mut self.shm.receiver {
+            Some(receiver) => receiver.take(read, &mut self.incoming),
+            None => self.incoming.extend_from_slice(read),
         }
         while matches!(self.state, State::Handshake(_)) {
             let Some(message) = Handshake::take_message(&mut self.incoming)? else { return Ok(()) };
             self.advance_handshake(credentials, addresses, &message)?;
+        }
+        if let Some(handles) = self.shm.offered.take_if(|_| matches!(self.state, State::Plain)) {
+            self.shm.sender = ShmSender::open(handles).ok();
         }
         let records = match &mut self.state {
             State::Encrypted(cipher) => {
@@ -246,9 +264,6 @@ impl Connection {
             Some(Step::Connected(cipher, dialect, claim)) => {
                 self.check_dialect(credentials, credentials.me, dialect)?;
                 check_claim(credentials, self.link.map(|link| link.service), claim)?;
-                if let Shm::In(receiver) = &mut self.shm {
-                    self.sent += receiver.send_handles(&self.socket, &self.outgoing[self.sent..][..1]);
-                }
                 cipher
             }
             Some(Step::Admitted(cipher, (peer, incarnation), service, dialect, claim)) => {
@@ -260,9 +275,6 @@ impl Connection {
                 tune_for(&*self.socket, service)?;
                 self.incarnation = incarnation;
                 self.link = Some(Link { serial: self.serial, peer, service, dialed: false });
-                if let Shm::Offered(handles) = std::mem::replace(&mut self.shm, Shm::None) {
-                    self.shm = ShmSender::open(handles).map_or(Shm::None, Shm::Out);
-                }
                 cipher
             }
         };
@@ -301,6 +313,11 @@ fn check_claim(credentials: &Credentials, service: Option<Service>, theirs: Opti
         return Err(io::Error::new(ErrorKind::ConnectionRefused, "the registry has yet to confirm a catalog"));
     }
     Ok(())
+}
+
+/// Whether a dialer sends something for every cut or write.
+fn is_busy_both_ways(service: Service) -> bool {
+    matches!(service, Service::Relay | Service::Replication | Service::Log)
 }
 
 fn protection(socket: &dyn Socket) -> Protection {

@@ -128,13 +128,10 @@ impl Links {
         }) {
             Ok(mut connection) => {
                 connection.incarnation = *incarnation;
-                if is_local
-                    && let Some(receiver) =
-                        self.notifier.add_receiver(link.serial, |last| self.connections.contains_key(&last))
-                {
-                    connection.offer(receiver);
-                }
                 self.connections.insert(link.serial, connection);
+                if is_local {
+                    self.offer_channel(link.serial, 0);
+                }
                 self.writable.push(link.serial);
             }
             Err(error) => {
@@ -143,6 +140,14 @@ impl Links {
             }
         }
         link
+    }
+
+    /// Gives a connection that has read so much a channel from its peer, if one can be had.
+    fn offer_channel(&mut self, serial: u64, read: u64) {
+        let receiver = self.notifier.add_receiver(serial, read, |last| self.connections.contains_key(&last));
+        if let Some((connection, receiver)) = self.connections.get_mut(&serial).zip(receiver) {
+            connection.offer(receiver);
+        }
     }
 
     pub(super) fn set_address(&mut self, node: NodeId, address: &Address) {
@@ -337,10 +342,14 @@ impl Links {
             self.credentials.claim = Some(check.claim(self.credentials.me, self.vouched, is_linked));
         }
         let Some(connection) = self.connections.get_mut(&serial) else { return Ok(()) };
+        let was_in_handshake = connection.is_in_handshake();
         let deliver = |link, message| self.events.push_back((link, Event::Received(message)));
         connection.receive(&self.buffer[..length], &self.credentials, &self.addresses, deliver)?;
         if connection.can_write() {
             self.writable.push(serial);
+        }
+        if was_in_handshake && let Some(read) = connection.wants_channel_at() {
+            self.offer_channel(serial, read);
         }
         self.bytes_moved += length;
         Ok(())

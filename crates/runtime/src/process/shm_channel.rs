@@ -4,10 +4,9 @@
 //! miss. The sender writes to the eventfd of the receiver's [`Notifier`] only if the receiver is asleep and this is the last
 //! message that it awaits, much as virtio suppresses notifications.
 //!
-//! The channel is a single-producer, single-consumer buffer with room for one message. With the socket it carries one stream of
-//! bytes, from the end that accepted to the end that dialed. The sender uses the page only when the receiver has read all
-//! earlier bytes. So whatever is in the page precedes whatever is in the socket, and a receiver that is behind is served by the
-//! socket alone. A page is never used for a second link.
+//! The channel is a single-producer, single-consumer buffer. With the socket it carries one stream of bytes, in one direction.
+//! The sender uses the page only when the receiver has read all that went through the socket. So whatever is in the page precedes whatever
+//! is in the socket, and a receiver that is far behind is served by the socket alone. A page is never used for a second link.
 
 use std::{
     io,
@@ -37,12 +36,13 @@ use rustix::{
 const WORD_BYTES: usize = size_of::<u64>();
 const PAGE_WORDS: usize = 512;
 
-/// The words of a channel's page: its slot at the notifier, how much of the stream has been read, where in the stream the
-/// latest message ends, and then that message.
+/// The words of a channel's page: its slot at the notifier, how much of the stream has been read, where in the stream
+/// the page's bytes end and begin, and then those bytes.
 const SLOT: usize = 0;
 const READ_OFFSET: usize = 1;
 const WRITE_OFFSET: usize = 2;
-const MESSAGE: usize = 3;
+const START_OFFSET: usize = 3;
+const BYTES: usize = 4;
 
 /// The words of a notifier's page: the word of flags for which it is armed, the flags there that it waits for, and
 /// then a flag for each slot that has a message.
@@ -129,16 +129,22 @@ impl Notifier {
         self.files.event_fd.as_fd()
     }
 
-    /// A channel for a connection, if one can be had.
-    pub(super) fn add_receiver(&mut self, connection: u64, is_open: impl Fn(u64) -> bool) -> Option<ShmReceiver> {
+    /// A channel for a connection that has read so much, if one can be had.
+    pub(super) fn add_receiver(
+        &mut self,
+        connection: u64,
+        read_offset: u64,
+        is_open: impl Fn(u64) -> bool,
+    ) -> Option<ShmReceiver> {
         let slot = self.slots.iter().position(|&last| !is_open(last)).unwrap_or(self.slots.len());
         let (page, file) = Page::create().ok().filter(|_| slot < SLOTS)?;
         page[SLOT].store(slot as u64, Relaxed);
+        page[READ_OFFSET].store(read_offset, Relaxed);
         match self.slots.get_mut(slot) {
             Some(last) => *last = connection,
             None => self.slots.push(connection),
         }
-        Some(ShmReceiver { page, slot, read_offset: 0, files: Some((file, self.files.clone())) })
+        Some(ShmReceiver { page, slot, read_offset, files: Some((file, self.files.clone())) })
     }
 
     /// Asks to be woken once all of these slots have a message or, without slots, once any has. Returns whether that is
@@ -193,10 +199,14 @@ impl ShmReceiver {
     pub(super) fn take(&mut self, from_socket: &[u8], out: &mut Vec<u8>) {
         let length = self.page[WRITE_OFFSET].load(Acquire).saturating_sub(self.read_offset) as usize;
         let start = out.len();
-        for word in &self.page[MESSAGE..][..length.div_ceil(WORD_BYTES)] {
-            out.extend_from_slice(&word.load(Relaxed).to_ne_bytes());
+        if length > 0 {
+            let at = (self.read_offset - self.page[START_OFFSET].load(Relaxed)) as usize;
+            let mut skipped = at % WORD_BYTES;
+            for word in &self.page[BYTES..][at / WORD_BYTES..(at + length).div_ceil(WORD_BYTES)] {
+                out.extend_from_slice(&word.load(Relaxed).to_ne_bytes()[std::mem::take(&mut skipped)..]);
+            }
+            out.truncate(start + length);
         }
-        out.truncate(start + length);
         out.extend_from_slice(from_socket);
         self.read_offset += (out.len() - start) as u64;
         self.page[READ_OFFSET].store(self.read_offset, Release);
@@ -225,15 +235,24 @@ impl ShmSender {
         Ok(ShmSender { page: Page::map(&page)?, notifier: Page::map(&notifier)?, event_fd, is_quiet: false })
     }
 
-    /// Puts the bytes at this offset of the stream into the page, if they fit and all before them has been read.
+    /// Puts the bytes at this offset of the stream into the page, if they fit and all that is unread is there too.
     pub(super) fn try_send(&self, offset: u64, bytes: &[u8]) -> bool {
-        if bytes.len() > (PAGE_WORDS - MESSAGE) * WORD_BYTES || self.page[READ_OFFSET].load(Acquire) != offset {
+        let start = match self.page[READ_OFFSET].load(Acquire) == offset {
+            true => offset,
+            false if self.page[WRITE_OFFSET].load(Relaxed) == offset => self.page[START_OFFSET].load(Relaxed),
+            false => return false,
+        };
+        let at = (offset - start) as usize;
+        if at + bytes.len() > (PAGE_WORDS - BYTES) * WORD_BYTES {
             return false;
         }
-        for (word, bytes) in self.page[MESSAGE..].iter().zip(bytes.chunks(WORD_BYTES)) {
-            let mut padded = [0; WORD_BYTES];
-            padded[..bytes.len()].copy_from_slice(bytes);
-            word.store(u64::from_ne_bytes(padded), Relaxed);
+        self.page[START_OFFSET].store(start, Relaxed);
+        let (mut rest, mut kept) = (bytes, at % WORD_BYTES);
+        for word in &self.page[BYTES..][at / WORD_BYTES..(at + bytes.len()).div_ceil(WORD_BYTES)] {
+            let (mut value, length) = (word.load(Relaxed).to_ne_bytes(), rest.len().min(WORD_BYTES - kept));
+            value[kept..][..length].copy_from_slice(&rest[..length]);
+            word.store(u64::from_ne_bytes(value), Relaxed);
+            (rest, kept) = (&rest[length..], 0);
         }
         self.page[WRITE_OFFSET].store(offset + bytes.len() as u64, Release);
 
@@ -256,7 +275,7 @@ mod tests {
 
     fn channel(notifier: &mut Notifier, connection: u64) -> (ShmReceiver, ShmSender) {
         let (dialed, accepted) = UnixStream::pair().unwrap();
-        let mut receiver = notifier.add_receiver(connection, |_| true).unwrap();
+        let mut receiver = notifier.add_receiver(connection, 0, |_| true).unwrap();
         assert_eq!(receiver.send_handles(&dialed, b"!"), 1);
         rustix::io::write(dialed, b"more").unwrap();
         let mut handles = None;
@@ -273,11 +292,11 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_sent_until_all_before_it_has_been_read_from_the_page_or_the_socket() {
+    fn nothing_is_sent_until_all_that_took_the_socket_has_been_read() {
         let (mut receiver, sender) = channel(&mut Notifier::new().unwrap(), 1);
         let mut stream = Vec::new();
-        assert!(sender.try_send(0, b"shared, "));
-        assert!(!sender.try_send(8, b"sent, "));
+        assert!(sender.try_send(0, b"sha") && sender.try_send(3, b"red, "));
+        assert!(!sender.try_send(12, b", "));
         receiver.take(b"sent", &mut stream);
         assert!(!sender.try_send(14, b"shared"));
         receiver.take(b", ", &mut stream);
@@ -286,6 +305,31 @@ mod tests {
         receiver.take(b"", &mut stream);
         receiver.take(b"", &mut stream);
         assert_eq!(stream, b"shared, sent, shared");
+    }
+
+    #[test]
+    fn a_stream_arrives_whole_and_in_order_while_both_ends_run_at_once() {
+        let (mut receiver, sender) = channel(&mut Notifier::new().unwrap(), 1);
+        let mut rng = fastrand::Rng::with_seed(1);
+        let sent = &Vec::from_iter((0..1 << 18).map(|_| rng.u8(..)));
+        let ((socket, arrived), mut stream) = (std::sync::mpsc::sync_channel(0), Vec::new());
+        std::thread::scope(|scope| {
+            let sending = scope.spawn(move || {
+                let mut offset = 0;
+                while offset < sent.len() {
+                    let bytes = &sent[offset..sent.len().min(offset + rng.usize(1..100))];
+                    if !sender.try_send(offset as u64, bytes) {
+                        socket.send(bytes).unwrap();
+                    }
+                    offset += bytes.len();
+                }
+            });
+            while !sending.is_finished() {
+                receiver.take(arrived.try_recv().unwrap_or_default(), &mut stream);
+            }
+        });
+        receiver.take(b"", &mut stream);
+        assert!(stream == *sent);
     }
 
     #[test]
