@@ -45,6 +45,8 @@ const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time between two checkpoints. With a short retention they come at each step of the floor. A checkpoint
 /// syncs all that was archived since the last, and writes wait behind that, so many small ones are better than a few.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
+/// It also costs a sync for each log, however little there is. So checkpoints are at least this far apart for each.
+const CHECKPOINT_INTERVAL_PER_LOG: Duration = Duration::from_millis(50);
 
 /// How a log server is to run. All servers of a cluster should agree.
 #[derive(Clone, Copy, Debug)]
@@ -324,10 +326,9 @@ impl LogServer {
         Ok(unfinished)
     }
 
-    /// Does the housekeeping of one log at a time, each in turn, since writes wait behind its syncs.
+    /// Does the housekeeping of one log at a time, each in turn, and begins one only at a tick, since writes wait behind its syncs.
     fn compact(&mut self, io: &mut dyn Io, ticked: bool) -> Result<(), Fatal> {
-        let was_running = self.replicas[self.compacting].is_housekeeping();
-        if self.replicas[self.compacting].poll_housekeeping(io)? || !(ticked || was_running) {
+        if self.replicas[self.compacting].poll_housekeeping(io)? || !ticked {
             return Ok(());
         }
         for _ in 0..self.replicas.len() {
@@ -347,8 +348,8 @@ impl LogServer {
     /// Goes on with a checkpoint, if one is due, and returns whether there is more to do at once.
     ///
     /// Archiving all the logs together would hold up a cut, so first each has a turn to archive what it has by then.
-    fn checkpoint(&mut self, now: Instant) -> Result<bool, Fatal> {
-        if !self.wal.wants_checkpoint(now >= self.next_checkpoint) {
+    fn checkpoint(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
+        if !self.wal.wants_checkpoint(io.now() >= self.next_checkpoint) {
             return Ok(false);
         }
         if let Some(Replica { group, .. }) = self.replicas.get_mut(self.archiving) {
@@ -358,7 +359,10 @@ impl LogServer {
             return Ok(true);
         }
         self.archiving = 0;
-        self.next_checkpoint = now + CHECKPOINT_INTERVAL.min(self.settings.retention / FLOOR_STEPS);
+        let least = CHECKPOINT_INTERVAL_PER_LOG * self.replicas.len() as u32;
+        let interval = (self.settings.retention / FLOOR_STEPS).max(least).min(CHECKPOINT_INTERVAL);
+        // The first batch of a new file is slow, so servers that have started together must not stay in step.
+        self.next_checkpoint = io.now() + interval * (75 + io.random() % 26) as u32 / 100;
         self.wal.checkpoint(|wal| {
             let mut archives = Vec::new();
             for replica in &mut self.replicas {
@@ -533,7 +537,7 @@ impl Role for LogServer {
             }
         }
         self.compact(io, ticked && !is_halted)?;
-        if self.checkpoint(io.now())? {
+        if self.checkpoint(io)? {
             deadline = Instant::START;
         }
         self.wal.flush(io);

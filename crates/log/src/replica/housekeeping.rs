@@ -60,7 +60,7 @@ enum Done {
 }
 
 impl Replica {
-    /// Starts a job if one is due, and returns whether it has.
+    /// Starts a job or asks for an image, if either is due, and returns whether it has.
     pub(crate) fn begin_housekeeping(
         &mut self,
         io: &mut dyn Io,
@@ -83,7 +83,9 @@ impl Replica {
         };
         if self.is_source() && may_write && !self.is_housekeeping() {
             self.thin_checkpoints(io.now(), retention)?;
-            self.ask_for_image(io, retention);
+            if self.ask_for_image(io, retention) {
+                return Ok(true);
+            }
             self.housekeeping.job = self.write_checkpoint(io, outlet, format).or_else(|| self.write_index(io));
         }
         if !self.is_housekeeping() && !self.is_replaying() {
@@ -92,7 +94,7 @@ impl Replica {
         Ok(self.is_housekeeping())
     }
 
-    pub(crate) fn is_housekeeping(&self) -> bool {
+    fn is_housekeeping(&self) -> bool {
         self.housekeeping.job.is_some()
     }
 
@@ -166,24 +168,25 @@ impl Replica {
         })))
     }
 
-    fn ask_for_image(&mut self, io: &mut dyn Io, retention: Duration) {
-        let ApplierSlot::Local(applier) = &self.applier else { return };
+    fn ask_for_image(&mut self, io: &mut dyn Io, retention: Duration) -> bool {
+        let ApplierSlot::Local(applier) = &self.applier else { return false };
         let (now, store, own) = (io.now(), self.group.store(), &mut self.housekeeping);
         let (asked, share) = *own.schedule.get_or_insert_with(|| (now, random_share(io)));
         let interval = CHECKPOINT_INTERVAL.min(retention / FLOOR_STEPS).max(SHORTEST_INTERVAL);
         let (index, size, row_bytes) = store.last_saved();
         let is_new = applier.state.head.end.index > index && own.image.is_none() && !self.holds.is_held();
         if !is_new || now - asked < SHORTEST_INTERVAL.mul_f64(share) {
-            return;
+            return false;
         }
         let (entries, heap) = (store.bytes_after(index), applier.state.heap().expect("a source's state"));
         // The last checkpoint before a lull comes after the cleaning, or it would keep what that frees.
         let is_time = now - asked >= interval.mul_f64(share) && !heap.is_cleaning();
-        if entries as f64 >= share * CHECKPOINT_BYTES.max(CHECKPOINT_RATIO * size) as f64
-            || is_time && is_worth_writing(size, entries + row_bytes.saturating_sub(heap.bytes()))
-        {
+        let is_due = entries as f64 >= share * CHECKPOINT_BYTES.max(CHECKPOINT_RATIO * size) as f64
+            || is_time && is_worth_writing(size, entries + row_bytes.saturating_sub(heap.bytes()));
+        if is_due {
             (own.wants_image, own.schedule, self.idle_at) = (true, None, None);
         }
+        is_due
     }
 
     fn write_checkpoint(&mut self, io: &mut dyn Io, outlet: &Outlet, format: u32) -> Option<Job<io::Result<Done>>> {
