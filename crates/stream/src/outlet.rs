@@ -24,6 +24,8 @@ use crate::{
 const BLOCKS_PER_TURN: usize = 16;
 /// And about how much all the readers that are behind are served together.
 const CATCH_UP_BYTES: isize = cutwater_runtime::mib(16) as isize;
+/// A log server has hundreds of readers that take batches. Once a poll has sent so many, the other streams' wait for the next.
+const BATCHES_PER_TURN: usize = 8;
 /// Compaction waits for a reader below the floor while that reader is served at least this often.
 const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same for one that has yet to come from its snapshot to the end of the stream. It may be long at work on the snapshot, and would be again.
@@ -244,17 +246,19 @@ impl Outlet {
 
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        let (now, mut deadline) = (io.now(), Instant::NEVER);
+        let (now, mut deadline, mut batches) = (io.now(), Instant::NEVER, 0);
         let mut budget = CatchUpBudget { first: self.next_behind.take(), left: CATCH_UP_BYTES, next: None };
         for (&publisher, Offer { stream, readers, is_dirty, batch }) in &mut self.offers {
             if (std::mem::take(is_dirty) || now >= batch.due)
                 && let Some(content) = stream.content()
             {
-                let batch_is_due = batch.end_at(content.extent.upper, self.batch_end, now);
+                *is_dirty = batches >= BATCHES_PER_TURN;
+                let batch_is_due = !*is_dirty && batch.end_at(content.extent.upper, self.batch_end, now);
                 for (&link, reader) in readers.iter_mut() {
                     if !reader.caught_up {
                         *is_dirty |= stream.discard_if_damaged(budget.serve(io, (publisher, link), reader, content))?;
                     } else if batch_is_due || !reader.in_batches {
+                        batches += usize::from(reader.in_batches);
                         *is_dirty |= stream.discard_if_damaged(reader.serve(io, link, content))?;
                     }
                     self.reports.extend(reader.report());
