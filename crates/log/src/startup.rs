@@ -208,10 +208,10 @@ pub(crate) fn logs_at(catalog: &Catalog, server: NodeId) -> &[Publisher] {
     if let NodeKind::Log { logs } = &catalog.layout.node(server).kind { logs } else { &[] }
 }
 
-/// How a replica compacts its stream. Whoever follows the cut log needs every cut from the floor on.
+/// How a replica compacts its stream.
 fn policy(catalog: &Catalog, log: Publisher, me: NodeId) -> Policy {
     let turn = catalog.layout.copies(log).iter().position(|&replica| replica == me).unwrap_or_default();
-    Policy { turn, is_read_from_floor: log == Publisher::Cuts }
+    Policy::new(&catalog.layout, log, turn, me)
 }
 
 /// Offers a log's stream, and reads all that it has outside the write-ahead log.

@@ -156,7 +156,7 @@ impl ProgramNode {
         };
         let turn = network.goes_on_without_a_tenant(program).then(|| Arc::new(turn));
         let program = network.programs[&program].clone();
-        let stream = Stream::recover(io.disk(), "stream")?.with_policy(Policy { turn: copy, ..Policy::default() });
+        let stream = Stream::recover(io.disk(), "stream")?.with_policy(Policy::new(layout, publisher, copy, me));
         let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
         let absent = stream.gaps().map(|gaps| gaps.tenants_at(Cut(u64::MAX))).unwrap_or_default();
         io.set_background(span.is_staged);

@@ -7,13 +7,15 @@
 //! A new floor comes to all streams with one cut, so nothing is written for it before such a turn.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
 use cutwater_protocol::Cut;
-use cutwater_runtime::{Instant, Io, Job, kib, mib};
+use cutwater_runtime::{Instant, Io, Job, NodeId, kib, mib};
+use cutwater_topology::{Layout, Node, NodeKind, Publisher};
 
 use crate::{
     content::Content,
@@ -28,8 +30,10 @@ const FOLD_DELAY: Duration = Duration::from_secs(20);
 const GARBAGE_SHARE: usize = 16;
 /// A stream of no more than this is not synced. It is read whole at a start, and is soon derived again.
 const SMALL_BYTES: usize = mib(4);
-/// To compact one costs mostly the making and removing of files, so that waits for this long after the last time.
-const SMALL_INTERVAL: Duration = Duration::from_secs(10);
+/// To compact one costs mostly the making and removing of files. So a host's small streams spread over a round of turns for each so
+/// many of them, up to a limit.
+const STREAMS_PER_ROUND: usize = 100;
+const MAX_ROUNDS: usize = 8;
 /// A file takes this much of a disk, however little it holds.
 const PAGE_BYTES: usize = kib(4);
 /// A fold syncs, and checks the disk's room, after so many bytes. So no fsync of a log waits behind more of it.
@@ -45,6 +49,17 @@ pub struct Policy {
     pub turn: usize,
     /// Whether its readers all begin at the floor, so that the base is best kept there.
     pub is_read_from_floor: bool,
+    /// About how many streams share its host.
+    pub neighbours: usize,
+}
+
+impl Policy {
+    /// That of a node's copy of a stream. Whoever follows the cut log needs every cut from the floor on.
+    pub fn new(layout: &Layout, publisher: Publisher, turn: usize, me: NodeId) -> Policy {
+        let streams = |(_, node): (_, &Node)| if let NodeKind::Log { logs } = &node.kind { logs.len() } else { 1 };
+        let neighbours = layout.nodes_on(&layout.node(me).host).map(streams).sum();
+        Policy { turn, is_read_from_floor: publisher == Publisher::Cuts, neighbours }
+    }
 }
 
 pub(crate) enum Compaction {
@@ -68,6 +83,8 @@ impl Compaction {
 pub(crate) struct Compacted {
     manifest: Manifest,
     snapshot: Arc<[Block]>,
+    /// The stream's files when the job ended.
+    listed: BTreeSet<String>,
     /// Whether a fold was left out for that.
     lacked_room: bool,
 }
@@ -140,16 +157,16 @@ impl Content {
         self.closed > 0 || has_garbage || is_unsynced || self.is_worth_folding(now)
     }
 
-    /// Some time in the first second of this copy's next turn, as many streams may share a host.
+    /// Some time in the first second of one of this copy's next turns, as many streams may share a host.
     fn next_turn(&self, io: &mut dyn Io, policy: Policy) -> Instant {
         let bytes = if self.is_worth_folding(io.now()) { self.manifest.snapshot.weight + self.unfolded } else { 0 };
         let turn = 1000 * bytes.div_ceil(TURN_BYTES).next_power_of_two() as u128;
         let (round, now) = (TURNS * turn, io.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis());
         let wait = (policy.turn as u128 * turn + round - now % round) % round;
         let is_small = !is_large(&self.manifest) && self.unfolded < SMALL_BYTES;
-        let rest = self.compacted.filter(|_| is_small).map_or(0, |last| (last + SMALL_INTERVAL - io.now()).as_millis());
-        let wait = wait + rest.saturating_sub(wait).next_multiple_of(round);
-        io.now() + Duration::from_millis(wait as u64 + io.random() % 1000)
+        let rounds = if is_small { policy.neighbours.div_ceil(STREAMS_PER_ROUND).clamp(1, MAX_ROUNDS) } else { 1 };
+        let drawn = io.random() % (1000 * rounds as u64);
+        io.now() + Duration::from_millis(wait as u64 + drawn / 1000 * round as u64 + drawn % 1000)
     }
 
     fn start(&mut self, io: &mut dyn Io, policy: Policy) -> io::Result<Job<io::Result<Compacted>>> {
@@ -162,27 +179,27 @@ impl Content {
         }
         let (since, floor, gaps, lineage) = (self.extent.since, self.floor, self.gaps.clone(), self.lineage.clone());
         let manifest = Manifest { since, floor, gaps, lineage, ..self.manifest.clone() };
-        let unchanged = Compacted { manifest, snapshot: self.snapshot.clone(), lacked_room: false };
+        let unchanged =
+            Compacted { manifest, snapshot: self.snapshot.clone(), listed: BTreeSet::new(), lacked_room: false };
         let (files, closed) = (self.files.clone(), self.unsealed[..self.closed].to_vec());
-        self.compacted = Some(io.now());
         Ok(Job::start_in_background(io, move || unchanged.compact(&files, &closed, id)))
     }
 
     fn finish(&mut self, outcome: io::Result<Compacted>) -> io::Result<Compaction> {
-        let lacked_room = match outcome {
-            Ok(Compacted { manifest, snapshot, lacked_room }) => {
+        let (listed, lacked_room) = match outcome {
+            Ok(Compacted { manifest, snapshot, listed, lacked_room }) => {
                 self.closed -= self.unsealed.extract_if(.., |it| it.last().header.number < manifest.next_block).count();
                 if manifest.base() > self.manifest.base() {
                     self.fold_due = Instant::NEVER;
                 }
                 (self.manifest, self.snapshot, self.last_read) = (manifest, snapshot, Default::default());
                 self.unfolded = self.weight_through(Cut(u64::MAX));
-                lacked_room
+                (listed, lacked_room)
             }
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => true,
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => (self.files.list()?, true),
             Err(error) => return Err(error),
         };
-        self.files.remove_others(&self.manifest, &self.unsealed)?;
+        self.files.remove_others(listed, &self.manifest, &self.unsealed)?;
         if lacked_room {
             tracing::warn!("{}: a compaction is put off, as the disk has no room for it", self.files.name);
         }
@@ -210,7 +227,8 @@ impl Compacted {
                 file.is_synced = true;
             }
         }
-        files.save_manifest(&self.manifest).map(|()| self)
+        files.save_manifest(&self.manifest)?;
+        Ok(Compacted { listed: files.list()?, ..self })
     }
 
     /// It fails with `StorageFull` rather than take the last of the disk.

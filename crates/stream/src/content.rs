@@ -50,8 +50,6 @@ pub(crate) struct Content {
     /// Whether it holds nothing of a cut after `upper`.
     pub(crate) is_whole: bool,
     pub(crate) compaction: Compaction,
-    /// When the last one began.
-    pub(crate) compacted: Option<Instant>,
 }
 
 pub(crate) struct Tail {
@@ -99,7 +97,6 @@ impl Content {
             tail: Tail { number, after: upper, chunks: Vec::new(), bytes: 0 },
             is_whole: true,
             compaction: Compaction::Considered,
-            compacted: None,
         };
         content.unfolded = content.weight_through(upper);
         Ok(content)

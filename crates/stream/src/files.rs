@@ -262,9 +262,13 @@ impl StreamFiles {
         self.list()?.iter().try_for_each(|name| self.disk.remove(name))
     }
 
-    /// Removes all but a manifest, what it names, and the segments after it.
-    pub(crate) fn remove_others(&self, manifest: &Manifest, unsealed: &[Unsealed]) -> io::Result<()> {
-        let mut others = self.list()?;
+    /// Removes all of these files but a manifest, what it names, and the segments after it.
+    pub(crate) fn remove_others(
+        &self,
+        mut others: BTreeSet<String>,
+        manifest: &Manifest,
+        unsealed: &[Unsealed],
+    ) -> io::Result<()> {
         let named = manifest.files().map(|file| &file.name).chain(unsealed.iter().map(|file| &file.name));
         named.chain(&[self.manifest(manifest), self.lineage()]).for_each(|name| _ = others.remove(name));
         others.iter().try_for_each(|name| self.disk.remove(name))

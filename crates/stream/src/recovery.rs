@@ -22,7 +22,7 @@ pub(crate) fn recover(files: &StreamFiles) -> io::Result<Option<Recovered>> {
         match read_manifest(files, name) {
             Ok(manifest) => {
                 let unsealed = read_unsealed(files, &manifest)?;
-                files.remove_others(&manifest, &unsealed)?;
+                files.remove_others(files.list()?, &manifest, &unsealed)?;
                 return Ok(Some(Recovered { manifest, unsealed }));
             }
             Err(error) if is_damage(&error) => {}
