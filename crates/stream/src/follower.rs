@@ -18,6 +18,9 @@
 //! to its preferred copy when that keeps up and answers in time, but waits twice as long whenever it has had to leave
 //! again.
 //!
+//! The link to a copy that is left stays open. A host that is short of CPU makes thousands of readers change copy, and a handshake for
+//! each would make it shorter still.
+//!
 //! A log's replica that was cut off when a disk was trusted goes on offering the epoch that is over, as do the programs that reach
 //! no other. A reader that began there would have to stop for the new one, and would begin there again. So it first *surveys* the
 //! copies, and passes over an earlier epoch.
@@ -145,6 +148,14 @@ struct CopyLink {
     link: Option<Link>,
     /// When it was probed, if it has yet to answer.
     probed: Option<Instant>,
+    /// Whether what comes on the link may still be of a subscription that has ended.
+    is_unsubscribing: bool,
+}
+
+impl CopyLink {
+    fn new(node: NodeId) -> CopyLink {
+        CopyLink { node, link: None, probed: None, is_unsubscribing: false }
+    }
 }
 
 /// A copy to fail over to, unless the current one matches its lead.
@@ -167,7 +178,7 @@ impl Follower {
             scope: GapScope::All,
             wanted: None,
             route: Route::new(input.slack),
-            copies: input.copies.into_iter().map(|node| CopyLink { node, link: None, probed: None }).collect(),
+            copies: input.copies.into_iter().map(CopyLink::new).collect(),
             slack: input.slack,
             current: 0,
             subscribed: false,
@@ -306,10 +317,19 @@ impl Follower {
         }
     }
 
+    /// Whether a copy's frames are to be ignored, but for its answers to probes.
+    pub(crate) fn is_unsubscribing(&self, copy: usize) -> bool {
+        self.copies[copy].is_unsubscribing
+    }
+
+    /// That is over.
+    pub(crate) fn on_unsubscribed(&mut self, copy: usize) {
+        self.copies[copy].is_unsubscribing = false;
+    }
+
     /// The link to a copy has closed.
     pub(crate) fn on_closed(&mut self, now: Instant, copy: usize) {
-        self.copies[copy].link = None;
-        self.copies[copy].probed = None;
+        self.copies[copy] = CopyLink::new(self.copies[copy].node);
         if copy == self.current {
             self.subscribed = false;
             self.route.end();
@@ -343,7 +363,7 @@ impl Follower {
                 if self.current == 0 {
                     self.penalty.impose(now);
                 }
-                self.unsubscribe(io);
+                self.leave(io);
                 self.current = candidate.copy;
                 self.failovers = self.failovers_at(frontier) + 1;
                 self.frontier_at_failover = frontier;
@@ -479,7 +499,20 @@ impl Follower {
         if let Some(link) = copy.link.take() {
             io.close(link);
         }
-        copy.probed = None;
+        *copy = CopyLink::new(copy.node);
+        self.on_ended();
+    }
+
+    /// The same, but keeps the link, unless that has a large cut under way or has yet to confirm the end of the subscription before.
+    fn leave(&mut self, io: &mut dyn Io) {
+        let is_kept = self.mid_cut.is_none() && !self.is_unsubscribing(self.current);
+        let Some(link) = self.subscription().filter(|_| is_kept) else { return self.unsubscribe(io) };
+        io.send(link, &Request::Unsubscribe);
+        self.copies[self.current].is_unsubscribing = true;
+        self.on_ended();
+    }
+
+    fn on_ended(&mut self) {
         self.subscribed = false;
         self.route.end();
         self.retry_at = Instant::START;

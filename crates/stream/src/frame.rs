@@ -1,6 +1,6 @@
 //! What a reader and a publisher say to each other.
 //!
-//! A link carries at most one subscription. Its chunks come in the order of their cuts, and a cut is whole once progress
+//! A link carries one subscription at a time. Its chunks come in the order of their cuts, and a cut is whole once progress
 //! has reached it or a later cut has begun. Silence means nothing.
 
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub(crate) enum Request {
     Relay(NodeId, SubscriptionId),
     /// Leave bare progress to that relay, or send it again.
     Mute(bool),
+    /// End the subscription, and say so.
+    Unsubscribe,
 }
 
 /// From a publisher.
@@ -69,6 +71,8 @@ pub(crate) enum Frame {
     Lineage(Epoch, Lineage),
     /// More of a snapshot: changes that take the rows which have come back towards its cut. With none, it shows that work goes on.
     Undo(Vec<Chunk>),
+    /// The answer to [`Request::Unsubscribe`]. Nothing of that subscription follows.
+    Unsubscribed,
 }
 
 impl Frame {
@@ -78,7 +82,7 @@ impl Frame {
             Frame::Rows(chunk) => chunk.weight(),
             Frame::Undo(chunks) => FRAME_BYTES + chunks.iter().map(Chunk::weight).sum::<usize>(),
             Frame::Progress { .. } => FRAME_BYTES,
-            Frame::Begin { .. } | Frame::Gone | Frame::Extent(_) | Frame::Lineage(..) => 0,
+            Frame::Begin { .. } | Frame::Gone | Frame::Extent(_) | Frame::Lineage(..) | Frame::Unsubscribed => 0,
         }
     }
 }

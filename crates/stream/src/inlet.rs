@@ -309,6 +309,11 @@ impl Inlet {
                 self.followers[input].on_extent(io.now(), copy, extent, frontier);
                 return Ok(());
             }
+            Frame::Unsubscribed => {
+                self.followers[input].on_unsubscribed(copy);
+                return Ok(());
+            }
+            _ if self.followers[input].is_unsubscribing(copy) => return Ok(()),
             Frame::Lineage(epoch, lineage) => {
                 if self.epoch == Some(epoch) {
                     self.check_against(epoch, &lineage)?;

@@ -145,10 +145,7 @@ impl Outlet {
     /// Takes an event on a link of `Service::Stream` that another node dialed.
     pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
-            if let Some(offer) = self.subscriptions.remove(&link).and_then(|publisher| self.offers.get_mut(&publisher))
-            {
-                self.reports.extend(offer.readers.remove(&link).and_then(|reader| reader.relayed?.report(None)));
-            }
+            self.unsubscribe(link);
             return Ok(());
         };
         match decode(&message)? {
@@ -194,6 +191,11 @@ impl Outlet {
             Request::Mute(is_muted) => {
                 self.reader_mut(link).into_iter().for_each(|it| it.set_muted(io, link, is_muted))
             }
+            Request::Unsubscribe => {
+                self.unsubscribe(link);
+                io.set_quiet(link, false);
+                io.send_positional(link, &Frame::Unsubscribed);
+            }
             Request::Probe(publisher) => {
                 io.send_positional(
                     link,
@@ -202,6 +204,12 @@ impl Outlet {
             }
         }
         Ok(())
+    }
+
+    fn unsubscribe(&mut self, link: Link) {
+        if let Some(offer) = self.subscriptions.remove(&link).and_then(|publisher| self.offers.get_mut(&publisher)) {
+            self.reports.extend(offer.readers.remove(&link).and_then(|reader| reader.relayed?.report(None)));
+        }
     }
 
     /// The reader on a link, which is served at the next poll.
