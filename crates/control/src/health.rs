@@ -27,6 +27,8 @@ pub(super) struct Health {
     /// The copies of the programs of other revisions than the present one, and the evaluators that are not in use.
     others: Vec<NodeId>,
     nodes: BTreeMap<NodeId, Option<LastReport>>,
+    /// When a node last reported as overloaded. Every cut asks for that, and should not look at all nodes.
+    overloaded: Option<Instant>,
 }
 
 pub(super) struct LastReport {
@@ -55,7 +57,7 @@ struct LagTrend {
 
 impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
-        let mut health = Health { units: Vec::new(), others: Vec::new(), nodes: BTreeMap::new() };
+        let mut health = Health { units: Vec::new(), others: Vec::new(), nodes: BTreeMap::new(), overloaded: None };
         health.reconfigure(layout, |_| false);
         health
     }
@@ -108,6 +110,7 @@ impl Health {
             }
             _ => LagTrend::default(),
         };
+        self.overloaded = trend.overloaded.then_some(now).or(self.overloaded);
         *last = Some(LastReport { report, at: now, lag, trend, latest });
     }
 
@@ -153,7 +156,8 @@ impl Health {
     /// Whether the best copy of some unit is overloaded. One that is silent, or held up by a silent input, never is.
     pub(super) fn is_lagging(&self, now: Instant) -> bool {
         let best = |unit| self.live(now, unit).max_by_key(|last| last.report.progress.map(|progress| progress.cut));
-        self.units.iter().any(|unit| best(unit).is_some_and(|last| last.is_overloaded(now)))
+        self.overloaded.is_some_and(|at| now - at < FRESH)
+            && self.units.iter().any(|unit| best(unit).is_some_and(|last| last.is_overloaded(now)))
     }
 
     /// A node's last report, and whether it is fresh.

@@ -235,7 +235,7 @@ impl Controller {
         let leads = phase != Phase::Following;
         if let Some(epoch) = cuts.epoch {
             self.advance_floor(io, epoch, cuts, leads);
-            self.gaps.ulimits.save(&*io.disk(), io.now());
+            self.gaps.ulimits.save(io);
             self.gaps.ulimits.on_cut(cuts);
         }
         match (cuts.epoch, phase) {

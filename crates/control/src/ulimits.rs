@@ -16,7 +16,7 @@ use cutwater_protocol::{
     BranchId, Cut, Epoch,
     report::{self, Cause, Failure, Progress},
 };
-use cutwater_runtime::{Disk, Instant, decode_positional, record};
+use cutwater_runtime::{Disk, Instant, Io, Job, decode_positional, record};
 use cutwater_sequencer::Cuts;
 use cutwater_topology::{Audience, Catalog, NodeKind, Output, ProgramId, Publisher};
 
@@ -38,6 +38,7 @@ pub(super) struct Ulimits {
     finished: Finished,
     /// When that is next to be saved, once the file has been read.
     next_save: Option<Instant>,
+    saving: Option<Job<()>>,
     /// The last failure of each program about which its readers have been waited for, and since when.
     asked: BTreeMap<(ProgramId, u32), ((Epoch, Cut), Instant)>,
     latest: Cut,
@@ -47,8 +48,9 @@ pub(super) struct Ulimits {
 
 impl Ulimits {
     pub(super) fn on_cut(&mut self, cuts: &Cuts) {
-        self.latest = cuts.cut;
-        self.finished.retain(|_, (_, last)| *last >= cuts.floor);
+        if std::mem::replace(&mut self.latest, cuts.cut) != cuts.cut {
+            self.finished.retain(|_, (_, last)| *last >= cuts.floor);
+        }
         self.asked.retain(|_, ((_, cut), _)| *cut >= cuts.floor);
         self.waiting.clear();
         for (program, (failure, _)) in cuts.failures() {
@@ -60,11 +62,17 @@ impl Ulimits {
     }
 
     /// Reads the file the first time, and from then on writes it twice for each report.
-    pub(super) fn save(&mut self, disk: &dyn Disk, now: Instant) {
+    pub(super) fn save(&mut self, io: &mut dyn Io) {
+        let (disk, now) = (io.disk(), io.now());
+        self.saving.take_if(|job| job.finished().is_some());
         match self.next_save {
-            Some(due) if now < due => return,
-            Some(_) => _ = write(disk, &self.finished),
-            None => read(disk).into_iter().flatten().for_each(|(key, reached)| self.note(key, reached)),
+            Some(due) if now < due || self.saving.is_some() => return,
+            Some(_) if self.finished.is_empty() => {}
+            Some(_) => {
+                let finished = self.finished.clone();
+                self.saving = Some(Job::start(io, move || _ = write(&*disk, &finished)));
+            }
+            None => read(&*disk).into_iter().flatten().for_each(|(key, reached)| self.note(key, reached)),
         }
         self.next_save = Some(now + report::INTERVAL / 2);
     }
@@ -143,9 +151,6 @@ fn read(disk: &dyn Disk) -> Option<Finished> {
 }
 
 fn write(disk: &dyn Disk, finished: &Finished) -> io::Result<()> {
-    if finished.is_empty() {
-        return Ok(());
-    }
     let mut bytes = Vec::new();
     record::put_value(&mut bytes, finished);
     disk.create(NEW_FILE)?.append(&bytes)?;
