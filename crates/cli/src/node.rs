@@ -27,7 +27,7 @@ use cutwater_query::QueryEvaluator;
 use cutwater_relay::Relay;
 use cutwater_runtime::{
     Build, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Secrets, Storage,
-    process::{Config, Process, SmallProcesses, Waker},
+    process::{Config, Process, SmallProcesses, Waker, open_file_limit},
 };
 use cutwater_topology::{Catalog, FORMAT, Layout, NodeKind, OLDEST_SPOKEN_FORMAT, Reconfigure, this_build};
 use rustix::process::{Resource, Signal, getrlimit, set_parent_process_death_signal};
@@ -47,6 +47,8 @@ use crate::{
 
 /// The exit status of a node whose input or output has failed: `EX_IOERR`.
 pub const IO_FAILURE: i32 = 74;
+/// A server makes room for so many open files at its start, which takes the kernel eight bytes for each.
+const RESERVED_DESCRIPTORS: usize = 1 << 16;
 
 /// The byte by which `up` has a node pass its work on, and then end.
 pub const HAND_OVER: u8 = b'!';
@@ -173,6 +175,9 @@ impl RunNode {
         let layout = &catalog.layout;
         let me = layout.iter().find(|(_, node)| node.name == self.name).context("there is no such node")?.0;
         let kind = layout.node(me).kind.clone();
+        if !matches!(kind, NodeKind::Program { .. }) {
+            reserve_descriptors();
+        }
         let mut process = Process::new(Config {
             me,
             addresses: layout.addresses(),
@@ -227,6 +232,11 @@ impl RunNode {
         mem::forget((role, process));
         Err(stop.into())
     }
+}
+
+/// Grows the table of open files while the process has one thread. With more, each doubling stops it for tens of milliseconds.
+fn reserve_descriptors() {
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stdin(), open_file_limit().min(RESERVED_DESCRIPTORS) as RawFd - 1);
 }
 
 /// Empties a program's folder unless it is marked as that of these rules. The program of an undone revision may have had its name.
