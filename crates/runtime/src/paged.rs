@@ -147,6 +147,10 @@ impl<K: Copy + Ord + Serialize + DeserializeOwned, V: Clone + Serialize + Deseri
         test: impl Fn(&(K, V)) -> bool,
         pages_begun: impl FnOnce() -> io::Result<usize>,
     ) -> io::Result<usize> {
+        // Most searches end at one of the last two, and a bisection would miss the cache at each step.
+        if let Some(later) = self.latest.iter().rev().take(2).position(&test) {
+            return Ok(self.count() - later);
+        }
         if self.latest.front().is_some_and(&test) {
             return Ok(self.latest_start() + self.latest.partition_point(test));
         }

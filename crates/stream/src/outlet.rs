@@ -272,7 +272,7 @@ impl Outlet {
                     self.reports.extend(reader.report());
                 }
             }
-            if stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
+            if batch.due < deadline && stream.content().is_some() && readers.values().any(|reader| reader.in_batches) {
                 deadline = deadline.min(batch.due);
             }
             let needed = || readers.values_mut().filter_map(|reader| reader.hold(now)).min();
