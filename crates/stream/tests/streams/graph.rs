@@ -2,7 +2,7 @@
 //!
 //! A union checks every cut that it is released against the model, so any test that runs one checks that much.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::Changes;
@@ -68,6 +68,8 @@ pub struct Node {
     relays: RelayClient,
     pub bytes_received: usize,
     pub messages_received: usize,
+    /// Those on which it has received any.
+    pub links: BTreeSet<Link>,
 }
 
 #[derive(Default)]
@@ -152,6 +154,10 @@ pub fn reached(world: &World, node: NodeId) -> Option<(Epoch, Cut)> {
 }
 
 impl Node {
+    pub fn floor(&self) -> Option<Cut> {
+        self.union.as_ref().map(|union| union.inlet.floor())
+    }
+
     fn new(
         io: &mut dyn Io,
         model: &Shared,
@@ -191,6 +197,7 @@ impl Node {
             relays: RelayClient::new(LINGER),
             bytes_received: 0,
             messages_received: 0,
+            links: BTreeSet::new(),
         })
     }
 
@@ -266,6 +273,7 @@ impl Role for Node {
         if let Event::Received(message) = &event {
             self.bytes_received += message.len();
             self.messages_received += 1;
+            self.links.insert(link);
         }
         match &mut self.union {
             union if link.service == Service::Relay => {

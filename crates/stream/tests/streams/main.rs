@@ -9,7 +9,7 @@ mod relays;
 use std::time::Duration;
 
 use cutwater_protocol::Cut;
-use cutwater_runtime::{Disk, NodeId, simulated::World};
+use cutwater_runtime::{Disk, NodeId, Role, simulated::World};
 use graph::{Graph, Node, ReadMode, extent, reached};
 use model::LARGE;
 
@@ -30,6 +30,23 @@ fn received(world: &World, node: NodeId) -> usize {
 
 fn since(world: &World, node: NodeId) -> Option<Cut> {
     extent(world, node).map(|extent| extent.since)
+}
+
+#[test]
+fn a_reader_leaves_a_stalled_copy_and_returns_without_a_new_link_or_a_row_twice() {
+    let (mut graph, [source, other, reader]) = pair(ReadMode::Whole, 0);
+    let links = [source, other, source, other].map(|stalled| {
+        graph.world.pause(stalled);
+        graph.cut([1, 2]);
+        graph.catch_up(&[reader]);
+        // It sends that cut before it hears that it has been left.
+        graph.world.with(stalled, |node: &mut Node, io| node.poll(io)).unwrap();
+        graph.world.resume(stalled);
+        graph.cut([2, 3]);
+        graph.settle();
+        graph.world.role::<Node>(reader).links.len()
+    });
+    assert_eq!((links, graph.world.deaths(reader)), ([2; 4], 0));
 }
 
 #[test]

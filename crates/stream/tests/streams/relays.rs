@@ -53,6 +53,16 @@ fn a_node_without_rows_hears_of_few_cuts() {
 }
 
 #[test]
+fn a_new_floor_reaches_the_nodes_that_get_no_rows() {
+    let graph = &mut diamond(0);
+    graph.raise_floor();
+    flow(graph, CUTS);
+    let floor = graph.model.borrow().floor;
+    assert!(floor.0 > 0);
+    assert_eq!(graph.world.role::<Node>(graph.streams[4].copies[0]).floor(), Some(floor));
+}
+
+#[test]
 fn a_relay_that_dies_pauses_or_is_cut_off_costs_a_moment_and_is_used_again_when_it_is_back() {
     let faults: [fn(&mut World, NodeId); 4] =
         [World::kill, World::pause, World::cut_power, |world, node| world.isolate(&[node])];
