@@ -183,6 +183,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What holds up writes during the wide storm](writes-in-a-wide-storm.md)
 - [Trying to break rows in files, lasting diffs, shared plans and relays](breaking-files-shapes-and-relays.md)
 - [Cuts on demand, and no rests](cuts-on-demand.md)
+- [The floor and the tail](the-floor-and-the-tail.md)
+- [A reader keeps its link to the copy that it leaves](kept-links.md)
 - [The pace and the balancer on many hosts](pace-and-balance-on-many-hosts.md)
 - [Bare progress goes through a relay, and rows do not](relays.md)
 - [A source's rows in files, and logs that start near the head](rows-on-disk.md)
