@@ -50,6 +50,8 @@ Then runs of 20 s, with 3 and 6, and [kept links](kept-links.md). Those three we
 | none pinned, while the floor stands still | 17.2 | 70.6 | 117 | 14.9 | 32 in two |
 | none pinned, and one HTTP thread for each gateway | 15.4 | 28.8 | 56 | 14.9 | |
 
+The switches of both tables are a patch in ebbc1a9d, which e88e425a removes.
+
 ## The result
 `bench/run --seconds 26 --no-peer --no-oracle -- --retention 6s`, with a new seed, in the order run. The new build also has what was added meanwhile, such as causes and subscriptions.
 
