@@ -12,7 +12,7 @@ use std::{
 use cutwater_store::{symbols::Symbols, table::words::word_at};
 
 use super::{
-    code::{Op, Register},
+    code::{Maintenance, Op, Register},
     join::Join,
 };
 use crate::budget::{Limit, Meter, Metered};
@@ -21,6 +21,8 @@ use crate::budget::{Limit, Meter, Metered};
 const SAMPLE_WORK: i64 = 1 << 13;
 /// No turn ends with fewer samples than this, as one may stand for a long task of somebody else's.
 const LEAST_SAMPLES: u64 = 8;
+/// A recursion's work counts so many times, as that of small rounds takes about that much longer.
+const RECURSION_WEIGHT: u64 = 3;
 /// Of the rows of outputs that are not stored, one in about so many is looked at.
 const SAMPLED_ROWS: usize = 64;
 
@@ -159,7 +161,8 @@ impl Join<'_, '_> {
         let binding = sampler.random_below(frame.bindings());
         let tenant = register.map(|register| word_at(frame.read(&[register])[0], binding));
         let spent = sampler.spent(self.meter.work);
-        sampler.charge(tenant, spent, &self.context.symbols)
+        let weight = if self.maintenance == Maintenance::Dred { RECURSION_WEIGHT } else { 1 };
+        sampler.charge(tenant, Share { work: spent.work * weight, ..spent }, &self.context.symbols)
     }
 
     /// The step at this place is about to derive rows that are not stored.
