@@ -86,6 +86,7 @@ pub struct ProgramNode {
     result: Vec<(usize, Payload)>,
     /// Whether others have, so that the stream ends in the middle of a cut.
     is_mid_cut: bool,
+    full_steps: u64,
     /// The last cut whose result has been written in full; `None` while it loads.
     cut: Option<Cut>,
     /// The last cut that the inlet has released with any rows.
@@ -202,6 +203,7 @@ impl ProgramNode {
             state: State::Evaluating { after_gap: None },
             result: Vec::new(),
             is_mid_cut: false,
+            full_steps: 0,
             cut: None,
             last_change: Cut(0),
             has_early_rows: false,
@@ -238,6 +240,11 @@ impl ProgramNode {
         self.setup.work = work;
         self.runner = self.setup.runner();
         self
+    }
+
+    /// Changes whenever it has written as many rows as one step may, or has taken a reader past a block of them.
+    pub fn odometer(&self) -> u64 {
+        self.full_steps + self.outlet.blocks_passed()
     }
 
     /// Takes cuts through the evaluator and into the stream, up to the next gap.
@@ -353,6 +360,7 @@ impl ProgramNode {
             if bytes >= self.setup.steps.bytes && self.cut.is_some() && !self.result.is_empty() && !self.is_kept(cut) {
                 let changes = std::mem::take(&mut self.result);
                 self.is_mid_cut = true;
+                self.full_steps += 1;
                 return self.outlet.stream_mut(self.publisher).extend(Delta { cut, changes });
             }
         }

@@ -5,7 +5,7 @@
 
 use std::{
     cell::{Cell, RefCell, RefMut},
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     future::poll_fn,
     pin::{Pin, pin},
     rc::Rc,
@@ -75,6 +75,8 @@ pub(crate) struct Cluster {
     pub(crate) program_mode: Rc<Cell<Option<bool>>>,
     /// How many more steps on end a program may take, for the cuts that it has to replay.
     pub(crate) replay_steps: Cell<u32>,
+    /// For each program, its [odometer](ProgramNode::odometer), and its restless steps when that last changed.
+    odometers: RefCell<BTreeMap<NodeId, (u64, u32)>>,
     /// When the run fails for not having ended, and what it was waiting for.
     pub(crate) limit: Cell<(Duration, &'static str)>,
     /// Which machines of the logs are not what they should be.
@@ -123,6 +125,7 @@ impl Cluster {
             new_cut_memory: Rc::new(Cell::new(u64::MAX)),
             program_mode: Rc::default(),
             replay_steps: Cell::new(0),
+            odometers: RefCell::default(),
             limit: Cell::new((Duration::MAX, "")),
             impostors: Impostors::default(),
             world: RefCell::new(world),
@@ -289,6 +292,20 @@ impl Cluster {
         self.sleep_until(self.now() + duration).await;
     }
 
+    /// A node's restless steps. A tenant's runaway may fill thousands of cramped ones with rows, so those before the last such do not count.
+    fn fruitless_steps(&self, world: &World, node: NodeId) -> u32 {
+        let restless = world.restless_steps(node);
+        let Some(program) = world.try_role::<ProgramNode>(node).filter(|_| self.spec.has_tenant_gaps) else {
+            return restless;
+        };
+        let mut all = self.odometers.borrow_mut();
+        let (last, before) = all.entry(node).or_default();
+        if std::mem::replace(last, program.odometer()) != *last || restless < *before {
+            *before = restless;
+        }
+        restless - *before
+    }
+
     /// Runs the world until a task has ended.
     pub(crate) fn block_on(&self, task: impl Future<Output = ()>) {
         let mut task = pin!(task);
@@ -303,7 +320,7 @@ impl Cluster {
             while !std::mem::take(&mut self.replies.borrow_mut().has_new)
                 && let Some(node) = world.step(next_deadline)
             {
-                if let Some(beyond) = world.restless_steps(node).checked_sub(MAX_BUSY_STEPS) {
+                if let Some(beyond) = self.fruitless_steps(&world, node).checked_sub(MAX_BUSY_STEPS) {
                     let node = self.node(node);
                     let is_replay = matches!(node.kind, NodeKind::Program { .. }) && beyond < self.replay_steps.get();
                     assert!(is_replay, "{} spins", node.name);

@@ -232,7 +232,8 @@ impl Record<'_> {
                     )
                 };
                 let is_spared = !spec.programs_of(&other.queries).is_superset(&programs)
-                    || spec.has_tenant_gaps && !reads(&other.queries).is_superset(&reads(queries));
+                    || !reads(&other.queries).is_superset(&reads(queries))
+                        && spec.keeps_tenants_apart_in_any(&programs);
                 assert!(is_spared, "promise 9: a gap from {begin} to {end} has cut {}", other.after.event_header.cut);
             }
         }

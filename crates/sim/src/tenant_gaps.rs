@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_topology::Network;
 use fastrand::Rng;
 
 use crate::{
@@ -64,6 +65,13 @@ impl RandomNetwork {
     pub(crate) fn rules_of(&self, program: &Program) -> String {
         let without = |rules: String, tenant| rules.replace(&format!(r#"("{tenant}", "#), r#"("ada", "#);
         self.reckless().iter().fold(program.rules.clone(), without)
+    }
+
+    /// Whether one of these programs does. In any run its tenants may then have gaps that end at different cuts.
+    pub(crate) fn keeps_tenants_apart_in_any(&self, programs: &BTreeSet<usize>) -> bool {
+        let network = Network::check(&self.definition()).expect("a sound network");
+        let mut apart = network.programs.values().filter(|it| !it.tenant_columns.is_empty());
+        apart.any(|it| programs.iter().any(|index| *it.name == format!("p{index}")))
     }
 
     /// What a program has in such a run, beyond the rules that the oracle evaluates.

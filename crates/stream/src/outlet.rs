@@ -252,6 +252,12 @@ impl Outlet {
         Ok(())
     }
 
+    /// The sum of the numbers of the blocks that its readers have come to.
+    pub fn blocks_passed(&self) -> u64 {
+        let readers = self.offers.values().flat_map(|offer| offer.readers.values());
+        readers.map(|reader| if let Next::Deltas { block, .. } = reader.next { block } else { 0 }).sum()
+    }
+
     /// Serves the readers, and compacts.
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let (now, mut deadline, mut batches) = (io.now(), Instant::NEVER, 0);
