@@ -20,7 +20,8 @@ The aim was that the others' p99 stays within 2 s with the default limits, and t
 | | **fetch that tenant's rows, and delete or insert them as one step** | Chosen. |
 
 **Measured.** `bench/runaway netpol` and `estate`, with the default limits and two copies.
-In a debug build on a busy machine, the others' p99 was 1.1 to 1.3 s for a runaway of memory or work, and 0.15 s for an overflow. The tenant resumed with one exact diff, 0.1 to 3.3 s after its correction.
+In a debug build on a shared machine, one run each, the others' p99 was 1.15 to 1.27 s for a runaway of memory or work, and about 0.1 s for an overflow. The tenant resumed with one exact diff, within a second of its correction.
+With the same cores crowded by other clusters and builds it was 1.6 to 4.8 s: a turn is also a count of work, and that then takes longer than the second. No quiet machine was measured.
 
 **What went wrong on the way.**
 
@@ -32,5 +33,6 @@ In a debug build on a busy machine, the others' p99 was 1.1 to 1.3 s for a runaw
 
 **What it costs.** A lawful storm of one tenant that takes over a second is now evaluated two or three times, and comes as a merged diff. Meanwhile whatever combines tenants waits, as it did. `tenant_turn` sets the second.
 The count is 25 million, so that no storm of the workloads is set aside however slow the host. Restoring the deep storm takes 18 million units in `exposure`, and so was beyond 2^24, the first choice.
+A recursion's work counts threefold, as `estate`'s runaway took 2 s without that. With a `tenant_turn` of 0 s, nobody is set aside in the deep storm at full size, in `ledger`'s at scale 0.1, or in `estate`'s at 0.02.
 
 **Not built.** An operator's query waits while any tenant that it reads does. To go on without that tenant it would need the tenant's part of its answer as of the gap's beginning, which a rebuilt copy cannot compute once the floor has passed that cut.
