@@ -165,6 +165,9 @@ def test_of_two_replacements_that_share_a_relation_the_later_stands_back(cluster
 
     def respond(method, path, headers, body):
         """Passes on all up to the first part of the rows."""
+        # Several parts are in flight at once, and the last would end the replacement.
+        if f'"vm-{LARGE - 1}"'.encode() in body:
+            is_among_parts.wait()
         if not is_among_parts.is_set():
             response = httpx.request(method, cluster.gateways[0] + path, headers=headers, content=body, timeout=None)
             if b'"clear"' in body and response.is_success:
