@@ -57,3 +57,5 @@ Seed 49 stalled for good. An evaluator dropped credit that came while a subscrip
 I had a failed query's whole span passed over, as its history was dropped. Another tester showed the cost (bug 273): a hole that opened and closed before the failure was never seen by a reader that was a second behind.
 An evaluator now keeps the diffs up to the failure. It has none of that query's whole answers, and a restart does not evaluate it again, so in those two cases the diff is still merged. Ending that needs the failure's cut in the registry.
 Sending the other queries' diffs without the failed one's was rejected: the events would claim an answer that did not hold.
+
+A cut that a gateway did not know I took for one below the floor. It may also be one that it has yet to hear of, so a fresh cursor could get `410` after a failover (bug 280). The hunt found that.

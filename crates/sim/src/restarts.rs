@@ -30,7 +30,7 @@ use crate::{
 const RETENTION: Duration = Duration::from_secs(120);
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 /// A link now and then stalls, so one stream may be half replayed while others are whole.
-const STALLING: Latencies =
+pub(crate) const STALLING: Latencies =
     Latencies { hiccups: 0.05, hiccup: Duration::from_millis(100)..Duration::from_millis(500), ..Latencies::CALM };
 const SOURCE: SourceId = SourceId(0);
 

@@ -29,7 +29,7 @@ use crate::{
     cluster::{Cluster, join_all, task},
     failures::TRIGGER,
     random_network::{COLUMNS, Program, RandomNetwork, View},
-    restarts::{ask, status, watch},
+    restarts::{STALLING, ask, status, watch},
     transport::{Exchange, code, is_inconclusive, retry},
     writer::encode,
 };
@@ -71,17 +71,46 @@ struct Answers {
     rows: BTreeMap<String, BTreeSet<Vec<Constant>>>,
 }
 
+fn start(seed: u64) -> Cluster {
+    let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
+    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
+    let views = [1, 0].map(|node| View { from: vec![(node, 0)], public: true }).into();
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    Cluster::new(World::new(seed), spec, &Placement { shards: Some(1), ..Placement::default() }, RETENTION)
+}
+
+#[test]
+fn a_fresh_cursor_is_good_at_a_gateway_that_has_yet_to_hear_of_its_cut() {
+    let (cluster, rng) = (&start(0), &mut Rng::with_seed(0));
+    cluster.limit.set((4 * DURATION, "a reader gets no event"));
+    let read = |begin| {
+        let Request::Watch(plain) = watch("t", begin) else { unreachable!() };
+        let reading = Reading { name: name().1, lease: None, renews: None };
+        Request::ReadSubscription(Watch { queries: Vec::new(), ..plain }, reading.into())
+    };
+    cluster.block_on(async {
+        let (epoch, (members, seen)) = (status(cluster).await.epoch, Default::default());
+        Story { cluster, epoch, members, seen }.define(rng, None, None).await;
+        cluster.world().set_latencies(STALLING);
+        while cluster.now() < 2 * DURATION {
+            ask(cluster, Request::Write { source: SOURCE, batch: Transaction::default().into() }).await;
+            let exchange = Exchange::open(cluster, rng, read(WatchStart::Snapshot { at_least: Vec::new() }));
+            while let Some(reply) = exchange.next(Duration::MAX).await.filter(|reply| !is_inconclusive(reply)) {
+                if let Reply::Piece(at, _) = reply {
+                    ask(cluster, read(WatchStart::After(at.cursor.parse().expect("a cursor")))).await;
+                    break;
+                }
+            }
+        }
+    });
+}
+
 #[test]
 fn every_reader_has_the_queries_and_answers_of_its_cut() {
     let first = std::env::var("SEED").map_or(0, |seed| seed.parse().expect("a number"));
     for seed in first..first + SEEDS {
         println!("seed {seed}");
-        let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
-        let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: true }];
-        let views = [1, 0].map(|node| View { from: vec![(node, 0)], public: true }).into();
-        let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
-        let cluster =
-            &Cluster::new(World::new(seed), spec, &Placement { shards: Some(1), ..Placement::default() }, RETENTION);
+        let cluster = &start(seed);
         cluster.limit.set((4 * DURATION, "a reader does not catch up"));
         cluster.block_on(async {
             let (story, rng) = (

@@ -253,7 +253,9 @@ impl WatchState {
             self.stage = Stage::Resolved;
         }
         if let Stage::Resolved = self.stage {
-            if self.ids.is_empty() && self.reader.is_none() {
+            if self.reader.is_some() {
+                self.locate(&context.shared.cuts)?;
+            } else if self.ids.is_empty() {
                 return Err(self.checked());
             }
             position = self.subscribe(context).err();

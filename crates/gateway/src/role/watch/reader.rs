@@ -49,6 +49,8 @@ pub(super) struct Reader {
     is_looking_up: bool,
     /// Whether the span was planned from an earlier record.
     needs_review: bool,
+    /// Whether the next two have yet to be found.
+    needs_locating: bool,
     /// The queries that the client has, and a position of their span.
     has: Vec<(QueryId, String)>,
     has_at: Position,
@@ -93,6 +95,7 @@ impl Reader {
             noticed: Position(0),
             is_looking_up: false,
             needs_review: false,
+            needs_locating: false,
             has: Vec::new(),
             exhausted: BTreeSet::new(),
             has_at: Position(0),
@@ -205,7 +208,7 @@ impl WatchState {
         Ok(())
     }
 
-    /// Finds where the client is, and which queries it has there. Returns the acknowledged cut.
+    /// Settles where the watch starts. Returns the acknowledged cut.
     pub(super) fn find_start(&mut self, cuts: &Cuts, tip: &Tip) -> Result<Option<Cut>, Refusal> {
         let acked = self.reader().record().summary.acked;
         let is_forgotten = |cut: &Cut| *cut < cuts.follower.floor() && cuts.follower.at(*cut).is_none();
@@ -220,12 +223,18 @@ impl WatchState {
             }
         }
         self.use_acked(cuts, tip, acked.map(|acked| acked.cursor))?;
-        if self.opened {
-            return Ok(None);
+        self.reader().needs_locating = !self.opened;
+        Ok(present.map(|acked| acked.cursor.1))
+    }
+
+    /// Finds which queries the client has, once the gateway has the tip. Until then it may have yet to hear of the client's cut.
+    pub(super) fn locate(&mut self, cuts: &Cuts) -> Result<(), Refusal> {
+        if !cuts.has_reached(self.tip) || !std::mem::take(&mut self.reader().needs_locating) {
+            return Ok(());
         }
         let (after, reader) = (self.after(), self.reader());
         let record = reader.record();
-        let position = match (after, present) {
+        let position = match (after, record.summary.acked.filter(|acked| acked.cursor.0 == cuts.epoch())) {
             (None, _) => record.changed,
             (Some(cut), Some(acked)) if cut == acked.cursor.1 => acked.position,
             (Some(cut), _) => match cuts.follower.at(cut).map(|vector| vector.registry()) {
@@ -239,7 +248,7 @@ impl WatchState {
         let has = record.members_at(position).filter(|_| after.is_some());
         (reader.has, reader.position) = (has.map(|member| (member.id, member.name.clone())).collect(), position);
         reader.has_at = position;
-        Ok(present.map(|acked| acked.cursor.1))
+        Ok(())
     }
 
     /// Takes the queries of the next span. Returns false if it has to wait for the subscription to change.
