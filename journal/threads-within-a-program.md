@@ -38,7 +38,9 @@ A quiet virtual machine of 32 cores, one build (03f18667) with the threads switc
 | 20 networks of `bench/large`, with their totals | 3.8 to 4.4 | 2.4 to 2.5 (6.0 to 6.3) | 2.2 to 2.4 (9.5 to 10.2) |
 
 **That is half the time, and far from the roofline.** The calling thread does 12%, 2% and 13% of the CPU, so 16 cores would allow about 1.1, 0.6 and 1.2 s.
-A turn has about 1 ms of work for each thread, and takes 4. The kernel's time, 2 to 3 s, points at waking the threads for each of its phases.
+A turn has about 1 ms of work for each thread, and takes 4. I blamed the waking of the threads for each of its phases, and that is only a part of it.
+With threads that poll through a turn, in one run each, the first two cases went from 2.29 to 1.84 s and from 1.76 to 1.29 s. Their CPU went from 10 to 16 s and from 15 to 17 s, on cores that other tenants need, so that was not taken.
+Eight threads took 2.27 and 1.99 s.
 
 The deep storm in a whole cluster (`bench/run --batch 1000 --storm --seconds 15 --seed 90417`):
 

@@ -37,6 +37,21 @@ Two tests of earlier bugs showed programs that ran only with workers. Both had t
 
 The dataflow had also been the oracle of two tests with thousands of rows, which are too many for the reference evaluator. They now have a naive evaluator with hash joins, of 150 lines.
 
+## The result
+`bench/large` with 24 networks (15 million pairs) on 12 workers and two copies, on one quiet virtual machine of 32 cores, in turn with 0.5.0, three runs each.
+`drive --networks 24 --seconds 12 --seed 77` makes 60 moves, and a worker was killed among them. Every event was exact.
+
+| | 0.5.0 | in parts |
+|---|---|---|
+| resident memory of a copy, GiB | 2.7, 2.5, 3.1 | 0.90 each time |
+| what it counts, GiB | 1.3 | 0.7 |
+| from a move to its diff: median, ms | 98, 90, 89 | 8, 7, 7 |
+| p99 | 452, 299, 296 | 131, 128, 128 |
+| until the copy was whole again, s | 4.5, 4.2, 4.5 | 1.9, 1.6, 1.7 |
+
+One more run had 100 networks on three workers, so that each held 21 million pairs, as at the full size. A worker then took 0.84 GiB, where the dataflow's had taken 2.75 on real hosts.
+A lost one was whole again after 6.4 s, with a peak of 1.1 GiB and idle cores to load on. The p99 was 135 ms. The full size has not been run, nor any size on several hosts.
+
 ## A wrong guess
 I had taken it that a healthy worker may enter an open gap at any cut. After 300 seeds of the simulation had passed, one showed a worker entering it at the very cut that ended it, of which it had yet to hear.
 Its readers then had a longer gap than those of its other copy, failed at different cuts, and never agreed again. A worker now enters a gap only at a cut that its notice covers, and takes in no later one meanwhile.
