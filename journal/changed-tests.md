@@ -494,3 +494,55 @@ The kill can no longer cut a request off at the gateway, which the old form did 
 
 `test_a_watch_outlives_its_token_only_if_it_can_get_another` failed on a busy machine, as its function raised `StopIteration` at the third call. The client calls it for each attempt, as documented, so any retry failed the test.
 It now gives the lasting token from the second call on.
+A second reader found the old form wrong, and the new one as strict: the first token must still expire, and the watch go on.
+
+## From 3bf7f07c to 2beac463
+
+This review is model-made, by a reader that wrote none of the code. It covers every hunk that took a line from a test, a checker or a planted bug, and every test that is gone. Old forms were not run again.
+
+| change | verdict |
+|---|---|
+| `budgets.rs`: the star of ten atoms has `bxor` for `+`. `subsumption.rs`: twice the work | **Weaker, and the old forms were right: bug 276.** Of 100 queries with arithmetic that fitted 10 MiB on 0.5.0 and on 3bf7f07c, the upgrade to e55e4b5f ended 56. Since bf5bbdfc none ends, and the first test is back. The second still has twice the work. |
+| `exactness.rs` and `joins.rs` compare with naive evaluation | Obsolete, and stricter: the same seeds and sizes, and workers are judged too. Both oracles read the compiled plan, so only `cross_check.rs` doubts the planner. |
+| `cross_check.rs`, `language.rs`, `ranges.rs` and two tests of `peaks.rs` use the new workers or delta rules | Obsolete, and as strict. The first also demands that a third of its programs divide. |
+| The 29 tests of `dataflow`, seven of its groups and their exchange, and one planted bug are gone | Obsolete with their code. Delta rules have tests of their own for work, counts, ranges and symbols, and `system/workers` still runs the loads that had outgrown memory. |
+| The floor's test of silent workers; the partitions' test | Obsolete. The first has four cases for two, and the second adds coded rows. |
+| `Story::grown` writes 200 rows for each worker; the recursion of 3,000 rounds has a range | The old inputs no longer starved or overloaded anything. The assertions are the same. |
+| `stalls.rs` and `restarts.rs` treat workers like any program; `cluster/workers.rs` stops the same partition | Stricter. The last would otherwise have passed without the rebuilt worker. |
+| `verdicts.rs`: not all of 100 queries end | The old form was wrong, by bug 232. The new one is as exact, at more sizes. |
+| Six expected failures must now pass | Stricter. |
+| `meaning.dl`, the probe's `values`, a constant of `joins.rs`, the golden plans, and small numbers in `Case::without_errors` | Obsolete, as an overflow is now an error, which the probe and `language.rs` demand. The simulation's random programs no longer meet large numbers; those of `cross_check.rs` do. |
+| `check_sum` takes "a sum" or "a number" | Looser by one word of the message. The rule must still be quoted. |
+| `history.rs` and the golden `wal` pass over the zeros at the end | Obsolete: the damage would have struck padding. As strict. Only format 10's golden file changed. |
+| The simulation judges no outage if the restarted server has a pair | Obsolete by promise 5. A little wider than need be, as it takes the server's word and spares one that failed to start. Even seeds are as before. |
+| `--tenants`: the writer stops for both reckless tenants, they have no constant facts, and a gap behind another's may be open or not | The first forms were wrong: nothing could mend those runaways, or try such a tenant. The other modes judge as before. |
+| `test_sinks.py` gives up on a write's attempt after 2 s | The first form was wrong, as its writer waited for a gateway that the test had paused. As strict. |
+| The simulated subscriptions note their members every 1.5 s | As strict. It takes them from the registry itself, whereas `consumers.py` takes them from the requests. |
+| `history/tests.rs` takes its model's lists from `DiffRows` | As strict, since it first holds their rows to the original ones. |
+| `ranges.rs` has a bound that is known only after the join | Stricter: the first form passed without its fix. |
+| `warnings.rs` counts only those of recursions; a fact's `cut` and `time`; the count of requests; two metrics that exist only at times | They follow the contract. No test sees `cutwater_subscription_held`. |
+| The probe's new check of an overflow | **Wrong:** it indexed bytes, and had never been run. It now parses them, and passes. |
+| Every harness passes `--shards 1`, and the documents may print any number of nodes | As strict for what they test. But few tests now run the default of a large machine. |
+| `Cluster::wipe` accepts a folder that is not there; `test_of_two_replacements` keeps the last part back; `test_tenants_apart.py` reads `at_least` its first write | The old forms rested on races. The assertions are the same. |
+| The long storm of `test_tenants_apart.py` has twice the size | It follows the raised limit on a tenant's turn, with the same assertions. |
+| A channel in shared memory takes a second unread message; the test of restarts also writes the floor | Obsolete, and as strict: nothing may pass bytes on the socket, and the segments are counted as before. |
+| With `--tenants`, a step that moves rows does not count as spinning | The old form was wrong: it took a runaway's cramped steps for a spin. The new one would miss a loop that keeps writing rows, in that mode alone. |
+| Gaps are compared by tenant and view wherever a program keeps tenants apart | Obsolete, as promise 9 now gives each tenant its own. A little wider: there, two tenants' ends of a gap for all are no longer compared. |
+| Types, signatures and paths in some twenty tests and a dozen planted bugs | The same assertions and the same bugs. |
+
+Two changes to the hunts between d6bc2756 and 3bf7f07c had had no second reader:
+
+| change | verdict |
+|---|---|
+| 356a64f5: `record.py` excuses no `410` within the retention | Stricter: it only takes excuses away. |
+| 412b2bb8: `hunt.py` has `--relays` and `--pipelines` | Without those flags nothing changes. With `--pipelines`, a source of `--bulk` has no other producer, so it gets no batch and no `follows`. Run that both ways. |
+
+The review's own changes are to `changes.py`, which the new contract had outdated three times. Its seed 310024 failed for each, and was kept.
+
+| old | new |
+|---|---|
+| A tenant must get `403` from `/v1/ask` and `/v1/subscriptions`. | It is admitted, but must get `403` for `suppose`. |
+| `status` must name the program as failed, and every reader of it is excused. | It must name the tenant. The program's nodes and all other tenants must keep up, without a merged diff. |
+| No tenant has an answer while one has a cycle. | The others' answers are held to the model. |
+
+A second reader found those old forms obsolete, and the new ones as strict or stricter. It also read the correction of the probe.
