@@ -333,3 +333,25 @@ fn a_write_that_a_deposed_leader_gives_back_has_all_its_time_at_the_next() {
     cluster.write(SOURCE);
     assert_eq!(cluster.reply(request_id), crate::written(2));
 }
+
+#[test]
+fn a_refill_waits_for_no_timeout_if_a_compaction_replaces_the_snapshot_on_offer() {
+    let write_for = |cluster: &mut Cluster, tenths: u32| {
+        for _ in 0..tenths {
+            cluster.send_write(SOURCE, 5_000);
+            cluster.world.run_for(SECOND / 10);
+        }
+    };
+    for phase in 0..20 {
+        let mut cluster = Cluster::keeping(2 * SECOND);
+        cluster.world.run_for(4 * SECOND);
+        for server in cluster.leader_first(LOG) {
+            cluster.world.delay_jobs(server, SECOND / 10);
+        }
+        write_for(&mut cluster, 60 + phase);
+        let [_, follower, _] = cluster.leader_first(LOG);
+        cluster.restart_on(follower, None);
+        write_for(&mut cluster, 45);
+        assert!(Cluster::has_recovered(&cluster.world, follower), "{phase}");
+    }
+}

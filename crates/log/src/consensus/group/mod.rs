@@ -337,6 +337,9 @@ impl Group {
                 if let Some(snapshot) = self.store().snapshot().filter(|_| self.store().base().index == index) {
                     self.send_to(peers, from, PeerMessage::SnapshotChunk { index, chunk: snapshot.chunk(chunk)? });
                     self.snapshot_in_flight_ticks = SNAPSHOT_TIMEOUT_TICKS;
+                } else {
+                    // A compaction that ran as it was offered has replaced it. The next offer must come before another can begin.
+                    self.withdraw_offer(from, |offered| offered == index);
                 }
             }
             PeerMessage::SnapshotChunk { index, chunk } => {

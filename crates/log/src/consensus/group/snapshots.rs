@@ -77,12 +77,16 @@ impl Group {
 
     pub(super) fn expire_snapshot_in_flight(&mut self) {
         self.snapshot_in_flight_ticks = self.snapshot_in_flight_ticks.saturating_sub(1);
-        for from in Members::IDS {
-            if self.snapshot_in_flight_ticks == 0
-                && self.raft.prs().get(from).is_some_and(|peer| peer.state == ProgressState::Snapshot)
-            {
-                self.step(Message { from, reject: true, ..self.local(MessageType::MsgSnapStatus) });
-            }
+        if self.snapshot_in_flight_ticks == 0 {
+            Members::IDS.into_iter().for_each(|follower| self.withdraw_offer(follower, |_| true));
+        }
+    }
+
+    /// Has Raft offer a follower the present snapshot, if the index of the one that it is to fetch `is_void`.
+    pub(super) fn withdraw_offer(&mut self, follower: u64, is_void: impl Fn(u64) -> bool) {
+        let progress = self.raft.prs().get(follower);
+        if progress.is_some_and(|it| it.state == ProgressState::Snapshot && is_void(it.pending_snapshot)) {
+            self.step(Message { from: follower, reject: true, ..self.local(MessageType::MsgSnapStatus) });
         }
     }
 }
