@@ -470,3 +470,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 272: a folder that is swapped during a start](bug-272-a-folder-swapped-during-a-start.md)
 - [Bug 274: a worker lacked a deadline](bug-274-a-worker-lacks-a-deadline.md)
 - [Bug 278: a pair waits for a third that was briefly back](bug-278-a-pair-waits-for-a-third-that-was-briefly-back.md)
+- [Bug 283: a refill kept missing its snapshot](bug-283-a-refill-misses-its-snapshot.md)
