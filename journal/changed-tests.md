@@ -496,7 +496,7 @@ The kill can no longer cut a request off at the gateway, which the old form did 
 It now gives the lasting token from the second call on.
 A second reader found the old form wrong, and the new one as strict: the first token must still expire, and the watch go on.
 
-## From 3bf7f07c to 2beac463
+## From 3bf7f07c to d4d0bad9
 
 This review is model-made, by a reader that wrote none of the code. It covers every hunk that took a line from a test, a checker or a planted bug, and every test that is gone. Old forms were not run again.
 

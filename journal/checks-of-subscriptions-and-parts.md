@@ -1,6 +1,6 @@
 # The promises after subscriptions, causes, parts and pairs
 
-This check is model-made, by a reviewer that wrote none of that code. It used debug builds on a machine with a load of 40 to 300, so it judged no latency. [The changed tests](changed-tests.md#from-3bf7f07c-to-2beac463) have their own review.
+This check is model-made, by a reviewer that wrote none of that code. It used debug builds on a machine with a load of 40 to 300, so it judged no latency. [The changed tests](changed-tests.md#from-3bf7f07c-to-d4d0bad9) have their own review.
 
 ## A record for the new promises
 
@@ -18,9 +18,10 @@ It was itself wrong twice. It demanded changes of queries within a merged diff (
 | d034018e | `consumers.py` 310041; `record.py` 310042; `rules.py` 310043; 448 seeds | the seeds 31020084 `--tenants` and 31022007 `--workers` |
 | a35d1ade | `consumers.py` 310040 and 310051 with `sinks`; `changes.py` 310024; the probe, once its new check parsed its reply | `consumers.py` 310011: **280**; `previews.py` 310052: **281** |
 | an early form of the floor's way through relays | `hunt.py` 310060 and 310062; `record.py --disks` 310063 | `record.py` 310061: **282** |
-| e88e425a | the audit of the storm 310070; `hunt.py` 310071; `record.py` 310072 and 310074; `consumers.py` 310073; 250 seeds, and 31020084 | 31022007 |
+| e88e425a | the audit of the storm 310070; `hunt.py` 310071 and 310075; `changes.py` 310076; `record.py` 310072 and 310074; `consumers.py` 310073; 300 seeds, and 31020084 | 31022007 |
+| d4d0bad9 | a short audit of `estate` with six faults, 310080; `hunt.py` 310081; `record.py` 310082; `consumers.py` 310011, and 310083 with all four words; 150 seeds, and 31022007 | |
 
-The audits had `--faults all,corrupt --hosts 3` and clingo, and those of the storm revisions and faults of relays too. `hunt.py` had `--relays --pipelines`. No run lost a write or gave a wrong row.
+The other audits had `--faults all,corrupt --hosts 3` and clingo, and those of the storm revisions and faults of relays too. `hunt.py` had `--relays --pipelines`. No run lost a write or gave a wrong row.
 
 | bug | effect | state at 2beac463 |
 |---|---|---|
