@@ -4,7 +4,7 @@
 //! segments. A file is removed only once a manifest without it has been written, and for a large stream synced.
 //!
 //! The copies of a stream get the same cuts, and so come to compact at the same moment. They take turns by the wall clock.
-//! A new floor comes to all streams with one cut, so nothing is written for it before such a turn.
+//! A new floor comes to all streams with one cut, so what is written for it waits for such a turn, if it can.
 
 use std::{
     collections::BTreeSet,
@@ -92,11 +92,17 @@ pub(crate) struct Compacted {
 impl Content {
     /// Between cuts: if the floor has risen, writes the tail, and closes the segment unless that is small.
     pub(crate) fn write_floor(&mut self) -> io::Result<()> {
-        if !std::mem::take(&mut self.has_new_floor) {
+        if std::mem::take(&mut self.new_floors) == 0 {
             return Ok(());
         }
         self.flush()?;
         self.close_if_at_least((self.manifest.snapshot.weight / GARBAGE_SHARE).max(PAGE_BYTES) as u64)
+    }
+
+    /// Whether the floor has passed its files, or rises faster than its turns come, as with a retention of seconds.
+    /// Files that end below the floor cannot be continued after a restart, and all their readers would have to load again.
+    fn is_tail_overdue(&self) -> bool {
+        self.new_floors > 1 || self.new_floors == 1 && self.tail.after < self.floor && self.floor <= self.extent.upper
     }
 
     /// Moves compaction along. `needed` gives the earliest cut from which on a reader must be served, if any.
@@ -106,6 +112,10 @@ impl Content {
         policy: Policy,
         mut needed: impl FnMut() -> Option<Cut>,
     ) -> io::Result<Instant> {
+        if self.is_whole && self.is_tail_overdue() {
+            self.flush()?;
+            self.new_floors = self.new_floors.min(1);
+        }
         loop {
             let highest = self.floor.min(self.manifest.base());
             if highest > self.extent.since {
@@ -118,7 +128,7 @@ impl Content {
                 Compaction::Idle if io.now() < self.fold_due => return Ok(self.fold_due),
                 Compaction::Idle => Compaction::Considered,
                 Compaction::PutOff => return Ok(Instant::NEVER),
-                Compaction::Considered => match self.has_new_floor || self.is_worth_compacting(io.now()) {
+                Compaction::Considered => match self.new_floors > 0 || self.is_worth_compacting(io.now()) {
                     true => Compaction::Due(self.next_turn(io, policy)),
                     false => Compaction::Idle,
                 },

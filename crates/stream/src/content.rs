@@ -29,8 +29,8 @@ pub(crate) struct Content {
     pub(crate) extent: Extent,
     pub(crate) lineage: Lineage,
     pub(crate) floor: Cut,
-    /// Whether that has risen since the stream's last turn at housekeeping.
-    pub(crate) has_new_floor: bool,
+    /// How often that has risen since the stream's last turn at housekeeping. Those before an overdue tail was written count as one.
+    pub(crate) new_floors: usize,
     /// From `since` on.
     pub(crate) gaps: StreamGaps,
     pub(crate) incarnation: u64,
@@ -54,7 +54,7 @@ pub(crate) struct Content {
 
 pub(crate) struct Tail {
     number: u64,
-    after: Cut,
+    pub(crate) after: Cut,
     pub(crate) chunks: Vec<Chunk>,
     bytes: usize,
 }
@@ -82,7 +82,7 @@ impl Content {
             extent: Extent { epoch, since: manifest.since, upper },
             lineage: manifest.lineage.clone(),
             floor: last.map_or(manifest.floor, |last| last.floor.max(manifest.floor)),
-            has_new_floor: false,
+            new_floors: 0,
             gaps,
             incarnation,
             snapshot: manifest.snapshot.blocks(&*files.disk)?,

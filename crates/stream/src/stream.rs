@@ -205,7 +205,7 @@ impl Stream {
     /// Records the floor, passes it on to the readers, and in time writes it down and compacts what lies below it.
     pub fn raise_floor(&mut self, floor: Cut) {
         let Some(content) = self.content.as_mut().filter(|content| floor > content.floor) else { return };
-        (content.floor, content.has_new_floor) = (floor, true);
+        (content.floor, content.new_floors) = (floor, content.new_floors + 1);
         content.compaction.consider();
     }
 
@@ -262,6 +262,23 @@ mod tests {
                 assert_eq!(Delta { cut: block.upper, changes }, delta(cut, 1));
             }
             assert_eq!(io.disk().list().unwrap().len(), 3);
+        });
+    }
+
+    #[test]
+    fn its_files_reach_beyond_the_floor_though_it_has_had_no_turn() {
+        let mut world = World::new(0);
+        let publisher = world.add("publisher", |_| Ok(IdleRole));
+        world.with(publisher, |_: &mut IdleRole, io| {
+            let delta = |cut| Delta { cut: Cut(cut), changes: vec![(0, ChangesBuilder::default().finish())] };
+            let mut stream = Stream::recover(io.disk(), "stream").unwrap();
+            stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), delta(10)).unwrap();
+            for cut in 11..=50 {
+                stream.append(delta(cut)).unwrap();
+                stream.raise_floor(Cut(cut - 10));
+                stream.compact(io, || None).unwrap();
+            }
+            assert!(Stream::recover(io.disk(), "stream").unwrap().extent().unwrap().upper >= Cut(45));
         });
     }
 
