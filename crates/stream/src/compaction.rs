@@ -49,6 +49,8 @@ pub struct Policy {
     pub turn: usize,
     /// Whether its readers all begin at the floor, so that the base is best kept there.
     pub is_read_from_floor: bool,
+    /// Whether readers choose their first cut by its floor, which a restart must then not forget.
+    pub writes_floor_at_once: bool,
     /// About how many streams share its host.
     pub neighbours: usize,
 }
@@ -58,7 +60,8 @@ impl Policy {
     pub fn new(layout: &Layout, publisher: Publisher, turn: usize, me: NodeId) -> Policy {
         let streams = |(_, node): (_, &Node)| if let NodeKind::Log { logs } = &node.kind { logs.len() } else { 1 };
         let neighbours = layout.nodes_on(&layout.node(me).host).map(streams).sum();
-        Policy { turn, is_read_from_floor: publisher == Publisher::Cuts, neighbours }
+        let writes_floor_at_once = matches!(publisher, Publisher::Cuts | Publisher::Registry);
+        Policy { turn, is_read_from_floor: publisher == Publisher::Cuts, writes_floor_at_once, neighbours }
     }
 }
 
@@ -112,7 +115,9 @@ impl Content {
         policy: Policy,
         mut needed: impl FnMut() -> Option<Cut>,
     ) -> io::Result<Instant> {
-        if self.is_whole && self.is_tail_overdue() {
+        if self.is_whole && policy.writes_floor_at_once {
+            self.write_floor()?;
+        } else if self.is_whole && self.is_tail_overdue() {
             self.flush()?;
             self.new_floors = self.new_floors.min(1);
         }
