@@ -205,6 +205,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A program's large step on several cores](threads-within-a-program.md)
 - [Bursts of diffs](bursts-of-diffs.md)
 - [What the wide storm costs the queries](fetching-public-rows.md)
+- [The promises after subscriptions, causes, parts and pairs](checks-of-subscriptions-and-parts.md)
 
 ## Bugs
 
@@ -471,3 +472,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 274: a worker lacked a deadline](bug-274-a-worker-lacks-a-deadline.md)
 - [Bug 278: a pair waits for a third that was briefly back](bug-278-a-pair-waits-for-a-third-that-was-briefly-back.md)
 - [Bug 283: a refill kept missing its snapshot](bug-283-a-refill-misses-its-snapshot.md)
+- [Bug 284: a late part ended another's transaction after a restore](bug-284-a-late-part-after-a-restore.md)

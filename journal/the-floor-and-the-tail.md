@@ -89,3 +89,16 @@ On all three servers together, about two syncs a second take over 5 ms, with or 
 
 Standby programs evaluate the same cuts for 1.6 cores, so about four go to waking the first copies for each. Their profile is flat: the engine has a third, the kernel a quarter, and no other function over 3%.
 The aim of 7 cores therefore needs fewer wake-ups. Fewer cuts would give that, and cost the latency. So would several programs in one process, which the design rules out.
+
+## What waiting for a turn broke
+
+`no_node_ends_when_a_cluster_that_has_compacted_is_started_again` has a retention of a second, and began to fail. No answer was wrong, but nodes exited once after a restart.
+The figures above are of a build without the two changes below, which write more at a retention of seconds.
+
+| | runs that failed, side by side on a busy machine |
+|---|---|
+| every stream waits for its turn, so its files may end below the floor | 21 of 32 |
+| the tail is written once the floor has passed the files, or has risen twice without a turn | 2 of 48 |
+| the registry and the cut log also write each floor at once, as readers choose their first cut by it | 1 of 128 |
+
+In the last, an evaluator chose a first cut that a program had compacted, and started again within 0.2 s. How often that happened before this work was not measured.

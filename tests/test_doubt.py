@@ -228,6 +228,7 @@ def test_a_load_that_has_to_wait_says_why(demo, proxy, tmp_path):
             write.kill()
 
 
+@pytest.mark.bug(284)
 def test_a_replacement_does_not_go_on_from_the_parts_of_another_at_its_seq_after_a_restore(tmp_path, port):
     files = {"db.dl": ".decl note(id: number, text: symbol)", "network.toml": '[sources.db]\nschema = "db.dl"'}
 
@@ -240,18 +241,21 @@ def test_a_replacement_does_not_go_on_from_the_parts_of_another_at_its_seq_after
             write.send_signal(signal.SIGSTOP)
             proxy.stall(send)
 
-        proxy.faults = [*[forward] * 4, stop]
+        # It may send that again before the signal has stopped it.
+        proxy.faults, proxy.otherwise = [*[forward] * 4, stop], drop
         flags = ["--url", stack.enter_context(serving(proxy.respond)), "--token", cluster.token("source:db")]
         command = [BINARY, "write", "db", "--file", tmp_path / "note.csv", "--replace", *flags]
         write = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
         stack.callback(write.kill)
         wait_for(lambda: proxy.stalled)
-        return write
+        return write, proxy
 
     with Cluster.of(files, tmp_path, port) as cluster, ExitStack() as stack:
         cluster.run("backup", "saved", check=True)
-        first = replace_in_part("a")
+        first, proxy = replace_in_part("a")
         cluster.restore("saved")
         replace_in_part("b")
+        assert proxy.stalled[0]().status_code == 410, "a part that comes late ends the other's transaction"
+        proxy.otherwise = forward
         first.send_signal(signal.SIGCONT)
         assert "the source has lost writes" in first.stderr.read()

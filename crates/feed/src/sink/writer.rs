@@ -29,6 +29,8 @@ pub(super) struct Writer {
     /// Its latest write, and when the source was last known to have that.
     latest: ProducerState,
     confirmed: Instant,
+    /// That of its latest write, while that is a part which the next goes on from.
+    history: Option<String>,
     pub(super) is_alone: bool,
     /// Whether its writes count as heartbeats, and when the next is due.
     pub(super) is_feed: bool,
@@ -50,6 +52,7 @@ impl Writer {
             pipeline,
             latest,
             confirmed,
+            history: None,
             is_alone: false,
             is_feed: false,
             next_heartbeat: confirmed,
@@ -115,6 +118,7 @@ impl Writer {
             producer: Some(self.producer.clone()),
             seq: Some(seq),
             consecutive: true,
+            history: self.history.clone().filter(|_| place.unanswered == 0),
             heartbeat: self.is_feed,
             pipeline: Some(place),
             checkpoint: marked.clone(),
@@ -142,7 +146,8 @@ impl Writer {
             self.confirmed = write.encoded;
         }
         let written = written.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))?;
-        if let Some(Written { position, alone, expect_every_ms, .. }) = written {
+        if let Some(Written { position, history, alone, expect_every_ms }) = written {
+            self.history = write.state.continued.then_some(history);
             (self.is_alone, self.next_heartbeat) = (alone, next_heartbeat(expect_every_ms));
             self.latest = ProducerState { position, ..write.state.clone() };
             return Ok(position);
@@ -158,7 +163,9 @@ impl Writer {
         }
         let sent = Instant::now();
         match self.client.post_encoded(&self.source, json.clone()) {
-            Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
+            Err(Error::Refused(why)) if matches!(why.code, ErrorCode::SeqConflict | ErrorCode::PositionGone) => {
+                Ok(None)
+            }
             Ok(written) => {
                 self.confirmed = sent;
                 Ok(Some(written))

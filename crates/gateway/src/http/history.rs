@@ -26,6 +26,15 @@ pub(super) fn of(app: &AppState, source: SourceId, Position(position): Position,
     history::to_string(app.epoch(), [Claim { source: &network.sources[source.0].name, position, mark }])
 }
 
+/// The last position of a source that a history vouches for.
+pub(super) fn latest(history: &str, name: &str) -> Option<Position> {
+    let position = |item| match item {
+        Item::Claim(Claim { source, position, .. }) if source == name => Some(Position(position)),
+        _ => None,
+    };
+    history::parse(history).flatten().filter_map(position).max()
+}
+
 /// Refuses unless all these positions stand. If the caller `confirms` the gateway's cuts afterwards, those may tell.
 pub(super) async fn check(
     app: &AppState,

@@ -138,9 +138,12 @@ async fn write(
     let expected = seen.network().sources[source.0].expect_every.unwrap_or(Source::EXPECTED_WITH_HEARTBEATS);
     let expect_every_ms = (batch.is_heartbeat() && expected != Source::NEVER).then_some(expected);
     let batch = if is_alone { batch.with_changes_alone() } else { batch };
-    if history.is_some() {
+    if let Some(given) = &history {
         let own = batch.if_position().map(|position| (source, position));
-        let named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
+        let mut named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
+        if named.is_empty() && batch.is_consecutive() {
+            named.extend(history::latest(given, &seen.network().sources[source.0].name).map(|before| (source, before)));
+        }
         // Boxed, or every write would carry the room for this wait.
         Box::pin(history::check(app, &named, history.as_deref(), false)).await?;
     }

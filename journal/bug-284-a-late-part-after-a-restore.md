@@ -1,0 +1,17 @@
+# Bug 284: a late part ended another's transaction after a restore
+
+**How it showed.** `test_a_replacement_does_not_go_on_from_the_parts_of_another…` failed once in a full run: the first command succeeded. Forty more runs passed.
+The first guess, that pipelined parts had overtaken one another, was wrong: a trace showed them going one at a time.
+
+**The cause.** After a silence, the writer of `write` and of the feeds read its producer's latest write, and then sent the next part. A part that was delayed between the two, by a pause
+or a proxy, met no check but that of its `seq`. If a restore and another replacement had come to that `seq` meanwhile, the relation got half of each. Sending the test's stalled request late gave `200`.
+Whether the failed run took that way, or had finished before its signal stopped it, is not known.
+
+**The fix.** A part carries the `history` of the one before, and the gateway checks that for a `consecutive` write that names no other position. The late part now gets `410`.
+
+| option | why not |
+|---|---|
+| `follows` with the source's own position | By reading: a new leader that has yet to apply it would wait for a cut, which the held source cannot enter. |
+| the log refuses a part of another pipeline | A producer that resumes after a crash has another pipeline, and may go on. |
+
+**Left.** The three clients do not send that `history` by themselves. Their producers meet this only if two of one name write in parts across a restore.
