@@ -16,7 +16,7 @@ class FarLink(ThreadingHTTPServer):
     """Passes a subject's requests on. Each way takes 35 ms, give or take the `jitter`, so they overtake one another.
 
     It loses that share of the writes, and as many of their answers. It refuses half the retries of the latter, as a
-    gateway does after a revision.
+    gateway does after a revision. No revision can have an empty transaction refused so.
     """
 
     request_queue_size = 64
@@ -46,7 +46,8 @@ class _Handler(BaseHTTPRequestHandler):
         if not link.carries(bool(write)):
             return
         status, answer = 400, REFUSAL
-        if write.get("seq") not in link.unanswered or random.random() < 0.5:
+        is_empty = not any(map(write.get, ("insert", "delete", "clear", "transactions")))
+        if is_empty or write.get("seq") not in link.unanswered or random.random() < 0.5:
             with link.cluster.send(link.subject, self.command, self.path, body, url=link.gateway) as response:
                 status, answer = response.status, response.read()
         if link.carries(bool(write)):

@@ -67,7 +67,7 @@ def write_through_an_outage(cluster):
     before = len(confirmed)
     cluster.sh("rm pool/filler")
     assert "os error" in cluster.log(), "no node met an error"
-    has_recovered = wait_for(lambda: len(confirmed) > before + 300, 40)
+    has_recovered = not cluster.has_aborted() and wait_for(lambda: len(confirmed) > before + 300, 40)
     done.set()
     writer.join()
     return len(confirmed), has_recovered
@@ -78,7 +78,7 @@ def write_through_an_outage(cluster):
 def test_no_write_is_lost_by_a_failed_writeback_and_a_later_reboot():
     """The disk refuses writes for 2 s. What the log servers then read back from the cache need not be durable."""
     require_root()
-    for _ in range(3):
+    for _ in range(12):
         with OnThinVolume() as cluster:
             confirmed, has_recovered = write_through_an_outage(cluster)
             if cluster.has_aborted():
