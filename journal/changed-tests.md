@@ -546,3 +546,13 @@ The review's own changes are to `changes.py`, which the new contract had outdate
 | No tenant has an answer while one has a cycle. | The others' answers are held to the model. |
 
 A second reader found those old forms obsolete, and the new ones as strict or stricter. It also read the correction of the probe.
+
+## Three tests that failed once in a full run
+
+A model that had not written the changes read them on f630c8a3.
+
+| change | verdict |
+|---|---|
+| The far link no longer refuses the retry of an empty transaction | The old form was wrong: a fence names no relation. As strict. |
+| The thin volume is set up twelve times at most, not three | Its file system aborted in 3 of 10 set-ups, so the test could fail without having made its fault. As strict: the first set-up that does not abort still decides. |
+| The stopped replacement's retries are dropped, and its stalled part is sent late | A retry could race the signal. Stricter: it shows [bug 284](bug-284-a-late-part-after-a-restore.md). |

@@ -102,3 +102,4 @@ The figures above are of a build without the two changes below, which write more
 | the registry and the cut log also write each floor at once, as readers choose their first cut by it | 1 of 128 |
 
 In the last, an evaluator chose a first cut that a program had compacted, and started again within 0.2 s. How often that happened before this work was not measured.
+One cause, by reading: a floor is written only with a block, and none is written if no cut has come since the last.

@@ -29,7 +29,7 @@ pub(super) struct Writer {
     /// Its latest write, and when the source was last known to have that.
     latest: ProducerState,
     confirmed: Instant,
-    /// That of its latest write, while that is a part which the next goes on from.
+    /// That of its latest write. The next is refused if a restore has undone that, however late it comes.
     history: Option<String>,
     pub(super) is_alone: bool,
     /// Whether its writes count as heartbeats, and when the next is due.
@@ -147,7 +147,7 @@ impl Writer {
         }
         let written = written.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))?;
         if let Some(Written { position, history, alone, expect_every_ms }) = written {
-            self.history = write.state.continued.then_some(history);
+            self.history = Some(history);
             (self.is_alone, self.next_heartbeat) = (alone, next_heartbeat(expect_every_ms));
             self.latest = ProducerState { position, ..write.state.clone() };
             return Ok(position);
