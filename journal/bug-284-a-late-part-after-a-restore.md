@@ -15,4 +15,6 @@ At first only parts did, and a review saw that a feed's ordinary write could com
 | `follows` with the source's own position | By reading: a new leader that has yet to apply it would wait for a cut, which the held source cannot enter. |
 | the log refuses a part of another pipeline | A producer that resumes after a crash has another pipeline, and may go on. |
 
-**Left.** The three clients do not send that `history` by themselves. Their producers meet this only if two of one name write in parts across a restore.
+**The three clients** had the same fault, and needed no delay for it: a producer that was idle through a restore wrote on after its namesake. A producer with a given name now sends that `history` too.
+
+**Left.** A write with `follows` or `if_positions` has its `history` judged for those alone. Nor is the first write checked of a producer that was given its `seq`.

@@ -28,6 +28,9 @@ export interface Writer {
   readonly isOnlyWriter: boolean;
   /** The latest `seq` that it has seen written. */
   written: number;
+  /** That of that write, and whether it has shown a restore. A namesake may have come to the same `seq` since. */
+  history?: string;
+  isUndone?: boolean;
   /** A transaction's `seq` less its number. There is none until the name's latest write has been read. */
   offset: number | undefined;
   /** Another producer of that name may take the same `seq`. This keeps an equal write from passing for a retry. */
@@ -37,6 +40,8 @@ export interface Writer {
 }
 
 type Written = Pick<LatestWrite, "position" | "history">;
+
+const namesPositions = ([first]: readonly Encoded[]) => Object.keys(first?.followed ?? {}).length > 0;
 
 export type Outcome = number | Refused | InDoubt;
 
@@ -109,7 +114,8 @@ export class Delivery {
     let rewound = this.isConsecutive() ? undefined : await this.#rewound();
     const answer = rewound ?? (await this.#post(batch));
     if (typeof answer === "number") return positions(batch.length, answer);
-    if (answer.code === "seq_conflict") rewound ??= await this.#rewound();
+    this.#writer.isUndone ||= answer.code === "position_gone" && !namesPositions(batch);
+    if (this.#writer.isUndone || answer.code === "seq_conflict") rewound ??= await this.#rewound();
     if (rewound) return Array<Outcome>(batch.length).fill(rewound);
     if (isPassing(answer)) throw answer;
     const latest = this.#doubted > 0 ? await this.#latest() : undefined;
@@ -145,6 +151,7 @@ export class Delivery {
     }
     this.#writer.offset = latest.seq + 1 - this.batch.number;
     this.#writer.written = latest.seq;
+    this.#writer.history = latest.history;
     return undefined;
   }
 
@@ -156,9 +163,9 @@ export class Delivery {
 
   /** The refusal of all further writes, if the log has lost some that were acknowledged. */
   async #rewound(): Promise<Refused | undefined> {
-    const { written } = this.#writer;
+    const { written, isUndone } = this.#writer;
     try {
-      if (written === 0 || (await this.#latest()).seq >= written) return undefined;
+      if (!isUndone && (written === 0 || (await this.#latest()).seq >= written)) return undefined;
     } catch (error) {
       if (!(error instanceof Refused) || isPassing(error)) throw error;
       return this.#doubted > 0 ? undefined : error;
@@ -207,7 +214,11 @@ export class Delivery {
     const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
     const [{ name, instance }, consecutive] = [this.#writer, isConsecutive || undefined];
     const pipeline = this.#isPipelined && !this.#fence ? { id: this.#writer.pipeline, unanswered } : undefined;
-    const key = JSON.stringify({ producer: name, seq: this.#seq, instance, consecutive, pipeline }).slice(1, -1);
+    const history = this.#writer.isOnlyWriter || namesPositions(batch) ? undefined : this.#writer.history || undefined;
+    const key = JSON.stringify({ producer: name, seq: this.#seq, instance, consecutive, pipeline, history }).slice(
+      1,
+      -1,
+    );
     const header = `${key},${first.follows},"checkpoint":${last.checkpoint}`;
     const [endpoint, changes] =
       first === last
@@ -224,7 +235,8 @@ export class Delivery {
     try {
       const answer = await (firstAnswer ?? this.#send(batch, this.isConsecutive(), 0));
       this.#doubt.attempts++;
-      const { position } = this.#gateways.sightings.note(JSON.parse(answer) as Written, batch.length);
+      const { position, history } = this.#gateways.sightings.note(JSON.parse(answer) as Written, batch.length);
+      this.#writer.history = history;
       this.#writer.written = this.#seq + batch.length - 1;
       return position;
     } catch (error) {

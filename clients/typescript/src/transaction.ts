@@ -50,7 +50,8 @@ export function encode(transaction: Transaction, sightings: Sightings): Encoded 
   check(transaction);
   const { follows, ifPositions, meta, alone } = transaction;
   const followed = { ...follows, ...ifPositions };
-  const history = transaction.history || sightings.historyOf(followed) || undefined;
+  const history =
+    (Object.keys(followed).length > 0 && (transaction.history || sightings.historyOf(followed))) || undefined;
   const clear = transaction.clear?.length ? transaction.clear : undefined;
   const front = JSON.stringify({ meta, alone, clear }).slice(1, -1);
   const rows = `"delete":${encodeRelations(transaction.delete)},"insert":${encodeRelations(transaction.insert)}`;

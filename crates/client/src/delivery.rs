@@ -108,10 +108,17 @@ impl Encoded {
 pub(crate) struct Delivered {
     pub(crate) count: usize,
     pub(crate) last: u64,
+    history: String,
 }
 
-/// A write that has been acknowledged, by its `producer` and `seq`.
-pub(crate) type Acknowledged = (String, u64);
+/// A write that has been acknowledged.
+#[derive(Clone)]
+pub(crate) struct Acknowledged {
+    /// Its `producer` and `seq`.
+    pub(crate) key: (String, u64),
+    /// `None` while it is still in flight.
+    pub(crate) history: Option<String>,
+}
 
 /// What is known of one batch, from its first attempt until its last transaction has an outcome.
 pub(crate) struct Delivery<'a> {
@@ -184,6 +191,7 @@ impl<'a> Delivery<'a> {
             });
             if let Some(delivered) = outcome? {
                 let last = self.key(rest[0]).map(|(producer, seq)| (producer, seq + (delivered.count as u64 - 1)));
+                let last = last.map(|key| Acknowledged { key, history: Some(delivered.history.clone()) });
                 self.progress.after = last.or(self.progress.after.take());
                 self.progress.seq = self.progress.seq.map(|seq| seq + delivered.count as u64);
                 self.progress.trail = Trail::default();
@@ -215,7 +223,7 @@ impl<'a> Delivery<'a> {
     fn attempt_front(&mut self, front: &[&Encoded]) -> Result<Option<Delivered>, Error> {
         self.continue_after_latest(front[0])?;
         if !self.is_consecutive(front[0]) {
-            if let Some((producer, _)) = self.progress.after.as_ref().filter(|(producer, _)| has_no_path(producer)) {
+            if let Some((producer, _)) = self.after().filter(|(producer, _)| has_no_path(producer)) {
                 let why = format!(
                     "no restore could be noticed after the producer `{producer}`; give it another name, or `seq`s that rise by 1 from 1"
                 );
@@ -225,9 +233,9 @@ impl<'a> Delivery<'a> {
         }
         let refusal = match self.post(front) {
             Err(Error::Refused(refusal)) => refusal,
-            outcome => return outcome.map(|last| Some(Delivered { count: front.len(), last })),
+            outcome => return outcome.map(Some),
         };
-        if refusal.code == ErrorCode::SeqConflict {
+        if matches!(refusal.code, ErrorCode::SeqConflict | ErrorCode::PositionGone) {
             self.check_not_rewound()?;
         }
         let mut latest = None;
@@ -262,7 +270,7 @@ impl<'a> Delivery<'a> {
             return Err(Error::Unusable(format!("give the producer `{producer}` a `seq`, or another name")));
         }
         let latest = self.client.producer_state(self.source, producer)?.unwrap_or_default();
-        let is_own_part = self.progress.after == Some((producer.clone(), latest.seq));
+        let is_own_part = self.after() == Some(&(producer.clone(), latest.seq));
         if latest.continued && !first.header.continued && !is_own_part {
             return Err(conflict(format!(
                 "`{producer}` has left a transaction in parts unfinished, and this write would publish half of it; \
@@ -283,12 +291,17 @@ impl<'a> Delivery<'a> {
     fn is_consecutive(&self, first: &Encoded) -> bool {
         // A log takes `seq` 1 also from a producer that has never written, so that does not show that it has `seq` 0.
         let previous = self.key(first).filter(|&(_, seq)| seq > 1).map(|(producer, seq)| (producer, seq - 1));
-        self.progress.after.is_some() && previous == self.progress.after
+        previous.is_some() && previous.as_ref() == self.after()
+    }
+
+    /// The `producer` and `seq` of the write that the batch depends on.
+    fn after(&self) -> Option<&(String, u64)> {
+        self.progress.after.as_ref().map(|after| &after.key)
     }
 
     /// Refuses the batch if the log has lost the write that it depends on.
     fn check_not_rewound(&self) -> Result<(), Error> {
-        let (source, Some((producer, after))) = (self.source, &self.progress.after) else { return Ok(()) };
+        let (source, Some((producer, after))) = (self.source, self.after()) else { return Ok(()) };
         if has_no_path(producer) {
             return Ok(());
         }
@@ -333,7 +346,7 @@ impl<'a> Delivery<'a> {
         };
         let beyond = self.progress.seq.and_then(|first| seq.checked_sub(first));
         self.client.sightings.note(history, beyond.unwrap_or(0) + 1);
-        let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last });
+        let delivered = beyond.map(|beyond| Delivered { count: beyond as usize + 1, last, history: history.clone() });
         Ok((state, delivered))
     }
 
@@ -351,6 +364,11 @@ impl<'a> Delivery<'a> {
         header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
         header.heartbeat = batch.iter().any(|it| it.header.heartbeat);
         header.consecutive |= self.is_consecutive(batch[0]);
+        // After a restore, another writer of a name that the caller gave may have come to the same `seq`.
+        let may_have_namesake = self.progress.seq.is_none() && self.is_consecutive(batch[0]);
+        if may_have_namesake && header.history.is_none() && named(&header.follows, &header.if_positions).is_empty() {
+            header.history = self.progress.after.as_ref().and_then(|after| after.history.clone());
+        }
         match self.progress.seq {
             Some(seq) => Header {
                 producer: Some(self.client.producer.clone()),
@@ -375,11 +393,10 @@ impl<'a> Delivery<'a> {
         (endpoint, [&header[..header.len() - 1], open.as_bytes(), &changes, close.as_bytes()].concat().into())
     }
 
-    /// Gives the position of the last.
-    fn post(&mut self, batch: &[&Encoded]) -> Result<u64, Error> {
+    fn post(&mut self, batch: &[&Encoded]) -> Result<Delivered, Error> {
         let Written { position, history, .. } = self.progress.answer.take().map_or_else(|| self.call(batch), Ok)?;
         self.client.sightings.note(&history, batch.len() as u64);
-        Ok(position)
+        Ok(Delivered { count: batch.len(), last: position, history })
     }
 
     fn call(&mut self, batch: &[&Encoded]) -> Result<Written, Error> {

@@ -250,11 +250,13 @@ impl Sender {
             let mut delay = Duration::MAX;
             if let Some(next) = queue.waiting.front() {
                 let latest = Some((self.client.producer.clone(), self.client.seq.get()));
-                let follows_on = !self.pipeline.is_empty() || self.after == latest;
+                let follows_on =
+                    !self.pipeline.is_empty() || self.after.as_ref().map(|after| &after.key) == latest.as_ref();
                 if follows_on && !next.transaction.has_own_idempotency_key() {
                     delay = self.pipeline.delay(queue.has_full_batch());
                     if delay.is_zero() {
-                        return Some(Task::SendAhead(self.number(queue.take_batch(), latest)));
+                        let after = latest.map(|key| Acknowledged { key, history: None });
+                        return Some(Task::SendAhead(self.number(queue.take_batch(), after)));
                     }
                 } else if self.pipeline.is_empty() {
                     return Some(Task::Finish(self.number(queue.take_batch(), self.after.clone()), None));
@@ -328,7 +330,7 @@ impl Sender {
         while let rest @ [first, ..] = &batch[done..] {
             let is_last_try = self.shared.lock().is_closed;
             match delivery.attempt(&transactions[done..]).map_err(|error| self.outage_if_passing(error)) {
-                Ok(Delivered { count, last }) => {
+                Ok(Delivered { count, last, .. }) => {
                     let positions = last + 1 - count as u64..=last;
                     rest.iter().zip(positions).for_each(|(pending, position)| pending.receipt.complete(Ok(position)));
                     self.shared.news.publish(None);

@@ -2,11 +2,12 @@
 
 import json
 import subprocess
+import sys
 from contextlib import suppress
 
 import cutwater
 import pytest
-from harness import BINARY, Cluster, network, settled
+from harness import BINARY, ROOT, Cluster, network, settled
 from harness.steps import run
 
 pytestmark = pytest.mark.bug(141)
@@ -55,3 +56,51 @@ def test_a_python_producer_does_not_write_on_top_of_it(is_resumed):
                 receipt.result()
         assert settled(cluster, "route") in ([(100,)], [(1,), (2,)])
         assert len(settled(cluster, "event")) == int(client.latest_write("db", "agent").checkpoint)
+
+
+PYTHON = """
+import sys, cutwater
+producer = cutwater.Client(*sys.argv[1:]).producer("db", "loader")
+print(producer.write(insert={"route": [[1]]}), flush=True)
+input()
+for _ in range(2):
+    try:
+        print(producer.write(insert={"route": [[2]]}))
+    except cutwater.Refused as refusal:
+        print(refusal.code)
+"""
+TYPESCRIPT = f"""
+import {{ Client }} from "{ROOT}/clients/typescript/dist/index.js";
+const producer = new Client(...process.argv.slice(1)).producer("db", {{ name: "loader" }});
+const write = (id) => producer.write({{ insert: {{ route: [[id]] }} }}).catch((refusal) => refusal.code);
+console.log(await write(1));
+await new Promise((resolve) => process.stdin.once("data", resolve));
+console.log(await write(2), await write(2));
+process.exit();
+"""
+
+
+@pytest.mark.bug(284)
+@pytest.mark.parametrize("client", ["python", "typescript", "command"])
+def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_seq(client):
+    with Cluster(network("route(id: number)")) as cluster:
+        cluster.write("db", insert={"route": [[100]]})
+        run(cluster, "backup", cluster.folder / "backup")
+        access = cluster.urls()[0], cluster.token("source:db")
+        command = {
+            "python": [sys.executable, "-c", PYTHON, *access],
+            "typescript": ["node", "--input-type=module", "--eval", TYPESCRIPT, *access],
+            "command": [BINARY, "write", "db"],
+        }[client]
+        variables, pipe = cluster.access() | {"PYTHONPATH": ROOT / "clients/python/src"}, subprocess.PIPE
+        writer = subprocess.Popen(command, env=variables, stdin=pipe, stdout=pipe, text=True)
+        if client == "command":
+            first = {"producer": "loader", "seq": 1, "insert": {"route": [[1]]}, "continued": True}
+            print(json.dumps(first), file=writer.stdin, flush=True)
+        assert writer.stdout.readline(), "the first write was not made"
+        cluster.restore(cluster.folder / "backup")
+        cluster.write("db", producer="loader", seq=1, clear=["route"], continued=True)
+        late = {"producer": "loader", "seq": 2, "insert": {"route": [[2]]}}
+        said, _ = writer.communicate(json.dumps(late) + "\n", timeout=90)
+        assert cluster.ok("source:db", "GET", "/v1/sources/db/producers/loader")["seq"] == 1
+        assert (said.split(), writer.returncode) == (([], 1) if client == "command" else (["seq_conflict"] * 2, 0))

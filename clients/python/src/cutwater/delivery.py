@@ -110,6 +110,8 @@ class Delivery:
         """One that has been sent, and the refusal that it will make final."""
         self._written = origin.written
         """The latest `seq` that it has seen written."""
+        self._history, self._is_undone = "", False
+        """That of that write, and whether it has shown a restore. A namesake may have come to the same `seq` since."""
         self._pipeline = uuid.uuid4().hex
         self._is_pipelined = False
         """Whether the batch goes with that id. A fence does not, and so keeps out the batches behind it too."""
@@ -172,7 +174,8 @@ class Delivery:
             return _positions(len(batch), self._post(batch))
         except Refused as error:
             refusal = error
-        if refusal.code == "seq_conflict" and (rewound := self._rewound()):
+        self._is_undone |= refusal.code == "position_gone" and not (batch[0].follows or batch[0].if_positions)
+        if (self._is_undone or refusal.code == "seq_conflict") and (rewound := self._rewound()):
             return [rewound] * len(batch)
         if _is_passing(refusal):
             raise refusal
@@ -205,6 +208,7 @@ class Delivery:
                 "to end it, give the `seq` of `latest_write`"
             )
         self.offset, self._written = latest.seq + 1 - self._batch[0].number, latest.seq
+        self._history = latest.position.history
         return None
 
     def _is_consecutive(self) -> bool:
@@ -213,7 +217,7 @@ class Delivery:
     def _rewound(self) -> Refused | None:
         """The refusal of all further writes, if the log has lost some that were acknowledged."""
         try:
-            if not self._written or self._latest().seq >= self._written:
+            if not self._is_undone and (not self._written or self._latest().seq >= self._written):
                 return None
         except Refused as refusal:
             if _is_passing(refusal):
@@ -266,6 +270,7 @@ class Delivery:
             if self._doubt.attempts:
                 self._doubted = max(self._doubted, len(batch))
         position, self._written = _read_position(self._gateways, sent.json()), self._seq + len(batch) - 1
+        self._history = position.history
         return position
 
     def _send(self, batch: list[Transaction], seq: int, members: Mapping[str, object], doubt: Doubt) -> httpx.Response:
@@ -275,6 +280,8 @@ class Delivery:
             header["if_positions"] = first.if_positions
         if first.history:
             header["history"] = first.history
+        elif self._history and not (self._is_only_writer or first.follows or first.if_positions):
+            header["history"] = self._history
         if self._instance:
             header["instance"] = self._instance
         if last.continued:
