@@ -7,7 +7,7 @@ The first guess, that pipelined parts had overtaken one another, was wrong: a tr
 or a proxy, met no check but that of its `seq`. If a restore and another replacement had come to that `seq` meanwhile, the relation got half of each. Sending the test's stalled request late gave `200`.
 Whether the failed run took that way, or had finished before its signal stopped it, is not known.
 
-**The fix.** Each write that has none in flight before it carries the `history` of the one before, and the gateway checks that for a `consecutive` write that names no other position. The late part now gets `410`.
+**The fix.** Each write that has none in flight before it carries the `history` of the one before, and the gateway checks that for a producer's write that names no other position. At first it did so only for a `consecutive` one, and a review got past that with a gap in the `seq`s. The late part now gets `410`.
 At first only parts did, and a review saw that a feed's ordinary write could come late too. The check costs such a write one read at the leader, which was not timed.
 
 | option | why not |

@@ -365,7 +365,7 @@ impl<'a> Delivery<'a> {
         header.heartbeat = batch.iter().any(|it| it.header.heartbeat);
         header.consecutive |= self.is_consecutive(batch[0]);
         // After a restore, another writer of a name that the caller gave may have come to the same `seq`.
-        let may_have_namesake = self.progress.seq.is_none() && self.is_consecutive(batch[0]);
+        let may_have_namesake = self.progress.seq.is_none();
         if may_have_namesake && header.history.is_none() && named(&header.follows, &header.if_positions).is_empty() {
             header.history = self.progress.after.as_ref().and_then(|after| after.history.clone());
         }

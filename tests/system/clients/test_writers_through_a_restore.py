@@ -81,8 +81,8 @@ process.exit();
 
 
 @pytest.mark.bug(284)
-@pytest.mark.parametrize("client", ["python", "typescript", "command"])
-def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_seq(client):
+@pytest.mark.parametrize(("client", "next_seq"), [("python", 2), ("typescript", 2), ("command", 2), ("command", 20)])
+def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_seq(client, next_seq):
     with Cluster(network("route(id: number)")) as cluster:
         cluster.write("db", insert={"route": [[100]]})
         run(cluster, "backup", cluster.folder / "backup")
@@ -100,7 +100,7 @@ def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_se
         assert writer.stdout.readline(), "the first write was not made"
         cluster.restore(cluster.folder / "backup")
         cluster.write("db", producer="loader", seq=1, clear=["route"], continued=True)
-        late = {"producer": "loader", "seq": 2, "insert": {"route": [[2]]}}
+        late = {"producer": "loader", "seq": next_seq, "insert": {"route": [[2]]}}
         said, _ = writer.communicate(json.dumps(late) + "\n", timeout=90)
         assert cluster.ok("source:db", "GET", "/v1/sources/db/producers/loader")["seq"] == 1
         assert (said.split(), writer.returncode) == (([], 1) if client == "command" else (["seq_conflict"] * 2, 0))

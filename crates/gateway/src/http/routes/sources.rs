@@ -141,7 +141,7 @@ async fn write(
     if let Some(given) = &history {
         let own = batch.if_position().map(|position| (source, position));
         let mut named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
-        if named.is_empty() && batch.is_consecutive() {
+        if named.is_empty() && batch.header().idempotency_key.is_some() {
             named.extend(history::latest(given, &seen.network().sources[source.0].name).map(|before| (source, before)));
         }
         // Boxed, or every write would carry the room for this wait.
