@@ -17,4 +17,6 @@ At first only parts did, and a review saw that a feed's ordinary write could com
 
 **The three clients** had the same fault, and needed no delay for it: a producer that was idle through a restore wrote on after its namesake. A producer with a given name now sends that `history` too.
 
-**Left.** A write with `follows` or `if_positions` has its `history` judged for those alone. Nor is the first write checked of a producer that was given its `seq`.
+**The second fix.** One member had two meanings, so a write with `follows` or `if_positions` had its `history` judged for those alone. Nor was the first write checked of a producer that was given its `seq`.
+The history of the write before now has a member of its own, `previous`, and its refusal is the `409` that a producer already takes for a restore. That deleted the clients' flags and their telling of one `410` from another.
+A client that has read a producer's latest write, and goes on from its `seq`, sends that write's history. A `seq` that the client has neither read nor written is its caller's order, as it is over plain HTTP.

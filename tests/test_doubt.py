@@ -255,7 +255,7 @@ def test_a_replacement_does_not_go_on_from_the_parts_of_another_at_its_seq_after
         first, proxy = replace_in_part("a")
         cluster.restore("saved")
         replace_in_part("b")
-        assert proxy.stalled[0]().status_code == 410, "a part that comes late ends the other's transaction"
+        assert proxy.stalled[0]().status_code == 409, "a part that comes late ends the other's transaction"
         proxy.otherwise = forward
         first.send_signal(signal.SIGCONT)
         assert "the source has lost writes" in first.stderr.read()

@@ -93,7 +93,7 @@ export interface WhyOptions extends AskOptions {
 export class Client {
   readonly #gateways: Gateways;
   /** What `latestWrite` has last given, by source and producer. Any other `seq` may never have been written. */
-  readonly #latestSeqs = new Map<string, number>();
+  readonly #latestWrites = new Map<string, LatestWrite | undefined>();
   /** Closes each producer that has something queued, or a failure that nobody has heard of. */
   readonly #unfinished = new Set<() => Promise<void>>();
 
@@ -117,17 +117,16 @@ export class Client {
 
   /** A writer to a source. */
   producer(source: string, options: ProducerOptions = {}): Producer {
-    const written = Math.min(
-      options.seq ?? Infinity,
-      this.#latestSeqs.get(JSON.stringify([source, options.name])) ?? 0,
-    );
-    return new Producer(this.#gateways, this.#unfinished, source, options, written);
+    const latest = this.#latestWrites.get(JSON.stringify([source, options.name]));
+    const { seq = Infinity } = options;
+    const after = latest && seq < latest.seq ? { seq, history: "" } : latest;
+    return new Producer(this.#gateways, this.#unfinished, source, options, after);
   }
 
   /** Where the producer of this name left off, if it has written. */
   async latestWrite(source: string, producer: string, { signal }: CallOptions = {}): Promise<LatestWrite | undefined> {
     const latest = await latestWrite(this.#gateways, source, producer, { signal });
-    this.#latestSeqs.set(JSON.stringify([source, producer]), latest?.seq ?? 0);
+    this.#latestWrites.set(JSON.stringify([source, producer]), latest && { ...latest });
     return latest;
   }
 

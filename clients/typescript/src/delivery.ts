@@ -28,9 +28,8 @@ export interface Writer {
   readonly isOnlyWriter: boolean;
   /** The latest `seq` that it has seen written. */
   written: number;
-  /** That of that write, and whether it has shown a restore. A namesake may have come to the same `seq` since. */
-  history?: string;
-  isUndone?: boolean;
+  /** That of that write. After a restore, a namesake may have come to the same `seq`. */
+  history: string;
   /** A transaction's `seq` less its number. There is none until the name's latest write has been read. */
   offset: number | undefined;
   /** Another producer of that name may take the same `seq`. This keeps an equal write from passing for a retry. */
@@ -40,8 +39,6 @@ export interface Writer {
 }
 
 type Written = Pick<LatestWrite, "position" | "history">;
-
-const namesPositions = ([first]: readonly Encoded[]) => Object.keys(first?.followed ?? {}).length > 0;
 
 export type Outcome = number | Refused | InDoubt;
 
@@ -114,8 +111,7 @@ export class Delivery {
     let rewound = this.isConsecutive() ? undefined : await this.#rewound();
     const answer = rewound ?? (await this.#post(batch));
     if (typeof answer === "number") return positions(batch.length, answer);
-    this.#writer.isUndone ||= answer.code === "position_gone" && !namesPositions(batch);
-    if (this.#writer.isUndone || answer.code === "seq_conflict") rewound ??= await this.#rewound();
+    if (answer.code === "seq_conflict") rewound ??= await this.#rewound();
     if (rewound) return Array<Outcome>(batch.length).fill(rewound);
     if (isPassing(answer)) throw answer;
     const latest = this.#doubted > 0 ? await this.#latest() : undefined;
@@ -163,9 +159,9 @@ export class Delivery {
 
   /** The refusal of all further writes, if the log has lost some that were acknowledged. */
   async #rewound(): Promise<Refused | undefined> {
-    const { written, isUndone } = this.#writer;
+    const { written } = this.#writer;
     try {
-      if (!isUndone && (written === 0 || (await this.#latest()).seq >= written)) return undefined;
+      if (written === 0 || (await this.#latest()).seq >= written) return undefined;
     } catch (error) {
       if (!(error instanceof Refused) || isPassing(error)) throw error;
       return this.#doubted > 0 ? undefined : error;
@@ -214,11 +210,9 @@ export class Delivery {
     const [first, last] = [batch[0], batch.at(-1)] as [Encoded, Encoded];
     const [{ name, instance }, consecutive] = [this.#writer, isConsecutive || undefined];
     const pipeline = this.#isPipelined && !this.#fence ? { id: this.#writer.pipeline, unanswered } : undefined;
-    const history = this.#writer.isOnlyWriter || namesPositions(batch) ? undefined : this.#writer.history || undefined;
-    const key = JSON.stringify({ producer: name, seq: this.#seq, instance, consecutive, pipeline, history }).slice(
-      1,
-      -1,
-    );
+    const previous = (!this.#writer.isOnlyWriter && this.#writer.history) || undefined;
+    const members = { producer: name, seq: this.#seq, instance, consecutive, pipeline, previous };
+    const key = JSON.stringify(members).slice(1, -1);
     const header = `${key},${first.follows},"checkpoint":${last.checkpoint}`;
     const [endpoint, changes] =
       first === last

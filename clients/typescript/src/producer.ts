@@ -90,19 +90,19 @@ export class Producer {
   /** Why it has stopped for good. */
   #failure: Refused | InDoubt | undefined;
 
-  /** See `Client.producer`. It writes nothing on a log that lacks the `seq` that is `written`. */
+  /** See `Client.producer`. It writes nothing on a log that lacks the write that it begins after. */
   constructor(
     gateways: Gateways,
     unfinished: Set<() => Promise<void>>,
     source: string,
     options: ProducerOptions,
-    written = 0,
+    { seq: written, history } = { seq: 0, history: "" },
   ) {
     this.name = options.name ?? `typescript-${randomText()}`;
     const isOnlyWriter = options.name === undefined;
     const offset = options.seq ?? (isOnlyWriter ? 0 : undefined);
     const instance = offset === undefined ? randomText() : undefined;
-    this.#writer = { name: this.name, isOnlyWriter, written, offset, instance, pipeline: randomText() };
+    this.#writer = { name: this.name, isOnlyWriter, written, history, offset, instance, pipeline: randomText() };
     this.#gateways = gateways;
     this.#unfinished = unfinished;
     this.#source = source;

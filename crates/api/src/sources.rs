@@ -33,6 +33,9 @@ pub struct Transaction {
     /// What came with the positions in `follows`. It is refused if a restore has undone one of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub history: Option<String>,
+    /// The `history` of the producer's write before it. It is refused if a restore has undone that one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous: Option<String>,
     /// Tells apart the writers that share a producer's name: a write is no retry of one with another `instance`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub instance: Option<String>,
@@ -159,6 +162,9 @@ pub struct Batch {
     /// What came with the positions in `follows`. It is refused if a restore has undone one of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub history: Option<String>,
+    /// The `history` of the producer's write before it. It is refused if a restore has undone that one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous: Option<String>,
     /// Tells apart the writers that share a producer's name: a write is no retry of one with another `instance`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub instance: Option<String>,

@@ -40,6 +40,8 @@ struct Header {
     #[serde(skip_serializing_if = "Option::is_none")]
     history: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    previous: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     instance: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pipeline: Option<Pipelined>,
@@ -64,6 +66,7 @@ impl Encoded {
             follows,
             if_positions,
             history,
+            previous: transaction.previous,
             instance,
             pipeline,
             checkpoint,
@@ -108,7 +111,7 @@ impl Encoded {
 pub(crate) struct Delivered {
     pub(crate) count: usize,
     pub(crate) last: u64,
-    history: String,
+    pub(crate) history: String,
 }
 
 /// A write that has been acknowledged.
@@ -235,7 +238,7 @@ impl<'a> Delivery<'a> {
             Err(Error::Refused(refusal)) => refusal,
             outcome => return outcome.map(Some),
         };
-        if matches!(refusal.code, ErrorCode::SeqConflict | ErrorCode::PositionGone) {
+        if refusal.code == ErrorCode::SeqConflict {
             self.check_not_rewound()?;
         }
         let mut latest = None;
@@ -359,16 +362,23 @@ impl<'a> Delivery<'a> {
         Error::InDoubt(format!("it may have been written, and its retry was refused ({refusal}); {advice}"))
     }
 
+    /// The history of the write before, if its caller has named the producer: after a restore, another writer of that name
+    /// may have come to the same `seq`.
+    fn previous(&self, first: &Encoded) -> Option<String> {
+        let (producer, seq) = self.key(first).filter(|_| self.progress.seq.is_none())?;
+        if let Some(after) = &self.progress.after {
+            return after.history.clone();
+        }
+        let (read, history) = self.client.latest_writes.borrow().get(&(self.source.to_owned(), producer))?.clone();
+        (read.checked_add(1) == Some(seq)).then_some(history)
+    }
+
     fn header(&self, batch: &[&Encoded]) -> Header {
         let mut header = batch[0].header.clone();
         header.checkpoint.clone_from(&batch[batch.len() - 1].header.checkpoint);
         header.heartbeat = batch.iter().any(|it| it.header.heartbeat);
         header.consecutive |= self.is_consecutive(batch[0]);
-        // After a restore, another writer of a name that the caller gave may have come to the same `seq`.
-        let may_have_namesake = self.progress.seq.is_none();
-        if may_have_namesake && header.history.is_none() && named(&header.follows, &header.if_positions).is_empty() {
-            header.history = self.progress.after.as_ref().and_then(|after| after.history.clone());
-        }
+        header.previous = header.previous.or_else(|| self.previous(batch[0]));
         match self.progress.seq {
             Some(seq) => Header {
                 producer: Some(self.client.producer.clone()),

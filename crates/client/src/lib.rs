@@ -163,6 +163,8 @@ pub struct Client {
     seq: Cell<u64>,
     /// By source.
     writes: RefCell<BTreeMap<String, Writes>>,
+    /// The `seq` and `history` of a named producer's latest write, as last read or written, by source and producer.
+    latest_writes: RefCell<BTreeMap<(String, String), (u64, String)>>,
 }
 
 impl Client {
@@ -199,6 +201,7 @@ impl Client {
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
             writes: RefCell::default(),
+            latest_writes: RefCell::default(),
         })
     }
 
@@ -230,10 +233,17 @@ impl Client {
 
     /// Where a producer left off, if it has written.
     pub fn producer_state(&self, source: &str, producer: &str) -> Result<Option<ProducerState>, Error> {
-        match self.call(Method::GET, &["sources", source, "producers", producer], |request| request) {
-            Err(Error::Refused(why)) if why.code == ErrorCode::UnknownProducer => Ok(None),
-            answer => parse(answer?).inspect(|state: &ProducerState| self.sightings.note(&state.history, 1)).map(Some),
-        }
+        let key = (source.to_owned(), producer.to_owned());
+        let state: ProducerState = match self.call(Method::GET, &["sources", source, "producers", producer], |it| it) {
+            Err(Error::Refused(why)) if why.code == ErrorCode::UnknownProducer => {
+                self.latest_writes.borrow_mut().remove(&key);
+                return Ok(None);
+            }
+            answer => parse(answer?)?,
+        };
+        self.sightings.note(&state.history, 1);
+        self.latest_writes.borrow_mut().insert(key, (state.seq, state.history.clone()));
+        Ok(Some(state))
     }
 
     /// Up to so many transactions of a source's log, from the one after a position, as `cutwater_api::Logged` or a part of it.

@@ -12,7 +12,7 @@ use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 
 use crate::{
     Client, Error, Trail, Transaction,
-    delivery::{Acknowledged, Delivery, Encoded, Progress, named},
+    delivery::{Acknowledged, Delivered, Delivery, Encoded, Progress, named},
     parse,
 };
 
@@ -50,7 +50,11 @@ impl Client {
             let greatest = writes.doubted.entry(producer.clone()).or_default();
             *greatest = seq.max(*greatest);
         }
-        Ok(outcome?.last)
+        let Delivered { last, history, .. } = outcome?;
+        if *producer != self.producer {
+            self.latest_writes.borrow_mut().insert((source.to_owned(), producer.clone()), (seq, history));
+        }
+        Ok(last)
     }
 
     /// Goes on with the [`write`](Client::write) to a source that has ended without its outcome, if there is one, and gives

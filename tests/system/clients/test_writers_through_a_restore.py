@@ -60,36 +60,51 @@ def test_a_python_producer_does_not_write_on_top_of_it(is_resumed):
 
 PYTHON = """
 import sys, cutwater
-producer = cutwater.Client(*sys.argv[1:]).producer("db", "loader")
-print(producer.write(insert={"route": [[1]]}), flush=True)
+client, case = cutwater.Client(*sys.argv[1:3]), sys.argv[3]
+producer = client.producer("db", "loader")
+first = producer.write(insert={"route": [[1]]})
+if case == "resumed":
+    producer = client.producer("db", "loader", seq=client.latest_write("db", "loader").seq)
+print(first, flush=True)
 input()
 for _ in range(2):
     try:
-        print(producer.write(insert={"route": [[2]]}))
+        print(producer.write(insert={"route": [[2]]}, follows={"db": 0} if case == "follows" else None))
     except cutwater.Refused as refusal:
         print(refusal.code)
 """
 TYPESCRIPT = f"""
 import {{ Client }} from "{ROOT}/clients/typescript/dist/index.js";
-const producer = new Client(...process.argv.slice(1)).producer("db", {{ name: "loader" }});
-const write = (id) => producer.write({{ insert: {{ route: [[id]] }} }}).catch((refusal) => refusal.code);
-console.log(await write(1));
+const [client, kind] = [new Client(...process.argv.slice(1, 3)), process.argv[3]];
+let producer = client.producer("db", {{ name: "loader" }});
+const follows = kind === "follows" ? {{ db: 0 }} : {{}};
+const write = (id) => producer.write({{ insert: {{ route: [[id]] }}, follows }}).catch((refusal) => refusal.code);
+const first = await write(1);
+if (kind === "resumed") {{
+  producer = client.producer("db", {{ name: "loader", seq: (await client.latestWrite("db", "loader")).seq }});
+}}
+console.log(first);
 await new Promise((resolve) => process.stdin.once("data", resolve));
 console.log(await write(2), await write(2));
 process.exit();
 """
+CASES = {
+    "python": ["next", "follows", "resumed"],
+    "typescript": ["next", "follows", "resumed"],
+    "command": ["next", "follows", "gap"],
+}
 
 
 @pytest.mark.bug(284)
-@pytest.mark.parametrize(("client", "next_seq"), [("python", 2), ("typescript", 2), ("command", 2), ("command", 20)])
-def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_seq(client, next_seq):
+@pytest.mark.parametrize(("client", "case"), [(client, case) for client in CASES for case in CASES[client]])
+def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_seq(client, case):
     with Cluster(network("route(id: number)")) as cluster:
         cluster.write("db", insert={"route": [[100]]})
         run(cluster, "backup", cluster.folder / "backup")
         access = cluster.urls()[0], cluster.token("source:db")
         command = {
-            "python": [sys.executable, "-c", PYTHON, *access],
-            "typescript": ["node", "--input-type=module", "--eval", TYPESCRIPT, *access],
+            "python": [sys.executable, "-c", PYTHON, *access, case],
+            "typescript": ["node", "--input-type=module", "--eval", TYPESCRIPT, *access, case],
             "command": [BINARY, "write", "db"],
         }[client]
         variables, pipe = cluster.access() | {"PYTHONPATH": ROOT / "clients/python/src"}, subprocess.PIPE
@@ -100,7 +115,8 @@ def test_a_producer_does_not_end_the_parts_of_a_namesake_that_has_come_to_its_se
         assert writer.stdout.readline(), "the first write was not made"
         cluster.restore(cluster.folder / "backup")
         cluster.write("db", producer="loader", seq=1, clear=["route"], continued=True)
-        late = {"producer": "loader", "seq": next_seq, "insert": {"route": [[2]]}}
+        late = {"producer": "loader", "seq": 20 if case == "gap" else 2, "insert": {"route": [[2]]}}
+        late |= {"follows": {"db": 0}} if case == "follows" else {}
         said, _ = writer.communicate(json.dumps(late) + "\n", timeout=90)
         assert cluster.ok("source:db", "GET", "/v1/sources/db/producers/loader")["seq"] == 1
         assert (said.split(), writer.returncode) == (([], 1) if client == "command" else (["seq_conflict"] * 2, 0))

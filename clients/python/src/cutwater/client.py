@@ -63,8 +63,8 @@ class Client:
         self._gateways = Gateways(urls, token if callable(token) else lambda: token, timeout, tls)
         self._unfinished: set[Producer] = set()
         """Those with something queued, or with a failure that nobody has heard of."""
-        self._latest_seqs: dict[tuple[str, str | None], int] = {}
-        """What `latest_write` has last given, by source and producer. Any other `seq` may never have been written."""
+        self._latest_writes: dict[tuple[str, str | None], tuple[int, str]] = {}
+        """The `seq` and history that `latest_write` has last given. Any other `seq` may never have been written."""
 
     def __enter__(self) -> "Client":
         return self
@@ -95,14 +95,16 @@ class Client:
         With a `name`, it continues after that name's `latest_write`, or after `seq` if that is given. To be exact
         across its own crashes, a program reads `latest_write`, goes on from its `checkpoint`, and gives its `seq`.
         """
-        written = self._latest_seqs.get((source, name), 0)
-        origin = Origin(source, name, seq, written if seq is None else min(seq, written))
+        written, history = self._latest_writes.get((source, name), (0, ""))
+        if seq is not None and seq < written:
+            written, history = seq, ""
+        origin = Origin(source, name, seq, written, history)
         return Producer(self._gateways, origin, buffer_bytes, self._unfinished)
 
     def latest_write(self, source: str, producer: str) -> LatestWrite | None:
         """Where the producer of this name left off, if it has written."""
         latest = latest_write(self._gateways, source, producer)
-        self._latest_seqs[source, producer] = latest.seq if latest else 0
+        self._latest_writes[source, producer] = (latest.seq, latest.position.history) if latest else (0, "")
         return latest
 
     def heartbeat(self, source: str) -> None:

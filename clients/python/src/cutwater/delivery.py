@@ -37,6 +37,8 @@ class Origin:
     """The one before its first. Without it, a name continues after its latest write."""
     written: int = 0
     """A `seq` of that name which the log is known to have had."""
+    history: str = ""
+    """That of that write."""
 
 
 @dataclass(slots=True, eq=False)
@@ -110,8 +112,8 @@ class Delivery:
         """One that has been sent, and the refusal that it will make final."""
         self._written = origin.written
         """The latest `seq` that it has seen written."""
-        self._history, self._is_undone = "", False
-        """That of that write, and whether it has shown a restore. A namesake may have come to the same `seq` since."""
+        self._history = origin.history
+        """That of that write. After a restore, a namesake may have come to the same `seq`."""
         self._pipeline = uuid.uuid4().hex
         self._is_pipelined = False
         """Whether the batch goes with that id. A fence does not, and so keeps out the batches behind it too."""
@@ -174,8 +176,7 @@ class Delivery:
             return _positions(len(batch), self._post(batch))
         except Refused as error:
             refusal = error
-        self._is_undone |= refusal.code == "position_gone" and not (batch[0].follows or batch[0].if_positions)
-        if (self._is_undone or refusal.code == "seq_conflict") and (rewound := self._rewound()):
+        if refusal.code == "seq_conflict" and (rewound := self._rewound()):
             return [rewound] * len(batch)
         if _is_passing(refusal):
             raise refusal
@@ -217,7 +218,7 @@ class Delivery:
     def _rewound(self) -> Refused | None:
         """The refusal of all further writes, if the log has lost some that were acknowledged."""
         try:
-            if not self._is_undone and (not self._written or self._latest().seq >= self._written):
+            if not self._written or self._latest().seq >= self._written:
                 return None
         except Refused as refusal:
             if _is_passing(refusal):
@@ -280,8 +281,8 @@ class Delivery:
             header["if_positions"] = first.if_positions
         if first.history:
             header["history"] = first.history
-        elif self._history and not (self._is_only_writer or first.follows or first.if_positions):
-            header["history"] = self._history
+        if self._history and not self._is_only_writer:
+            header["previous"] = self._history
         if self._instance:
             header["instance"] = self._instance
         if last.continued:

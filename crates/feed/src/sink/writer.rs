@@ -62,7 +62,9 @@ impl Writer {
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
     pub(super) fn take_over(&mut self) -> Result<ProducerState, SinkError> {
         for _ in 0..TAKEOVER_ATTEMPTS {
-            (self.latest, self.confirmed) = (retry(|| self.state())?, Instant::now());
+            let latest = retry(|| self.client.producer_state(&self.source, &self.producer))?;
+            self.history = latest.as_ref().map(|latest| latest.history.clone());
+            (self.latest, self.confirmed) = (comparable(latest), Instant::now());
             let (checkpoint, continued) = (unmarked_checkpoint(&self.latest), self.latest.continued);
             let empty = Write { changes: Changeset::default(), checkpoint: checkpoint.clone(), continued };
             match self.finish(&self.encode(empty), None) {
@@ -118,7 +120,7 @@ impl Writer {
             producer: Some(self.producer.clone()),
             seq: Some(seq),
             consecutive: true,
-            history: self.history.clone().filter(|_| place.unanswered == 0),
+            previous: self.history.clone().filter(|_| place.unanswered == 0),
             heartbeat: self.is_feed,
             pipeline: Some(place),
             checkpoint: marked.clone(),
@@ -163,9 +165,7 @@ impl Writer {
         }
         let sent = Instant::now();
         match self.client.post_encoded(&self.source, json.clone()) {
-            Err(Error::Refused(why)) if matches!(why.code, ErrorCode::SeqConflict | ErrorCode::PositionGone) => {
-                Ok(None)
-            }
+            Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
             Ok(written) => {
                 self.confirmed = sent;
                 Ok(Some(written))
@@ -180,10 +180,13 @@ impl Writer {
     }
 
     fn state(&self) -> Result<ProducerState, Error> {
-        let state = self.client.producer_state(&self.source, &self.producer)?.unwrap_or_default();
-        // It is compared with what a write has left, of which only the position is known.
-        Ok(ProducerState { history: String::new(), earlier: Vec::new(), ..state })
+        self.client.producer_state(&self.source, &self.producer).map(comparable)
     }
+}
+
+/// A state is compared with what a write has left, of which only the position is known.
+fn comparable(state: Option<ProducerState>) -> ProducerState {
+    ProducerState { history: String::new(), earlier: Vec::new(), ..state.unwrap_or_default() }
 }
 
 fn next_heartbeat(expect_every_ms: Option<u64>) -> Instant {

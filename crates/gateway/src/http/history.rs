@@ -26,13 +26,25 @@ pub(super) fn of(app: &AppState, source: SourceId, Position(position): Position,
     history::to_string(app.epoch(), [Claim { source: &network.sources[source.0].name, position, mark }])
 }
 
-/// The last position of a source that a history vouches for.
-pub(super) fn latest(history: &str, name: &str) -> Option<Position> {
-    let position = |item| match item {
-        Item::Claim(Claim { source, position, .. }) if source == name => Some(Position(position)),
+/// Refuses a write unless its producer's write before it stands. The `seq` cannot tell: after a restore, another producer
+/// of that name may have come to the same one.
+pub(super) async fn check_previous(app: &AppState, source: SourceId, previous: &str) -> Result<(), Refusal> {
+    let name = app.network().sources[source.0].name.clone();
+    let own = |item| match item {
+        Item::Claim(Claim { source, position, .. }) if *source == *name => Some(position),
         _ => None,
     };
-    history::parse(history).flatten().filter_map(position).max()
+    let Some(position) = history::parse(previous).flatten().filter_map(own).max() else {
+        let why = format!("`previous` must be the `history` of a write to `{name}`");
+        return Err(Refusal::new(ErrorCode::BadBody, why));
+    };
+    check(app, &[(source, Position(position))], Some(previous), false).await.map_err(|refusal| match refusal.code {
+        ErrorCode::PositionGone => Refusal::new(
+            ErrorCode::SeqConflict,
+            format!("a restore has undone this producer's write `{name}:{position}`; read its latest write, and go on from there with a new producer"),
+        ),
+        _ => refusal,
+    })
 }
 
 /// Refuses unless all these positions stand. If the caller `confirms` the gateway's cuts afterwards, those may tell.

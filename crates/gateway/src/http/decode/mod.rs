@@ -60,6 +60,8 @@ pub(crate) struct Write {
     pub(crate) batch: Batch,
     /// That of the positions that it names. It is not logged.
     pub(crate) history: Option<String>,
+    /// The history of its producer's write before it. Nor is that logged.
+    pub(crate) previous: Option<String>,
 }
 
 pub(crate) fn parse(network: &Network, source: SourceId, body_kind: BodyKind, body: &[u8]) -> Result<Write, Refusal> {
@@ -136,6 +138,7 @@ enum Member {
     Follows,
     Heartbeat,
     History,
+    Previous,
     Instance,
     Pipeline,
     IfPositions,
@@ -182,11 +185,12 @@ impl<'de> Visitor<'de> for Body<'_> {
         let Body { network, body_kind, mut output } = self;
         let (mut header, mut producer, mut seq, mut seen) = (Header::default(), None, None, SeenMembers::default());
         let (mut is_consecutive, mut history, mut instance) = (false, None::<String>, None::<String>);
-        let mut pipeline = None;
+        let (mut pipeline, mut previous) = (None, None::<String>);
         while let Some(member) = seen.next(&mut members)? {
             match (member, body_kind) {
                 (Member::Producer, _) => producer = members.next_value()?,
                 (Member::History, _) => history = members.next_value()?,
+                (Member::Previous, _) => previous = members.next_value()?,
                 (Member::Instance, _) => instance = members.next_value()?,
                 (Member::Pipeline, _) => pipeline = members.next_value()?,
                 (Member::Seq, _) => seq = members.next_value()?,
@@ -245,7 +249,7 @@ impl<'de> Visitor<'de> for Body<'_> {
             }
             output.batch.set_pipelined(batch::Pipelined { id: digest(&id), unanswered });
         }
-        if history.as_ref().is_some_and(|history| history.len() > HISTORY_BYTES) {
+        if history.iter().chain(&previous).any(|history| history.len() > HISTORY_BYTES) {
             return Err(Error::custom(format!("a `history` may be {HISTORY_BYTES} bytes")));
         }
         check_header(&header, output.batch.count()).map_err(Error::custom)?;
@@ -255,7 +259,7 @@ impl<'de> Visitor<'de> for Body<'_> {
                 "a write that is `continued` appears with what follows it, so it cannot be `alone`",
             ));
         }
-        Ok(Write { batch, history })
+        Ok(Write { batch, history, previous })
     }
 }
 

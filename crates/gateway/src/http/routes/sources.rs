@@ -122,7 +122,7 @@ async fn write(
     } else {
         account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await
     };
-    let Write { batch, history } = match batch {
+    let Write { batch, history, previous } = match batch {
         Ok(write) => write,
         Err(refusal) => return Err(confirm_refusal((app, account), &seen, refusal).await),
     };
@@ -138,14 +138,14 @@ async fn write(
     let expected = seen.network().sources[source.0].expect_every.unwrap_or(Source::EXPECTED_WITH_HEARTBEATS);
     let expect_every_ms = (batch.is_heartbeat() && expected != Source::NEVER).then_some(expected);
     let batch = if is_alone { batch.with_changes_alone() } else { batch };
-    if let Some(given) = &history {
+    // Boxed, or every write would carry the room for these waits.
+    if history.is_some() {
         let own = batch.if_position().map(|position| (source, position));
-        let mut named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
-        if named.is_empty() && batch.header().idempotency_key.is_some() {
-            named.extend(history::latest(given, &seen.network().sources[source.0].name).map(|before| (source, before)));
-        }
-        // Boxed, or every write would carry the room for this wait.
+        let named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
         Box::pin(history::check(app, &named, history.as_deref(), false)).await?;
+    }
+    if let Some(previous) = &previous {
+        Box::pin(history::check_previous(app, source, previous)).await?;
     }
     let count = batch.count() as u64;
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
