@@ -130,6 +130,25 @@ def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):
     expect(page.locator("#query-list")).to_have_text("None yet")
 
 
+def test_any_of_very_many_queries_can_be_opened_and_they_are_fetched_once(page, demo):
+    def serve(route):
+        listings.append(route.request.url)
+        route.fulfill(json=[{"name": f"a{n}", "text": ""} for n in range(50_000)] + route.fetch().json())
+
+    listings = []
+    page.route("**/v1/queries", serve)
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:globex')}")
+    expect(page.locator("#query-list")).to_contain_text("and 49801 more")
+    page.get_by_label("Find a query").fill("larm")
+    page.get_by_role("button", name="alarms").click()
+    expect(page.locator("#answer tbody tr")).to_have_count(2)
+
+    page.get_by_label("Name", exact=True).fill("alarms_again")
+    page.get_by_role("button", name="Watch").click()
+    expect(page.locator("#query-list li")).to_have_text(["alarms_again", "alarms"])
+    assert len(listings) == 1
+
+
 def test_a_query_is_asked_once_and_not_registered(page, demo):
     page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
     expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")

@@ -8,6 +8,9 @@ import { markErrors, rules, setRules, startEditor } from "./editor.js";
 const MAX_QUERIES_LISTED = 200;
 
 const nameField = find("#query-name");
+const searchField = find("#query-search");
+/** A promise of the subject's queries. They are fetched once, as there may be a million. */
+let listing;
 
 export const startQueries = withErrorDisplay(async () => {
   const form = find("#query-form");
@@ -19,13 +22,22 @@ export const startQueries = withErrorDisplay(async () => {
   nameField.addEventListener("input", () => (find("#delete").hidden = true));
   find("#ask").addEventListener("click", ask);
   find("#delete").addEventListener("click", () => confirmAction("Delete", "", remove));
+  searchField.addEventListener("input", withErrorDisplay(listQueries));
 
-  const [queries, views] = await Promise.all([listQueries(), read("views")]);
-  const columns = (view) => html("small", {}, view.columns.map(({ name }) => name).join(", "));
-  find("#view-list").replaceChildren(...views.map((view) => item(() => draft(view), view.name, columns(view))));
+  // Without a timeout, as a long list takes a while. The editor works meanwhile.
+  listing = read("queries", { signal: null });
+  const [queries, views] = await Promise.all([listQueries(), listViews()]);
+  if (rules()) return;
   if (queries.length) open(queries[0]);
   else if (views.length) draft(views[0]);
 });
+
+async function listViews() {
+  const views = await read("views");
+  const columns = (view) => html("small", {}, view.columns.map(({ name }) => name).join(", "));
+  find("#view-list").replaceChildren(...views.map((view) => item(() => draft(view), view.name, columns(view))));
+  return views;
+}
 
 /** Makes an action show its failure under the editor. */
 function withErrorDisplay(action) {
@@ -47,12 +59,21 @@ const explain = ({ line, column, message, help }) =>
 const item = (click, ...label) => html("li", {}, html("button", { click }, ...label));
 
 async function listQueries() {
-  const queries = await read("queries");
-  const items = queries.slice(0, MAX_QUERIES_LISTED).map((query) => item(() => open(query), query.name));
-  const more = queries.length - items.length;
-  const note = more || !items.length ? [html("li", { class: "faint" }, more ? `and ${more} more` : "None yet")] : [];
+  const queries = await listing;
+  const wanted = searchField.value;
+  const found = queries.filter(({ name }) => name.includes(wanted));
+  const items = found.slice(0, MAX_QUERIES_LISTED).map((query) => item(() => open(query), query.name));
+  const more = found.length - items.length;
+  const none = queries.length ? "No match" : "None yet";
+  const note = more || !items.length ? [html("li", { class: "faint" }, more ? `and ${more} more` : none)] : [];
   find("#query-list").replaceChildren(...items, ...note);
   return queries;
+}
+
+/** Takes a name out of the list, and puts the query that it has now, if any, first. */
+function updateList(name, replacement) {
+  listing = listing.then((queries) => replacement.concat(queries.filter((query) => query.name !== name)));
+  return listQueries();
 }
 
 function edit({ name, text }, registered) {
@@ -85,7 +106,7 @@ const register = withErrorDisplay(async () => {
     open(query);
     markErrors(warnings);
     find("#query-problem").replaceChildren(...warnings.map(explain));
-    await listQueries();
+    await updateList(query.name, [query]);
   };
   try {
     await put();
@@ -99,7 +120,7 @@ async function remove(name) {
   stopWatching();
   await changeQuery("DELETE", name);
   find("#delete").hidden = true;
-  await listQueries();
+  await updateList(name, []);
 }
 
 /** Someone may depend on a query, so ending it takes a second click. */
