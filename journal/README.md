@@ -31,6 +31,12 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Scaling from 102 machines to 399](scaling-runs.md)
 - [The operator's procedures, followed to the letter](procedures-followed.md)
 
+## Mechanism in detail
+
+- [The argument in full](the-argument-in-full.md)
+- [How the limits are counted](how-limits-are-counted.md)
+- [The rules of placement and failover](rules-of-placement-and-failover.md)
+
 ## Logs and cuts
 
 - [How a log server lays out its disk](log-storage.md)
@@ -113,6 +119,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The gateway's threads, and who goes first on them](gateway-threads.md)
 - [Tokens from a provider, the audit log, and metrics that Prometheus accepts](authentication-and-monitoring.md)
 - [One drawing for 7 parts and for 495](console-layout.md)
+- [A manual that says each thing once, and the console at a million queries](a-shorter-manual.md)
 - [A client for browsers: origins, redirects and 64-bit numbers](browsers.md)
 
 ## Limits

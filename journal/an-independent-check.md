@@ -6,7 +6,7 @@ those that came with the interface, and not the copies in `tests/`.
 
 ## What is promised, and which record checks it
 
-These are promises 1 to 4 of [the interface](../docs/interface.md#promises), with what [the guarantees](../docs/guarantees.md) add.
+These are promises 1 to 4 of [the interface](../docs/guarantees.md#the-promises), with what [the guarantees](../docs/guarantees.md) add.
 
 | promise | the record that checks it |
 |---|---|

@@ -311,7 +311,7 @@ an answer that holds the floor, histories given up for a full disk, the missing 
   request, but never a stream. With 1,024 files, a source lost 294 of its 700 idle connections (20d1c3b), and to 100 connections a second, two tenants lost 194 of their 900.
 - A flood faster than the gateway can accept fills the kernel's backlog.
 - **Beyond 512 MiB of long requests at once, a gateway resets connections** of whoever has most, even if that is an honest subject. Strangers count as one. Other long requests
-  pause meanwhile, which took up to 2.5 s on a busy machine. The budget is fixed, and is meant for [4 GiB](../docs/operations.md#allow-enough-open-files).
+  pause meanwhile, which took up to 2.5 s on a busy machine. The budget is fixed, and is meant for [4 GiB](../docs/sizing.md#open-files).
 - Short requests count too if they are pipelined, since a socket that is left unread counts as full. That leaves room for about 1,000 such connections of tenants, or 4,600 of sources.
   Of 3,000 that each sent eight requests ahead, 896 were reset, while the gateway had 55 MiB.
 - Two sources together can take all the room for bodies of over 256 KiB. A source's socket that waits for that room counts as 128 KiB, though the kernel may have let it
@@ -329,7 +329,7 @@ an answer that holds the floor, histories given up for a full disk, the missing 
 - Some limits are not in the interface: 200,000 queries named by a tenant's streams at one gateway, so 10,000 streams of 21 do not all fit; [the length of a request](../docs/operations.md); and
   [that of a symbol](long-rows.md#a-programs-row) which may reach an output with more than 32 columns of symbols.
 - Several tenants together can take all the room for streams. A tenant's 10,000 fit only while the others leave it
-  [enough](../docs/operations.md#allow-enough-open-files).
+  [enough](../docs/sizing.md#open-files).
 - What a small or full disk has no room for of an evaluator's diffs [waits in memory](query-budgets.md#a-small-disk), up to 2 GiB.
   If something else leaves one copy's disk nearly full for over 80 s, and the diffs come to more than 1 GiB, the longest histories are given up until the rest fit, for both copies.
 - An acknowledged cursor lasts only while its answer is [within its tenant's share](saved-answers.md#sharing-the-room). **That breaks the interface's word,** by which it lasts as long as its query. A share

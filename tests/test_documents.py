@@ -118,10 +118,25 @@ def test_a_reader_gets_from_a_postgres_table_to_a_diff(tmp_path, port, postgres,
     test_a_reader_sees_what_the_document_shows("docs/postgres.md", tmp_path, port)
 
 
+def anchors(page):
+    headings = re.findall(r"^#+ (.+)", BLOCK.sub("", page.read_text()), re.MULTILINE)
+    return {re.sub(r"\]\(.*?\)|[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
 @pytest.mark.parametrize("name", PAGES)
 def test_every_link_leads_somewhere(name):
-    for target in re.findall(r"\]\(([^):#]+)[)#]", (ROOT / name).read_text()):
-        assert ((ROOT / name).parent / target).exists()
+    page = ROOT / name
+    for path, anchor in re.findall(r"\]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
+        target = page.parent / path if path else page
+        assert target.exists()
+        assert not anchor or anchor in anchors(target), f"{target} has no heading for #{anchor}"
+
+
+def test_each_alert_names_the_runbook_that_the_guide_links_it_to():
+    rules = (ROOT / "deploy/prometheus/alerts.yml").read_text().split("- alert: ")[1:]
+    named = {rule.split()[0]: re.findall(r'runbook: "docs/(.+)"', rule) for rule in rules}
+    linked = re.findall(r"\[`(Cutwater\w+)`\]\((.+?)\)", (ROOT / "docs/monitoring.md").read_text())
+    assert named == {alert: [runbook] for alert, runbook in linked}
 
 
 def test_each_known_issue_of_a_test_is_listed():
