@@ -1,4 +1,4 @@
-//! The allocator: mimalloc, except that a program's node takes its small blocks from the C library.
+//! The allocator: mimalloc, except that a program or a relay takes its small blocks from the C library.
 //!
 //! mimalloc keeps each size class on pages of its own, and can give a page back only once all of its blocks are free. That
 //! is quick, which suits the few servers. But it costs each process about a megabyte, and a host runs hundreds of programs.

@@ -24,6 +24,7 @@ mod saver;
 mod shared_catalog;
 mod test;
 mod up;
+mod zygote;
 
 use std::{io, io::Write};
 

@@ -43,6 +43,7 @@ use crate::{
     recover::{ServingFiles, Stopped},
     saver::Saver,
     shared_catalog::SharedCatalog,
+    zygote,
 };
 
 /// The exit status of a node whose input or output has failed: `EX_IOERR`.
@@ -139,21 +140,24 @@ impl NodeConfig {
         NodeConfig { supervisor: std::process::id(), catalog: catalog.descriptor(), secrets, settings, successions }
     }
 
-    /// Ties this process's life to its supervisor's, and waits to hear from it.
+    /// Waits to hear from the supervisor, which by then is this process's parent, and ties this process's life to that.
     fn receive() -> Result<NodeConfig> {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
         // Or `top` would show the name of the link by which it was started.
         rustix::thread::set_name(c"cutwater")?;
         let mut line = String::new();
         io::stdin().lock().read_line(&mut line)?;
         let node_config: NodeConfig = serde_json::from_str(&line).context("only `up` can start a node")?;
+        set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(node_config.supervisor == std::os::unix::process::parent_id(), "`up` ended as this node started");
         Ok(node_config)
     }
 }
 
 impl RunNode {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        if self.name == zygote::placeholder() {
+            self.name = zygote::serve()?;
+        }
         let node_config = NodeConfig::receive()?;
         node_config.settings.logging.start();
         let _named = tracing::error_span!("node", id = self.name).entered();

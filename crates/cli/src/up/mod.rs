@@ -10,6 +10,7 @@ mod folder;
 mod joining;
 mod log_folders;
 mod network_file;
+mod node_process;
 mod preflight;
 mod readiness;
 mod supervised;

@@ -7,15 +7,16 @@ use std::{
     io,
     io::Write,
     mem,
-    os::unix::process::CommandExt,
-    process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 
-use super::preflight::is_port_taken;
-use crate::{Allocator, Listing, data_dir::DataDir, node::IO_FAILURE};
+use super::{
+    node_process::{Launcher, NodeProcess},
+    preflight::is_port_taken,
+};
+use crate::{Listing, data_dir::DataDir, node::IO_FAILURE};
 
 /// A node that has run this long was not in a crash loop.
 const STABLE_AFTER: Duration = Duration::from_secs(5);
@@ -31,7 +32,7 @@ const DISK_FAILING_FOR: Duration = Duration::from_secs(10);
 
 pub struct Supervised {
     pub listing: Listing,
-    pub process: Option<Child>,
+    pub process: Option<NodeProcess>,
     /// Whether that has been sent its configuration.
     is_configured: bool,
     /// When its process started or, if it has none, when the next one is due.
@@ -64,19 +65,23 @@ impl Supervised {
         self.port_taken_since.is_some_and(|at| at.elapsed() > PORT_TIMEOUT)
     }
 
+    pub fn awaits_first_start(&self) -> bool {
+        self.process.is_none() && self.deaths_in_a_row == 0 && self.port_taken_since.is_none()
+    }
+
     pub fn keeps_failing_at_io(&self) -> bool {
         self.failed_again_at.is_some_and(|at| at.elapsed() < DISK_FAILING_FOR)
     }
 
     /// A configuration fits in a pipe, so this never waits. A process that has died meanwhile is noticed later.
     pub fn configure(&mut self, config: &[u8]) {
-        if let Some(pipe) = self.process.as_mut().filter(|_| !self.is_configured).and_then(|it| it.stdin.as_mut()) {
+        if let Some(pipe) = self.process.as_mut().filter(|_| !self.is_configured).map(|it| &mut it.stdin) {
             self.is_configured = pipe.write_all(config).is_ok();
         }
     }
 
     /// Notices a death, and starts the node again if that is due. Says whether its process has changed.
-    pub fn check_process(&mut self, data: &DataDir) -> Result<bool> {
+    pub fn check_process(&mut self, launcher: &mut Launcher, data: &DataDir) -> Result<bool> {
         let before = self.listing.pid;
         if let Some(process) = &mut self.process
             && let Some(status) = process.try_wait()?
@@ -87,7 +92,7 @@ impl Supervised {
         }
         if self.process.is_none()
             && self.start <= Instant::now()
-            && let Err(error) = self.spawn(data)
+            && let Err(error) = self.spawn(launcher, data)
         {
             self.schedule_restart(&error.to_string());
         }
@@ -101,7 +106,7 @@ impl Supervised {
 
     /// Sends a byte to its process, and says whether it has one that is configured.
     pub fn tell(&mut self, byte: u8) -> bool {
-        let pipe = self.process.as_mut().filter(|_| self.is_configured).and_then(|it| it.stdin.as_mut());
+        let pipe = self.process.as_mut().filter(|_| self.is_configured).map(|it| &mut it.stdin);
         pipe.is_some_and(|pipe| pipe.write_all(&[byte]).is_ok())
     }
 
@@ -119,7 +124,7 @@ impl Supervised {
     }
 
     /// Starts its process, unless its port is in use. That also keeps it out of a folder that a killed process has yet to leave.
-    pub fn spawn(&mut self, data: &DataDir) -> io::Result<()> {
+    pub fn spawn(&mut self, launcher: &mut Launcher, data: &DataDir) -> io::Result<()> {
         self.start = Instant::now();
         let Listing { name, host, port, .. } = &self.listing;
         if is_port_taken(host, *port) {
@@ -134,19 +139,7 @@ impl Supervised {
             return Ok(());
         }
         self.port_taken_since = None;
-        // This is the very program that is running, even if its file has been replaced since.
-        let mut command = Command::new("/proc/self/exe");
-        if self.listing.program.is_some() {
-            Allocator::make_compact(&mut command);
-        }
-        let process = command
-            .arg0("cutwater")
-            .args(["node", &self.listing.name, "--data"])
-            .arg(&data.0)
-            .stdin(Stdio::piped())
-            // Out of reach of the terminal's Ctrl-C, which would look like a crash of every node.
-            .process_group(0)
-            .spawn()?;
+        let process = launcher.start(&self.listing, data)?;
         self.listing.pid = Some(process.id());
         (self.process, self.is_configured) = (Some(process), false);
         Ok(())

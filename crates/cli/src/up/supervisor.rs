@@ -28,7 +28,13 @@ use cutwater_topology::{Catalog, NodeKind, PackedCatalog};
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
 
 use super::{
-    environment::Heartbeat, folder, preflight::is_port_taken, supervised::Supervised, upgrade, wakeups::Wakeups,
+    environment::Heartbeat,
+    folder,
+    node_process::{Launcher, NodeProcess},
+    preflight::is_port_taken,
+    supervised::Supervised,
+    upgrade,
+    wakeups::Wakeups,
 };
 use crate::{
     Listing,
@@ -58,6 +64,7 @@ pub struct Supervisor {
     next_catalog: Option<Arc<Catalog>>,
     files: Files,
     nodes: BTreeMap<NodeId, Supervised>,
+    launcher: Launcher,
     /// The names of stopped nodes whose folders are still in use, with a channel that closes once they are not.
     clearing: Vec<(Vec<String>, Receiver<()>)>,
     heartbeat: Heartbeat,
@@ -111,6 +118,7 @@ impl Supervisor {
             next_catalog: None,
             files,
             nodes: BTreeMap::new(),
+            launcher: Launcher::default(),
             clearing: Vec::new(),
             heartbeat,
             node_config,
@@ -120,8 +128,10 @@ impl Supervisor {
         let style = ProgressStyle::with_template("starting nodes {bar:30} {pos}/{len}")?;
         let progress = ProgressBar::new(supervisor.nodes.len() as u64).with_style(style);
         for node in supervisor.nodes.values_mut().progress_with(progress) {
-            node.spawn(&supervisor.data).with_context(|| format!("cannot start {}", node.listing.name))?;
+            node.spawn(&mut supervisor.launcher, &supervisor.data)
+                .with_context(|| format!("cannot start {}", node.listing.name))?;
         }
+        supervisor.launcher = Launcher::default();
         supervisor.publish();
         supervisor.send_config();
         Ok(supervisor)
@@ -130,6 +140,9 @@ impl Supervisor {
     /// Restarts the nodes that die and follows the catalog, until it is interrupted.
     pub fn run(&mut self, wakeups: &Wakeups) -> Result<()> {
         loop {
+            if !self.nodes.values().any(Supervised::awaits_first_start) {
+                self.launcher = Launcher::default();
+            }
             let due = self.nodes.values().filter(|node| node.process.is_none()).map(|node| node.start);
             let is_disk_failing = update(&self.heartbeat, |_, report| report.is_disk_failing);
             let due = due.chain(is_disk_failing.then(|| Instant::now() + SAVE_RETRY)).min();
@@ -177,7 +190,7 @@ impl Supervisor {
             if self.clearing.iter().any(|(names, _)| names.contains(&node.listing.name)) {
                 node.start = Instant::now() + SAVE_RETRY;
             } else {
-                changed |= node.check_process(&self.data)?;
+                changed |= node.check_process(&mut self.launcher, &self.data)?;
             }
         }
         Ok(changed)
@@ -248,8 +261,8 @@ impl Supervisor {
 
     /// Ends some nodes for good, and deletes what they have derived. A log server's folder stays.
     fn stop_nodes(&mut self, is_over: impl Fn(NodeId) -> bool) {
-        let mut over = Vec::from_iter(self.nodes.extract_if(.., |&id, _| is_over(id)).map(|(_, node)| node));
-        over.iter_mut().filter_map(|node| node.process.as_mut()).for_each(|process| drop(process.kill()));
+        let over = Vec::from_iter(self.nodes.extract_if(.., |&id, _| is_over(id)).map(|(_, node)| node));
+        over.iter().filter_map(|node| node.process.as_ref()).for_each(NodeProcess::kill);
         if over.is_empty() {
             return;
         }
@@ -258,7 +271,7 @@ impl Supervisor {
         // Even a killed process waits for a disk that hangs.
         thread::spawn(move || {
             for Supervised { listing, process, .. } in over {
-                process.map(|mut process| process.wait());
+                process.into_iter().for_each(NodeProcess::wait);
                 if listing.role != "log" {
                     fs::remove_dir_all(data.node_dir(&listing.name)).ok();
                 }
@@ -310,11 +323,9 @@ impl Supervisor {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        for process in self.nodes.values_mut().filter_map(|node| node.process.as_mut()) {
-            process.kill().ok();
-        }
+        self.nodes.values().filter_map(|node| node.process.as_ref()).for_each(NodeProcess::kill);
         for node in self.nodes.values_mut() {
-            node.process.take().map(|mut process| process.wait());
+            node.process.take().into_iter().for_each(NodeProcess::wait);
             node.listing.pid = None;
         }
         self.publish();
