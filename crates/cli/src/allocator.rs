@@ -10,12 +10,7 @@
 //! From then on, any node also asks for transparent huge pages for its large arrays. A storm reads those at random and
 //! fills them afresh, so it is mostly TLB misses and page faults. In a small process they would only waste memory.
 
-#![expect(
-    unsafe_code,
-    reason = "an allocator is unsafe to implement; journal/memory.md and thread-cache.md have what this one gains"
-)]
-
-mod thread_cache;
+#![expect(unsafe_code, reason = "an allocator is unsafe to implement; journal/memory.md has what this one gains")]
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -23,7 +18,7 @@ use std::{
     ffi::{CStr, OsStr},
     os::unix::ffi::OsStrExt,
     process::Command,
-    ptr::{self, NonNull},
+    ptr,
     sync::{
         LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -34,8 +29,6 @@ use mimalloc::{
     MiMalloc,
     sys::{mi_any_heap_contains, mi_option_arena_max_object_size, mi_option_arena_reserve},
 };
-
-use self::thread_cache::SizeClass;
 
 /// A process that has this in its environment is compact.
 const COMPACT: &CStr = c"CUTWATER_COMPACT_HEAP";
@@ -95,7 +88,6 @@ impl Allocator {
 
     /// Gives the memory that is free back to the kernel.
     pub(crate) fn release() {
-        thread_cache::flush();
         if USES_MIMALLOC.load(Relaxed) {
             mimalloc::collect(true);
         }
@@ -140,63 +132,40 @@ fn advised(block: *mut u8, bytes: usize) -> *mut u8 {
     block
 }
 
-/// # Safety
-/// As for [`GlobalAlloc::alloc`].
-#[inline]
-unsafe fn allocate(layout: Layout) -> *mut u8 {
-    let bytes = layout.size();
-    unsafe { if is_system(bytes) { System.alloc(layout) } else { advised(MiMalloc.alloc(layout), bytes) } }
-}
-
-/// # Safety
-/// As for [`GlobalAlloc::dealloc`].
-#[inline]
-unsafe fn free(block: *mut u8, layout: Layout) {
-    unsafe {
-        if was_system(block, layout.size()) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) }
-    }
-}
-
-// SAFETY: A block goes back to the allocator that made it, with the same layout. For a small one, that is its class's.
+// SAFETY: Each call is passed on as it is, to the allocator that made the block.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let Some(class) = SizeClass::of(layout) else { return unsafe { allocate(layout) } };
-        class.take().map_or_else(|| unsafe { allocate(class.layout()) }, NonNull::as_ptr)
+        let bytes = layout.size();
+        unsafe { if is_system(bytes) { System.alloc(layout) } else { advised(MiMalloc.alloc(layout), bytes) } }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let class = SizeClass::of(layout);
-        let layout = class.map_or(layout, SizeClass::layout);
         let bytes = layout.size();
         unsafe {
-            match class.and_then(SizeClass::take).inspect(|block| block.write_bytes(0, bytes)) {
-                Some(block) => block.as_ptr(),
-                None if is_system(bytes) => System.alloc_zeroed(layout),
-                None => advised(MiMalloc.alloc_zeroed(layout), bytes),
-            }
+            if is_system(bytes) { System.alloc_zeroed(layout) } else { advised(MiMalloc.alloc_zeroed(layout), bytes) }
         }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let class = SizeClass::of(layout);
         unsafe {
-            if !class.is_some_and(|class| class.keep(block)) {
-                free(block, class.map_or(layout, SizeClass::layout));
+            if was_system(block, layout.size()) {
+                System.dealloc(block, layout)
+            } else {
+                MiMalloc.dealloc(block, layout)
             }
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        let resized = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
-        match (SizeClass::of(layout).or(SizeClass::of(resized)), was_system(block, layout.size()), is_system(bytes)) {
-            (None, true, true) => unsafe { System.realloc(block, layout, bytes) },
-            (None, false, false) => advised(unsafe { MiMalloc.realloc(block, layout, bytes) }, bytes),
+        match (was_system(block, layout.size()), is_system(bytes)) {
+            (true, true) => unsafe { System.realloc(block, layout, bytes) },
+            (false, false) => advised(unsafe { MiMalloc.realloc(block, layout, bytes) }, bytes),
             _ => unsafe {
-                let moved = self.alloc(resized);
+                let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
                 if !moved.is_null() {
                     ptr::copy_nonoverlapping(block, moved, bytes.min(layout.size()));
                     self.dealloc(block, layout);
