@@ -120,7 +120,7 @@ impl Table {
         let id = |missing: &Missing| searched[missing.list as usize].ids[missing.number as usize].load(Relaxed);
         let (places, records) = (self.records.key_places(), self.records.rows());
         self.rows.extend_in_bulk(
-            (parallelism, new.len(), self.touched.len()),
+            (parallelism, new.len(), self.ids.bound(), self.touched.len()),
             |range| distinct[range].firsts.iter().map(|first| (first.hash, id(first))).collect(),
             |ids: &[RowId]| with_key!(places, ids.len(), key => key.hashes(records, ids)),
         );
