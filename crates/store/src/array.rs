@@ -144,9 +144,9 @@ fn grown(length: usize) -> usize {
     length + length / 4
 }
 
-/// Makes room for so many more items in a list that is to last.
+/// Makes room for so many more items in a list that is to last. It grows by a quarter.
 #[inline]
-pub(crate) fn reserve<T>(items: &mut Vec<T>, more: usize) {
+pub fn reserve<T>(items: &mut Vec<T>, more: usize) {
     if items.len() + more > items.capacity() {
         items.reserve_exact(more.max(grown(items.len()) - items.len()));
     }

@@ -10,6 +10,12 @@ const FEW: usize = 128;
 pub(crate) struct Ids {
     bound: u32,
     free: u32,
+    /// Most tables of an evaluator never have one.
+    list: Option<Box<FreeList>>,
+}
+
+#[derive(Debug, Default)]
+struct FreeList {
     /// The free ids are in the bitmap if there is one, and otherwise here, in descending order.
     few: SmallVec<[u32; 4]>,
     bitmap: Option<Box<Bitmap>>,
@@ -45,7 +51,8 @@ impl Ids {
             return self.bound - 1;
         }
         self.free -= 1;
-        self.few.pop().unwrap_or_else(|| self.bitmap.as_mut().expect("a free id").take_lowest())
+        let list = self.list.as_mut().expect("a free id");
+        list.few.pop().unwrap_or_else(|| list.bitmap.as_mut().expect("a free id").take_lowest())
     }
 
     #[inline]
@@ -53,16 +60,17 @@ impl Ids {
         if id + 1 == self.bound {
             return self.lower_bound();
         }
+        let list = self.list.get_or_insert_default();
         if self.free == 0 {
-            self.bitmap = None;
+            list.bitmap = None;
         }
         self.free += 1;
-        match &mut self.bitmap {
+        match &mut list.bitmap {
             Some(bitmap) => bitmap.insert(id),
-            None if self.few.len() < FEW => self.few.insert(self.few.partition_point(|&other| other > id), id),
+            None if list.few.len() < FEW => list.few.insert(list.few.partition_point(|&other| other > id), id),
             None => {
-                let bitmap = self.bitmap.insert(Box::default());
-                std::mem::take(&mut self.few).into_iter().chain([id]).for_each(|id| bitmap.insert(id));
+                let bitmap = list.bitmap.insert(Box::default());
+                std::mem::take(&mut list.few).into_iter().chain([id]).for_each(|id| bitmap.insert(id));
             }
         }
     }
@@ -70,10 +78,10 @@ impl Ids {
     /// Frees the highest id, and forgets the free ones just below it.
     fn lower_bound(&mut self) {
         self.bound -= 1;
-        while self.free > 0 {
-            if self.few.first() == Some(&(self.bound - 1)) {
-                self.few.remove(0);
-            } else if !self.bitmap.as_mut().is_some_and(|bitmap| bitmap.remove(self.bound - 1)) {
+        while let Some(list) = self.list.as_mut().filter(|_| self.free > 0) {
+            if list.few.first() == Some(&(self.bound - 1)) {
+                list.few.remove(0);
+            } else if !list.bitmap.as_mut().is_some_and(|bitmap| bitmap.remove(self.bound - 1)) {
                 return;
             }
             (self.bound, self.free) = (self.bound - 1, self.free - 1);

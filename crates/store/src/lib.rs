@@ -13,4 +13,5 @@ pub mod symbols;
 pub mod table;
 mod ulimit;
 
+pub use array::reserve;
 pub use ulimit::set_ulimit;

@@ -5,6 +5,7 @@
 
 use std::{hash::BuildHasher, sync::LazyLock};
 
+use cutwater_store::reserve;
 use prefetch_index::prefetch_index;
 
 /// A trigger of a query.
@@ -26,9 +27,15 @@ static MULTIPLIER: LazyLock<u64> = LazyLock::new(|| foldhash::quality::RandomSta
 pub(crate) struct Keys {
     entries: Box<[(u32, Read)]>,
     len: usize,
+    /// Once a key has had several subscribers.
+    several: Option<Box<Several>>,
+}
+
+#[derive(Default)]
+struct Several {
     /// Each in the order of the subscribers. An empty one is free.
     lists: Vec<Vec<Read>>,
-    free_lists: Vec<Count>,
+    free: Vec<Count>,
 }
 
 impl Keys {
@@ -42,7 +49,7 @@ impl Keys {
     pub fn reads(&self, hash: u32) -> &[Read] {
         match self.entries.get(self.place(hash)) {
             None | Some((_, (FREE, _))) => &[],
-            Some(&(_, (SEVERAL, list))) => &self.lists[list as usize],
+            Some(&(_, (SEVERAL, list))) => &self.several.as_ref().expect("a list").lists[list as usize],
             Some((_, only)) => std::slice::from_ref(only),
         }
     }
@@ -67,7 +74,7 @@ impl Keys {
         let Ok(at) = self.reads(hash).binary_search(&(subscriber, 0)) else { return false };
         let place = self.place(hash);
         if let (SEVERAL, list) = self.entries[place].1 {
-            self.lists[list as usize].remove(at);
+            self.several.get_or_insert_default().lists[list as usize].remove(at);
             self.tidy_list(place);
         } else {
             self.remove(place);
@@ -80,7 +87,8 @@ impl Keys {
             match self.entries[place].1 {
                 (FREE, _) => {}
                 (SEVERAL, list) => {
-                    self.lists[list as usize].retain(|&(subscriber, _)| keep(subscriber));
+                    self.several.get_or_insert_default().lists[list as usize]
+                        .retain(|&(subscriber, _)| keep(subscriber));
                     self.tidy_list(place);
                 }
                 (only, _) => self.entries[place].1.0 = if keep(only) { only } else { FREE },
@@ -101,12 +109,18 @@ impl Keys {
             return (&mut read.1, true);
         } else if read.0 == subscriber {
             return (&mut read.1, false);
-        } else if read.0 != SEVERAL {
-            let list = self.free_lists.pop().unwrap_or(self.lists.len() as Count);
-            self.lists.resize_with(self.lists.len().max(list as usize + 1), Vec::new);
-            self.lists[list as usize].push(std::mem::replace(read, (SEVERAL, list)));
         }
-        let list = &mut self.lists[read.1 as usize];
+        let Several { lists, free } = &mut **self.several.get_or_insert_default();
+        if read.0 != SEVERAL {
+            let list = free.pop().unwrap_or_else(|| {
+                reserve(lists, 1);
+                lists.push(Vec::new());
+                lists.len() as Count - 1
+            });
+            lists[list as usize].reserve_exact(2);
+            lists[list as usize].push(std::mem::replace(read, (SEVERAL, list)));
+        }
+        let list = &mut lists[read.1 as usize];
         match list.binary_search_by_key(&subscriber, |&(subscriber, _)| subscriber) {
             Ok(at) => (&mut list[at].1, false),
             Err(at) => (&mut list.insert_mut(at, (subscriber, 0)).1, true),
@@ -116,9 +130,10 @@ impl Keys {
     /// Gives back the memory of a list that has shrunk. Its last read goes into its entry.
     fn tidy_list(&mut self, place: usize) {
         let (_, read) = &mut self.entries[place];
-        let list = &mut self.lists[read.1 as usize];
+        let Several { lists, free } = &mut **self.several.get_or_insert_default();
+        let list = &mut lists[read.1 as usize];
         if list.len() < 2 {
-            self.free_lists.push(read.1);
+            free.push(read.1);
             *read = std::mem::take(list).pop().unwrap_or((FREE, 0));
         } else if list.capacity() > SHRINKAGE * list.len() {
             list.shrink_to(2 * list.len());
@@ -144,11 +159,13 @@ impl Keys {
     /// Makes it anew for so many keys, without free lists.
     fn resize(&mut self, keys: usize) {
         let new = Keys { entries: vec![(0, (FREE, 0)); 2 * keys].into(), len: self.len, ..Keys::default() };
-        let Keys { entries, mut lists, .. } = std::mem::replace(self, new);
+        let Keys { entries, mut several, .. } = std::mem::replace(self, new);
         for (hash, mut read) in entries.into_iter().filter(|(_, read)| read.0 != FREE) {
             if read.0 == SEVERAL {
-                self.lists.push(std::mem::take(&mut lists[read.1 as usize]));
-                read.1 = self.lists.len() as Count - 1;
+                let [old, new] = [&mut several, &mut self.several].map(|it| &mut it.get_or_insert_default().lists);
+                reserve(new, 1);
+                new.push(std::mem::take(&mut old[read.1 as usize]));
+                read.1 = new.len() as Count - 1;
             }
             self.entries[self.place(hash)] = (hash, read);
         }

@@ -10,7 +10,10 @@
 //! stay as garbage, which every lookup skips, until there is enough of it to pay for a scan.
 
 use cutwater_engine::views::{PathId, READ_BYTES, ReadChange};
-use cutwater_store::parallel::{Parallelism, parallel_map};
+use cutwater_store::{
+    parallel::{Parallelism, parallel_map},
+    reserve,
+};
 use foldhash::HashMap;
 
 use crate::read_keys::{Count, Keys, SubscriberId};
@@ -202,6 +205,7 @@ impl ReadSet {
         *entry(entry(&mut self.subscriber_of, slot), trigger).get_or_insert_with(|| {
             let subscriber = Subscriber { slot, trigger, reads: 0, is_live: true };
             let Some(id) = self.free.pop() else {
+                reserve(&mut self.subscribers, 1);
                 self.subscribers.push(subscriber);
                 return self.subscribers.len() as SubscriberId - 1;
             };
@@ -230,6 +234,7 @@ fn add_runs(keys: &mut Keys, reads: &[(u32, SubscriberId, i32)]) -> HashMap<Subs
 #[inline]
 fn entry<T: Default>(list: &mut Vec<T>, index: u32) -> &mut T {
     if list.len() <= index as usize {
+        reserve(list, index as usize + 1 - list.len());
         list.resize_with(index as usize + 1, T::default);
     }
     &mut list[index as usize]

@@ -13,6 +13,7 @@ use cutwater_engine::{
 use cutwater_rows::{Sign, Type};
 use cutwater_store::{
     parallel::Parallelism,
+    reserve,
     symbols::Symbols,
     table::{IndexId, IntervalColumns, Table, codec, hash::hash_from},
 };
@@ -65,7 +66,7 @@ pub(crate) struct AccessPath {
     pub index: Option<IndexId>,
     refs: u32,
     /// If it is read and leads to a public view or a summary of one: that view's number, and its columns in the key.
-    public: Option<(usize, Columns)>,
+    public: Option<Box<(usize, Columns)>>,
 }
 
 impl AccessPath {
@@ -121,7 +122,7 @@ pub(crate) struct Views {
     numbers: Vec<(usize, TableId)>,
     paths: Vec<Option<AccessPath>>,
     /// By the number of their view.
-    caches: BTreeMap<usize, PublicCache>,
+    caches: BTreeMap<usize, Box<PublicCache>>,
     /// For each view's table that has more than the free indexes, what each of its rows is charged.
     surcharges: BTreeMap<TableId, usize>,
     /// All the memory that the tenant may have.
@@ -161,7 +162,7 @@ impl Views {
 
     /// Makes the table of a view, which has none yet, a cache of a public view.
     pub fn share(&mut self, view: usize, public: &PublicView) {
-        self.caches.entry(view).or_insert_with(|| PublicCache::new(public.clone()));
+        self.caches.entry(view).or_insert_with(|| Box::new(PublicCache::new(public.clone())));
     }
 
     pub fn is_shared(&self, view: usize) -> bool {
@@ -189,7 +190,7 @@ impl Views {
 
     /// The caches that are charged for indexes of their views, each with its view.
     pub fn charged_caches(&self) -> impl Iterator<Item = (usize, &PublicCache)> {
-        self.caches.iter().map(|(&view, cache)| (view, cache)).filter(|(_, cache)| cache.index_bytes() > 0)
+        self.caches.iter().map(|(&view, cache)| (view, &**cache)).filter(|(_, cache)| cache.index_bytes() > 0)
     }
 
     /// What a row of a view's table is charged for its indexes, and for a row of each of its summaries.
@@ -203,7 +204,7 @@ impl Views {
     /// What the caches and the indexes of the views are charged, beside their symbols.
     pub fn charged_bytes(&self) -> usize {
         let indexes = self.surcharges.iter().map(|(&table, bytes)| self.store.tables[table as usize].present() * bytes);
-        self.caches.values().map(PublicCache::bytes).chain(indexes).sum()
+        self.caches.values().map(|cache| cache.bytes()).chain(indexes).sum()
     }
 
     /// What each row of a view's table is charged for its indexes.
@@ -214,7 +215,7 @@ impl Views {
     /// What each row of a view is charged for the indexes that grow with it. Of a public view, those are the shared ones.
     pub fn index_bytes(&self, view: usize) -> usize {
         let own = || self.table_of(view).map_or(0, |table| self.surcharge(table));
-        self.caches.get(&view).map_or_else(own, PublicCache::index_bytes)
+        self.caches.get(&view).map_or_else(own, |cache| cache.index_bytes())
     }
 
     /// The paths that need the last of those indexes.
@@ -314,7 +315,7 @@ impl Views {
         symbols: &mut Symbols,
         meter: &mut Meter,
     ) -> Metered {
-        let (view, columns) = self.path(path).public.clone().expect("a path into a public view");
+        let (view, columns) = self.path(path).public.as_deref().cloned().expect("a path into a public view");
         let cache = self.caches.get_mut(&view).expect("a shared view");
         let (public, table) = (cache.view.clone(), cache.table.expect("a view with a path"));
         cache.fetched.extend(hashes);
@@ -429,7 +430,7 @@ impl Views {
     }
 
     fn add_path(&mut self, id: TableId, offsets: &[u32], purpose: Purpose, meter: &mut Meter) -> Metered<PathId> {
-        let public = if purpose == Purpose::Read { self.public_key(id, offsets, meter)? } else { None };
+        let public = if purpose == Purpose::Read { self.public_key(id, offsets, meter)?.map(Box::new) } else { None };
         let (indexes, rows, mut index) = (self.indexes_of(id), self.store.tables[id as usize].present(), None);
         if let Purpose::Index(ends) = purpose {
             if indexes + purpose.indexes() > MAX_INDEXES {
@@ -444,6 +445,7 @@ impl Views {
         let is_symbol = offsets.iter().map(|offset| symbols.contains(offset)).collect();
 
         let free = self.paths.iter().position(Option::is_none).unwrap_or_else(|| {
+            reserve(&mut self.paths, 1);
             self.paths.push(None);
             self.paths.len() - 1
         });
@@ -499,6 +501,6 @@ fn surcharge(indexes: usize) -> usize {
 
 /// The paths along which a public view is read, each with its key.
 fn paths_into(paths: &[Option<AccessPath>], view: usize) -> Vec<(PathId, Columns)> {
-    let public = (0..).zip(paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_ref()?)));
+    let public = (0..).zip(paths).filter_map(|(id, path)| Some((id, path.as_ref()?.public.as_deref()?)));
     public.filter(|(_, (of, _))| *of == view).map(|(id, (_, key))| (id, key.clone())).collect()
 }

@@ -14,6 +14,7 @@ use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 use cutwater_store::{
     parallel::{BULK_MORSELS, Parallelism, parallel_map},
+    reserve,
     symbols::Symbols,
     table::{
         NEW, OLD, Record, Table, change_of,
@@ -100,6 +101,7 @@ impl Store {
             self.tables[id as usize] = table;
             return id;
         }
+        reserve(&mut self.tables, 1);
         self.tables.push(table);
         self.tables.len() as TableId - 1
     }
@@ -114,6 +116,7 @@ impl Store {
                 shape.fold.map(|f| Box::new(Accumulator::new(f, aggregate::column(f).map_or(Type::Number, kind))));
             let payload = if accumulator.is_some() { aggregate::PAYLOAD_WORDS } else { 0 };
             let table = self.add_table(Table::new(shape.columns.iter().copied().map(kind).collect(), payload));
+            reserve(&mut self.summaries, 1);
             self.summaries.push(Summary { shape, table, offsets, accumulator });
             self.summaries.len() - 1
         })

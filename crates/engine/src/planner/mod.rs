@@ -210,6 +210,11 @@ impl<'a, 'i> Planner<'a, 'i> {
         for relation in plan.strata.iter().filter(|stratum| stratum.recursive).flat_map(|stratum| &stratum.relations) {
             payload[relation.0] = dred::PAYLOAD_WORDS;
         }
+        // A query reads its inputs from the views, so their tables only keep the places of later ones.
+        if let Inputs::Query { parameters: [], .. } = planner.inputs {
+            payload.truncate(plan.relations.iter().rposition(|relation| !relation.input).map_or(0, |last| last + 1));
+        }
+        planner.store.tables.reserve_exact(payload.len());
         for (relation, payload) in plan.relations.iter().zip(payload) {
             planner.store.add_table(Table::new(relation.columns.iter().map(|column| column.kind).collect(), payload));
         }

@@ -4,7 +4,7 @@
 //! many are published *ahead*, a slice at each poll.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     sync::{Arc, Weak},
 };
@@ -75,6 +75,9 @@ impl Tenant {
         for (query, compiled) in output.compiled {
             self.add_compiled(query, compiled, events);
         }
+        free_if_empty(&mut self.uncompiled);
+        free_if_empty(&mut self.unstarted);
+        free_if_empty(&mut self.pending_reads);
         Ok(())
     }
 
@@ -214,5 +217,12 @@ impl Tenant {
         self.unread_views.extend(compiled.unread_views.iter().map(|&view| (id, view)));
         self.uncompiled.remove(&(cut, id));
         self.unstarted.insert((cut, id), Arc::new(compiled));
+    }
+}
+
+/// A map that has been emptied keeps a node with room for eleven entries.
+fn free_if_empty<K, V>(map: &mut BTreeMap<K, V>) {
+    if map.is_empty() {
+        map.clear();
     }
 }

@@ -41,8 +41,9 @@ impl Table {
     pub fn insert_unindexed(&mut self, columns: &[Column], rows: usize) -> Buffer {
         let (before, ids) = (self.touched.len(), self.insert(columns, rows));
         if !self.indexes.is_empty() {
-            reserve_ahead(&mut self.unindexed, self.touched.len() - before);
-            self.unindexed.extend_from_slice(&self.touched[before..]);
+            let unindexed = self.unindexed.get_or_insert_default();
+            reserve_ahead(unindexed, self.touched.len() - before);
+            unindexed.extend_from_slice(&self.touched[before..]);
         }
         self.measure();
         ids

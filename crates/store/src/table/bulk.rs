@@ -140,8 +140,8 @@ impl Table {
 
     /// As [`Table::index_new_rows`], with the indexes side by side.
     pub fn index_in_bulk(&mut self, parallelism: Parallelism) {
-        let (new, bound) = (std::mem::take(&mut self.unindexed), self.bound());
-        if !new.is_empty() {
+        let bound = self.bound();
+        if let Some(new) = self.unindexed.take_if(|new| !new.is_empty()) {
             parallel_map(parallelism.for_bulk(new.len()), &mut self.indexes, |it| it.add(&self.records, &new, bound));
             self.measure();
         }
@@ -181,7 +181,8 @@ impl Table {
         let new = Vec::from_iter((0..count).map(|_| self.ids.take()));
         let (stride, payload) = (self.records.stride as usize, self.records.payload as usize);
         self.records.words.grow(self.ids.bound() as usize * stride);
-        for listed in [&mut self.touched, &mut self.unindexed].into_iter().take(1 + self.indexes.len()) {
+        let unindexed = (!self.indexes.is_empty()).then(|| &mut **self.unindexed.get_or_insert_default());
+        for listed in [&mut self.touched].into_iter().chain(unindexed) {
             reserve_ahead(listed, count);
             listed.extend_from_slice(&new);
         }

@@ -110,8 +110,7 @@ impl Table {
         self.index_new_rows();
         index.add(&self.records, &Vec::from_iter(self.ids()), self.bound());
         let place = self.indexes.iter().position(|index| matches!(index, Index::Dropped)).unwrap_or_else(|| {
-            self.indexes.reserve_exact(1);
-            self.indexes.push(Index::Dropped);
+            self.indexes = std::mem::take(&mut self.indexes).into_iter().chain([Index::Dropped]).collect();
             self.indexes.len() - 1
         });
         self.indexes[place] = index;
@@ -127,16 +126,18 @@ impl Table {
     /// Frees an index. Its id may then be given to another.
     pub fn drop_index(&mut self, index: IndexId) {
         self.indexes[index as usize] = Index::Dropped;
-        while self.indexes.pop_if(|index| matches!(index, Index::Dropped)).is_some() {}
+        let mut indexes = std::mem::take(&mut self.indexes).into_vec();
+        while indexes.pop_if(|index| matches!(index, Index::Dropped)).is_some() {}
+        self.indexes = indexes.into();
         self.measure();
     }
 
     /// Enters the rows that [`Table::insert_unindexed`] has made in the indexes.
     #[inline]
     pub fn index_new_rows(&mut self) {
-        if !self.unindexed.is_empty() {
-            self.indexes.iter_mut().for_each(|index| index.add(&self.records, &self.unindexed, self.ids.bound()));
-            clear(&mut self.unindexed);
+        if let Some(new) = self.unindexed.as_mut().filter(|new| !new.is_empty()) {
+            self.indexes.iter_mut().for_each(|index| index.add(&self.records, new, self.ids.bound()));
+            clear(new);
             self.measure();
         }
     }

@@ -66,8 +66,9 @@ const DENSE_SHARE: usize = 256;
 
 /// Counted rows, and the indexes on them.
 ///
-/// An owner measures all its tables at each step, though few have changed. So all that takes comes first, in one cache line.
-#[repr(C, align(64))]
+/// An owner measures all its tables at each step, though few have changed. So all that takes comes first. An evaluator has
+/// millions of small tables, so every byte of this counts.
+#[repr(C)]
 pub struct Table {
     touched: Vec<RowId>,
     /// How many rows are [`NEW`], and how many are [`OLD`].
@@ -79,10 +80,11 @@ pub struct Table {
     kinds: Box<[Type]>,
     records: Records,
     rows: IdTable,
-    indexes: Vec<Index>,
+    indexes: Box<[Index]>,
     ids: Ids,
     /// The new rows that have yet to enter the indexes.
-    unindexed: Vec<RowId>,
+    #[allow(clippy::box_collection, reason = "few tables ever have any")]
+    unindexed: Option<Box<Vec<RowId>>>,
     /// Whether most rows of the last batch that was inserted were new.
     is_filling: bool,
 }
@@ -148,7 +150,8 @@ impl Table {
 
     /// Brings its sizes up to date, after rows or indexes have come or gone.
     fn measure(&mut self) {
-        let indexes = self.indexes.iter().map(|index| index.bytes() + MEMBER_BYTES * self.unindexed.len());
+        let unindexed = self.unindexed.as_ref().map_or(0, |ids| ids.len());
+        let indexes = self.indexes.iter().map(|index| index.bytes() + MEMBER_BYTES * unindexed);
         let words = self.bound() as usize * self.records.stride as usize;
         self.bytes = TABLE_BYTES + size_of::<u32>() * words + self.rows.bytes() + indexes.sum::<usize>();
         if self.touched.is_empty() {
