@@ -13,7 +13,7 @@ use crate::{
     compaction::Compaction,
     files::{
         BLOCK_BYTES, Block, BlockHeader, Manifest, Sealed, StreamFiles, Unsealed, has_mark, plain_bytes, read_chunks,
-        weight, write_block,
+        relation_bits, weight, write_block,
     },
     frame::Chunk,
     recovery::Recovered,
@@ -180,8 +180,8 @@ impl Content {
         Ok(self.first_block(|header| header.through > cut)?.map_or(self.tail.number, |block| block.header.number))
     }
 
-    /// The block of this number, unless it has been compacted away.
-    pub(crate) fn read(&self, number: u64) -> io::Result<Option<ReadBlock<'_>>> {
+    /// The block of this number, unless it has been compacted away. It may come without chunks if it has none of the `wanted` [`relation_bits`].
+    pub(crate) fn read(&self, number: u64, wanted: u64) -> io::Result<Option<ReadBlock<'_>>> {
         if number == self.tail.number {
             let chunks = Cow::Borrowed(&self.tail.chunks[..]);
             return Ok(Some(ReadBlock { chunks, upper: self.extent.upper, is_tail: true }));
@@ -190,6 +190,7 @@ impl Content {
         let Some(block) = found.filter(|block| block.header.number == number) else { return Ok(None) };
         let chunks = match self.recent.iter().nth_back((self.tail.number - number - 1) as usize) {
             Some(chunks) => Cow::Borrowed(&chunks[..]),
+            None if block.header.relations & wanted == 0 => Cow::default(),
             None => Cow::Owned(read_chunks(&block)?),
         };
         Ok(Some(ReadBlock { chunks, upper: block.header.upper(), is_tail: false }))
@@ -227,6 +228,7 @@ impl Content {
             plain_bytes: plain_bytes(chunks),
             deleted_bytes: chunks.iter().map(|chunk| chunk.changes.deleted_size()).sum(),
             has_mark: has_mark(chunks),
+            relations: relation_bits(chunks.iter().map(|chunk| chunk.relation)),
         };
         self.unfolded += weight(match self.unsealed.get_mut(self.closed) {
             Some(open) => open.blocks.push_mut(write_block(open.last().file(), header, chunks)?),

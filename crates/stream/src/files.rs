@@ -50,6 +50,8 @@ pub(crate) struct BlockHeader {
     pub(crate) deleted_bytes: usize,
     /// Whether a gap begins or ends in it.
     pub(crate) has_mark: bool,
+    /// The [`relation_bits`] of its chunks, so that a reader is spared the blocks that have nothing for it.
+    pub(crate) relations: u64,
 }
 
 impl BlockHeader {
@@ -160,6 +162,11 @@ pub(crate) fn weight(block: &Block) -> usize {
     block.size().max(block.header.plain_bytes) + 2 * block.header.deleted_bytes
 }
 
+/// A bit for each of some relations. Beyond 64, several share one.
+pub(crate) fn relation_bits(relations: impl IntoIterator<Item = usize>) -> u64 {
+    relations.into_iter().fold(0, |bits, relation| bits | 1 << (relation % 64))
+}
+
 pub(crate) fn has_mark(chunks: &[Chunk]) -> bool {
     chunks.iter().any(|chunk| chunk.relation == GAP)
 }
@@ -173,7 +180,8 @@ enum Body<Chunks> {
 }
 
 pub(crate) fn write_block(file: &Arc<dyn File>, header: BlockHeader, chunks: &[Chunk]) -> io::Result<Block> {
-    if chunks.len() < COMPRESSED_CHUNKS || header.plain_bytes > 4 * BLOCK_BYTES {
+    let compressed = chunks.iter().filter(|it| it.changes.is_compressed()).map(|it| it.changes.size()).sum::<usize>();
+    if chunks.len() < COMPRESSED_CHUNKS || compressed > header.plain_bytes / 2 || header.plain_bytes > 4 * BLOCK_BYTES {
         return Block::write(file, header, &(header, Body::Plain(chunks)));
     }
     Block::write(file, header, &(header, Body::<()>::Compressed(record::compress(&chunks).into())))
@@ -225,6 +233,7 @@ impl StreamFiles {
                 plain_bytes: plain_bytes(chunk.as_slice()),
                 deleted_bytes: 0,
                 has_mark: has_mark(chunk.as_slice()),
+                relations: relation_bits(chunk.as_ref().map(|chunk| chunk.relation)),
             };
             written(blocks.push_mut(write_block(&file, header, chunk.as_slice())?))?;
             if whole {

@@ -14,7 +14,7 @@ use cutwater_topology::Publisher;
 use crate::{
     Selection, Stream,
     content::{Content, ReadBlock},
-    files::BLOCK_BYTES,
+    files::{BLOCK_BYTES, relation_bits},
     frame::{BATCH_WAIT, CREDIT_BYTES, Chunk, Frame, GAP, Request},
     relay::{Relayed, Report},
     snapshot::{SnapshotPart, SnapshotRead},
@@ -372,9 +372,9 @@ impl Reader {
                 },
                 Next::Snapshot => self.send_snapshot_part(io, link, content)?,
                 Next::Deltas { incarnation, block, chunk } if incarnation == content.incarnation => {
-                    match content.read(block)? {
+                    match content.read(block, self.relations())? {
                         Some(ReadBlock { chunks, upper, is_tail }) => {
-                            self.send_block(io, link, content, &chunks[chunk..], Some(upper));
+                            self.send_block(io, link, content, &chunks[chunk.min(chunks.len())..], Some(upper));
                             if is_tail {
                                 self.next = Next::Deltas { incarnation, block, chunk: chunks.len() };
                                 (self.caught_up, self.is_loading) = (true, false);
@@ -392,9 +392,14 @@ impl Reader {
         Ok(true)
     }
 
+    /// The bits of those whose chunks it is sent.
+    fn relations(&self) -> u64 {
+        relation_bits(self.selections.iter().map(|selection| selection.relation).chain([GAP]))
+    }
+
     fn send_snapshot_part(&mut self, io: &mut dyn Io, link: Link, content: &Content) -> Result<Next, Fatal> {
         let Some(mut snapshot) = self.snapshot.take() else { return Ok(self.send_gone(io, link)) };
-        match snapshot.next(content)? {
+        match snapshot.next(content, self.relations())? {
             SnapshotPart::Rows(chunks) => self.send_block(io, link, content, &chunks, None),
             SnapshotPart::Undo(chunks) => {
                 let selected = chunks.iter().flat_map(|chunk| self.selections.iter().filter_map(|it| it.apply(chunk)));

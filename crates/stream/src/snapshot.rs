@@ -43,19 +43,20 @@ impl SnapshotRead {
         Ok(SnapshotRead { cut, incarnation, unread: 0..snapshot.len(), snapshot, undone })
     }
 
-    pub(crate) fn next(&mut self, content: &Content) -> io::Result<SnapshotPart> {
+    /// It may leave out the relations whose [bits](crate::files::relation_bits) are not `wanted`.
+    pub(crate) fn next(&mut self, content: &Content, wanted: u64) -> io::Result<SnapshotPart> {
         let (cut, base) = (self.cut, self.snapshot[0].header.through);
         if self.incarnation != content.incarnation || cut < content.extent.since {
             return Ok(SnapshotPart::Gone);
         }
-        if let Some(index) = self.unread.next() {
+        if let Some(index) = self.unread.find(|&index| self.snapshot[index].header.relations & wanted != 0) {
             let chunks = read_chunks(&self.snapshot[index])?.into_iter().filter(|chunk| chunk.relation != GAP);
             return Ok(SnapshotPart::Rows(chunks.map(|chunk| Chunk { cut, ..chunk }).collect()));
         }
         let Some(number) = self.undone.next_back() else {
             return Ok(SnapshotPart::End(Chunk::marking(cut, &Marks::default(), &content.gaps.at(cut))));
         };
-        let block = content.read(number)?.expect("a stream has every block after `since`");
+        let block = content.read(number, wanted)?.expect("a stream has every block after `since`");
         let chunks = block.chunks.iter().rev().filter(|it| it.relation != GAP && cut < it.cut && it.cut <= base);
         let negated = chunks.map(|chunk| Chunk { cut, relation: chunk.relation, changes: chunk.changes.negated() });
         Ok(SnapshotPart::Undo(negated.collect()))

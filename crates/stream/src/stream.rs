@@ -256,7 +256,7 @@ mod tests {
                 stream = Stream::recover(io.disk(), "stream").unwrap();
             }
             for cut in 2..100 {
-                let block = stream.content().unwrap().read(cut - 2).unwrap().unwrap();
+                let block = stream.content().unwrap().read(cut - 2, u64::MAX).unwrap().unwrap();
                 let changes =
                     Vec::from_iter(block.chunks.iter().map(|it| (it.relation, it.changes.clone().into_changes())));
                 assert_eq!(Delta { cut: block.upper, changes }, delta(cut, 1));

@@ -6,14 +6,17 @@ use std::io;
 
 use cutwater_protocol::{Cut, Epoch, Stop, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
-use cutwater_stream::{Delta, Draft, FirstSnapshot};
+use cutwater_stream::{Delta, Draft, FirstSnapshot, Payload};
 
 use super::boundaries::CutBoundary;
 use crate::{
     heap::Heap,
     machine::{Effects, Head, Pieces, State, StateMachine, Taken},
-    storage::{EntryRange, Image, LogFiles},
+    storage::{CompressedRange, EntryRange, Image, LogFiles},
 };
+
+/// A task on another thread compresses each list of a source's rows that has this size.
+const COMPRESSED_BYTES: usize = if cutwater_runtime::IS_CRAMPED { 1 } else { cutwater_runtime::kib(2) };
 
 pub(super) struct Applier {
     pub(super) state: State,
@@ -53,9 +56,11 @@ pub(super) struct Outcome {
     /// The cuts that the entries made, if this is the cut log.
     pub(super) new_cuts: Vec<(Epoch, CutBoundary)>,
     pub(super) snapshot: Option<FirstSnapshot>,
-    pub(super) deltas: Vec<Delta>,
+    pub(super) deltas: Vec<Delta<Payload>>,
     /// Some of the cut after those.
-    pub(super) piece: Option<Delta>,
+    pub(super) piece: Option<Delta<Payload>>,
+    /// The next blocks of the archive.
+    pub(super) blocks: Vec<CompressedRange>,
     /// If a state was to be frozen and one was stable: that, unless there was no room.
     pub(super) frozen: Option<Option<Image>>,
 }
@@ -65,11 +70,16 @@ impl Applier {
         Applier { published: state.head, effects: Effects::new(files, state.head.ordinal()), unfinished: None, state }
     }
 
-    /// Executes a task, and does what may wait for the disk.
-    pub(super) fn execute_and_tidy(&mut self, task: Task) -> io::Result<Outcome> {
+    /// Executes a task, and does what may wait for the disk. It compresses its deltas and some blocks, which all logs would
+    /// otherwise do on one thread.
+    pub(super) fn execute_and_tidy(&mut self, task: Task, blocks: &[EntryRange]) -> io::Result<Outcome> {
         let bytes = task.range.weight();
         self.state.prefetch(&task.range);
-        let outcome = self.execute(task)?;
+        let mut outcome = self.execute(task)?;
+        if let StateMachine::Source(_) = self.state.machine {
+            outcome.deltas.iter_mut().chain(&mut outcome.piece).for_each(compress);
+        }
+        outcome.blocks = blocks.iter().map(CompressedRange::new).collect();
         self.state.heap_mut().map_or(Ok(()), |heap| heap.tidy(bytes))?;
         self.effects.spill_if_large();
         Ok(outcome)
@@ -135,8 +145,9 @@ impl Applier {
         Ok(())
     }
 
-    fn delta(&self, cut: Cut, changes: Vec<(usize, Changes)>) -> Delta {
-        Delta { cut, changes: changes.into_iter().map(|rows| self.coded(rows)).collect() }
+    fn delta(&self, cut: Cut, changes: Vec<(usize, Changes)>) -> Delta<Payload> {
+        let coded = changes.into_iter().map(|rows| self.coded(rows));
+        Delta { cut, changes: coded.map(|(relation, rows)| (relation, rows.into())).collect() }
     }
 
     /// A source's rows go to evaluators, which read columns. Those of the other logs are read one by one.
@@ -148,5 +159,13 @@ impl Applier {
     pub(super) fn latest_cut(&self) -> Option<(Epoch, CutBoundary)> {
         let StateMachine::Cuts(cuts) = &self.state.machine else { return None };
         Some((cuts.epoch?, CutBoundary { cut: cuts.cut, head: Head { end: cuts.entry, ..Head::default() } }))
+    }
+}
+
+fn compress(delta: &mut Delta<Payload>) {
+    for (relation, rows) in std::mem::take(&mut delta.changes) {
+        let parts =
+            if rows.size() < COMPRESSED_BYTES { vec![rows] } else { Payload::compress(&[rows.into_changes()], None) };
+        delta.changes.extend(parts.into_iter().map(|part| (relation, part)));
     }
 }

@@ -305,8 +305,9 @@ impl Replica {
             panic!("no applier")
         };
         if weight > INLINE_BYTES || !applier.state.prefetch(&task.range) {
+            let blocks = self.group.store().uncompressed_blocks(task.range.end().index);
             self.applier = ApplierSlot::OnThread(Job::start(io, move || {
-                let outcome = applier.execute_and_tidy(task);
+                let outcome = applier.execute_and_tidy(task, &blocks);
                 (applier, outcome)
             }));
             return Ok(false);
@@ -421,6 +422,7 @@ impl Replica {
     /// Answers the requests that a task has applied, and adds its cuts to the stream.
     fn finish_task(&mut self, io: &mut dyn Io, outlet: &mut Outlet, outcome: Outcome) -> Result<(), Fatal> {
         self.last_stable = outcome.last_stable.unwrap_or(self.last_stable);
+        self.group.store_mut().add_compressed(outcome.blocks);
         self.stops.extend(outcome.stops);
         self.trim_stops();
         if let ApplierSlot::Local(applier) = &self.applier {

@@ -79,6 +79,22 @@ pub(super) fn decode(payload: Bytes) -> Result<(EntryRange, u64), String> {
     Ok((EntryRange::decode(&plain).map_err(|why| why.to_string())?, plain.len() as u64))
 }
 
+/// Some entries as a block has them. Any thread can make that.
+pub(crate) struct CompressedRange {
+    pub(super) after: EntryId,
+    pub(super) end: EntryId,
+    plain_size: u64,
+    bytes: Bytes,
+}
+
+impl CompressedRange {
+    pub(crate) fn new(range: &EntryRange) -> CompressedRange {
+        let plain = postcard::to_extend(range, Vec::with_capacity(range.weight())).expect("entries can be encoded");
+        let bytes = lz4::compress_prepend_size(&plain).into();
+        CompressedRange { after: range.after, end: range.end(), plain_size: plain.len() as u64, bytes }
+    }
+}
+
 pub(super) struct Archive {
     files: LogFiles,
     /// A segment is closed when it is full, and whenever the log is compacted.
@@ -166,12 +182,10 @@ impl Archive {
         })
     }
 
-    pub(super) fn append(&mut self, range: &EntryRange) -> io::Result<()> {
+    pub(super) fn append(&mut self, range: CompressedRange) -> io::Result<()> {
         let name = || self.files.name(range.after.index + 1, KIND);
-        let plain = postcard::to_extend(range, Vec::with_capacity(range.weight())).expect("entries can be encoded");
-        let header = Header::after(self.segments.blocks().back(), range.end(), plain.len() as u64);
-        let file =
-            self.segments.append(name, header, &(COMPRESSED, Bytes::from(lz4::compress_prepend_size(&plain))))?.file();
+        let header = Header::after(self.segments.blocks().back(), range.end, range.plain_size);
+        let file = self.segments.append(name, header, &(COMPRESSED, range.bytes))?.file();
         if self.unsynced.last().is_none_or(|last| !Arc::ptr_eq(last, file)) {
             self.unsynced.push(file.clone());
         }
@@ -259,7 +273,7 @@ mod tests {
                 for _ in 0..2 {
                     let entries = vec![Entry { term: 1, data: vec![0; JOINED_BYTES].into() }];
                     let range = EntryRange { after: end, entries };
-                    archive.append(&range).unwrap();
+                    archive.append(CompressedRange::new(&range)).unwrap();
                     end = range.end();
                 }
                 archive.segments.close();

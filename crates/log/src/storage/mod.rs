@@ -37,7 +37,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-pub(crate) use archive::{Block, read_entries};
+pub(crate) use archive::{Block, CompressedRange, read_entries};
 pub(crate) use archive_index::ArchiveIndex;
 use bytes::Bytes;
 pub(crate) use cutwater_runtime::is_damage;

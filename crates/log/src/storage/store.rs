@@ -9,7 +9,9 @@ use cutwater_runtime::{File, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ArchiveIndex, Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot, archive::Archive, damaged, read_entries,
+    ArchiveIndex, Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot,
+    archive::{Archive, CompressedRange},
+    damaged, read_entries,
 };
 
 /// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
@@ -36,6 +38,8 @@ pub(crate) struct LogStore {
     archived: u64,
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    /// The next blocks of the archive, as far as another thread has compressed them ahead.
+    compressed: VecDeque<CompressedRange>,
     /// The furthest entry that a record has named, and that was missing when that was replayed.
     missed: EntryId,
 }
@@ -66,6 +70,7 @@ impl LogStore {
             archived,
             tail: VecDeque::new(),
             tail_bytes: 0,
+            compressed: VecDeque::new(),
             missed: EntryId::default(),
         })
     }
@@ -249,6 +254,29 @@ impl LogStore {
         Ok(())
     }
 
+    /// The full blocks of the tail, up to a committed index, that have yet to be compressed.
+    pub(crate) fn uncompressed_blocks(&self, committed: u64) -> Vec<EntryRange> {
+        let block_after = |index: u64| {
+            let entries = self.read_tail(index, committed.max(index), BLOCK_BYTES);
+            Some(EntryRange { after: self.at(index)?, entries }).filter(|range| range.weight() >= BLOCK_BYTES)
+        };
+        let first = block_after(self.compressed_through());
+        std::iter::successors(first, |range| block_after(range.end().index)).collect()
+    }
+
+    /// Keeps those until they are archived, unless that has happened meanwhile.
+    pub(crate) fn add_compressed(&mut self, blocks: Vec<CompressedRange>) {
+        for block in blocks {
+            if block.after.index == self.compressed_through() && self.contains(block.end) {
+                self.compressed.push_back(block);
+            }
+        }
+    }
+
+    fn compressed_through(&self) -> u64 {
+        self.compressed.back().map_or(self.archived, |last| last.end.index)
+    }
+
     /// Moves all entries up to a committed index to the archive.
     pub(crate) fn archive_through(&mut self, index: u64) -> io::Result<()> {
         while self.archived < index {
@@ -285,6 +313,7 @@ impl LogStore {
             self.archived = base.index;
             self.tail = VecDeque::new();
             self.tail_bytes = 0;
+            self.compressed.clear();
             self.terms.clear();
         }
         self.terms.retain(|first| first.index > base.index);
@@ -307,7 +336,11 @@ impl LogStore {
 
     fn archive_block(&mut self, entries: Vec<Entry>) -> io::Result<()> {
         let range = EntryRange { after: self.at(self.archived).expect("the entry before the tail"), entries };
-        self.archive.append(&range)?;
+        let ahead = self.compressed.pop_front().filter(|block| (block.after, block.end) == (range.after, range.end()));
+        self.archive.append(ahead.unwrap_or_else(|| {
+            self.compressed.clear();
+            CompressedRange::new(&range)
+        }))?;
         self.tail.drain(..range.entries.len());
         self.tail_bytes -= range.weight();
         self.archived = range.end().index;
@@ -351,6 +384,29 @@ mod tests {
             assert!(store.blocks_between(0, 1000).unwrap().len() < 10);
             let read = store.read(499, 501, usize::MAX).unwrap();
             assert_eq!(Vec::from_iter(read.entries.into_iter().map(|entry| entry.data)), ["500", "501"]);
+        }
+    }
+
+    #[test]
+    fn blocks_that_were_compressed_ahead_are_archived_once_wherever_a_checkpoint_falls() {
+        for (checkpoint, is_late) in (0..=20).flat_map(|index| [(index, false), (index, true)]) {
+            let files = LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned());
+            let mut store = LogStore::recover(files.clone(), None).unwrap();
+            let data = || (0..20).map(|byte| bytes::Bytes::from(vec![byte; BLOCK_BYTES / 3]));
+            store.append(EntryRange {
+                after: store.end(),
+                entries: data().map(|data| Entry { term: 1, data }).collect(),
+            });
+            let mut blocks = Vec::from_iter(store.uncompressed_blocks(20).iter().map(CompressedRange::new));
+            assert_eq!(blocks.len(), 6);
+            let late = blocks.split_off(if is_late { 0 } else { 4 });
+            store.add_compressed(blocks);
+            store.checkpoint(checkpoint).unwrap();
+            store.add_compressed(late);
+            store.add_compressed(store.uncompressed_blocks(20).iter().map(CompressedRange::new).collect());
+            store.checkpoint(20).unwrap();
+            let read = LogStore::recover(files, None).unwrap().read(0, 20, usize::MAX).unwrap();
+            assert!(read.entries.into_iter().map(|entry| entry.data).eq(data()) && store.compressed.is_empty());
         }
     }
 
