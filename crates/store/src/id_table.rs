@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use prefetch_index::prefetch_index;
-use wide::{i8x16, i16x8, i32x8};
+use wide::{i8x16, i16x8, i32x4};
 
 use crate::{
     array::Array,
@@ -32,6 +32,8 @@ const LEAST_ID_MASK: u32 = (1 << 22) - 1;
 /// A table grows at so many ids for each bucket, and shrinks at so few.
 const MOST_LOAD: usize = 12;
 const LEAST_LOAD: usize = 3;
+/// From this many buckets on, a table grows by half and does not double.
+const HUGE_BUCKETS: usize = 1 << 19;
 /// A table of more buckets is resized in slices. Each change pays for so many buckets, of which a slice has at least so many.
 const SLICED_BUCKETS: usize = 1 << 12;
 const BUCKETS_PER_CHANGE: usize = 2;
@@ -73,10 +75,10 @@ impl Bucket {
     /// A bit for each slot that has the tag of a hash.
     #[inline(always)]
     fn matches(&self, mask: IdMask, hash: u64) -> u32 {
-        let [ids, tag] = [mask.0, mask.slot(hash, mask.0)].map(|bits| i32x8::splat(bits as i32));
-        let halves = bytemuck::cast_ref::<Bucket, [i32x8; 2]>(self);
-        let halves = halves.map(|half| i16x8::from_i32x8_saturate((half | ids).simd_eq(tag)));
-        i8x16::from_i16x16_saturate(bytemuck::cast(halves)).to_bitmask() & ((1 << self.taken) - 1)
+        let (ids, tag) = (i32x4::splat(mask.0 as i32), i32x4::splat(mask.slot(hash, mask.0) as i32));
+        let quarter = |at: usize| (bytemuck::cast_ref::<Bucket, [i32x4; 4]>(self)[at] | ids).simd_eq(tag);
+        let half = |at: usize| i16x8::from_i32x8_saturate(bytemuck::cast([quarter(at), quarter(at + 1)]));
+        i8x16::from_i16x16_saturate(bytemuck::cast([half(0), half(2)])).to_bitmask() & ((1 << self.taken) - 1)
     }
 
     fn ids(&self, mask: IdMask) -> impl Iterator<Item = u32> {
@@ -128,7 +130,7 @@ impl IdTable {
         self.len as usize
     }
 
-    /// Without its successor, which is there for a twelfth of its growth.
+    /// Without its successor, which is there for a small part of its growth.
     #[inline]
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.buckets)
@@ -412,8 +414,14 @@ fn buckets_of(range: usize, buckets: usize) -> Range<usize> {
     range * buckets / RANGES..(range + 1) * buckets / RANGES
 }
 
+/// A small table is cheap to hash again, and doubles in two steps.
 fn grown(buckets: usize) -> usize {
-    buckets + (buckets / 2).max(1)
+    match buckets {
+        ..2 => buckets + 1,
+        2..SLICED_BUCKETS => buckets + (1 << (buckets.ilog2() - 1)),
+        SLICED_BUCKETS..HUGE_BUCKETS => 2 * buckets,
+        HUGE_BUCKETS.. => buckets + buckets / 2,
+    }
 }
 
 /// Where a search starts. By the high bits, so that keys keep their order when the table is resized.
