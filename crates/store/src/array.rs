@@ -54,7 +54,7 @@ impl<T: Pod> Array<T> {
     }
 
     fn lengthen(&mut self, length: usize) {
-        let capacity = length.max(grown(self.len()));
+        let capacity = capacity_for::<T>(length);
         match self {
             Array::Small(items) if length <= items.capacity() => items.resize(length, T::zeroed()),
             Array::Small(items) if capacity * size_of::<T>() < MAPPED_BYTES => {
@@ -138,17 +138,22 @@ fn advise(mapping: &MmapMut) {
     }
 }
 
-/// The next capacity of an array that is full. A small one's unused part shares pages with other blocks and so takes real
-/// memory, which is why it grows by a quarter and does not double.
 fn grown(length: usize) -> usize {
     length + length / 4
 }
 
-/// Makes room for so many more items in a list that is to last. It grows by a quarter.
+/// A small array's unused part shares pages with other blocks and so takes real memory. So it doubles in four steps, which are the
+/// sizes to which mimalloc would round it anyway.
+fn capacity_for<T>(length: usize) -> usize {
+    let bytes = length * size_of::<T>();
+    bytes.next_multiple_of(bytes.next_power_of_two().div_ceil(8)) / size_of::<T>()
+}
+
+/// Makes room for so many more items in a list that is to last. It grows by a quarter at most.
 #[inline]
 pub fn reserve<T>(items: &mut Vec<T>, more: usize) {
     if items.len() + more > items.capacity() {
-        items.reserve_exact(more.max(grown(items.len()) - items.len()));
+        items.reserve_exact(capacity_for::<T>(items.len() + more) - items.len());
     }
 }
 
