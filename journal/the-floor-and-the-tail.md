@@ -102,4 +102,18 @@ The figures above are of a build without the two changes below, which write more
 | the registry and the cut log also write each floor at once, as readers choose their first cut by it | 1 of 128 |
 
 In the last, an evaluator chose a first cut that a program had compacted, and started again within 0.2 s. How often that happened before this work was not measured.
-One cause, by reading: a floor is written only with a block, and none is written if no cut has come since the last.
+The guess was that a floor is written only with a block. That was wrong: no way of writing floors can end this, since an evaluator's first cut is a guess until the publishers hold it.
+The simulation shows two ways, each at its first restart (`sim/src/restarts.rs`):
+
+1. The logs publish a floor soon after the start, and a program that has just come up drops its history before the evaluator has dialed it again.
+2. A log server stops a moment before a program. Its replica of the registry then names an earlier floor than the program's files reach back to.
+
+Restarts at random moments had hit that once in 530, as the evaluator's manifest is usually above both floors.
+
+| option | verdict |
+|---|---|
+| The evaluator asks the cut log's leader before it chooses | No load could begin before an election, though only a retention of seconds needs that. Not built. |
+| It begins again within its process | The same loss of work without the line in the log, and the old jobs would share its files. Not built. |
+| **A recovered stream drops nothing for 10 s, and its files follow the floor 2 s late** | Chosen. It serves programs that start late too. |
+
+A reader that is later than that has fallen behind like any other, and starts again.

@@ -17,7 +17,7 @@ use cutwater_runtime::{
     NodeId,
     simulated::{Latencies, World},
 };
-use cutwater_topology::{NodeKind, Placement, SourceId};
+use cutwater_topology::{NodeKind, Placement, Publisher, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -46,7 +46,52 @@ fn a_restart_with_a_whole_retention_behind_it_costs_no_query_and_no_cursor() {
     }
 }
 
-fn restart_with((workers, has_small_steps): (u32, bool)) {
+/// Its replica of the registry then tells the evaluators of an earlier floor than the programs have heard of.
+#[test]
+fn no_node_ends_after_a_restart_of_all_though_a_log_server_stopped_a_moment_earlier() {
+    restart_all_as_the_floor_rises(async |cluster, evaluator| {
+        cluster.world().kill(cluster.layout.copies_for(evaluator, Publisher::Registry)[0]);
+        cluster.sleep(Duration::from_millis(1900)).await;
+        cluster.nodes().into_iter().for_each(|node| cluster.world().restart(node));
+        cluster.world().restart_empty(evaluator);
+    });
+}
+
+/// It has chosen its first cut, and the floor passes that before it has reached the programs.
+#[test]
+fn nor_though_an_evaluator_stalls_as_it_starts() {
+    restart_all_as_the_floor_rises(async |cluster, evaluator| {
+        cluster.nodes().into_iter().for_each(|node| cluster.world().restart(node));
+        let is_program = |node: &NodeId| matches!(cluster.node(*node).kind, NodeKind::Program { .. });
+        cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().kill(node));
+        cluster.sleep(Duration::from_millis(500)).await;
+        cluster.world().pause(evaluator);
+        cluster.nodes().into_iter().filter(is_program).for_each(|node| cluster.world().start(node));
+        cluster.sleep(Duration::from_secs(8)).await;
+        cluster.world().resume(evaluator);
+    });
+}
+
+fn restart_all_as_the_floor_rises(restart: impl AsyncFn(&Cluster, NodeId)) {
+    let (cluster, rng) = (&start(0, 1, Duration::from_secs(1)), &mut Rng::with_seed(0));
+    let evaluator = cluster.nodes().into_iter().find(|&node| cluster.node(node).kind.shards().is_some()).unwrap();
+    cluster.limit.set((20 * RETENTION, "a node does not catch up"));
+    cluster.block_on(async {
+        let text = format!(".decl answer(a: symbol) .output answer {LIGHT}");
+        ask(cluster, Request::register(&cluster.network, "t".into(), "q".into(), text).unwrap()).await;
+        for seq in 1..200 {
+            write(cluster, seq).await;
+            answer(cluster, "t").await;
+            cluster.sleep(Duration::from_millis(rng.u64(1000..2000))).await;
+            assert_eq!(cluster.world().fatal_errors(), [], "after {seq} writes");
+            if seq % 5 == 0 {
+                restart(cluster, evaluator).await;
+            }
+        }
+    });
+}
+
+fn start(seed: u64, workers: u32, retention: Duration) -> Cluster {
     let rules = format!(".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).");
     let programs = vec![Program { rules, workers, inputs: vec![vec![(0, 0)]], runs_away: false }];
     let spec = RandomNetwork {
@@ -56,7 +101,11 @@ fn restart_with((workers, has_small_steps): (u32, bool)) {
         ..RandomNetwork::default()
     };
     let placement = Placement { shards: Some(1), ..Placement::default() };
-    let cluster = &Cluster::new(World::new(13), spec, &placement, RETENTION);
+    Cluster::new(World::new(seed), spec, &placement, retention)
+}
+
+fn restart_with((workers, has_small_steps): (u32, bool)) {
+    let cluster = &start(13, workers, RETENTION);
     cluster.program_mode.set(Some(has_small_steps));
     cluster.replay_steps.set(0);
     cluster.limit.set((5 * RETENTION, "a node does not catch up"));
@@ -109,14 +158,18 @@ async fn restart_each(cluster: &Cluster) {
 }
 
 async fn keep_writing(cluster: &Cluster) {
-    let row = |sign, count: u64| encode(sign, &[(0, vec![Constant::Symbol(count.to_string().into()); 3])], [0, 1]);
     for seq in (1..).take_while(|_| !cluster.closing.get()) {
-        let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq });
-        let (deletes, inserts) = (row(Sign::Delete, seq - 1), row(Sign::Insert, seq));
-        let transaction = Transaction { idempotency_key, deletes, inserts, ..Transaction::default() };
-        ask(cluster, Request::Write { source: SOURCE, batch: transaction.into() }).await;
+        write(cluster, seq).await;
         cluster.sleep(WRITE_INTERVAL).await;
     }
+}
+
+async fn write(cluster: &Cluster, seq: u64) {
+    let row = |sign, count: u64| encode(sign, &[(0, vec![Constant::Symbol(count.to_string().into()); 3])], [0, 1]);
+    let idempotency_key = Some(IdempotencyKey { producer: "writer".into(), seq });
+    let (deletes, inserts) = (row(Sign::Delete, seq - 1), row(Sign::Insert, seq));
+    let transaction = Transaction { idempotency_key, deletes, inserts, ..Transaction::default() };
+    ask(cluster, Request::Write { source: SOURCE, batch: transaction.into() }).await;
 }
 
 /// This gives the registry a long history of its own.

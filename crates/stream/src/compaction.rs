@@ -23,6 +23,10 @@ use crate::{
     fold::{fold, newest_first},
 };
 
+/// A recovered stream drops no history for so long, as the readers that start with it may have chosen a cut that the floor then passes.
+const START_SKEW: Duration = Duration::from_secs(10);
+/// Its files keep what it has dropped for so long, as a node that stops a moment before this one may never hear of that floor.
+const STOP_SKEW: Duration = Duration::from_secs(2);
 /// It folds so long after the deltas above the base have come to weigh as much as the snapshot, and `SMALL_BYTES` at least.
 /// If a storm has brought them, that needs the cores first.
 const FOLD_DELAY: Duration = Duration::from_secs(20);
@@ -71,7 +75,8 @@ pub(crate) enum Compaction {
     PutOff,
     /// One of those has happened.
     Considered,
-    Due(Instant),
+    /// With the cut from which the files are then to have the stream.
+    Due(Instant, Cut),
     Running(Job<io::Result<Compacted>>),
 }
 
@@ -121,9 +126,10 @@ impl Content {
             self.flush()?;
             self.new_floors = self.new_floors.min(1);
         }
+        let is_held = io.now() < *self.held_until.get_or_insert(io.now() + START_SKEW);
         loop {
             let highest = self.floor.min(self.manifest.base());
-            if highest > self.extent.since {
+            if highest > self.extent.since && !is_held {
                 self.raise_since(needed().map_or(highest, |needed| needed.min(highest)));
             }
             if !policy.is_read_from_floor && self.unfolded >= self.manifest.snapshot.weight.max(SMALL_BYTES) {
@@ -134,15 +140,15 @@ impl Content {
                 Compaction::Idle => Compaction::Considered,
                 Compaction::PutOff => return Ok(Instant::NEVER),
                 Compaction::Considered => match self.new_floors > 0 || self.is_worth_compacting(io.now()) {
-                    true => Compaction::Due(self.next_turn(io, policy)),
+                    true => Compaction::Due(self.next_turn(io, policy), self.extent.since),
                     false => Compaction::Idle,
                 },
-                Compaction::Due(due) if io.now() < *due => return Ok(*due),
-                Compaction::Due(_) if !self.is_whole => return Ok(Instant::NEVER),
-                Compaction::Due(_) => {
+                Compaction::Due(due, _) if io.now() < *due => return Ok(*due),
+                Compaction::Due(..) if !self.is_whole => return Ok(Instant::NEVER),
+                &mut Compaction::Due(_, since) => {
                     self.write_floor()?;
                     match self.is_worth_compacting(io.now()) {
-                        true => Compaction::Running(self.start(io, policy)?),
+                        true => Compaction::Running(self.start(io, policy, since)?),
                         false => Compaction::Idle,
                     }
                 }
@@ -177,14 +183,15 @@ impl Content {
         let bytes = if self.is_worth_folding(io.now()) { self.manifest.snapshot.weight + self.unfolded } else { 0 };
         let turn = 1000 * bytes.div_ceil(TURN_BYTES).next_power_of_two() as u128;
         let (round, now) = (TURNS * turn, io.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis());
-        let wait = (policy.turn as u128 * turn + round - now % round) % round;
+        let least = if self.extent.since > self.manifest.since { STOP_SKEW.as_millis() } else { 0 };
+        let wait = least + (policy.turn as u128 * turn + round - (now + least) % round) % round;
         let is_small = !is_large(&self.manifest) && self.unfolded < SMALL_BYTES;
         let rounds = if is_small { policy.neighbours.div_ceil(STREAMS_PER_ROUND).clamp(1, MAX_ROUNDS) } else { 1 };
         let drawn = io.random() % (1000 * rounds as u64);
         io.now() + Duration::from_millis(wait as u64 + drawn / 1000 * round as u64 + drawn % 1000)
     }
 
-    fn start(&mut self, io: &mut dyn Io, policy: Policy) -> io::Result<Job<io::Result<Compacted>>> {
+    fn start(&mut self, io: &mut dyn Io, policy: Policy, since: Cut) -> io::Result<Job<io::Result<Compacted>>> {
         let cut = if policy.is_read_from_floor { self.floor.min(self.extent.upper) } else { self.extent.upper };
         let (epoch, incarnation, branch) = (self.extent.epoch, self.incarnation, self.lineage.branch_at(cut));
         let id = self.is_worth_folding(io.now()).then_some(SnapshotId { epoch, incarnation, cut, branch });
@@ -192,7 +199,7 @@ impl Content {
             self.flush()?;
             self.closed = self.unsealed.len();
         }
-        let (since, floor, gaps, lineage) = (self.extent.since, self.floor, self.gaps.clone(), self.lineage.clone());
+        let (floor, gaps, lineage) = (self.floor, self.gaps.clone(), self.lineage.clone());
         let manifest = Manifest { since, floor, gaps, lineage, ..self.manifest.clone() };
         let unchanged =
             Compacted { manifest, snapshot: self.snapshot.clone(), listed: BTreeSet::new(), lacked_room: false };

@@ -31,6 +31,8 @@ pub(crate) struct Content {
     pub(crate) floor: Cut,
     /// How often that has risen since the stream's last turn at housekeeping. Those before an overdue tail was written count as one.
     pub(crate) new_floors: usize,
+    /// Until when `since` does not rise; `None` if the stream was recovered, and has yet to be polled.
+    pub(crate) held_until: Option<Instant>,
     /// From `since` on.
     pub(crate) gaps: StreamGaps,
     pub(crate) incarnation: u64,
@@ -83,6 +85,7 @@ impl Content {
             lineage: manifest.lineage.clone(),
             floor: last.map_or(manifest.floor, |last| last.floor.max(manifest.floor)),
             new_floors: 0,
+            held_until: None,
             gaps,
             incarnation,
             snapshot: manifest.snapshot.blocks(&*files.disk)?,

@@ -104,7 +104,8 @@ impl Stream {
     /// The second half: begins with what its last draft has written.
     pub fn begin_with(&mut self, FirstSnapshot(manifest): FirstSnapshot) -> Result<(), Fatal> {
         self.files.save_manifest(&manifest)?;
-        self.content = Some(Content::new(self.files.clone(), Recovered { manifest, unsealed: Vec::new() })?);
+        let content = Content::new(self.files.clone(), Recovered { manifest, unsealed: Vec::new() })?;
+        self.content.insert(content).held_until = Some(Instant::START);
         Ok(())
     }
 
