@@ -55,7 +55,18 @@ I also took the cut log's tip to include every change that the lookup had seen. 
 Seed 49 stalled for good. An evaluator dropped credit that came while a subscription waited to be validated. A plain watch could meet that only when it changed copy with a full window; a reader subscribes anew at every span.
 
 I had a failed query's whole span passed over, as its history was dropped. Another tester showed the cost (bug 273): a hole that opened and closed before the failure was never seen by a reader that was a second behind.
-An evaluator now keeps the diffs up to the failure. It has none of that query's whole answers, and a restart does not evaluate it again, so in those two cases the diff is still merged. Ending that needs the failure's cut in the registry.
+The first fix kept the diffs that the evaluator had published. That left five ways to lose some:
+
+| what was lost | now |
+|---|---|
+| the diffs of earlier cuts in the task that failed | a failure names its cut, and they are published |
+| those that a copy had yet to make when it heard of the failure, as in a replay | the registry has the query's last cut, and each copy evaluates it up to there |
+| those below a manifest's cut | the manifest keeps failed queries |
+| those after a gap of the query | its gaps stay |
+| its whole answer, for a reader that has yet to get it as `added` | it is recomputed from the streams at the last cut |
+
+A replay could have run until the query failed again, with no cut in the registry. But it would repeat each runaway, and a replay's margins might end another query in its place. Keeping the last answer would have
+held memory beyond the quota that ended the query. The registry names the cut only for a query that is or lately was in a subscription, so a replay still skips all others.
 Sending the other queries' diffs without the failed one's was rejected: the events would claim an answer that did not hold.
 
 A cut that a gateway did not know I took for one below the floor. It may also be one that it has yet to hear of, so a fresh cursor could get `410` after a failover (bug 280). The hunt found that.

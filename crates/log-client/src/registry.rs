@@ -70,6 +70,8 @@ pub enum QueryAttribute<'a> {
     Acked(Epoch, Cut),
     /// It has failed, for this reason.
     Failed(&'a str),
+    /// The same, but subscriptions need its diffs up to this cut, or up to the one before the row's if that is earlier.
+    FailedAfter(Cut, &'a str),
     /// It has been deleted, and is evaluated only so that subscriptions can be replayed.
     Deleted,
     /// Its answer at an acknowledged cut has been saved whole, and has so many bytes.
@@ -109,6 +111,7 @@ impl<'a> RegistryRow<'a> {
             }
             // Some share a relation, so that a reader asks for the same relations in every format.
             FAILED if row.values().count() == 2 => QueryAttribute::Deleted,
+            FAILED if row.values().count() == 4 => QueryAttribute::FailedAfter(Cut(columns.number()), columns.text()),
             FAILED if matches!(row.values().last(), Some(Value::Number(_))) => QueryAttribute::Work(columns.number()),
             FAILED => QueryAttribute::Failed(columns.text()),
             SAVED => match (Cut(columns.number()), row.values().count() - 3) {
@@ -136,6 +139,7 @@ impl<'a> RegistryRow<'a> {
             QueryAttribute::Registered { name, text } => (QUERY, &[name.into(), text.into()]),
             QueryAttribute::Acked(epoch, cut) => (ACKED, &[number(epoch.began), number(epoch.nonce), number(cut.0)]),
             QueryAttribute::Failed(reason) => (FAILED, &[reason.into()]),
+            QueryAttribute::FailedAfter(last, reason) => (FAILED, &[number(last.0), reason.into()]),
             QueryAttribute::Deleted => (FAILED, &[]),
             QueryAttribute::Work(work) => (FAILED, &[number(work)]),
             QueryAttribute::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),

@@ -43,7 +43,7 @@ impl Checkpoint {
 
     pub(crate) fn poll(&mut self, io: &mut dyn Io, tenants: &mut Tenants, client: &RegistryClient) -> io::Result<()> {
         let Checkpoint::Flushing(resume) = self else { return Ok(()) };
-        // A query that has been given up has lost its diffs, and must not come back without them.
+        // A query that has been given up lacks its later diffs, and must not come back without them.
         if !tenants.history.is_flushed() || client.has_unlogged_failures() {
             return Ok(());
         }

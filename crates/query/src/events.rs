@@ -38,8 +38,9 @@ pub(crate) enum ReadRequest {
     /// For each of some queries, the net effect of its diffs after this cut, up to the requested one. If some of those are
     /// gone, only the notice that the cut has been reached.
     Sum(Arc<[QueryId]>, Cut),
-    /// That for the first so many queries, and [`ReadRequest::AsOf`] for the others, at one cut.
-    Change(Arc<[QueryId]>, Cut, usize),
+    /// That for the first so many queries, and [`ReadRequest::AsOf`] for the others, at one cut. With the last answers of those
+    /// others that have failed.
+    Change(Arc<[QueryId]>, Cut, usize, Vec<(QueryId, Arc<Changes>)>),
 }
 
 impl ReadRequest {
@@ -65,7 +66,7 @@ pub(crate) enum TenantEvent {
     /// A query has been deleted, and goes on for named subscriptions alone.
     Deleted(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
-    Failed { tenant: Arc<str>, query: QueryId, reason: String },
+    Failed { tenant: Arc<str>, query: QueryId, reason: String, last_answered: Option<Cut> },
     /// These answers are to be saved, for one reason.
     SaveAnswers(Reason, Vec<SavedAnswer>),
     /// Nobody waits any more at this last cut before a gap.

@@ -172,7 +172,9 @@ impl QueryEvaluator {
                     registry_client.forget(query);
                 }
                 TenantEvent::Deleted(query) => watches.ended(io, query, tenants),
-                TenantEvent::Failed { tenant, query, reason } => registry_client.fail(&tenant, query, reason),
+                TenantEvent::Failed { tenant, query, reason, last_answered } => {
+                    registry_client.fail(&tenant, query, reason, last_answered);
+                }
                 TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
                 TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
                 TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts),

@@ -135,10 +135,13 @@ impl RegistryClient {
     }
 
     /// Logs that a query was given up.
-    pub(crate) fn fail(&mut self, tenant: &str, query: QueryId, reason: String) {
+    pub(crate) fn fail(&mut self, tenant: &str, query: QueryId, reason: String, last_answered: Option<Cut>) {
         tracing::info!(tenant, query = query.0, reason, "gives up a query");
         self.given_up += 1;
-        let command = Command::Fail { tenant: tenant.to_owned(), id: query, reason };
+        let command = match last_answered {
+            Some(last) => Command::FailAfter { tenant: tenant.to_owned(), id: query, reason, last },
+            None => Command::Fail { tenant: tenant.to_owned(), id: query, reason },
+        };
         self.queue.push_front((Instant::START, PendingRequest::Fail(command)));
     }
 

@@ -35,6 +35,8 @@ use self::{
 
 /// About what a query takes of a snapshot beyond its names and its text.
 const QUERY_BYTES: usize = 128;
+/// For the last cut of a query that has an answer until its failure is in a cut.
+const UNTIL_CUT: Cut = Cut(u64::MAX);
 
 type Cursor = (Epoch, Cut);
 
@@ -76,6 +78,9 @@ struct Registered {
     name: String,
     text: String,
     known: Query,
+    /// If it has failed while subscriptions needed its diffs, the cut up to which it is still evaluated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_answered: Option<Cut>,
 }
 
 impl Registry {
@@ -98,7 +103,8 @@ impl Registry {
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {
                 self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
             }
-            Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, effects),
+            Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
+            Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
             Command::GrantWithin { answer, size, quota, capacity } => {
                 self.grant_within(&answer, size, quota, capacity, effects)
             }
@@ -123,7 +129,7 @@ impl Registry {
             Command::Register(registration) => self.register(next, registration, format3_limits::QUERIES, effects),
             Command::Grant { answer, size, allowance } => {
                 if self.is_new(&answer) && !self.shares.allows(&self.saved, &answer.tenant, size, allowance) {
-                    self.fail(&answer.tenant, answer.query, format3_limits::TOO_LARGE.to_owned(), effects)
+                    self.fail(&answer.tenant, answer.query, format3_limits::TOO_LARGE.to_owned(), None, effects)
                 } else {
                     self.grant(&answer, size, effects)
                 }
@@ -257,7 +263,7 @@ impl Registry {
         self.names.entry(tenant.clone()).or_default().insert(name.clone(), id);
         self.subscriptions.on_registered(&tenant, &name, id);
         let known = Query { id, views, acked: None, failure: None };
-        let query = Registered { tenant, name, text, known };
+        let query = Registered { tenant, name, text, known, last_answered: None };
         query.emit_all(effects, Sign::Insert);
         self.query_bytes += query.bytes();
         if let Some(texts) = &mut self.texts {
@@ -281,7 +287,7 @@ impl Registry {
             return Reply::Done;
         }
         for (tenant, id) in Vec::from_iter(self.broken_by(&change.views).map(|it| (it.tenant.clone(), it.known.id))) {
-            self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), effects);
+            self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), Some(UNTIL_CUT), effects);
         }
         self.emit_revision(effects, Sign::Delete);
         self.catalog = change.into();
@@ -305,7 +311,7 @@ impl Registry {
             if views.is_none() && query.known.failure.is_none() {
                 let tenant = query.tenant.clone();
                 ended.push((tenant.clone(), query.name.clone()));
-                self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), &mut Effects::default());
+                self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), None, &mut Effects::default());
             }
         }
         (self.queries.len(), ended)
@@ -398,10 +404,11 @@ impl Registry {
         Reply::Done
     }
 
-    fn fail(&mut self, tenant: &str, id: QueryId, reason: String, effects: &mut Effects) -> Reply {
+    fn fail(&mut self, tenant: &str, id: QueryId, reason: String, last: Option<Cut>, effects: &mut Effects) -> Reply {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant)) {
-            query.emit(effects, Sign::Insert, QueryAttribute::Failed(&reason));
+            query.last_answered = last.filter(|_| self.subscriptions.may_replay(tenant, id));
             query.known.failure = Some(reason);
+            query.emit_failure(effects, Sign::Insert);
             for cursor in self.cursors_of(id) {
                 self.reset_cursor(id, cursor, Saving::NotBegun, effects);
             }
@@ -434,8 +441,14 @@ impl Registered {
 
     fn emit_all(&self, effects: &mut Effects, sign: Sign) {
         self.emit(effects, sign, QueryAttribute::Registered { name: &self.name, text: &self.text });
-        if let Some(reason) = &self.known.failure {
-            self.emit(effects, sign, QueryAttribute::Failed(reason));
+        self.emit_failure(effects, sign);
+    }
+
+    fn emit_failure(&self, effects: &mut Effects, sign: Sign) {
+        match (&self.known.failure, self.last_answered) {
+            (Some(reason), Some(last)) => self.emit(effects, sign, QueryAttribute::FailedAfter(last, reason)),
+            (Some(reason), None) => self.emit(effects, sign, QueryAttribute::Failed(reason)),
+            (None, _) => {}
         }
     }
 

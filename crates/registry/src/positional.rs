@@ -49,7 +49,7 @@ impl From<Registry3> for Registry {
         for (id, Registered3 { tenant, name, text, known, answer }) in queries {
             let kept = KeptCursor { references: 1, answer, is_postponed: false };
             registry.cursors.extend(known.acked.map(|acked| ((id, acked), kept)));
-            registry.queries.insert(id, Registered { tenant, name, text, known });
+            registry.queries.insert(id, Registered { tenant, name, text, known, last_answered: None });
         }
         registry
     }

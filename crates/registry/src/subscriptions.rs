@@ -149,7 +149,7 @@ impl Subscriptions {
         self.may_replay(tenant, id)
     }
 
-    fn may_replay(&self, tenant: &str, id: QueryId) -> bool {
+    pub(super) fn may_replay(&self, tenant: &str, id: QueryId) -> bool {
         let mut spans = self.all.range(of_tenant(tenant)).filter_map(|(_, subscription)| subscription.last_span(id));
         spans.any(|(_, until)| until.is_none_or(|until| until > self.floor))
     }

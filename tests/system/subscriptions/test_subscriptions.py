@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness import Cluster, events, eventually, wait_for
-from harness.steps import await_floor, numbers
+from harness.steps import await_floor, numbers, run
 
 T, S = "tenant:t", "/v1/subscriptions/"
 MAX = 2**63 - 1
@@ -307,17 +307,49 @@ def test_its_token_does_nothing_else_and_mistakes_change_nothing():
         assert (state["queries"], state["acked"]) == (["all"], cursor)
 
 
-@pytest.mark.known_issue(273, match="an earlier diff is missing")
-def test_a_failure_takes_no_earlier_diff_from_a_replay_after_a_restart():
+@pytest.mark.bug(273)
+@pytest.mark.parametrize("is_broken", [False, True])
+def test_a_failure_takes_no_earlier_diff_from_a_replay_of_its_query_being_added_or_after_a_restart(is_broken):
     with Cluster(FILES) as cluster:
-        add(cluster, "even", "runaway")
+        add(cluster, "total")
         define(cluster, "*")
+        insert(cluster, 1)
         live = read(cluster)
         start = next(live)["id"]
-        insert(cluster, 2)
-        seen = next(live)
-        insert(cluster, 9001)
+        cluster.register("t", "late", ".decl a(x: number) .output a a(x) :- e(y), x = range(0, y). a(-1) :- o(7).")
+        seen = [next(live)]
+        for change in "insert", "delete":
+            cluster.write("s", **{change: {"e": [[2]]}})
+            seen.append(next(live))
+        cluster.write("s", insert={"f": [[MAX], [7]]})
+        assert next(live)["kind"] == "waiting"
+        cluster.write("s", delete={"f": [[MAX]]})
+        seen.append(next(live))
+        insert(cluster, 3)
+        seen.append(next(live))
+        if is_broken:
+            cluster.define(FILES | {"network.toml": FILES["network.toml"].replace("views.e", "views.other")})
+            run(cluster, "apply", cluster.folder / "network.toml", "--break-queries")
+        else:
+            insert(cluster, 9001)
         assert next(live)["code"] == "query_failed"
-        cluster.crash()
-        cluster.start()
-        assert next(read(cluster, f"after={start}")) == seen, "an earlier diff is missing"
+
+        def manifests():
+            return {it: it.stat().st_mtime_ns for it in cluster.data(1).glob("**/query-0-?/manifest-[0-9][0-9]")}
+
+        def restart(with_manifests):
+            # The second from now is of a cut after the failure.
+            for _ in range(2 * with_manifests):
+                before = manifests()
+                eventually(lambda: len(manifests().items() - before.items()) == 2)  # noqa: B023
+            cluster.crash()
+            for manifest in [] if with_manifests else manifests():
+                manifest.unlink()
+            cluster.start()
+
+        for step in lambda: None, lambda: restart(False), lambda: restart(True):
+            step()
+            # An evaluator that is still replaying the gap says so, as it did the first time.
+            replay = (it for it in read(cluster, f"after={start}") if it.get("code") != "program_failed")
+            assert [next(replay) for _ in seen] == seen
+            assert next(replay)["code"] == "query_failed"

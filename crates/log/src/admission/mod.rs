@@ -230,7 +230,9 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
     // All the rest of an answer must fit before any more of it is taken, or it would be what stops the writes.
     let rest = |answer| registry.and_then(|registry| registry.bytes_to_come(answer));
     match request {
-        Request::Change(Command::SealAndExpire { .. } | Command::Fail { .. } | Command::Expire(_)) => None,
+        Request::Change(
+            Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
+        ) => None,
         Request::Change(Command::SealQueries { .. } | Command::Postpone(_) | Command::DropGapAnswers { .. }) => None,
         Request::Change(Command::SaveGapAnswer(piece)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))

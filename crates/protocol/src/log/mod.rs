@@ -466,6 +466,17 @@ pub enum Command {
         /// The registry's position at the present floor.
         floor: Position,
     },
+    /// As [`Command::Fail`], for a query that has had answers.
+    FailAfter {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        id: QueryId,
+        /// Why.
+        reason: String,
+        /// The last cut at which it has one.
+        last: Cut,
+    },
 }
 
 /// The answer to a [`Request`].

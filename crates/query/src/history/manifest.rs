@@ -47,6 +47,8 @@ pub(crate) struct Kept {
     pub(crate) queries: Vec<KeptQuery>,
     /// The gaps of each query that has any, and its last answer if it is suspended.
     pub(crate) gaps: BTreeMap<QueryId, (Gaps, Option<Arc<Changes>>)>,
+    /// For each query that has failed before the cut, the last at which it has an answer, and why.
+    pub(crate) failures: BTreeMap<QueryId, (Cut, String)>,
 }
 
 /// The fields of a [`Query`](crate::tenant::Query) that say how far back its history goes.

@@ -1,10 +1,12 @@
 //! Reads one tenant's rows of some views at a past cut, from the streams, beside the evaluator's own subscriptions.
 
+use std::sync::Arc;
+
 use cutwater_protocol::{Cut, Epoch, Lineage};
 use cutwater_rows::{Changes, Tally};
 use cutwater_runtime::{Event, Instant, Io, Link};
 use cutwater_stream::{Arrival, Delta, Inlet, Payload};
-use cutwater_topology::{RevisionId, ViewId};
+use cutwater_topology::{Network, RevisionId, ViewId};
 
 use super::{InputStreams, NO_LIMIT, view::labelled};
 use crate::backlog::{Owner, partition_by_tenant};
@@ -34,15 +36,20 @@ pub(crate) enum Reading {
 }
 
 impl InputStreams {
-    /// Begins to read views at a cut, given the revision there. `None` if that has been collected.
+    /// The network of a revision, unless that has been collected.
+    pub(crate) fn network_of(&self, revision: RevisionId) -> Option<&Arc<Network>> {
+        Some(&self.reader.catalog.revision(revision)?.network)
+    }
+
+    /// Begins to read views at a cut, given the network there. `None` if a program of theirs has been collected.
     pub(crate) fn read_past(
         &self,
         tenant: &str,
         views: impl IntoIterator<Item = ViewId>,
-        revision: RevisionId,
+        network: &Network,
         cut: Cut,
     ) -> Option<PastViews> {
-        let (epoch, network) = (self.origin?.epoch, &self.reader.catalog.revision(revision)?.network);
+        let epoch = self.origin?.epoch;
         let open = |id| {
             let view = network.views.get(&id)?;
             let owner = self.reader.owner(view.audience);

@@ -229,7 +229,7 @@ impl Running {
 
 impl Request {
     /// Its first stage; `None` if there is nothing to do, or nothing can be done.
-    fn begin(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &Tenants) -> Option<Stage> {
+    fn begin(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Option<Stage> {
         let tenant = tenants.get(self.tenant)?;
         let kept = tenants.history.recomputed.rows(&tenant.name, self.cut);
         let queries = match &self.purpose {
@@ -241,8 +241,10 @@ impl Request {
                 return Some(Stage::Evaluating(Job::start(io, move || evaluate(kept.read(&*disk).ok()?))));
             }
         };
-        let revision = tenants.revisions.id_at(self.cut);
-        inputs.read_past(&tenant.name, tenant.views_of(&queries), revision, self.cut).map(Stage::Reading)
+        let network = inputs.network_of(tenants.revisions.id_at(self.cut))?;
+        let tenant = tenants.get_mut(self.tenant)?;
+        tenant.bind_failed(&queries, network);
+        inputs.read_past(&tenant.name, tenant.views_of(&queries), network, self.cut).map(Stage::Reading)
     }
 
     /// The stage after the views have been read.

@@ -166,10 +166,17 @@ impl Tenants {
                     );
                 }
                 tenant.register(id, cut.max(origin.cut), text);
-                tenant.restore(id, &mut self.history.kept);
+                tenant.restore(id, &mut self.history);
                 false
             }
             (Sign::Delete, QueryAttribute::Registered { .. }, _) => tenant.end(id, None, &mut self.history),
+            (Sign::Insert, QueryAttribute::FailedAfter(last, reason), _) => {
+                if tenant.defer_failure(id, last.min(cut.previous()), reason) {
+                    // It would take the query further.
+                    return self.drop_fork(owner);
+                }
+                tenant.end(id, Some(reason), &mut self.history)
+            }
             (Sign::Insert, QueryAttribute::Failed(reason), _) => tenant.end(id, Some(reason), &mut self.history),
             (_, _, Some(query)) => {
                 query.apply_attribute(sign, about);

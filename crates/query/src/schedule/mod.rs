@@ -124,6 +124,11 @@ impl Tenants {
         self.tenants.get(&id)
     }
 
+    /// The same, for a change that gives it nothing to do.
+    pub(crate) fn get_mut(&mut self, id: TenantId) -> Option<&mut Tenant> {
+        self.tenants.get_mut(&id)
+    }
+
     /// A query, unless it has been deleted.
     pub(crate) fn query(&self, tenant: TenantId, query: QueryId) -> Option<&Query> {
         self.get(tenant)?.queries.get(&query).map(Box::as_ref)
@@ -317,6 +322,7 @@ impl Tenants {
         if self.throttled.contains(&id) {
             return Ok(());
         }
+        tenant.end_due(&self.backlog, &mut self.history, &mut self.events);
         tenant.follow_quotas(&self.revisions, self.former_quotas.as_ref(), &self.backlog);
         if !id.is_fork() {
             self.upkeep.note(tenant);

@@ -221,7 +221,14 @@ impl Watch {
             return Ok(Admission::Defer);
         } else if span.first.is_some() && queries.iter().all(|query| cursor >= query.since) {
             watch.state = State::Reading(PieceKind::Diff);
-            return Ok(Admission::Accept(watch, Some((first, ReadRequest::Change(ids.clone(), cursor, kept.len())))));
+            return Ok(match span::last_answers(&watch, kept.len(), tenants) {
+                Poll::Ready(Ok(failed)) => Admission::Accept(
+                    watch,
+                    Some((first, ReadRequest::Change(ids.clone(), cursor, kept.len(), failed))),
+                ),
+                Poll::Ready(Err(failure)) => Admission::Reject(failure),
+                Poll::Pending => Admission::Defer,
+            });
         }
         let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
         let has_rows = tenants.history.recomputed.has_rows(&subscription.tenant, cursor);

@@ -62,7 +62,7 @@ impl Tenant {
             backlog.spool.copy(state.queue, copy.queue);
         }
         for (&id, query) in self.queries.iter().filter(|&(&id, _)| !self.query_reads(id, &without)) {
-            let Some(text) = query.text.clone() else { continue };
+            let Some(text) = query.text.clone().filter(|_| query.last_answered.is_none()) else { continue };
             let start = query.registered.max(self.cut);
             let restored = (query.registered <= self.cut).then_some(Basis::Passed).or(text.restored);
             // A query that leaves the fork goes on in its tenant.

@@ -85,6 +85,7 @@ impl Tenant {
             self.unstarted.keys().next().map(|&(cut, _)| cut),
             self.public_cuts.map(|(first, _)| first),
             self.next_switch(backlog),
+            self.next_failure().map(Cut::next),
         ];
         let pending = self.views.values().map(|state| state.pending).chain(own).flatten().min();
         let (limit, slowest) = self.limit(backlog);
@@ -153,7 +154,7 @@ impl Tenant {
 
     /// The last cut that may be applied, and the stream that sets it.
     fn limit(&self, backlog: &Backlog) -> (Cut, Upstream) {
-        let mut limit = backlog.registry;
+        let mut limit = self.next_failure().unwrap_or(backlog.registry);
         let mut slowest = Upstream::Registry;
         if let Some((start, _)) = self.uncompiled.keys().next() {
             limit = limit.min(start.previous());
@@ -278,7 +279,9 @@ impl Tenant {
             let (ids, not_before, less) = match &request {
                 ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
                 ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
-                ReadRequest::Change(ids, after, kept) if has_diffs(&ids[..*kept], *after) => (ids, requested, &[][..]),
+                ReadRequest::Change(ids, after, kept, _) if has_diffs(&ids[..*kept], *after) => {
+                    (ids, requested, &[][..])
+                }
                 ReadRequest::Sum(ids, after) if has_diffs(ids, *after) => {
                     let diffs = Vec::from_iter(ids.iter().map(|&id| history.diffs.reader(id, after.next(), requested)));
                     input.read_bytes += diffs.iter().map(DiffReader::size).sum::<usize>();
@@ -292,8 +295,14 @@ impl Tenant {
                     continue;
                 }
             };
-            let kept = if let ReadRequest::Change(.., kept) = request { kept } else { 0 };
-            let find = |(index, id)| if index < kept { self.queries.get(id).map(Box::as_ref) } else { self.live(*id) };
+            let (kept, failed) =
+                if let ReadRequest::Change(.., kept, failed) = &request { (*kept, &failed[..]) } else { (0, &[][..]) };
+            output.answers.extend(failed.iter().cloned());
+            let find = |(index, id): (_, &QueryId)| match index < kept || failed.iter().any(|(failed, _)| failed == id)
+            {
+                true => self.queries.get(id).map(Box::as_ref),
+                false => self.live(*id),
+            };
             let Some(queries) = ids.iter().enumerate().map(find).collect::<Option<Vec<_>>>() else { continue };
             let first = queries.iter().map(|query| query.since).fold(requested, Cut::max);
             let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
@@ -320,12 +329,13 @@ impl Tenant {
                 continue;
             };
             let mut read = AsOfRead { requester, cut, sums: Vec::new(), queries: Vec::with_capacity(ids.len()) };
-            if let ReadRequest::Change(_, after, _) = request {
+            if let ReadRequest::Change(_, after, ..) = request {
                 read.sums.extend(ids[..kept].iter().map(|&id| history.diffs.reader(id, after.next(), cut)));
                 input.read_bytes += read.sums.iter().map(DiffReader::size).sum::<usize>();
             }
             for (index, (&id, query)) in ids.iter().zip(queries).enumerate().skip(read.sums.len()) {
-                let since = history.diffs.reader(id, cut.next(), self.cut);
+                let present = query.last_answered.map_or(self.cut, |last| last.min(self.cut));
+                let since = history.diffs.reader(id, cut.min(present).next(), present);
                 let earlier = less.get(index).cloned().unwrap_or_default();
                 if let Some(answer) = self.suspensions.answers.get(&id).cloned().or_else(|| query.answer.upgrade()) {
                     output.answers.insert(id, answer);

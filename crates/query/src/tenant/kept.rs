@@ -3,13 +3,17 @@
 use cutwater_protocol::{Cut, QueryId};
 
 use super::Tenant;
-use crate::history::{Kept, KeptQuery};
+use crate::history::{History, Kept, KeptQuery};
 
 impl Tenant {
     /// Adds the queries that it had at a cut that it has passed. Fails if one was suspended there, and has resumed since.
     pub(crate) fn keep(&self, cut: Cut, kept: &mut Kept) -> Option<()> {
-        for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.registered <= cut)
-        {
+        for (&id, query) in self.queries.iter().filter(|(_, query)| query.registered <= cut) {
+            match (&query.failure, query.last_answered) {
+                (Some(_), None) => continue,
+                (Some(reason), Some(last)) if last < cut => _ = kept.failures.insert(id, (last, reason.clone())),
+                _ => {}
+            }
             // What it has lost beyond the cut is made again.
             let (since, trimmed) = (query.since.min(cut), query.trimmed.min(cut));
             kept.queries.push(KeptQuery { id, first_cut: query.first_cut, since, trimmed, sealed: query.sealed });
@@ -21,7 +25,8 @@ impl Tenant {
     }
 
     /// Gives a query that has just been registered the history that was kept of it, if any.
-    pub(crate) fn restore(&mut self, id: QueryId, kept: &mut Kept) {
+    pub(crate) fn restore(&mut self, id: QueryId, history: &mut History) {
+        let kept = &mut history.kept;
         let Some((query, found)) = self.queries.get_mut(&id).zip(kept.query(id)) else { return };
         KeptQuery {
             id: _,
@@ -31,5 +36,8 @@ impl Tenant {
             sealed: query.sealed,
         } = found;
         self.suspensions.restore(id, kept);
+        if let Some((last, reason)) = kept.failures.remove(&id) {
+            self.end_after(id, last, Some(&reason), history);
+        }
     }
 }

@@ -3,12 +3,10 @@
 //! A tenant advances in a cycle. [`Tenant::step`] lends its engine to a [`Task`] with the next batch of cuts, the task
 //! runs on any thread, and [`Tenant::finish`] takes the engine back and publishes the results. A tenant has at most one
 //! task at a time. A long one comes back *paused* after each turn, and is given the deletions and saves that are due.
-//!
-//! A deletion or a failure does not wait for its cut. Nobody may read the query any more, so its remaining diffs are
-//! not needed, and a replay skips it.
 
 mod compiled;
 mod diff;
+mod ending;
 mod fork;
 mod frontier;
 mod kept;
@@ -40,7 +38,6 @@ use self::{compiled::CompiledQuery, frontier::Skip, retention::GapAnswers, state
 use crate::{
     backlog::{Backlog, Partition, QueueKey, Upstream},
     events::{ReadRequest, Requester},
-    history::History,
     revisions::Revisions,
     schedule::Counts,
     tenant_id::TenantId,
@@ -105,6 +102,8 @@ pub(crate) struct Tenant {
     plan_bytes: usize,
     /// The views that its queries name and do not read.
     unread_views: BTreeSet<(QueryId, ViewId)>,
+    /// The logged failures that it has yet to come to, each by its query's last cut.
+    due_failures: BTreeMap<(Cut, QueryId), String>,
     /// The queries that the engine has yet to drop.
     removed: Vec<QueryId>,
 }
@@ -171,6 +170,7 @@ impl Tenant {
             unstarted: BTreeMap::new(),
             plan_bytes: 0,
             unread_views: BTreeSet::new(),
+            due_failures: BTreeMap::new(),
             removed: Vec::new(),
         }
     }
@@ -274,42 +274,6 @@ impl Tenant {
             }),
         );
         self.uncompiled.insert((cut, query), text);
-    }
-
-    /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.
-    pub(crate) fn end(&mut self, id: QueryId, failure: Option<&str>, history: &mut History) -> bool {
-        let Some(query) = self.queries.swap_remove(&id) else { return false };
-        let Query { registered, first_cut, since, last_answered, failure: earlier, plan_bytes, text, .. } = *query;
-        // Its gaps are forgotten, so its history ends before the first.
-        let reached = self.suspensions.gaps_of(&[id]).bounds().map(Cut::previous).fold(self.cut, Cut::min);
-        let last_answered =
-            failure.and(if earlier.is_some() { last_answered } else { (since < reached).then_some(reached) });
-        text.iter().for_each(|text| text.patience.end());
-        self.plan_bytes -= plan_bytes;
-        if let Some(reason) = failure {
-            self.queries.insert(
-                id,
-                Box::new(Query {
-                    failure: Some(reason.to_owned()),
-                    first_cut,
-                    since,
-                    last_answered,
-                    ..Query::default()
-                }),
-            );
-        }
-        self.uncompiled.remove(&(registered, id));
-        self.unstarted.remove(&(registered, id));
-        for state in self.views.values_mut() {
-            state.readers.remove(&(registered, id));
-        }
-        self.unread_views.extract_if((id, ViewId(0))..=(id, ViewId(usize::MAX)), |_| true).for_each(drop);
-        self.suspensions.forget(id);
-        self.removed.push(id);
-        if !self.id.is_fork() && last_answered.is_none() {
-            history.diffs.remove(id);
-        }
-        earlier.is_none()
     }
 
     /// Its progress through a view, which it follows from now on.

@@ -1,31 +1,45 @@
 //! Evaluates some of a tenant's queries from scratch, in an engine of their own, over its views at a past cut.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cutwater_protocol::QueryId;
 use cutwater_rows::Changes;
 use cutwater_tenant::{Basis, Outcome, Tenant as Engine};
-use cutwater_topology::ViewId;
+use cutwater_topology::{Network, ViewId};
 
-use super::{Tenant, budget};
+use super::{Compiler, Tenant, budget};
 use crate::ingest::ViewRows;
 
 impl Tenant {
+    /// Has the failed ones among some queries compiled for the network of a past cut. A later one may be what has broken them.
+    pub(crate) fn bind_failed(&mut self, queries: &[QueryId], network: &Arc<Network>) {
+        for id in queries {
+            let failed = self.queries.get_mut(id).filter(|query| query.failure.is_some());
+            if let Some(text) = failed.and_then(|query| query.text.as_mut()) {
+                text.compiler = Compiler::of(network, text.compiler.is_operator, &mut None);
+            }
+        }
+    }
+
     /// The views that some of its queries may read.
     pub(crate) fn views_of(&self, queries: &[QueryId]) -> BTreeSet<ViewId> {
         let reads = |&view: &ViewId| queries.iter().any(|&id| self.query_reads(id, &[view].into()));
         let uncompiled = queries.iter().filter_map(|&id| self.uncompiled.get(&(self.queries.get(&id)?.registered, id)));
+        let failed =
+            queries.iter().filter_map(|id| self.queries.get(id).filter(|it| it.failure.is_some())?.text.as_ref());
         let named = uncompiled
+            .chain(failed)
             .flat_map(|text| text.compiler.network.views_named_in(&text.rules.join(), text.compiler.is_operator));
         self.views.keys().copied().filter(reads).chain(named).collect()
     }
 
-    /// The work of evaluating them, for any thread; `None` if one has ended. It gives no answers if one fails.
+    /// The work of evaluating them, for any thread; `None` if the rules of one are gone. It gives no answers if one fails.
     pub(crate) fn evaluation(
         &self,
         queries: &[QueryId],
     ) -> Option<impl FnOnce(ViewRows) -> Option<Vec<Changes>> + Send + use<>> {
-        let texts = queries.iter().map(|&id| Some((id, self.live(id)?.text.clone()?))).collect::<Option<Vec<_>>>()?;
+        let texts =
+            queries.iter().map(|&id| Some((id, self.queries.get(&id)?.text.clone()?))).collect::<Option<Vec<_>>>()?;
         let budget = budget(self.quotas);
         Some(move |views: ViewRows| {
             let mut engine = Engine::new(budget);

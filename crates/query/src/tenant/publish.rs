@@ -38,7 +38,9 @@ impl Tenant {
         events: &mut Vec<TenantEvent>,
     ) -> io::Result<()> {
         for (query, failure) in std::mem::take(&mut task.output.failures) {
-            self.fail_query(query, failure, history, events);
+            // In any other mode the cuts before the commit have no diffs.
+            let at = task.output.failed_at.remove(&query).filter(|_| matches!(task.input.mode, Mode::Advance));
+            self.fail_query(query, at.map_or(self.cut, |cut| cut.previous().max(self.cut)), failure, history, events);
         }
         events.extend(task.output.read_results.drain(..).map(TenantEvent::ReadCompleted));
         for (id, answer) in task.output.answers.extract_if(.., |_, _| task.input.reads.is_empty()) {
@@ -97,7 +99,7 @@ impl Tenant {
         has_more
     }
 
-    /// Moves so many diffs to the history, except those of queries that have ended meanwhile.
+    /// Moves so many diffs to the history, except those beyond the ends of their queries.
     fn record(
         &mut self,
         count: usize,
@@ -119,12 +121,15 @@ impl Tenant {
                 prefetch(&query.answer_bytes);
             }
             for diff in diffs.range_mut(batch) {
-                let Some(query) = self.queries.get_mut(&diff.query).filter(|query| query.failure.is_none()) else {
+                let query = self.queries.get_mut(&diff.query);
+                let Some(query) = query.filter(|it| it.failure.is_none() || Some(diff.cut) <= it.last_answered) else {
                     diff.rows = DiffRows::NONE;
                     continue;
                 };
                 query.answer = Weak::new();
-                query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+                if query.failure.is_none() {
+                    query.answer_bytes = query.answer_bytes.strict_add_signed(diff.growth);
+                }
             }
             for Diff { query, cut, rows, .. } in diffs.drain(batch).filter(|diff| !diff.rows.is_empty()) {
                 history.diffs.push(query, cut, rows);
@@ -153,20 +158,27 @@ impl Tenant {
     /// unless a build before 0.4.0 has registered them.
     pub(crate) fn fail_broken(&mut self, network: &Network, history: &mut History, events: &mut Vec<TenantEvent>) {
         let broken = self.unread_views.iter().filter(|(_, view)| !network.views.contains_key(view));
-        for query in Vec::from_iter(broken.map(|&(query, _)| query)) {
-            self.fail_query(query, Failure::Other(BrokenQueries::REASON.to_owned()), history, events);
+        for query in Vec::from_iter(broken.map(|&(id, _)| id).filter(|id| self.queries[id].last_answered.is_none())) {
+            self.fail_query(query, self.cut, Failure::Other(BrokenQueries::REASON.to_owned()), history, events);
         }
     }
 
     /// Fails a query that is still live, and emits the events that tell the registry and its watches why.
-    fn fail_query(&mut self, query: QueryId, failure: Failure, history: &mut History, events: &mut Vec<TenantEvent>) {
+    fn fail_query(
+        &mut self,
+        query: QueryId,
+        reached: Cut,
+        failure: Failure,
+        history: &mut History,
+        events: &mut Vec<TenantEvent>,
+    ) {
         let reason = match failure {
             Failure::Quota(quota) => QuotaExceeded { quota, limit: self.quotas.get(quota) }.to_string(),
             Failure::Other(reason) => reason,
         };
-        if self.live(query).is_some() && self.end(query, Some(&reason), history) {
-            events
-                .extend([TenantEvent::Ended(query), TenantEvent::Failed { tenant: self.name.clone(), query, reason }]);
+        if self.end_after(query, reached, Some(&reason), history) {
+            let (tenant, last_answered) = (self.name.clone(), self.queries[&query].last_answered);
+            events.extend([TenantEvent::Ended(query), TenantEvent::Failed { tenant, query, reason, last_answered }]);
         }
     }
 

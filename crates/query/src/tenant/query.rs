@@ -24,7 +24,7 @@ pub(crate) struct Query {
     /// The registry waits for no answer that is acknowledged below this cut, and takes no such acknowledgement.
     pub(crate) sealed: Cut,
     pub(crate) failure: Option<String>,
-    /// If it has failed, the cut up to which its diffs stay in the history, for the readers of named subscriptions.
+    /// If it has failed, or is about to, the cut up to which its diffs stay in the history, for the readers of named subscriptions.
     pub(crate) last_answered: Option<Cut>,
     /// Whether it is evaluated only for named subscriptions, as it has been deleted.
     pub(crate) is_deleted: bool,
@@ -32,7 +32,7 @@ pub(crate) struct Query {
     pub(super) acked: Vec<Acked>,
     /// The registry's gap answers, by their cuts.
     pub(super) gap_answers: BTreeMap<Cut, Saved>,
-    /// Its rules while it is live, from which it starts again after a gap.
+    /// Its rules, from which it starts again after a gap, and its past answers are recomputed.
     pub(super) text: Option<QueryText>,
     pub(super) answer_bytes: usize,
     pub(super) plan_bytes: usize,

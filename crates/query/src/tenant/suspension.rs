@@ -94,10 +94,14 @@ impl Suspensions {
         }
     }
 
-    pub(super) fn forget(&mut self, query: QueryId) {
+    /// Forgets a query, but for its gaps before the last cut at which it has an answer.
+    pub(super) fn end(&mut self, query: QueryId, last_answered: Option<Cut>) {
         self.answers.remove(&query);
         self.restored.remove(&query);
-        self.gaps.remove(&query);
+        if let Some((mut gaps, last)) = self.gaps.remove(&query).zip(last_answered) {
+            gaps.set(last.next(), false);
+            self.gaps.extend((!gaps.is_empty()).then_some((query, gaps)));
+        }
     }
 }
 

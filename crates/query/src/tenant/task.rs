@@ -125,6 +125,8 @@ pub(crate) struct TaskOutput {
     /// In the order of their cuts.
     pub(crate) diffs: VecDeque<Diff>,
     pub(crate) failures: Vec<(QueryId, Failure)>,
+    /// For those of a commit, its cut.
+    pub(super) failed_at: BTreeMap<QueryId, Cut>,
     /// The public views of which the tenant has begun to read further keys.
     pub(crate) views_with_new_keys: BTreeSet<ViewId>,
     /// The engine of a fork, and the views that it is without.
@@ -290,8 +292,12 @@ impl Task {
 
     /// A query that has failed has no answer in the engine, so it must end before the next read, commit or no commit.
     fn take_failures(&mut self) {
-        let failures = self.engine.take_failures().into_iter();
-        self.output.failures.extend(failures.map(|(query, reason)| (query, reason.into())));
+        self.engine.take_failures().into_iter().for_each(|(query, reason)| self.fail(query, reason.into()));
+    }
+
+    fn fail(&mut self, query: QueryId, failure: Failure) {
+        self.output.failures.push((query, failure));
+        self.output.failed_at.extend(self.staged.map(|cut| (query, cut)));
     }
 
     fn read_all(&mut self) -> io::Result<()> {
@@ -413,7 +419,7 @@ impl Task {
         for (query, outcome) in outcomes {
             let diff = match outcome {
                 Outcome::Failed(reason) => {
-                    self.output.failures.push((query, reason.into()));
+                    self.fail(query, reason.into());
                     continue;
                 }
                 Outcome::Changed(_) if self.input.mode.switch().is_some_and(|switch| switch.resumes(query)) => {

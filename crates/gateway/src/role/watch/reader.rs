@@ -127,8 +127,7 @@ impl Reader {
         let mut cut = not_before.max(after.unwrap_or_default());
         let mut position = self.position.max(record.complete_from);
         let has = BTreeSet::from_iter(self.has.iter().map(|&(id, _)| id));
-        let has_no_diffs =
-            |it: &&Member| it.query.is_none() || !has.contains(&it.id) || self.exhausted.contains(&it.id);
+        let has_no_diffs = |it: &&Member| it.query.is_none() || after.is_none() || self.exhausted.contains(&it.id);
         let until = loop {
             cut = first_with(cut, position)?;
             position = cuts.follower.at(cut).ok_or(Obstacle::Cuts((Publisher::Cuts, cut.0)))?.registry();

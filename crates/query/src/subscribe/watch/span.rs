@@ -1,11 +1,16 @@
 //! What the watch of a named subscription does beyond any other: it ends with its [`Span`], and holds large diffs back.
 
-use std::io;
+use std::{
+    io,
+    sync::Arc,
+    task::{Poll, ready},
+};
 
 use cutwater_protocol::{
-    Cut,
+    Cut, QueryId,
     watch::{EndReason, Piece, PieceKind, Span, Start, Subscription},
 };
+use cutwater_rows::Changes;
 
 use super::{Admission, Next, NextEvent, State, Watch};
 use crate::{schedule::Tenants, tenant::Query};
@@ -37,13 +42,14 @@ pub(super) fn end_at_failure(
     let (kept, mut ending) = (&queries[..queries.len() - span.added], None);
     for (index, query) in queries.iter().enumerate() {
         let Some(failure) = query.failure.clone().map(|reason| EndReason::Failed(index, reason)) else { continue };
-        // None of its whole answers is left, so the client must have one from which all diffs lead on.
+        // None of its answers is saved, so the client must be at a cut from which all diffs lead on.
         let goes_on = |last: &Cut| {
             matches!(subscription.start, Start::After(cursor) if cursor < *last
+                && span.first <= Some(*last)
                 && subscription.not_before <= cursor.next()
                 && kept.iter().all(|query| query.since <= cursor))
         };
-        let Some(last) = query.last_answered.filter(|_| index < kept.len()).filter(goes_on) else {
+        let Some(last) = query.last_answered.filter(goes_on) else {
             return Err(failure);
         };
         if span.until.is_none_or(|until| last.next() < until) {
@@ -51,6 +57,27 @@ pub(super) fn end_at_failure(
         }
     }
     Ok(ending)
+}
+
+/// The answers that failed queries had at their last cuts.
+type LastAnswers = Vec<(QueryId, Arc<Changes>)>;
+
+/// Recomputes those of the queries after the first `kept`. The engine has dropped them.
+pub(super) fn last_answers(watch: &Watch, kept: usize, tenants: &mut Tenants) -> Poll<Result<LastAnswers, EndReason>> {
+    let mut answers = Vec::new();
+    for (index, &id) in watch.queries.iter().enumerate().skip(kept) {
+        let failed = tenants.query(watch.tenant, id).and_then(|query| query.failure.clone().zip(query.last_answered));
+        let Some((reason, last)) = failed else { continue };
+        // The diffs that lead back from there may be yet to be published.
+        if tenants.cut(watch.tenant) < last {
+            return Poll::Pending;
+        }
+        match ready!(tenants.history.recomputed.answers(watch.tenant, &[id].into(), last)) {
+            Some(mut rows) => answers.push((id, Arc::new(rows.remove(0)))),
+            None => return Poll::Ready(Err(EndReason::Failed(index, reason))),
+        }
+    }
+    Poll::Ready(Ok(answers))
 }
 
 impl Watch {
