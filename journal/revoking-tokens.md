@@ -10,6 +10,8 @@ A leaked token could be stopped only by changing the secret on every host, and a
 
 Only the last was built. Its risk is a gateway with an old catalog, in two ways. One that starts by an old catalog links to no log server, as the revocations are part of the digest in its handshake.
 One whose supervisor hangs would have gone on for ever. The answers to its pings now name the version of the latest revocation, and after 2 s without that it serves nothing.
+That check was in the role, so it missed what the HTTP threads answer from the catalog alone: views, gateways, rules and the gateway's own metrics. Those now ask the role first, and also need cuts to be coming, as a gateway that is cut off hears no ping's answer.
+The price is that `/metrics` has only `cut_log_up` while the cut log is down. What the log servers wait for, and a known host's membership, are still served then, as the cluster cannot be mended without them.
 
 Issuers round `iat` down, so a token made right after `revoke` would have been void. The request answers only in the next second. The cluster's own tokens have milliseconds, so a client that holds the secret resumes at once.
 

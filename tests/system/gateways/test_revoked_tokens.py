@@ -15,6 +15,16 @@ def codes(urls, token):
     return {httpx.get(f"{url}/v1/queries", headers=headers, timeout=40, trust_env=False).status_code for url in urls}
 
 
+def served(url, token):
+    """What a gateway tells an operator's token of its own knowledge."""
+
+    def get(path):
+        return httpx.get(url + path, headers={"Authorization": f"Bearer {token}"}, timeout=40, trust_env=False)
+
+    paths = {path for path in ("/v1/views", "/v1/gateways") if get(path).status_code == 200}
+    return paths | {line for line in get("/metrics").text.splitlines() if line.startswith("cutwater_")}
+
+
 def test_earlier_tokens_are_void_through_a_restart_and_a_restore():
     with Cluster(FILES, "--shards", 1) as cluster:
         cluster.register("t", "q", QUERY)
@@ -50,5 +60,13 @@ def test_a_gateway_that_cannot_get_the_revocation_serves_nobody():
         os.kill(cluster.ups[3].pid, signal.SIGSTOP)
         cluster.ok("operator", "POST", "/v1/revocations", {"subject": "tenant:t"}, url=first)
         assert codes([third], token) == {503}
+        operator = cluster.token("operator")
+        assert served(third, operator) == {"cutwater_cut_log_up 0"}
+        assert cluster.once("operator", "GET", "/v1/hosts/127.0.0.1", url=third)[0] == 503
         os.kill(cluster.ups[3].pid, signal.SIGCONT)
         eventually(lambda: codes([third], token) == {401})
+        eventually(lambda: served(third, operator) > {"/v1/views", "/v1/gateways", "cutwater_cut_log_up 1"})
+
+        # To the third, that is as if it were cut off.
+        cluster.crash(1, 2)
+        eventually(lambda: served(third, operator) == {"cutwater_cut_log_up 0"})

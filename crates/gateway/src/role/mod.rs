@@ -185,6 +185,8 @@ impl Gateway {
         let shared = &mut self.shared;
         let stopping_for = self.shedder.stopping_since.map(|since| io.now() - since);
         match request {
+            Request::CheckRevocations if self.receives_cuts => shared.replies.push((request_id, Reply::Done)),
+            Request::CheckRevocations => return Err(self.stoppage.refusal()),
             _ if stopping_for.is_some_and(|time| {
                 matches!(request, Request::Ready | Request::Watch(_)) || time >= STOPPING_NOTICE
             }) =>

@@ -33,6 +33,8 @@ pub struct RequestId(pub u64);
 pub enum Request {
     /// Asks whether the gateway can take writes and queries: [`Reply::Done`].
     Ready,
+    /// Asks whether it would have heard of any revocation of tokens: [`Reply::Done`]. This precedes an answer that needs no other request.
+    CheckRevocations,
     /// Appends to a source: [`Reply::Written`].
     Write {
         /// The source.

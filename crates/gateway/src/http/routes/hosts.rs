@@ -57,7 +57,8 @@ pub(super) async fn join(
     let own = app.catalog();
     let has_its_place =
         own.layout.nodes_on(&host.name).next().is_some() && own.change_hosts(&joining(&own.layout)).is_ok();
-    let catalog = unless_stopped(change(&app, &operator, condition, joining), has_its_place.then_some(own)).await?;
+    let catalog =
+        unless_stopped(&app, change(&app, &operator, condition, joining), has_its_place.then_some(own)).await?;
     membership(&app, &operator, catalog).await
 }
 
@@ -75,7 +76,7 @@ pub(super) async fn read_membership(
     PathParameter(name): PathParameter<String>,
 ) -> Result<Json<Membership>, HttpError> {
     let own = Some(app.catalog()).filter(|own| own.layout.host_index(&name).is_some());
-    let catalog = unless_stopped(latest_catalog(&app), own).await?;
+    let catalog = unless_stopped(&app, latest_catalog(&app), own).await?;
     catalog.layout.host_index(&name).ok_or_else(|| refusal(HostError::Unknown(name)))?;
     membership(&app, &operator, catalog).await
 }
@@ -228,6 +229,7 @@ pub(super) async fn change_catalog(
 
 /// The catalog that the registry gives; or, if that does not answer soon, this gateway's `own`, provided that it will do.
 async fn unless_stopped(
+    app: &AppState,
     latest: impl Future<Output = Result<Arc<Catalog>, Refusal>>,
     own: Option<Arc<Catalog>>,
 ) -> Result<Arc<Catalog>, Refusal> {
@@ -235,7 +237,8 @@ async fn unless_stopped(
     match timeout(LOG_TIMEOUT, latest).await {
         Ok(Err(refusal)) if refusal.code != ErrorCode::Unavailable => Err(refusal),
         Ok(Ok(latest)) => Ok(latest),
-        _ => Ok(own),
+        // A host must be able to join a cluster that takes no cuts. But this is refused if a revocation is known to be lacking.
+        _ => super::waiting::Waits::ask(app).await.map(|_| own),
     }
 }
 

@@ -97,7 +97,9 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
         add_sources(&cluster, catalog.network(), &reported);
         add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
     }
-    let families = [app.metrics.registry.gather(), cluster.gather()].concat();
+    // A token that may have been revoked learns only that the cut log has not answered, as anybody can from `/readyz`.
+    let own = app.role.execute(crate::Request::CheckRevocations).await.map(|()| app.metrics.registry.gather());
+    let families = [own.unwrap_or_default(), cluster.gather()].concat();
     let text = TextEncoder::new().encode_to_string(&families).expect("a gathered family has a name and a series");
     ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response()
 }

@@ -287,6 +287,7 @@ pub(super) fn describe_columns(columns: &[plan::Column]) -> Vec<Column> {
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
 pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Result<Response, HttpError> {
+    app.role.execute(Request::CheckRevocations).await?;
     let (window, mut text) = (owner.account.page_window()?, Vec::new());
     let network = app.network();
     let readable = network.views.values().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));

@@ -75,6 +75,7 @@ pub(super) async fn list_gateways(
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
+    app.role.execute(Request::CheckRevocations).await?;
     let catalog = app.catalog();
     let nodes = catalog.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
     let gateways = nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() });
