@@ -86,7 +86,7 @@ def test_two_hosts_restart_in_turn_and_together_and_no_wrong_disk_loses_a_write(
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(278, match="the pair waits for its third")
+@pytest.mark.bug(278)
 def test_a_pair_goes_on_though_its_third_was_back_for_a_moment_as_a_partner_started():
     with Hosts() as cluster:
         lose_host_3(cluster)
@@ -99,9 +99,4 @@ def test_a_pair_goes_on_though_its_third_was_back_for_a_moment_as_a_partner_star
         cluster.signal_host(3, signal.SIGSTOP)
         cluster.signal_host(2, signal.SIGCONT)
         status, _ = cluster.offer(1, 2, patience=20)
-
-        # The remedy.
-        cluster.crash(1, 3)
-        cluster.launch(1)
-        cluster.add(2)
         assert status == 200, "the pair waits for its third"

@@ -32,8 +32,8 @@ pub(crate) type Ends = BTreeMap<Publisher, EntryId>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Pair {
     pub(super) partner: NodeId,
-    own: u64,
-    theirs: u64,
+    pub(super) own: u64,
+    pub(super) theirs: u64,
 }
 
 impl Pair {

@@ -12,6 +12,7 @@
 //!    word of its host, a [`Succession`], stands in for its answer.
 //!
 //! A server hears both its mates, unless it and one of them have sealed folders with the same [pair](super::pair). The third is then *excused*.
+//! One that has answered is still a witness. But unless its logs go beyond the partners', their recovery does not wait for it.
 //!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
@@ -161,10 +162,18 @@ impl RollCall<'_> {
     /// The mate that has not answered, and need not.
     pub(super) fn excused(&self) -> Option<NodeId> {
         let pair = self.answers[&self.me].pair?;
-        let is_paired = self.answers.get(&pair.partner)?.pair == Some(pair.mirrored(self.me));
-        let are_sealed = self.own_logs().all(|(&log, servers)| self.has_two_sealed(log, servers));
         let mut members = self.own_logs().flat_map(|(_, servers)| servers).copied();
-        members.find(|server| !self.answers.contains_key(server)).filter(|_| is_paired && are_sealed)
+        members.find(|server| !self.answers.contains_key(server)).filter(|_| self.is_enough(pair))
+    }
+
+    /// Whether both partners have sealed folders with a pair, and the third has shown no entry beyond theirs.
+    pub(super) fn is_enough(&self, pair: Pair) -> bool {
+        let partners = [self.me, pair.partner];
+        let end = |log, servers| self.heard(servers).filter_map(|(_, it)| Some(it.history.logs.get(&log)?.end)).max();
+        self.answers.get(&pair.partner).is_some_and(|partner| partner.pair == Some(pair.mirrored(self.me)))
+            && self
+                .own_logs()
+                .all(|(&log, all)| self.has_two_sealed(log, &partners) && end(log, all) == end(log, &partners))
     }
 
     /// The logs that the server or a mate has, unless one of them has files of a log that its catalog lacks.
@@ -300,6 +309,38 @@ mod tests {
     use cutwater_protocol::{BranchId, LogEnd};
 
     use super::*;
+
+    #[test]
+    fn a_pair_is_enough_unless_a_partner_is_unsealed_or_the_third_has_more() {
+        let [me, partner, third] = [0, 1, 2].map(NodeId);
+        let (pair, servers) =
+            (Pair { partner, own: 1, theirs: 2 }, [(Publisher::Cuts, vec![me, partner, third])].into());
+        let (damaged, known, testimony) = Default::default();
+        let history = |index| {
+            let end = LogEnd { end: EntryId { term: 1, index }, committed: 0, term: 1 };
+            History { logs: [(Publisher::Cuts, end)].into(), ..History::default() }
+        };
+        for (ends, seal, is_enough) in
+            [([4, 5, 5], Seal::Intact, true), ([4, 5, 6], Seal::Intact, false), ([4, 5, 3], Seal::Missing, false)]
+        {
+            let (histories, pairs) = (ends.map(history), [Some(pair), Some(pair.mirrored(me)), None]);
+            let answer = |server: NodeId| Answer {
+                folder: FolderId(server.0 as _),
+                seal: if server == partner { seal } else { Seal::Intact },
+                damaged: &damaged,
+                incarnation: Incarnation(0),
+                stage: Stage::Starting,
+                last_tenure: None,
+                known: &known,
+                pair: pairs[server.0],
+                history: &histories[server.0],
+                holdings: Holdings::default(),
+                testimony: &testimony,
+            };
+            let answers = [me, partner, third].map(|server| (server, answer(server))).into();
+            assert_eq!(RollCall { me, servers: &servers, answers }.is_enough(pair), is_enough, "{ends:?}");
+        }
+    }
 
     #[test]
     fn a_folder_of_an_earlier_format_is_outdated_once_a_mate_has_an_entry_in_their_branch() {

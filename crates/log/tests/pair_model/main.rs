@@ -75,6 +75,18 @@ fn no_order_of_pairs_restarts_bad_disks_and_successors_loses_the_write() {
     }
 }
 
+/// So the searches cover that case. The server is stricter: it waits for a third that has shown more than the partners have.
+#[test]
+fn a_partner_may_recover_without_a_third_that_it_has_heard() {
+    let model = Pairs { bounds: bounds([0, 0, 1], 1, None), without: None };
+    let steps = ["Pledge(0, 1)", "Pledge(1, 0)", "Record(0", "Record(1", "Restart(0)", "Greet(2, 0)", "Greet(1, 0)"];
+    let mut state = model.init_states().remove(0);
+    for wanted in steps.into_iter().chain(["Answer(1, 0)", "Write(0, 1)"]) {
+        let next = model.next_steps(&state).into_iter().find(|(step, _)| format!("{step:?}").starts_with(wanted));
+        (_, state) = next.expect(wanted);
+    }
+}
+
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;

@@ -136,8 +136,7 @@ impl Peers {
             return Err(retire(io));
         }
         let roll_call = self.roll_call(io.now());
-        let does_without_third = roll_call.excused().is_some();
-        let is_free = heard.len() + usize::from(does_without_third) >= self.mates().count()
+        let is_free = heard.len() + usize::from(roll_call.excused().is_some()) >= self.mates().count()
             && heard.iter().all(|it| !it.standing.has_other);
         let obstacle = roll_call.check().err().map(|obstacle| self.explain(obstacle));
         if obstacle.is_none()
@@ -149,6 +148,7 @@ impl Peers {
         {
             let branch = roll_call.branch().map(|branch| (BranchId(io.random()), branch));
             let earlier_logs = roll_call.logs_of_set();
+            let does_without_third = self.pairing.pair().is_some_and(|pair| roll_call.is_enough(pair));
             // Its new tenure leaves no sign of that.
             if roll_call.is_outdated(self.me) {
                 survey::note_damage(&*io.disk(), Wal::NAME)?;
