@@ -33,6 +33,8 @@ The other audits had `--faults all,corrupt --hosts 3` and clingo, and those of t
 | 31020084 | A program stayed failed for all, though only one tenant ran away. | fixed |
 | 31022007 | A common relation runs away, and three tenants are blamed in turn. They return at three cuts, where the checker expects one. | the checker was obsolete |
 
+282 has since been fixed: a gateway takes no write until a replica of the cut log has told it the epoch, for which one replica is enough. The source's leader could have sent the epoch instead, but after a restart it too may have none.
+
 ## Not explained, and not checked
 
 - On a35d1ade, seed 310051 got 253 writes through and no `apply`, and recovered once the faults ended. On 04aa0efc it got 2,604 and eleven. The first run had a load of 300, and its logs are gone.
