@@ -35,6 +35,10 @@ The other audits had `--faults all,corrupt --hosts 3` and clingo, and those of t
 
 282 has since been fixed: a gateway takes no write until a replica of the cut log has told it the epoch, for which one replica is enough. The source's leader could have sent the epoch instead, but after a restart it too may have none.
 
+So has 281. The preview rebuilt waiting queries one by one, and listed the first that did not fit; an evaluator rebuilds them together, and ends the one that has grown most since the gap began.
+Where they do not fit, the preview now evaluates the tenant before the gap and does the same. Sorting by the growth of the answers would have been cheaper, but misses inner relations and the queries that did not wait.
+Once the streams have dropped that cut only the evaluator knows, so the tenant's other queries are listed as undecided.
+
 ## Not explained, and not checked
 
 - On a35d1ade, seed 310051 got 253 writes through and no `apply`, and recovered once the faults ended. On 04aa0efc it got 2,604 and eleven. The first run had a load of 300, and its logs are gone.

@@ -94,6 +94,11 @@ impl Tenant {
         }
     }
 
+    /// Takes over what another engine has noted of the queries that it has suspended.
+    pub fn adopt_suspended(&mut self, other: &mut Tenant) {
+        self.suspended.extend(std::mem::take(&mut other.suspended));
+    }
+
     /// Whether a query has run here until it was suspended.
     pub fn has_suspended(&self, query: QueryId) -> bool {
         self.suspended.contains_key(&query)

@@ -18,8 +18,9 @@ DEAR = "n = range(0, 20000), n * (n + x + 1) = 0"
 """A row costs a good part of a `work` of 100,000, so a query that has it can grow only by many cuts."""
 
 
-def cluster_with(network, files=None):
-    return Cluster({"network.toml": network, "s.dl": ".decl e, f, g(x: number)", "p.dl": FAILING % -1} | (files or {}))
+def cluster_with(network, files=None, *flags):
+    defaults = {"network.toml": network, "s.dl": ".decl e, f, g(x: number)", "p.dl": FAILING % -1}
+    return Cluster(defaults | (files or {}), *flags)
 
 
 def register(cluster, tenant, body, name="q"):
@@ -192,3 +193,26 @@ def test_a_mend_that_lowers_quotas_lists_each_query_that_may_end():
         inserts = [(it["tenant"], it["query"], it["inserts"]) for it in report["queries"]]
         assert inserts == [("leaves", "grown", 200), ("two", "a", 200)]
         assert broken(report) == [("room", "f"), ("room", "o"), ("two", "a"), ("two", "b")]
+
+
+@pytest.mark.bug(281)
+@pytest.mark.parametrize(("culprit", "is_forgotten"), [("early", False), ("steady", False), ("early", True)])
+def test_the_query_that_is_listed_is_the_one_that_has_grown_most_during_the_failure(culprit, is_forgotten):
+    bodies = {"early": "o(x), x >= 1000", "late": "o(x), x >= 0, x < 1000", "steady": "f(x)"}
+    with cluster_with(NETWORK + "quotas.t.rows = 100", {}, *["--retention", "1s"] * is_forgotten) as cluster:
+        for name, body in bodies.items():
+            register(cluster, "t", body, name)
+        assert not ended(cluster, cluster.write("s", insert={"e": numbers(60)}), bodies)
+        cluster.write("s", insert={"e": [[-1]]})
+        await_failure(cluster)
+        position = cluster.write("s", insert={"e" if culprit == "early" else "f": numbers(1000, 1050)})
+        assert is_served(cluster, position, "steady")
+        if is_forgotten:
+            eventually(lambda: preview(cluster, MEND).get("undecided"))
+        report = preview(cluster, MEND)
+        apply(cluster)
+        assert ended(cluster, position, bodies) == [culprit]
+        if is_forgotten:
+            assert {it["query"] for it in report["broken"] + report["undecided"]} == set(bodies)
+        else:
+            assert (broken(report), counts(report), report.get("undecided")) == ([("t", culprit)], [], None)

@@ -99,16 +99,11 @@ pub(super) async fn compare(
 pub(super) fn recall(
     (cluster, catalog): (&Cluster, &Catalog),
     next: &Network,
-    mut earlier: BTreeMap<ViewId, Vec<Changes>>,
+    earlier: BTreeMap<ViewId, Vec<Changes>>,
     queries: &[RegisteredQuery],
     (waiting, findings): (&mut Waiting, &mut Findings),
 ) {
-    let mut views = Views::default();
-    for id in views_of(queries) {
-        let view = &next.views[&id];
-        views.differences.insert(id, Shares::new(view, Vec::new()));
-        views.add_rows((id, view), earlier.remove(&id).unwrap_or_default());
-    }
+    let views = Views::earlier(next, earlier);
     for own in by_tenant(&Vec::from_iter(queries)) {
         TenantPreview::new((cluster, catalog), next, &views, own).recall(waiting, findings);
         if cluster.patience.times() == 0 {
@@ -148,6 +143,17 @@ pub(super) fn views_of<'q>(queries: impl IntoIterator<Item = &'q RegisteredQuery
 }
 
 impl Views {
+    /// The rows that some views had at an earlier cut, with no differences.
+    pub fn earlier(next: &Network, rows: BTreeMap<ViewId, Vec<Changes>>) -> Views {
+        let mut views = Views::default();
+        for (id, rows) in rows {
+            let view = &next.views[&id];
+            views.differences.insert(id, Shares::new(view, Vec::new()));
+            views.add_rows((id, view), rows);
+        }
+        views
+    }
+
     /// The rows that the views of some queries would have, with no differences.
     pub async fn after(
         cluster: &Cluster,

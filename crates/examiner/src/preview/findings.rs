@@ -1,6 +1,6 @@
 //! What a preview has found out about the queries so far, and its document.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::{AnswerPreview, BrokenQuery, Change, Preview};
 use cutwater_protocol::{QueryId, log::RegisteredQuery};
@@ -24,7 +24,7 @@ pub(super) struct Findings {
     ended: BTreeMap<QueryId, BrokenQuery>,
     /// Those that would get its diff, but are beyond a quota. They take room until they are ended.
     at_risk: BTreeMap<QueryId, BrokenQuery>,
-    /// Those that wait, and that the preview has not evaluated to the end.
+    /// Those that wait, and that the preview has not evaluated to the end, or that may be ended for one that waits.
     undecided: BTreeMap<QueryId, BrokenQuery>,
 }
 
@@ -75,7 +75,10 @@ impl Findings {
     }
 
     /// Its lists are by tenant, and then by name.
-    pub fn into_preview(self) -> Preview {
+    pub fn into_preview(mut self) -> Preview {
+        // One may have been ended only once those that wait have come back.
+        let ended = BTreeSet::from_iter(self.ended.values().map(|it| (&it.tenant, &it.query)));
+        self.changed.retain(|it| !ended.contains(&(&it.tenant, &it.query)));
         let mut broken = Vec::from_iter(self.ended.into_values().chain(self.at_risk.into_values()));
         let (mut queries, mut undecided) = (self.changed, Vec::from_iter(self.undecided.into_values()));
         for list in [&mut broken, &mut undecided] {

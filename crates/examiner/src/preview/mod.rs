@@ -82,6 +82,7 @@ async fn compare(
     for (last, mut group) in groups {
         let unanswered = gaps::take_unanswered(cluster, &mut group, last).await?;
         waiting.answers.extend(unanswered.iter().map(|query| (query.known.id, Changes::default())));
+        waiting.last_cuts.extend(group.iter().map(|query| (query.known.id, last)));
         match gaps::rows_at((cluster, catalog), &answers::views_of(&group), last).await? {
             Some(rows) => {
                 let known = (&mut waiting, &mut findings);

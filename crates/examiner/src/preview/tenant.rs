@@ -4,15 +4,21 @@
 //! and one of them may be a runaway that its evaluator has yet to end. So a long load asks the registry now and then, and goes on
 //! without the queries that have ended.
 //!
-//! Queries that wait for a failed program come back as they do in an evaluator: by a rebuild, one by one, into the room that the
+//! Queries that wait for a failed program come back by a rebuild, one by one, into the room that the
 //! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild may take thousands of quotas of
 //! work. A preview spends far less. The query with which that runs out is *undecided*, and so are those that come back after it.
+//! If they do not all fit, `culprits` finds which an evaluator would end.
+
+mod culprits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::QueryId;
-use cutwater_engine::Budget;
-use cutwater_protocol::log::{self, RegisteredQuery};
+use cutwater_engine::{Budget, OverBudget};
+use cutwater_protocol::{
+    Cut,
+    log::{self, RegisteredQuery},
+};
 use cutwater_rows::{Changes, Tally};
 use cutwater_tenant::{Basis, Outcome, Tenant, Usage};
 use cutwater_topology::{Catalog, Network, Shard, ViewId};
@@ -40,6 +46,8 @@ const MIN_WAITING_WORK: u64 = 1 << 28;
 pub(super) struct Waiting {
     /// The last answer of each that is to be rebuilt.
     pub answers: BTreeMap<QueryId, Changes>,
+    /// The cut of that answer, for each that has had one.
+    pub last_cuts: BTreeMap<QueryId, Cut>,
     /// The tenants that have any to be rebuilt.
     pub tenants: BTreeSet<String>,
     /// Those that would begin to wait.
@@ -48,6 +56,7 @@ pub(super) struct Waiting {
 
 pub(super) struct TenantPreview<'a> {
     cluster: &'a Cluster,
+    catalog: &'a Catalog,
     next: &'a Network,
     views: &'a Views,
     name: &'a str,
@@ -61,7 +70,7 @@ pub(super) struct TenantPreview<'a> {
 impl<'a> TenantPreview<'a> {
     /// `queries` are of one tenant, and there is at least one.
     pub fn new(
-        (cluster, catalog): (&'a Cluster, &Catalog),
+        (cluster, catalog): (&'a Cluster, &'a Catalog),
         next: &'a Network,
         views: &'a Views,
         queries: &[&'a RegisteredQuery],
@@ -70,7 +79,7 @@ impl<'a> TenantPreview<'a> {
         let present = cluster.network.quotas.of(name);
         let highest = budget_of(catalog.former_quotas().map_or(present, |former| former.of(name).max(present)));
         let queries = queries.iter().map(|&query| (query.known.id, query)).collect();
-        TenantPreview { cluster, next, views, name, queries, read, highest }
+        TenantPreview { cluster, catalog, next, views, name, queries, read, highest }
     }
 
     /// Adds the outcomes of queries that do not wait.
@@ -122,9 +131,7 @@ impl<'a> TenantPreview<'a> {
         queries: &[QueryId],
         findings: &mut Findings,
     ) -> Vec<(QueryId, Outcome)> {
-        let quotas = self.highest.max(budget(self.next, self.name)).work.saturating_mul(WAITING_QUOTAS);
-        let work = quotas.max(MIN_WAITING_WORK);
-        let (end, mut failures) = (tenant.usage().work.saturating_add(work), Vec::new());
+        let (end, mut failures) = (tenant.usage().work.saturating_add(self.waiting_work()), Vec::new());
         for (place, &id) in queries.iter().enumerate() {
             let mut outcomes = None;
             if !findings.is_undecided(id) {
@@ -147,16 +154,36 @@ impl<'a> TenantPreview<'a> {
         failures
     }
 
-    /// Adds the outcomes of those that wait, beside those that do not. The views have no differences.
-    pub async fn resume(mut self, waiting: &Waiting, findings: &mut Findings) {
+    fn waiting_work(&self) -> u64 {
+        self.highest.max(budget(self.next, self.name)).work.saturating_mul(WAITING_QUOTAS).max(MIN_WAITING_WORK)
+    }
+
+    /// An engine with the queries that do not wait, and with the rows and the quotas after the revision.
+    async fn load_others(&mut self, waiting: &Waiting) -> Tenant {
         let mut tenant = self.engine(self.highest);
-        let waits = |id: &&QueryId| waiting.answers.contains_key(id);
-        self.queries.keys().filter(|id| !waits(id)).for_each(|&id| self.start(&mut tenant, id, Some(Basis::Passed)));
+        let others = self.queries.keys().filter(|id| !waiting.answers.contains_key(id));
+        others.for_each(|&id| self.start(&mut tenant, id, Some(Basis::Passed)));
         self.stage(&mut tenant, AFTER, &[&self.views.rows]);
         self.commit(&mut tenant, self.first_fuel()).await;
         tenant.set_budget(budget(self.next, self.name));
-        let resuming = Vec::from_iter(self.queries.keys().filter(waits).copied());
+        tenant
+    }
+
+    /// Adds the outcomes of those that wait, beside those that do not. The views have no differences.
+    pub async fn resume(mut self, waiting: &Waiting, findings: &mut Findings) {
+        let mut tenant = self.load_others(waiting).await;
+        let resuming = Vec::from_iter(self.queries.keys().copied().filter(|id| waiting.answers.contains_key(id)));
         let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, findings);
+        let is_decided = !resuming.iter().any(|&id| findings.is_undecided(id));
+        let mut guess = outcomes.iter().find(|it| lacks_room(it) && is_decided).map(|(id, _)| self.queries[id]);
+        if guess.is_some()
+            && self.queries.len() > 1
+            && let Some(together) = self.resume_together(waiting, &outcomes).await
+        {
+            outcomes.retain(|it| !lacks_room(it));
+            outcomes.extend(together.1);
+            (tenant, guess) = (together.0, None);
+        }
         let failed = failed_in(&outcomes);
         for id in resuming.into_iter().filter(|&id| !failed.contains(&id) && !findings.is_undecided(id)) {
             let mut net = Tally::default();
@@ -168,6 +195,7 @@ impl<'a> TenantPreview<'a> {
         drop(tenant);
         self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
         self.add_beyond_lowered_quotas(view_rows, findings).await;
+        guess.inspect(|guess| self.add_other_suspects(guess, findings));
     }
 
     /// The outcomes of those that the registry has not ended.
@@ -261,6 +289,11 @@ impl<'a> TenantPreview<'a> {
 
 fn has_failed((_, outcome): &(QueryId, Outcome)) -> bool {
     matches!(outcome, Outcome::Failed(_))
+}
+
+/// Whether it has failed for a quota that its tenant's queries share.
+fn lacks_room((_, outcome): &(QueryId, Outcome)) -> bool {
+    matches!(outcome, Outcome::Failed(OverBudget::Rows(_) | OverBudget::Bytes(_)))
 }
 
 fn failed_in(outcomes: &[(QueryId, Outcome)]) -> BTreeSet<QueryId> {
