@@ -33,9 +33,9 @@ The other audits had `--faults all,corrupt --hosts 3` and clingo, and those of t
 | 31020084 | A program stayed failed for all, though only one tenant ran away. | fixed |
 | 31022007 | A common relation runs away, and three tenants are blamed in turn. They return at three cuts, where the checker expects one. | the checker was obsolete |
 
-282 has since been fixed: a gateway takes no write until a replica of the cut log has told it the epoch, for which one replica is enough. The source's leader could have sent the epoch instead, but after a restart it too may have none.
+For 282, a gateway first refused writes until it knew the epoch (686e649e). That was wrong, as four tests showed: one that starts while the cut log is down must take writes.
 
-So has 281. The preview rebuilt waiting queries one by one, and listed the first that did not fit; an evaluator rebuilds them together, and ends the one that has grown most since the gap began.
+281 has since been fixed. The preview rebuilt waiting queries one by one, and listed the first that did not fit; an evaluator rebuilds them together, and ends the one that has grown most since the gap began.
 Where they do not fit, the preview now evaluates the tenant before the gap and does the same. Sorting by the growth of the answers would have been cheaper, but misses inner relations and the queries that did not wait.
 Once the streams have dropped that cut only the evaluator knows, so the tenant's other queries are listed as undecided.
 

@@ -193,10 +193,6 @@ impl Gateway {
             {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is stopping; try another"));
             }
-            // Their answers have a history, which names the epoch.
-            Request::Write { .. } | Request::LatestWrite { .. } if shared.cuts.follower.epoch().is_none() => {
-                return Err(self.stoppage.refusal());
-            }
             // Sources do not need the cut log. But with neither in reach, another gateway is more likely to succeed.
             Request::Write { source, batch } if self.receives_cuts || shared.can_reach(source) => {
                 let call = CallTag { request_id, purpose: Purpose::Source };

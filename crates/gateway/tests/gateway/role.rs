@@ -43,19 +43,6 @@ fn follow_and_acknowledge(cluster: &mut Cluster) -> (RequestId, Cursor) {
     (request_id, cursor)
 }
 
-/// Bug 282: the write's history would name no epoch.
-#[test]
-fn a_gateway_takes_no_write_until_it_knows_its_epoch() {
-    let mut cluster = Cluster::start();
-    cluster.world.restart(cluster.gateway);
-    cluster.withhold_cuts();
-    cluster.world.run_for(Duration::from_secs(1));
-    assert_eq!(code(cluster.call(write("ann", 0..1))), ErrorCode::Unavailable);
-    cluster.finish_replay();
-    cluster.await_readiness(true);
-    assert!(matches!(cluster.call(write("ann", 0..1)), Reply::Written(Position(1), _)));
-}
-
 #[test]
 fn watches_leave_a_dead_paused_or_unreachable_copy_within_a_second_and_miss_nothing() {
     let faults: [fn(&mut World, NodeId); 3] = [World::kill, World::pause, |world, node| world.isolate(&[node])];
