@@ -1,6 +1,9 @@
 //! The documents that describe the cluster: those of `/v1/status`, `/v1/views` and `/v1/gateways`.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -245,6 +248,10 @@ pub struct Relation {
     /// The names of its key's columns, if it has a key. Under one without columns it has at most one row.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<Vec<String>>,
+    /// By the name of each last column that a row may lack, the value that it then has.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, crate::row::schema::Value>)]
+    pub defaults: BTreeMap<String, serde_json::Value>,
 }
 
 /// Rules over sources and other programs.

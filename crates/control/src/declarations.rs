@@ -1,7 +1,7 @@
 //! Has each source's log declare the relations that the catalog gives it, at the cut log's leader.
 //!
-//! A revision is committed only once its new relations are declared. The first revision's, and those of a cluster from before
-//! format 10, are declared here too, and writes wait for that. A declaration can be repeated, so a new leader just sends all again.
+//! A revision is committed only once its new relations are declared. The first revision's, those of a cluster from before
+//! format 10, and added columns are declared here too, and writes wait for that. A declaration can be repeated, so a new leader just sends all again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,14 +13,17 @@ use cutwater_topology::{Catalog, Network, RelationTable, SourceId, TableDigest};
 /// A declaration is sent again if no answer has come within this time.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Tells the tables of a source apart: by their relations, and by how many columns those have.
+type Version = (TableDigest, usize);
+
 pub(super) struct Declarations {
-    pub(super) client: Client<(SourceId, TableDigest)>,
+    pub(super) client: Client<(SourceId, Version)>,
     sources: BTreeMap<SourceId, Wanted>,
 }
 
 struct Wanted {
     table: RelationTable,
-    digest: TableDigest,
+    version: Version,
     state: State,
 }
 
@@ -50,18 +53,20 @@ impl Declarations {
         self.client.reconfigure(catalog.layout.clone());
         for source in catalog.source_ids() {
             let table = catalog.relation_table(source);
-            let digest = table.digest();
-            if self.sources.get(&source).is_none_or(|known| known.digest != digest) {
+            let version @ (digest, _) = (table.digest(), table.iter().map(|(_, it)| it.columns.len()).sum());
+            if self.sources.get(&source).is_none_or(|known| known.version != version) {
                 let state = if digest == TableDigest::default() { State::Declared } else { State::Due(Instant::START) };
-                self.sources.insert(source, Wanted { table, digest, state });
+                self.sources.insert(source, Wanted { table, version, state });
             }
         }
     }
 
     /// Sends what is due if it `leads`.
     pub(super) fn poll(&mut self, io: &mut dyn Io, leads: bool) {
-        while let Some(((source, digest), reply)) = self.client.take_reply() {
-            let Some(wanted) = self.sources.get_mut(&source).filter(|wanted| wanted.digest == digest) else { continue };
+        while let Some(((source, version), reply)) = self.client.take_reply() {
+            let Some(wanted) = self.sources.get_mut(&source).filter(|wanted| wanted.version == version) else {
+                continue;
+            };
             wanted.state = match reply {
                 Reply::Done => State::Declared,
                 Reply::Contradicted(why) => {
@@ -79,7 +84,7 @@ impl Declarations {
         for (&source, wanted) in self.sources.iter_mut().filter(|_| leads) {
             if matches!(wanted.state, State::Due(at) if at <= io.now()) {
                 let request = Request::Declare { source, table: wanted.table.clone() };
-                self.client.submit(io, (source, wanted.digest), request, TIMEOUT);
+                self.client.submit(io, (source, wanted.version), request, TIMEOUT);
                 wanted.state = State::Sent;
             }
         }

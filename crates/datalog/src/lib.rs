@@ -65,6 +65,11 @@ pub fn compile_query<'v>(text: &str, views: &dyn Fn(&str) -> Option<&'v [plan::C
     compile_as(Role::Query(&views), &[File::new("query", text)]).map(|(plan, _)| plan)
 }
 
+/// With how many columns a query reads each relation. It only parses the text.
+pub fn query_arities(text: &str) -> std::collections::BTreeMap<String, usize> {
+    lints::arities(&syntax::parse(&[File::new("query", text)], &limits::QUERY, &mut Report::default()))
+}
+
 /// The relations that a source's files declare, in order. Anything else in the files must be free of errors.
 pub fn schema(files: &[File]) -> Result<Vec<plan::Relation>, Diagnostics> {
     checked(Role::Program, files).map(|program| program.relations)

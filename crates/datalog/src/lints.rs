@@ -29,10 +29,17 @@ pub(crate) fn bad_addresses(text: &Text<'_>, report: &mut Report) {
     }
 }
 
-/// Where a rule has each variable, and the arguments of its `cidr_contains`.
+/// How many arguments the bodies of a text give each relation, where they first name it.
+pub(crate) fn arities(text: &Text<'_>) -> BTreeMap<String, usize> {
+    let atoms = text.rules.iter().flat_map(|rule| Uses::of(rule).atoms).rev();
+    atoms.map(|atom| (atom.relation.text.to_owned(), atom.arguments.len())).collect()
+}
+
+/// Where a rule has each variable, the atoms of its body, and the arguments of its `cidr_contains`.
 #[derive(Default)]
 struct Uses<'r> {
     variables: BTreeMap<&'r str, Vec<Span>>,
+    atoms: Vec<&'r Atom<'r>>,
     addresses: Vec<&'r Expression<'r>>,
 }
 
@@ -46,8 +53,9 @@ impl<'r> Uses<'r> {
 
     fn formula(&mut self, formula: &'r Formula<'r>) {
         match formula {
-            Formula::Condition(Condition::Atom(Atom { relation, arguments, .. })) => {
-                self.arguments(test_named(relation.text), arguments);
+            Formula::Condition(Condition::Atom(atom)) => {
+                self.atoms.push(atom);
+                self.arguments(test_named(atom.relation.text), &atom.arguments);
             }
             Formula::Condition(Condition::Test(test, sides)) => self.arguments(Some(*test), &sides[..]),
             Formula::Condition(Condition::Truth(..)) => {}

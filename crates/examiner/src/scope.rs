@@ -12,7 +12,7 @@ use cutwater_datalog::{
 };
 use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
 use cutwater_protocol::examine::Failure;
-use cutwater_rows::{Changes, Row, Sign, Tally, Value};
+use cutwater_rows::{Arity, Changes, Row, Sign, Tally, Value};
 use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard, SourceId};
 
 use crate::task::{Cluster, Wanted};
@@ -44,14 +44,14 @@ pub(crate) struct Evaluated {
     pub tables: Tables,
     /// How much memory is left for the search.
     pub room: u64,
-    /// By the name of each input of the plan: the relations of which it is the union, with their rows.
+    /// By the name of each input of the plan: the relations of which it is the union, with their rows. Those may have further columns.
     pub origins: BTreeMap<String, Vec<(Output, Changes)>>,
 }
 
 impl<'n> Scope<'n> {
     pub fn of_query(network: &'n Network, tenant: &'n str, text: &str) -> Result<Self, Failure> {
-        let find =
-            |name: &str| network.readable_view(name, tenant == Shard::OPERATOR).map(|view| &network.views[&view]);
+        let finder = network.view_finder(text, tenant == Shard::OPERATOR);
+        let find = |name: &str| finder(name).map(|view| &network.views[&view]);
         // It does not check against the views of a revision from before it was registered.
         let rules = Rules::of_query(text, &|name| Some(&find(name)?.columns)).map_err(|_| Failure::Gone)?;
         let input = |relation: &Relation| {
@@ -130,10 +130,10 @@ impl<'n> Scope<'n> {
         let loaded = loaded.ok_or_else(|| self.failure(OverBudget::Bytes(self.budget.bytes)))?;
         tracing::debug!(bytes = loaded.values().map(Changes::size).sum::<usize>(), "evaluating");
         let (mut origins, mut inputs) = (BTreeMap::new(), Vec::new());
-        for (id, Relation { name, .. }) in plan.inputs() {
+        for (id, Relation { name, columns, .. }) in plan.inputs() {
             let restricted = |wanted: &Wanted| (wanted.output, restrict(&loaded[wanted], &on(name)));
             let from = Vec::from_iter(wanted(name).iter().map(restricted));
-            inputs.push((id, union(from.iter().map(|(_, rows)| rows))));
+            inputs.push((id, union(from.iter().map(|(_, rows)| rows), columns.len())));
             origins.insert(name.clone(), from);
         }
         drop(loaded);
@@ -195,15 +195,22 @@ fn restrict(rows: &Changes, restrictions: &[&Restriction]) -> Changes {
     if restrictions.is_empty() { rows.clone() } else { rows.filter(|row| restrictions.iter().all(|it| meets(row, it))) }
 }
 
-/// Each row of some sets, once.
-pub(crate) fn union<'c>(sets: impl Iterator<Item = &'c Changes>) -> Changes {
+/// The first so many columns of each row of some sets, once.
+fn union<'c>(sets: impl Iterator<Item = &'c Changes>, width: usize) -> Changes {
     let sets = Vec::from_iter(sets.filter(|rows| !rows.is_empty()));
-    if let [only] = sets[..] {
+    if let [only] = sets[..]
+        && !is_wider(only, width)
+    {
         return only.clone();
     }
     let mut tally = Tally::default();
-    sets.into_iter().for_each(|rows| tally.add_all(rows));
+    sets.into_iter().for_each(|rows| tally.add_all(&Arity::exactly(width).fit(rows)));
     tally.iter().map(|(row, _)| (Sign::Insert, row)).collect()
+}
+
+/// Whether the rows of a relation have more than so many columns.
+pub(crate) fn is_wider(rows: &Changes, width: usize) -> bool {
+    rows.chunks().next().is_some_and(|chunk| chunk.width() > width)
 }
 
 pub(crate) fn program_named(network: &Network, name: &str) -> Option<ProgramId> {

@@ -163,7 +163,10 @@ impl Cluster {
         let selection = |(label, Wanted { output, having }): (usize, &Wanted)| {
             // A shard so small that it has hardly another symbol.
             let tenants = having.map(|(column, symbol)| (column, Shard::of(symbol.as_bytes(), u32::MAX)));
-            (output.publisher, Selection { tenants, ..Selection::all(output.relation, label) })
+            (
+                output.publisher,
+                Selection { tenants, arity: self.network.arity(*output), ..Selection::all(output.relation, label) },
+            )
         };
         if loaded.is_empty() {
             return Ok(known);

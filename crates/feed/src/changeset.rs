@@ -126,7 +126,7 @@ mod tests {
 
     #[test]
     fn it_encodes_the_transaction_that_has_its_net_effect() {
-        let column = Column { name: "name".into(), kind: ColumnType::Symbol, is_key: true };
+        let column = Column { name: "name".into(), kind: ColumnType::Symbol, is_key: true, default: None };
         let [a, b, c] =
             ["a", "b", "c"].map(|it| Relation { name: it.into(), columns: vec![column.clone()], has_key: true });
         let (head, row) = (Transaction { seq: Some(7), ..Transaction::default() }, |text: &str| vec![json!(text)]);

@@ -30,6 +30,8 @@ pub struct Column {
     pub kind: ColumnType,
     /// Whether it is part of the relation's key.
     pub is_key: bool,
+    /// Its value in a row that lacks it.
+    pub default: Option<Value>,
 }
 
 /// What a [`Column`] holds.
@@ -55,10 +57,11 @@ impl Relation {
         })
     }
 
-    fn new(status::Relation { name, columns, key }: status::Relation) -> Relation {
+    fn new(status::Relation { name, columns, key, defaults }: status::Relation) -> Relation {
         let column = |status::Column { name, r#type }| Column {
             kind: if r#type == "number" { ColumnType::Number } else { ColumnType::Symbol },
             is_key: key.as_ref().is_some_and(|key| key.contains(&name)),
+            default: defaults.get(&name).cloned(),
             name,
         };
         Relation { name, columns: columns.into_iter().map(column).collect(), has_key: key.is_some() }

@@ -53,6 +53,19 @@ impl Layout {
     }
 }
 
+/// How many columns have no default.
+pub(crate) fn required(columns: &[Column]) -> usize {
+    columns.iter().take_while(|column| column.default.is_none()).count()
+}
+
+/// How many of the columns a file has, going by the names in its first record, or else by its number of fields.
+pub(crate) fn given(first: &Record, columns: &[Column], header: Header) -> usize {
+    let (least, has_names) = (required(columns), matches!(header, Header::Unknown | Header::Present));
+    let last_named = columns.iter().rposition(|column| names(first, column));
+    let by_name = last_named.filter(|_| has_names && columns[..least].iter().all(|column| names(first, column)));
+    by_name.map_or(first.len(), |last| last + 1).clamp(least, columns.len())
+}
+
 /// The field that names a column: exactly, or else but for letter case, spaces, `-` and `_`.
 fn place_of(column: &Column, record: &Record, columns: &[Column]) -> Result<Option<usize>, Remark> {
     let is_exact = record.fields().any(|field| field == column.name);
@@ -114,11 +127,17 @@ pub(crate) fn find_delimiter(lines: &Lines, columns: &[Column], usual: u8) -> Re
     };
     let readings = DELIMITERS.map(reading);
     let merit = |&&(delimiter, named, width): &&_| {
-        (named, width == columns.len(), delimiter == usual && width > 1, width, delimiter == usual)
+        (
+            named,
+            (required(columns)..=columns.len()).contains(&width),
+            delimiter == usual && width > 1,
+            width,
+            delimiter == usual,
+        )
     };
     let &(best, named, _) = readings.iter().max_by_key(merit).expect("some delimiters");
     let fits =
-        |&&(delimiter, _, width): &&(u8, _, _)| ![best, b'|'].contains(&delimiter) && width >= columns.len().max(2);
+        |&&(delimiter, _, width): &&(u8, _, _)| ![best, b'|'].contains(&delimiter) && width >= required(columns).max(2);
     match readings.iter().find(fits) {
         Some(&(other, ..)) if named == 0 => Err(lines.remark(
             0,

@@ -15,7 +15,7 @@ mod tests;
 
 use std::io;
 
-use cutwater_rows::Type;
+use cutwater_rows::{Type, Value};
 pub use lines::decoded;
 pub use reader::{RowReader, Values};
 
@@ -29,6 +29,8 @@ pub struct Column<'a> {
     pub name: &'a str,
     /// What it holds.
     pub kind: Type,
+    /// Its value in a file that lacks it. Only last columns have one.
+    pub default: Option<Value<'a>>,
 }
 
 /// How the fields of a file are written.

@@ -18,6 +18,8 @@ pub type Values<'a> = SmallVec<[Value<'a>; 16]>;
 /// Reads the rows of one relation from a file.
 pub struct RowReader<'a> {
     lines: Lines<'a>,
+    /// Those of the relation, and those of them that the file has.
+    all_columns: &'a [Column<'a>],
     columns: &'a [Column<'a>],
     syntax: Syntax<'a>,
     header: Header,
@@ -39,6 +41,7 @@ impl<'a> RowReader<'a> {
         let (lines, record) = (Lines::new(file), Record::default());
         RowReader {
             lines,
+            all_columns: columns,
             columns,
             syntax,
             header,
@@ -57,6 +60,14 @@ impl<'a> RowReader<'a> {
             let is_first = self.layout.is_none();
             if is_first && self.take_header()? {
                 continue;
+            }
+            // Facts may have been saved from a log, whose rows are as each producer sent them.
+            if self.csv.is_none()
+                && self.header != Header::Present
+                && header::required(self.all_columns) < self.all_columns.len()
+            {
+                self.columns = &self.all_columns[..header::given(&self.record, self.all_columns, Header::Absent)];
+                self.layout = Some(Layout::in_order(self.columns));
             }
             self.check_that_it_is_no_markup()?;
             self.check_that_it_is_a_row(is_first)?;
@@ -117,17 +128,21 @@ impl<'a> RowReader<'a> {
 
     /// Facts have no quotes, so an empty symbol can be written in no other way.
     fn is_row_of_empty_symbols(&self) -> bool {
-        self.csv.is_none() && self.record.len() == self.columns.len() && self.has_only_symbols()
-    }
-
-    fn has_only_symbols(&self) -> bool {
-        self.columns.iter().all(|column| column.kind == Type::Symbol)
+        let given = &self.all_columns[..header::given(&self.record, self.all_columns, Header::Absent)];
+        self.csv.is_none() && self.record.len() == given.len() && has_only_symbols(given)
     }
 
     /// Settles the layout, and says whether the first record was a header.
     fn take_header(&mut self) -> Result<bool, Remark> {
         let header = if self.header == Header::Unknown && self.csv.is_none() { Header::Absent } else { self.header };
+        self.columns = &self.all_columns[..header::given(&self.record, self.all_columns, header)];
         let named = Layout::of(&self.record, self.columns, header)?;
+        if let Some(Column { name, .. }) = self.all_columns.get(self.columns.len())
+            && self.record.len() > self.columns.len()
+        {
+            let doubt = format!("this header has no column `{name}`, so every row gets its default");
+            self.warning = Some(self.record.remark(0, doubt));
+        }
         (self.first_width, self.follows_header) = (self.record.len(), named.is_some());
         self.layout = Some(named.unwrap_or_else(|| Layout::in_order(self.columns)));
         Ok(self.follows_header)
@@ -163,7 +178,7 @@ impl<'a> RowReader<'a> {
                 return Err(record.remark(0, format!("this looks like a header, but is not the first line. {advice}")));
             }
             "this looks like a header, and is read as a row, since facts have none"
-        } else if is_in_doubt && is_csv && is_first && !self.columns.is_empty() && self.has_only_symbols() {
+        } else if is_in_doubt && is_csv && is_first && !self.columns.is_empty() && has_only_symbols(self.columns) {
             "this names no column, and is read as a row. Give --header if it is a header, or else --no-header"
         } else if record.is_blank() {
             "this is blank, and is read as a row of empty symbols"
@@ -188,7 +203,7 @@ impl<'a> RowReader<'a> {
             return Err(record.remark(0, format!("expected {width} column{plural}, found {found}{advice}")));
         }
         let mut values = Values::new();
-        for (Column { name, kind }, &place) in self.columns.iter().zip(places) {
+        for (Column { name, kind, .. }, &place) in self.columns.iter().zip(places) {
             let text = record.field(place);
             values.push(match kind {
                 Type::Symbol => text.into(),
@@ -197,6 +212,11 @@ impl<'a> RowReader<'a> {
                 })?),
             });
         }
+        values.extend(self.all_columns[self.columns.len()..].iter().filter_map(|column| column.default));
         Ok(values)
     }
+}
+
+fn has_only_symbols(columns: &[Column]) -> bool {
+    columns.iter().all(|column| column.kind == Type::Symbol)
 }

@@ -8,9 +8,10 @@ const OPEN: &[(&str, Type)] = &[("vm", Symbol), ("port", Number)];
 const OWNER: &[(&str, Type)] = &[("name", Symbol), ("team_id", Symbol)];
 const BLOCKED: &[(&str, Type)] = &[("vm", Symbol)];
 
-/// The rows, as `a|1 b|2`, and then the error or the warning.
+/// The rows, as `a|1 b|2`, and then the error or the warning. A column `zone` has a default.
 fn read_as(columns: &[(&str, Type)], syntax: Syntax, header: Header, file: impl AsRef<[u8]>) -> String {
-    let columns = Vec::from_iter(columns.iter().map(|&(name, kind)| Column { name, kind }));
+    let default = |name| (name == "zone").then(|| "none".into());
+    let columns = Vec::from_iter(columns.iter().map(|&(name, kind)| Column { name, kind, default: default(name) }));
     let (mut reader, mut rows) = (RowReader::new(file.as_ref(), &columns, syntax, header), Vec::new());
     loop {
         match reader.next_row() {
@@ -34,6 +35,22 @@ fn assert_begins(said: String, expected: &str) {
 
 fn utf_16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
     format!("\u{feff}{text}").encode_utf16().flat_map(bytes).collect()
+}
+
+#[test]
+fn a_file_may_lack_a_last_column_that_has_a_default() {
+    let zoned = &[("vm", Symbol), ("port", Number), ("zone", Symbol)];
+    assert_eq!(read(zoned, FACTS, "a\t1\nb\t2\teu\nc\t3\t\nd\t4\n"), "a|1|none b|2|eu c|3| d|4|none");
+    for file in ["a,1\n", "a;1\n", "port,vm\n1,a\n", "zone,port,vm\nnone,1,a\n"] {
+        assert_eq!(read(zoned, CSV, file), "a|1|none", "{file}");
+    }
+    assert_begins(
+        read(zoned, CSV, "vm,port,zoen\na,1,eu\n"),
+        "a|1|none warning: line 1: this header has no column `zone`",
+    );
+    assert_begins(read(zoned, CSV, "a,1,eu\nb,2\n"), "error: line 2: expected 3 columns, found 2");
+    assert_begins(read(zoned, CSV, "a,1\nb,2,eu\n"), "error: line 2: expected 2 columns, found 3");
+    assert_begins(read(zoned, FACTS, "a\n"), "error: line 1: expected 2 columns, found 1");
 }
 
 #[test]

@@ -51,7 +51,9 @@ impl RecordedRelations {
             return known;
         };
         // The record stopped at the upgrade.
-        let continues = |known: &RelationTable| recorded.iter().all(|(index, old)| known.get(index) == Some(old));
+        let continues = |known: &RelationTable| {
+            recorded.iter().all(|(index, old)| known.get(index).is_some_and(|new| new.extends(old).is_ok()))
+        };
         known.filter(continues).or(Some(recorded))
     }
 
@@ -61,7 +63,8 @@ impl RecordedRelations {
         for (recorded, was_in_force) in tables {
             let present =
                 catalog.source_named(&recorded.source).map(|id| catalog.relation_table(id)).unwrap_or_default();
-            let is_lost = |&(index, old): &(usize, _)| present.get(index).map_or(was_in_force, |new| new != old);
+            let is_lost =
+                |&(index, old): &(usize, _)| present.get(index).map_or(was_in_force, |new| new.extends(old).is_err());
             if let Some((_, lost)) = recorded.iter().find(is_lost) {
                 return Err(Fatal::NeedsRecovery(format!(
                     "this folder has known `{}.{}`, which the catalog lacks at that place",

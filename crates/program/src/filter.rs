@@ -85,9 +85,11 @@ impl Setup {
     /// Its inputs, with hardly any rows of other tenants than these.
     pub(crate) fn inputs_for(&self, tenants: &Tenants, with_common_rows: bool) -> Vec<Input> {
         let shards = std::collections::BTreeSet::from_iter(tenants.iter().map(|it| Shard::of(it.as_bytes(), u32::MAX)));
-        let narrow = |&all: &Selection| match self.program.tenant_column(all.label) {
-            Some(column) => shards.iter().map(|&shard| Selection { tenants: Some((column, shard)), ..all }).collect(),
-            None => Vec::from_iter(with_common_rows.then_some(all)),
+        let narrow = |all: &Selection| match self.program.tenant_column(all.label) {
+            Some(column) => {
+                shards.iter().map(|&shard| Selection { tenants: Some((column, shard)), ..all.clone() }).collect()
+            }
+            None => Vec::from_iter(with_common_rows.then(|| all.clone())),
         };
         self.inputs
             .iter()

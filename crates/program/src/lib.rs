@@ -37,7 +37,7 @@ use cutwater_rows::Partition;
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, deferral::Deferral};
 use cutwater_store::parallel::Parallelism;
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, RelayClient, Scopes, Selection, Stream};
-use cutwater_topology::{Audience, Catalog, Layout, Network, NodeKind, Program, Publisher, Span};
+use cutwater_topology::{Audience, Catalog, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
     evaluation::{Output, Steps},
@@ -169,7 +169,7 @@ impl ProgramNode {
         let steps = Steps { bytes: STEP_BYTES, parallelism, tenant_columns, shards: Arc::new(layout.shards.into()) };
         let work = program.work(&network.limits);
         let share = Share::new(&program.plan, kind.partition());
-        let inputs = inputs(&program, &share, layout, me);
+        let inputs = inputs(&program, &share, &catalog, me);
         let setup = Setup {
             scopes: Scopes::new(&catalog, &inputs, |selection| program.tenant_column(selection.label)),
             turn,
@@ -445,13 +445,17 @@ fn tenant_column(network: &Network, publisher: Publisher, relation: usize) -> Op
 }
 
 /// A program or a worker without inputs still has to move from cut to cut, and follows the cut log for that.
-fn inputs(program: &Program, share: &Share, layout: &Layout, me: NodeId) -> Vec<Input> {
+fn inputs(program: &Program, share: &Share, catalog: &Catalog, me: NodeId) -> Vec<Input> {
+    let layout = &catalog.layout;
     if share.inputs.is_empty() {
         return Input::partitions(layout, me, Publisher::Cuts, &[]);
     }
     let wanted = share.inputs.iter().flat_map(|&(input, keys)| {
         let from = program.inputs.iter().filter(move |(id, _)| *id == input).flat_map(|(_, from)| from);
-        from.map(move |output| (output.publisher, Selection { keys, ..Selection::all(output.relation, input.0) }))
+        from.map(move |&output| {
+            let arity = catalog.arity(output, program.plan.relations[input.0].columns.len());
+            (output.publisher, Selection { keys, arity, ..Selection::all(output.relation, input.0) })
+        })
     });
     Input::gather(layout, me, wanted)
 }

@@ -166,7 +166,9 @@ impl CatalogChange {
 }
 
 fn views_of(network: &Network) -> Vec<ViewId> {
-    network.views.keys().copied().collect()
+    let mut views = Vec::from_iter(network.views.versions().map(|(id, _)| id));
+    views.sort_unstable();
+    views
 }
 
 /// The queries that a network would break.

@@ -209,7 +209,12 @@ impl QueryEvaluator {
             return Heartbeat { epoch: is_long.then_some(origin.epoch), ..Heartbeat::default() };
         }
         let backlog = &self.tenants.backlog;
-        let views = self.tenants.revisions.network().views.keys().map(|&view| backlog.upper(view));
+        let all = &self.tenants.revisions.network().views;
+        // Two copies need not follow the same earlier versions, so a view counts with its slowest.
+        let views = all.iter().map(|(&id, view)| {
+            let earlier = all.earlier.iter().filter(|(_, earlier)| earlier.name == view.name);
+            earlier.filter_map(|(id, _)| backlog.views.get(id).copied()).fold(backlog.upper(id), Option::min)
+        });
         let streams = std::iter::once(Some(backlog.registry)).chain(views).collect();
         Heartbeat { epoch: Some(origin.epoch), streams, tenants: busy.unwrap_or(backlog.registry) }
     }

@@ -7,6 +7,7 @@
 //! Bytes come from [`Row::encode`], or from a checksummed disk or a proven peer. Malformed bytes are therefore a broken
 //! invariant, and reading them panics.
 
+mod arity;
 mod changes;
 mod chunk;
 mod divide;
@@ -19,6 +20,7 @@ mod tally;
 mod unpacker;
 mod varint;
 
+pub use arity::Arity;
 pub use changes::{Changes, ChangesBuilder, Sign};
 pub use chunk::{Chunk, Codes, Column, Columns, STREAM_CHUNK_BYTES, WATCH_CHUNK_BYTES};
 pub use divide::Divider;

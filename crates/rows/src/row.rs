@@ -147,6 +147,11 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// The row of its first so many columns.
+    pub fn prefix(self, width: usize) -> Row<'a> {
+        Row(&self.0[..self.values().take(width).map(Value::size).sum()])
+    }
+
     /// One of its columns.
     #[inline]
     pub fn value(self, column: usize) -> Value<'a> {

@@ -13,6 +13,7 @@
 
 mod causes;
 mod cluster;
+mod columns;
 #[cfg(test)]
 mod cut_off;
 mod cut_recorder;
@@ -66,6 +67,6 @@ mod writer;
 
 pub use history::Summary;
 pub use scenario::{
-    run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
-    run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
+    run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };

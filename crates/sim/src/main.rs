@@ -13,8 +13,8 @@ use std::{
 
 use clap::Parser;
 use cutwater_sim::{
-    Summary, run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
-    run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    Summary, run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
+    run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -60,6 +60,9 @@ struct Arguments {
     /// Has single tenants' rows run away in programs that keep tenants apart, in runs of all kinds with failures.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "starved"])]
     tenants: bool,
+    /// Has revisions add last columns to sources, programs and views, in runs of all kinds with revisions.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "causes", "starved", "tenants"])]
+    columns: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
         causes,
         starved,
         tenants,
+        columns,
         keep_going,
         digests,
         trace,
@@ -120,6 +124,7 @@ fn main() -> ExitCode {
         _ if trimming => run_with_trimming,
         _ if starved => run_starved,
         _ if tenants => run_with_tenant_gaps,
+        _ if columns => run_with_columns,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

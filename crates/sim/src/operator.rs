@@ -86,6 +86,7 @@ impl Operator<'_> {
         let Reply::Tip(tip) = retry(self.cluster, &mut self.rng, Request::Tip).await.0 else { panic!("no tip") };
         let next = match catalog.stage(&network, (tip.epoch, tip.cut), options) {
             Err(StageError::Busy(_)) => return None,
+            Err(StageError::Incompatible { .. }) if spec.added < self.present(catalog).added => return None,
             staged => staged.expect("a network that fits"),
         };
         tracing::info!(

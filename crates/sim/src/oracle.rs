@@ -17,6 +17,7 @@ use cutwater_protocol::Position;
 use cutwater_topology::Shard;
 
 use crate::{
+    columns::{narrowed, widen, with_defaults},
     failures::TRIGGER,
     history::Edit,
     random_network::{COLUMNS, INPUTS, KEY, KEYED, Offer, Query, RELATIONS, RandomNetwork},
@@ -39,8 +40,8 @@ pub(crate) struct Oracle<'a> {
     specs: Vec<&'a RandomNetwork>,
     /// Each source's rows at each of its positions.
     sources: Vec<Vec<Offered>>,
-    /// By their text.
-    programs: BTreeMap<&'a str, Rules>,
+    /// By their text, and the columns that their inputs have gained.
+    programs: BTreeMap<(&'a str, [usize; 2]), Rules>,
     queries: BTreeMap<Query, Rules>,
     views: BTreeMap<State, Rc<[Rows]>>,
     /// The programs that have no value there.
@@ -73,12 +74,14 @@ impl<'a> Oracle<'a> {
             for edit in log {
                 let mut rows = states[states.len() - 1].clone();
                 edit.clears.iter().for_each(|relation| rows[*relation].clear());
-                edit.deletes.iter().for_each(|(relation, row)| rows[*relation].retain(|old| !old.starts_with(row)));
+                edit.deletes
+                    .iter()
+                    .for_each(|(relation, row)| rows[*relation].retain(|old| !old.starts_with(&with_defaults(row))));
                 for (relation, row) in &edit.inserts {
                     if specs[0].has_feeds && *relation == KEYED {
                         rows[KEYED].retain(|old| !old.starts_with(&row[..KEY.len()]));
                     }
-                    rows[*relation].insert(row.clone());
+                    rows[*relation].insert(with_defaults(row));
                 }
                 states.push(rows);
             }
@@ -133,10 +136,12 @@ impl<'a> Oracle<'a> {
         let (views, owner) = (self.views(state), Constant::Symbol(query.tenant.into()));
         let visible = |&view: &usize| {
             let sees_all = self.specs[state.revision].views[view].public || query.tenant == Shard::OPERATOR;
-            (format!("v{view}"), views[view].iter().filter(|row| sees_all || row[0] == owner).cloned().collect())
+            (format!("v{view}"), narrowed(views[view].iter().filter(|row| sees_all || row[0] == owner), query.added))
         };
         let inputs = query.views_read().iter().map(visible).collect();
-        let declared = (0..views.len()).map(|view| format!(".decl v{view}{COLUMNS} .input v{view}\n"));
+        let declared = (0..views.len()).map(|view| {
+            widen(&format!(".decl v{view}{COLUMNS} .input v{view}\n"), &format!("v{view}"), query.added, "")
+        });
         let rules = || Rules::new(&(declared.collect::<String>() + &query.meaning()));
         self.queries.entry(query.clone()).or_insert_with(rules).evaluate(inputs)
     }
@@ -146,12 +151,12 @@ impl<'a> Oracle<'a> {
         let (spec, positions) = (specs[state.revision], &state.positions);
         let from_scratch = || {
             let mut derived: Vec<Rc<Database>> = Vec::new();
-            let union = |derived: &[Rc<Database>], offers: &[Offer]| -> Rows {
+            let union = |derived: &[Rc<Database>], offers: &[Offer], added| -> Rows {
                 let rows = |&(producer, relation): &Offer| match producer.checked_sub(sources.len()) {
                     Some(program) => &derived[program][RELATIONS[relation]],
                     None => &sources[producer][positions[producer].0 as usize][relation],
                 };
-                offers.iter().flat_map(rows).cloned().collect()
+                narrowed(offers.iter().flat_map(rows), added)
             };
             let (failed, trigger) =
                 (failed.entry(state.clone()).or_default(), TRIGGER.map(|it| Constant::Symbol(it.into())));
@@ -159,7 +164,7 @@ impl<'a> Oracle<'a> {
             for (index, program) in spec.programs.iter().enumerate() {
                 let runs_away_for = |tenant: &&str| {
                     let row = [&[Constant::Symbol((*tenant).into())], &trigger[1..]].concat();
-                    program.runs_away && union(&derived, &program.inputs[0]).contains(&row)
+                    program.runs_away && union(&derived, &program.inputs[0], 0).contains(&row)
                 };
                 let tenants = RECKLESS.into_iter().filter(|_| spec.has_tenant_gaps).filter(runs_away_for);
                 absent.extend(tenants.map(|tenant| (index, tenant.to_owned())));
@@ -167,12 +172,15 @@ impl<'a> Oracle<'a> {
                 if runs_away || !spec.programs_before(index).is_disjoint(failed) {
                     failed.insert(index);
                 }
-                let inputs = INPUTS.iter().zip(&program.inputs);
-                let inputs = inputs.map(|(input, from)| (input.to_string(), union(&derived, from))).collect();
-                let rules = programs.entry(&program.rules).or_insert_with(|| Rules::new(&spec.rules_of(program)));
+                let added = spec.added_to_inputs(program);
+                let inputs = INPUTS.iter().zip(&program.inputs).zip(added);
+                let inputs =
+                    inputs.map(|((input, from), added)| (input.to_string(), union(&derived, from, added))).collect();
+                let text = || spec.widened(program, spec.rules_of(program)) + &spec.rule_for_columns(program);
+                let rules = programs.entry((&program.rules, added)).or_insert_with(|| Rules::new(&text()));
                 derived.push(rules.evaluate(inputs));
             }
-            spec.views.iter().map(|view| union(&derived, &view.from)).collect()
+            spec.views.iter().map(|view| union(&derived, &view.from, spec.added)).collect()
         };
         views.entry(state.clone()).or_insert_with(from_scratch).clone()
     }

@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, fmt::Write};
 use cutwater_topology::{ByteSize, Definition};
 use fastrand::Rng;
 
-use crate::failures::{self, Failures};
+use crate::{
+    columns::widen,
+    failures::{self, Failures},
+};
 
 /// What each source and each program offers.
 pub(crate) const RELATIONS: [&str; 2] = ["e", "f"];
@@ -55,6 +58,9 @@ pub(crate) struct RandomNetwork {
     pub(crate) is_schema_reversed: bool,
     /// Whether an operator applies revisions.
     pub(crate) is_revised: bool,
+    /// Whether those may add columns, and how many they have.
+    pub(crate) gains_columns: bool,
+    pub(crate) added: usize,
     /// Whether two log servers pair within the time of a fault.
     pub(crate) has_pairs: bool,
     /// How many relays each copy has, though the network is too small to be given any.
@@ -102,6 +108,8 @@ pub(crate) struct Query {
     pub(crate) tenant: &'static str,
     pub(crate) views: [usize; 2],
     pub(crate) runaway: bool,
+    /// How many of their added columns it reads.
+    pub(crate) added: usize,
     rule: usize,
     has_ballast: bool,
 }
@@ -143,7 +151,7 @@ impl RandomNetwork {
     pub(crate) fn query(&self, rng: &mut Rng, tenant: &'static str) -> Query {
         let views = [(); 2].map(|()| rng.usize(..self.views.len()));
         let (runaway, rule) = (rng.u8(..16) == 0, rng.usize(..RULES.len()));
-        Query { tenant, views, runaway, rule, has_ballast: self.has_long_symbols && rule == 0 }
+        Query { tenant, views, runaway, added: 0, rule, has_ballast: self.has_long_symbols && rule == 0 }
     }
 
     /// The sources on which a query depends.
@@ -185,7 +193,7 @@ impl RandomNetwork {
             None => format!("s{producer}.{}", RELATIONS[relation]),
         };
         let names = |offers: &[Offer]| format!("{:?}", Vec::from_iter(offers.iter().map(name)));
-        let keys = if self.has_feeds { "\nkeys.f = ['tenant', 'a']" } else { "" };
+        let keys = if self.has_feeds { "\nkeys.f = ['tenant', 'a']" } else { "" }.to_owned() + &self.defaults();
         let sources = 0..self.sources - usize::from(self.lacks_last_source);
         let mut lines = Vec::from_iter(sources.map(|index| format!("[sources.s{index}]\nschema = 'source.dl'{keys}")));
         for (index, program) in self.programs.iter().enumerate() {
@@ -208,13 +216,16 @@ impl RandomNetwork {
     }
 
     pub(crate) fn definition(&self) -> Definition {
-        let mut schema = RELATIONS.map(|relation| format!(".decl {relation}{COLUMNS}\n"));
+        let mut schema = RELATIONS.map(|it| widen(&format!(".decl {it}{COLUMNS}\n"), it, self.added, ""));
         schema.rotate_left(usize::from(self.is_schema_reversed));
         let paths = Vec::from_iter((0..self.programs.len()).map(|index| format!("p{index}.dl")));
         let runaway = |index: usize| [failures::ENDLESS_LOOP, failures::RUNAWAY][(self.sources + index) % 2];
-        let text = |(index, it): (usize, &Program)| match self.has_tenant_gaps {
-            true => self.rules_of(it) + &self.rules_for_tenant_gaps(index),
-            false => it.rules.clone() + if it.runs_away { runaway(index) } else { "" },
+        let text = |(index, it): (usize, &Program)| {
+            let rules = match self.has_tenant_gaps {
+                true => self.rules_of(it) + &self.rules_for_tenant_gaps(index),
+                false => it.rules.clone() + if it.runs_away { runaway(index) } else { "" },
+            };
+            self.widened(it, rules) + &self.rule_for_columns(it)
         };
         let texts = Vec::from_iter(self.programs.iter().enumerate().map(text));
         let rules = paths.iter().zip(&texts).map(|(path, text)| (&**path, &**text));
@@ -244,6 +255,11 @@ impl Program {
 }
 
 impl Query {
+    /// The same, over so many added columns.
+    pub(crate) fn with_added(self, added: usize) -> Query {
+        Query { added, ..self }
+    }
+
     /// Its text, which tells whose it is.
     pub(crate) fn text(&self) -> String {
         self.text_with(RUNAWAY, if self.has_ballast { BALLAST } else { "" })
@@ -257,7 +273,7 @@ impl Query {
     fn text_with(&self, runaway: &str, ballast: &str) -> String {
         let [left, right] = self.views.map(|view| format!("v{view}"));
         let rules = [RULES[self.rule], ballast, if self.runaway { runaway } else { "" }].join("\n");
-        let rule = instantiate(&rules, "answer", [&left, &right]);
+        let rule = instantiate(&self.widened(rules), "answer", [&left, &right]);
         format!("// of <{}>\n.decl answer{COLUMNS} .output answer\n{rule}", self.tenant)
     }
 

@@ -63,6 +63,7 @@ impl RandomNetwork {
                 next.replace_producer(next.sources - 1);
             }
         }
+        self.add_column(&mut next, rng);
         next
     }
 
@@ -166,12 +167,13 @@ impl Revisions {
         })
     }
 
-    pub(crate) fn counts(&self) -> [(&'static str, usize); 3] {
+    pub(crate) fn counts(&self) -> [(&'static str, usize); 4] {
         let rollbacks = self.in_force.windows(3).filter(|three| Rc::ptr_eq(&three[0].spec, &three[2].spec)).count();
         [
             ("revisions", self.in_force.len() - 1),
             ("revisions discarded", self.discarded.len()),
             ("rollbacks", rollbacks),
+            ("added columns", self.present().added),
         ]
     }
 }

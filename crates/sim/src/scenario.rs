@@ -73,6 +73,11 @@ pub fn run_with_revisions(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_revisions)
 }
 
+/// Any of those, with revisions that add columns.
+pub fn run_with_columns(seed: u64) -> Summary {
+    run_seed(seed, RandomNetwork::with_columns)
+}
+
 /// Any of those, while hosts join, drain and die, nodes move, and the tenants are divided anew.
 pub fn run_with_hosts(seed: u64) -> Summary {
     run_seed(seed, RandomNetwork::with_hosts)

@@ -10,6 +10,7 @@ use cutwater_datalog::reference::{Rows, owned};
 use cutwater_gateway::{Cursor, Reply, Request, Watch, WatchStart};
 use cutwater_protocol::{
     Cut, Position,
+    log::Registration,
     watch::{Piece, PieceKind, RowRun},
 };
 use cutwater_rows::Sign;
@@ -105,7 +106,11 @@ impl<'a> Subscriber<'a> {
 
     /// Makes new queries under the present names.
     pub(crate) async fn register(&mut self, may_run_away: bool) {
-        let query = |_| self.cluster.spec.query(&mut self.rng, self.tenant);
+        let added = self.cluster.history().revisions.present().added;
+        let query = |_| {
+            let query = self.cluster.spec.query(&mut self.rng, self.tenant);
+            query.with_added(if added == 0 { 0 } else { self.rng.usize(..=added) })
+        };
         let mut queries = Vec::from_iter((0..3).map(query));
         queries.truncate(self.rng.usize(1..=3));
         queries.iter_mut().for_each(|query| query.runaway &= may_run_away);
@@ -113,8 +118,10 @@ impl<'a> Subscriber<'a> {
         (self.queries, self.accumulated, self.acknowledged, self.failed) =
             (queries.into(), None, Acknowledged::Nothing, false);
         for (name, query) in self.names().into_iter().zip(self.queries.clone().iter()) {
-            let request = Request::register(&self.cluster.network, self.tenant.into(), name.clone(), query.text());
-            let (reply, is_indeterminate) = self.change(name, request.expect("a sound query")).await;
+            // Its gateway finds its views.
+            let query =
+                Registration { tenant: self.tenant.into(), name: name.clone(), text: query.text(), views: Vec::new() };
+            let (reply, is_indeterminate) = self.change(name, Request::Register(query, None)).await;
             let right = matches!(reply, Reply::Registered { created } if created || is_indeterminate);
             assert!(right, "a new query is answered with {reply:?}");
         }

@@ -158,8 +158,11 @@ fn admit(network: &Network, request: Request) -> Option<Request> {
             Request::register(network, query.tenant, query.name, query.text).ok().map(|it| it.at(version))
         }
         Request::Write { source, batch } => {
-            let table = network.sources.get(source.0).filter(|source| !source.is_removed)?.table_digest;
-            Some(Request::Write { source, batch: batch.with_table(table) })
+            let known = network.sources.get(source.0).filter(|source| !source.is_removed)?;
+            let mut fits = true;
+            batch
+                .for_each_change(|_, it| fits &= it.row.values().count() <= known.relations[it.relation].columns.len());
+            fits.then(|| Request::Write { source, batch: batch.for_source(known) })
         }
         Request::Read { source, .. } | Request::LatestWrite { source, .. } => {
             network.sources.get(source.0).filter(|source| !source.is_removed).map(|_| request)

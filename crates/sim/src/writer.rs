@@ -250,6 +250,7 @@ impl Writer<'_> {
             let by_key = edit.deletes.iter_mut().filter(|(relation, _)| *relation == KEYED && rng.u8(..3) == 0);
             by_key.for_each(|(_, row)| row.truncate(KEY.len()));
         }
+        self.cluster.history().revisions.present().widen_edit(&mut edit, rng);
         edit
     }
 }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use cutwater_sim::{
-    Summary, run, run_starved, run_with_causes, run_with_failures, run_with_feeds, run_with_hosts, run_with_revisions,
-    run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    Summary, run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
+    run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use test_case::{test_case, test_matrix};
 
@@ -53,6 +53,11 @@ fn seeds_with_revisions_keep_every_promise(part: u64) {
 }
 
 #[test_matrix(1..=3)]
+fn seeds_with_added_columns_keep_every_promise(part: u64) {
+    ten(part).for_each(|seed| _ = run_with_columns(seed));
+}
+
+#[test_matrix(1..=3)]
 fn seeds_with_hosts_that_change_keep_every_promise(part: u64) {
     ten(part).for_each(|seed| _ = run_with_hosts(seed));
 }
@@ -74,6 +79,7 @@ fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
 #[test_case(run_with_tenant_gaps, 40, &["diffs across gaps", "tenants named as waiting"]; "tenants")]
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
+#[test_case(run_with_columns, 30, &["added columns", "continued writes"]; "columns")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]
 fn the_seeds_reach_the_rarer_events(run: fn(u64) -> Summary, seeds: u64, events: &[&str]) {
     let mut missing = events.to_vec();

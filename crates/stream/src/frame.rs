@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks, StreamGaps};
-use cutwater_rows::{ChangesBuilder, KeyRange, Sign, Value};
+use cutwater_rows::{Arity, ChangesBuilder, KeyRange, Sign, Value};
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Publisher, Shard};
 use serde::{Deserialize, Serialize};
@@ -140,7 +140,7 @@ pub struct Extent {
 }
 
 /// Some rows of one relation that a reader wants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     /// The publisher's number for the relation.
     pub relation: usize,
@@ -150,12 +150,14 @@ pub struct Selection {
     pub tenants: Option<(usize, Shard)>,
     /// If given, only these rows, which are one worker's.
     pub keys: Option<KeyRange>,
+    /// If given, the rows are [fitted](Arity::fit) to these columns. A row may then come several times, as in a union.
+    pub arity: Option<Arity>,
 }
 
 impl Selection {
     /// All rows of a relation.
     pub fn all(relation: usize, label: usize) -> Self {
-        Selection { relation, label, tenants: None, keys: None }
+        Selection { relation, label, tenants: None, keys: None, arity: None }
     }
 
     /// What it selects of a chunk, if anything.
@@ -163,14 +165,20 @@ impl Selection {
         if chunk.relation != self.relation {
             return None;
         }
-        let changes = match self.tenants {
-            None => chunk.changes.clone(),
-            Some((column, shard)) => chunk.changes.of_shard(column, shard),
-        };
-        let changes = match self.keys {
-            None => changes,
-            Some(keys) => keys.select(&changes.into_changes()).into(),
-        };
+        let mut changes = chunk.changes.clone();
+        // Rows are fitted first only if they may lack a column by which they are selected.
+        if let Some(arity) = self.arity.as_ref().filter(|arity| arity.has_defaults()) {
+            changes = arity.fit(&changes.into_changes()).into();
+        }
+        if let Some((column, shard)) = self.tenants {
+            changes = changes.of_shard(column, shard);
+        }
+        if let Some(keys) = self.keys {
+            changes = keys.select(&changes.into_changes()).into();
+        }
+        if let Some(arity) = self.arity.as_ref().filter(|arity| !arity.has_defaults()) {
+            changes = arity.fit(&changes.into_changes()).into();
+        }
         (changes.size() > 0).then_some(Chunk { cut: chunk.cut, relation: self.label, changes })
     }
 }

@@ -16,6 +16,7 @@ use cutwater_rows::Type;
 
 use crate::{
     Audience, Definition, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId, Views,
+    defaults,
     errors::{Errors, suggest},
     manifest::{Manifest, ProgramEntry, SourceEntry, Text, ViewEntry},
     order::order,
@@ -34,34 +35,25 @@ impl Network {
         let plan = |files: &[File]| cutwater_datalog::earlier::compile(files).map(Arc::new);
         let plans = compile(definition, programs.iter().map(|program| &program.rules), plan, &mut report);
 
+        let resolve = |(entry, schema): (_, Option<_>)| Some(resolve_source(entry, schema?, &mut report));
+        let resolved = Vec::from_iter(sources.iter().zip(schemas).map(resolve));
+
         let mut offers = Offers::default();
-        for (id, (source, schema)) in sources.iter().zip(&schemas).enumerate() {
-            offers.add(&source.name, Publisher::Source(SourceId(id)), schema.as_deref(), &mut report);
+        for (id, (entry, source)) in sources.iter().zip(&resolved).enumerate() {
+            offers.add_source(&entry.name, SourceId(id), source.as_ref(), &mut report);
         }
         for (id, (program, plan)) in programs.iter().zip(&plans).enumerate() {
-            let relations = plan.as_ref().map(|plan| &plan.relations[..]);
-            offers.add(&program.name, Publisher::Program(ProgramId(id)), relations, &mut report);
+            offers.add_program(&program.name, ProgramId(id), plan.as_deref(), &mut report);
         }
         let wired: Vec<Wired> = (programs.iter().zip(&plans).enumerate())
             .map(|(id, (program, plan))| wire(ProgramId(id), program, plan.as_deref(), &offers, &mut report))
             .collect();
         let views: Vec<View> = views.iter().filter_map(|view| publish(view, &offers, &mut report)).collect();
-        let resolve =
-            |(source, schema): (_, &Option<Arc<_>>)| Some(resolve_keys(source, schema.as_ref()?, &mut report));
-        let keys: Vec<_> = sources.iter().zip(&schemas).map(resolve).collect();
         let order = order_programs(&programs, &wired, &mut report);
         report.finish()?;
 
         let sound = "files that do not compile were reported";
-        let sources = (sources.iter().zip(schemas.iter().cloned()).zip(keys)).map(|((source, schema), keys)| Source {
-            name: source.name.to_string(),
-            relations: schema.expect(sound),
-            keys: keys.expect(sound),
-            is_alone: source.alone,
-            expect_every: source.expect_every,
-            ..Source::default()
-        });
-        let sources = sources.map(Source::with_table_digest);
+        let sources = resolved.iter().map(|source| source.clone().expect(sound));
         let programs =
             programs.iter().zip(plans.iter().cloned()).zip(wired).map(|((program, plan), Wired { inputs, .. })| {
                 let (name, workers, memory) = (program.name.to_string(), program.workers, program.memory);
@@ -107,19 +99,20 @@ fn compile<'a, T: Clone>(
     lists.map(|paths| compiled.entry(paths).or_insert_with(|| compile_one(paths)).clone()).collect()
 }
 
+fn resolve_source(entry: &SourceEntry, relations: Arc<[Relation]>, report: &mut Errors) -> Source {
+    let (name, keys) = (entry.name.to_string(), resolve_keys(entry, &relations, report));
+    let defaults = defaults::resolve(entry, &relations, &keys, report);
+    let (is_alone, expect_every) = (entry.alone, entry.expect_every);
+    Source { name, relations, keys, defaults, is_alone, expect_every, ..Source::default() }.with_table_digest()
+}
+
 /// A source's keys, by the indexes of relations and columns.
 fn resolve_keys(source: &SourceEntry, relations: &[Relation], report: &mut Errors) -> BTreeMap<usize, Vec<usize>> {
-    let mut find = |name: &Text, owner: &Text, noun: &str, choices: Vec<&str>| {
-        let found = choices.iter().position(|choice| choice == name.get_ref());
-        if found.is_none() {
-            report.error(name.span(), format!("`{owner}` has no {noun} `{name}`"), suggest(name.get_ref(), choices));
-        }
-        found
-    };
     let resolve = |(name, columns): &(Text, Vec<Text>)| {
-        let relation = find(name, &source.name, "relation", relations.iter().map(|it| &*it.name).collect())?;
-        let choices = || relations[relation].columns.iter().map(|column| &*column.name).collect();
-        let key: BTreeSet<_> = columns.iter().filter_map(|column| find(column, name, "column", choices())).collect();
+        let relation = report.find(name, (&source.name, "relation"), relations.iter().map(|it| &*it.name))?;
+        let choices = || relations[relation].columns.iter().map(|column| &*column.name);
+        let key: BTreeSet<_> =
+            columns.iter().filter_map(|column| report.find(column, (name, "column"), choices())).collect();
         Some((relation, Vec::from_iter(key)))
     };
     source.keys.iter().filter_map(resolve).collect()
@@ -173,7 +166,9 @@ fn wire<'a>(
 /// A view, unless an error leaves its columns unknown.
 fn publish<'a>(view: &'a ViewEntry, offers: &Offers<'a>, report: &mut Errors) -> Option<View> {
     let found = offers.resolve(&view.from, None, report);
-    let columns = found.first()?.columns;
+    // Sources gain a column one by one, and the view has it once they all have.
+    let columns =
+        found.iter().map(|it| it.columns.len()).min().map(|width| &found[0].columns[..width.max(found[0].required)])?;
     let from = union(&found, view.name.get_ref(), columns, report);
     let audience = audience(view, columns, report)?;
     Some(View { name: view.name.to_string(), columns: columns.to_vec(), from, audience, sources: Vec::new() })
@@ -248,7 +243,7 @@ fn assemble(sources: Vec<Source>, programs: Vec<Program>, mut views: Vec<View>, 
         view.sources = sources_behind(view.from.iter(), &programs);
     }
     let (programs, views) = ((0..).map(ProgramId).zip(programs).collect(), (0..).map(ViewId).zip(views).collect());
-    Network { sources, programs, views: Views(views), ..Network::default() }
+    Network { sources, programs, views: Views { listed: views, ..Views::default() }, ..Network::default() }
 }
 
 fn sources_behind<'a>(outputs: impl Iterator<Item = &'a Output>, programs: &[Program]) -> Vec<SourceId> {

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use cutwater_datalog::{Diagnostic, Diagnostics, File};
 
+use crate::manifest::Text;
+
 /// Errors beyond this many are dropped: in a generated network they are one mistake, many times over.
 const MAX_ERRORS: usize = 100;
 /// A hint lists the choices only if there are at most this many.
@@ -23,6 +25,20 @@ impl Errors<'_> {
     /// Adds an error at these bytes of the network file.
     pub fn error(&mut self, at: Range<usize>, message: impl Into<String>, help: impl Into<String>) {
         self.add(Diagnostic::new(self.network_file, at, message).with_help(help).into());
+    }
+
+    /// The index of a name among the choices, which are what an owner has of some noun. If there is none, that is an error.
+    pub fn find<'c>(
+        &mut self,
+        name: &Text,
+        (owner, noun): (&Text, &str),
+        choices: impl Iterator<Item = &'c str> + Clone,
+    ) -> Option<usize> {
+        let found = choices.clone().position(|choice| choice == name.get_ref());
+        if found.is_none() {
+            self.error(name.span(), format!("`{owner}` has no {noun} `{name}`"), suggest(name.get_ref(), choices));
+        }
+        found
     }
 
     /// Adds the errors of a rule file, once each however many programs share it.

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use cutwater_datalog::plan::Constant;
 use toml::{
     Spanned,
     de::{DeTable, DeValue},
@@ -40,9 +41,17 @@ pub struct SourceEntry {
     pub schema: Vec<Text>,
     /// The name of each relation that has a key, and those of the key's columns.
     pub keys: Vec<(Text, Vec<Text>)>,
+    /// By the name of each relation that has any.
+    pub defaults: Vec<(Text, Vec<DefaultEntry>)>,
     pub alone: bool,
     /// In milliseconds.
     pub expect_every: Option<u64>,
+}
+
+/// `defaults.RELATION.COLUMN = VALUE`
+pub struct DefaultEntry {
+    pub column: Text,
+    pub value: Spanned<Constant>,
 }
 
 /// `[programs.NAME]`
@@ -99,18 +108,34 @@ type Value<'a> = Spanned<DeValue<'a>>;
 
 impl SourceEntry {
     fn parse(name: Text, fields: DeTable, report: &mut Errors) -> SourceEntry {
-        let [schema, keys, alone, expect_every] = keys(fields, ["schema", "keys", "alone", "expect_every"], report);
+        let [schema, keys, defaults, alone, expect_every] =
+            keys(fields, ["schema", "keys", "defaults", "alone", "expect_every"], report);
+        let defaults = defaults.map(|defaults| DefaultEntry::parse_all(defaults, report)).unwrap_or_default();
         let expect_every = expect_every.and_then(|every| period(every, report));
         let alone = alone.and_then(|alone| boolean(alone, report)).unwrap_or(false);
         let keys = keys.and_then(|keys| table(keys, report)).unwrap_or_default().into_iter();
         let keys = keys.map(|(relation, columns)| (owned(relation), strings(columns, report))).collect();
         SourceEntry {
             keys,
+            defaults,
             alone,
             expect_every,
             schema: required(schema, &name, "schema", "\"FILE.dl\"", report),
             name,
         }
+    }
+}
+
+impl DefaultEntry {
+    fn parse_all(defaults: Value, report: &mut Errors) -> Vec<(Text, Vec<DefaultEntry>)> {
+        let help = "write `defaults.RELATION.COLUMN = VALUE`";
+        let relations = table_or(defaults, help, report).into_iter().flatten();
+        let of_relation = |(relation, columns)| {
+            let columns = table_or(columns, help, report).into_iter().flatten();
+            let entry = |(column, value)| Some(DefaultEntry { column: owned(column), value: constant(value, report)? });
+            (owned(relation), columns.filter_map(entry).collect())
+        };
+        relations.map(of_relation).collect()
     }
 }
 
@@ -234,6 +259,19 @@ fn string(value: Value, report: &mut Errors) -> Option<Text> {
     text.or_else(|| mistyped(&value, "a string", "write it in double quotes", report))
 }
 
+fn constant(value: Value, report: &mut Errors) -> Option<Spanned<Constant>> {
+    let help = "a symbol is written in double quotes, and a number is a signed integer of 64 bits";
+    let constant = match value.get_ref() {
+        DeValue::String(text) => Constant::Symbol(text.as_ref().into()),
+        DeValue::Integer(integer) => {
+            let number = i64::from_str_radix(integer.as_str(), integer.radix()).map(Constant::Number);
+            number.map_err(|_| report.error(value.span(), format!("`{integer}` is out of range"), help)).ok()?
+        }
+        _ => return mistyped(&value, "a symbol or a number", help, report),
+    };
+    Some(Spanned::new(value.span(), constant))
+}
+
 fn boolean(value: Value, report: &mut Errors) -> Option<bool> {
     value.get_ref().as_bool().or_else(|| mistyped(&value, "a boolean", "write `true` or `false`", report))
 }
@@ -272,13 +310,14 @@ fn duration(value: Value, report: &mut Errors) -> Option<Duration> {
 }
 
 fn table<'a>(value: Value<'a>, report: &mut Errors) -> Option<DeTable<'a>> {
+    table_or(value, "name each part, as in `[sources.NAME]`, `[quotas.default]` or `inputs.NAME = […]`", report)
+}
+
+fn table_or<'a>(value: Value<'a>, help: &str, report: &mut Errors) -> Option<DeTable<'a>> {
     let at = value.span();
     match value.into_inner() {
         DeValue::Table(table) => Some(table),
-        other => {
-            let help = "name each part, as in `[sources.NAME]`, `[quotas.default]` or `inputs.NAME = […]`";
-            mistyped(&Spanned::new(at, other), "a table", help, report)
-        }
+        other => mistyped(&Spanned::new(at, other), "a table", help, report),
     }
 }
 

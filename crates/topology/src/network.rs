@@ -7,8 +7,8 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Diagnostics, ambiguity, clock, earlier,
-    plan::{Column, Plan, Relation, RelationId},
+    Diagnostics, ambiguity, earlier,
+    plan::{Column, Constant, Plan, Relation, RelationId},
     preserved::Preserved,
     provenance::Rules,
 };
@@ -79,15 +79,9 @@ impl Network {
         self.sources.iter().position(|source| source.name == name).map(SourceId)
     }
 
-    /// The view of this name, if a tenant, or the operator, may use it in a query.
-    pub fn readable_view(&self, name: &str, is_operator: bool) -> Option<ViewId> {
-        let view = if name == clock::NAME { Some(ViewId::CLOCK) } else { self.view_named(name) };
-        view.filter(|view| self.views[view].audience.admits(is_operator))
-    }
-
     /// Compiles a query against the views that its owner may read. Also gives the view behind each of its inputs.
     pub fn compile_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
-        let find = |name: &str| self.readable_view(name, is_operator);
+        let find = self.view_finder(text, is_operator);
         let plan = cutwater_datalog::compile_query(text, &|name| Some(&self.views[&find(name)?].columns))?;
         let views = plan.inputs().map(|(_, input)| find(&input.name).expect("an input is a view")).collect();
         Ok((plan, views))
@@ -95,7 +89,7 @@ impl Network {
 
     /// The views that a query's text names, even in rules that its answer does not need. It compiles only while all are there.
     pub fn views_named_in(&self, text: &str, is_operator: bool) -> Vec<ViewId> {
-        let find = |name: &str| self.readable_view(name, is_operator);
+        let find = self.view_finder(text, is_operator);
         let Ok(rules) = Rules::of_query(text, &|name| Some(&self.views[&find(name)?].columns)) else {
             return Vec::new();
         };
@@ -105,7 +99,7 @@ impl Network {
     /// A view that a query's text names, and that a later network lacks.
     pub fn view_lost_in(&self, next: &Network, text: &str, is_operator: bool) -> Option<ViewId> {
         let is_lost = |id: &ViewId| !next.views.contains_key(id);
-        let may_name_one = self.views.iter().any(|(id, view)| is_lost(id) && text.contains(&view.name));
+        let may_name_one = self.views.versions().any(|(id, view)| is_lost(&id) && text.contains(&view.name));
         may_name_one.then(|| self.views_named_in(text, is_operator))?.into_iter().find(is_lost)
     }
 
@@ -128,7 +122,8 @@ impl Network {
 
     /// As [`Network::compile_query`], for a query that is not registered yet, which must have no [`ambiguity`].
     pub fn compile_new_query(&self, text: &str, is_operator: bool) -> Result<(Plan, Vec<ViewId>), Diagnostics> {
-        ambiguity::check_query(text, |name| self.readable_view(name, is_operator).is_some())?;
+        let find = self.view_finder("", is_operator);
+        ambiguity::check_query(text, |name| find(name).is_some())?;
         self.compile_query(text, is_operator)
     }
 }
@@ -142,6 +137,8 @@ pub struct Source {
     pub relations: Arc<[Relation]>,
     /// The index of each relation that has a key, and those of the key's columns, in order.
     pub keys: BTreeMap<usize, Vec<usize>>,
+    /// The index of each relation whose last columns have defaults, and those.
+    pub defaults: BTreeMap<usize, Vec<Constant>>,
     /// The relations that are no longer in its schema. They keep their rows, and take no writes.
     pub removed_relations: BTreeSet<usize>,
     /// Whether it is no longer in the network. It keeps its log, and takes no writes.

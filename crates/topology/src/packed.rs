@@ -12,7 +12,7 @@ use std::{
 
 use cutwater_datalog::{
     Plan,
-    plan::{Relation, RelationId},
+    plan::{Constant, Relation, RelationId},
     preserved::Preserved,
 };
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,7 @@ struct PackedSource {
     name: String,
     schema: usize,
     keys: BTreeMap<usize, Vec<usize>>,
+    defaults: BTreeMap<usize, Vec<Constant>>,
     removed_relations: BTreeSet<usize>,
     is_removed: bool,
     is_alone: bool,
@@ -105,6 +106,7 @@ impl Shared {
                           name,
                           relations,
                           keys,
+                          defaults,
                           removed_relations,
                           is_removed,
                           is_alone,
@@ -114,6 +116,7 @@ impl Shared {
             name,
             schema: index_in(&mut self.schemas, relations),
             keys,
+            defaults,
             removed_relations,
             is_removed,
             is_alone,
@@ -145,6 +148,7 @@ impl Shared {
                     name: packed.name.clone(),
                     relations: self.schemas.get(packed.schema)?.clone(),
                     keys: packed.keys.clone(),
+                    defaults: packed.defaults.clone(),
                     removed_relations: packed.removed_relations.clone(),
                     is_removed: packed.is_removed,
                     is_alone: packed.is_alone,

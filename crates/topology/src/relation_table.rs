@@ -4,15 +4,19 @@
 //! their meaning are lost and kept together. An index is never given twice: a relation that was staged and discarded leaves a hole.
 //!
 //! The tables of a source's successive revisions are thus prefixes of one another, and of the table in its log.
+//!
+//! A relation may gain last columns that have defaults. The log hears of those only once their revision is in force, so none is ever
+//! taken back, and no earlier cut has a row with one. A digest leaves them out, as a write that has none need not wait for them.
 
-use cutwater_datalog::plan::Column;
+use cutwater_datalog::plan::{Column, Constant};
+use cutwater_rows::Arity;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::Source;
 
 /// A relation of a source. Like the table, it is stored by the names of its fields.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declaration {
     /// Its name.
     pub name: String,
@@ -20,6 +24,73 @@ pub struct Declaration {
     pub columns: Vec<Column>,
     /// The indexes of its key's columns, if it has a key.
     pub key: Option<Vec<usize>>,
+    /// The defaults of its last columns.
+    #[serde(default)]
+    pub defaults: Vec<Constant>,
+}
+
+/// Why the rows of a relation would get another meaning.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Incompatibility {
+    /// Its columns have other names or types, or another order.
+    #[error("would have other columns; add a relation with another name, and bridge the two with a rule")]
+    Columns,
+    /// It has another key.
+    #[error("would have other keys; add a relation with another name, and bridge the two with a rule")]
+    Keys,
+    /// A last column with a default is gone.
+    #[error(
+        "would lose the column `{0}`, which its rows may have; keep it with its default, and leave it out of the programs' inputs"
+    )]
+    LostColumn(String),
+    /// In this relation, this new column has no default.
+    #[error("would gain the column `{1}`, which its rows lack; give the source `defaults.{0}.{1} = VALUE`")]
+    NoDefault(String, String),
+    /// This column has lost this default.
+    #[error("must keep {1} as the default of `{0}`, since its rows that lack the column would change")]
+    OtherDefault(String, String),
+    /// This column had no default.
+    #[error("has had the column `{0}` without a default, and only a new column can be given one")]
+    LateDefault(String),
+}
+
+impl Declaration {
+    /// How many columns it has, and their defaults.
+    pub fn arity(&self) -> Arity {
+        Arity::new(self.required().len(), self.defaults.iter().map(Constant::value))
+    }
+
+    /// Fails unless it is an `earlier` one, perhaps with further last columns that have defaults.
+    pub fn extends(&self, earlier: &Declaration) -> Result<(), Incompatibility> {
+        let shared = self.columns.len().clamp(earlier.required().len(), earlier.columns.len());
+        if self.name != earlier.name || !self.columns.starts_with(&earlier.columns[..shared]) {
+            return Err(Incompatibility::Columns);
+        }
+        if self.key != earlier.key {
+            return Err(Incompatibility::Keys);
+        }
+        if let Some(lost) = earlier.columns.get(shared) {
+            return Err(Incompatibility::LostColumn(lost.name.clone()));
+        }
+        self.columns.iter().enumerate().try_for_each(|(index, Column { name, .. })| {
+            Err(match (earlier.default_of(index), self.default_of(index)) {
+                (_, None) if index >= shared => Incompatibility::NoDefault(self.name.clone(), name.clone()),
+                (None, Some(_)) if index < shared => Incompatibility::LateDefault(name.clone()),
+                (Some(old), new) if new != Some(old) => {
+                    Incompatibility::OtherDefault(name.clone(), format!("{:?}", old.value()))
+                }
+                _ => return Ok(()),
+            })
+        })
+    }
+
+    fn required(&self) -> &[Column] {
+        &self.columns[..self.columns.len() - self.defaults.len()]
+    }
+
+    fn default_of(&self, column: usize) -> Option<&Constant> {
+        self.defaults.get(column.checked_sub(self.required().len())?)
+    }
 }
 
 /// The relations that a source has had.
@@ -58,7 +129,8 @@ impl RelationTable {
 
     /// The digests of its prefixes that end in a relation, the shortest first.
     pub fn prefix_digests(&self) -> impl Iterator<Item = TableDigest> {
-        self.iter().scan(Sha256::new_with_prefix(&self.source), |hasher, relation| {
+        self.iter().scan(Sha256::new_with_prefix(&self.source), |hasher, (index, relation)| {
+            let relation = (index, &relation.name, relation.required(), &relation.key);
             hasher.update(postcard::to_stdvec(&relation).expect("every relation can be encoded"));
             Some(TableDigest(u64::from_le_bytes(*hasher.clone().finalize().first_chunk().expect("a digest is longer"))))
         })
@@ -76,7 +148,7 @@ impl Source {
         let relations = self.relations.iter().enumerate().map(|(index, relation)| {
             let (name, columns, key) =
                 (relation.name.clone(), relation.columns.clone(), self.keys.get(&index).cloned());
-            (!name.is_empty()).then_some(Declaration { name, columns, key })
+            (!name.is_empty()).then_some(Declaration { name, columns, key, defaults: self.defaults_of(index).to_vec() })
         });
         RelationTable { source: self.name.clone(), relations: relations.collect() }
     }

@@ -1,4 +1,7 @@
 //! The views of a network, and the built-in one by which queries read the time.
+//!
+//! A view that gains last columns gets a new id. Its earlier *version* keeps the old one, and is from then on the first columns of
+//! the same relations. A query's text says which version it reads, by its number of arguments, so nothing else records that.
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -6,10 +9,10 @@ use std::{
     sync::LazyLock,
 };
 
-use cutwater_datalog::clock;
+use cutwater_datalog::{clock, query_arities};
 use serde::{Deserialize, Serialize};
 
-use crate::{Audience, Output, Publisher, View, ViewId};
+use crate::{Audience, Network, Output, Publisher, View, ViewId};
 
 static CLOCK: LazyLock<View> = LazyLock::new(|| View {
     name: clock::NAME.to_owned(),
@@ -29,20 +32,63 @@ impl ViewId {
     pub const CLOCK: ViewId = ViewId(u32::MAX as usize);
 }
 
-/// It lists the views of the network file. A lookup by id also finds [`ViewId::CLOCK`].
+/// It lists the views of the network file. A lookup by id also finds their earlier versions, and [`ViewId::CLOCK`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Views(pub(crate) BTreeMap<ViewId, View>);
+pub struct Views {
+    pub(crate) listed: BTreeMap<ViewId, View>,
+    /// The versions that those had before they gained columns.
+    pub earlier: BTreeMap<ViewId, View>,
+}
 
 impl Views {
     /// The view with this id.
     pub fn get(&self, id: &ViewId) -> Option<&View> {
-        if *id == ViewId::CLOCK { Some(&CLOCK) } else { self.0.get(id) }
+        if *id == ViewId::CLOCK { Some(&CLOCK) } else { self.listed.get(id).or_else(|| self.earlier.get(id)) }
     }
 
     /// Whether there is one.
     pub fn contains_key(&self, id: &ViewId) -> bool {
         self.get(id).is_some()
+    }
+
+    /// Every version of every view, the listed ones first.
+    pub fn versions(&self) -> impl Iterator<Item = (ViewId, &View)> + Clone {
+        self.listed.iter().chain(&self.earlier).map(|(&id, view)| (id, view))
+    }
+
+    /// The versions that go on if a view takes the place of the one with its name, by their numbers of columns.
+    ///
+    /// Columns may be renamed, but not while others come or go: a new one in the middle could pass for a last one by its type.
+    pub(crate) fn continued_by(&self, next: &View) -> BTreeMap<usize, ViewId> {
+        let own = self.versions().filter(|(_, view)| (&view.name, view.audience) == (&next.name, next.audience));
+        let is_continued = |(id, view): &(ViewId, &View)| {
+            next.columns.starts_with(&view.columns) || self.listed.contains_key(id) && view.has_same_interface(next)
+        };
+        let widest = own.clone().filter(is_continued).map(|(_, view)| view.columns.len()).max();
+        own.map(|(id, view)| (view.columns.len(), id)).filter(|&(width, _)| Some(width) <= widest).collect()
+    }
+
+    /// Adds a view, given the ids of all its versions by their numbers of columns.
+    pub(crate) fn add(&mut self, view: &View, versions: BTreeMap<usize, ViewId>) {
+        for (width, id) in versions {
+            let views = if width < view.columns.len() { &mut self.earlier } else { &mut self.listed };
+            views.insert(id, View { columns: view.columns[..width].to_vec(), ..view.clone() });
+        }
+    }
+}
+
+impl Network {
+    /// Finds the view that a name stands for in a query's text, if the tenant or the operator may use it.
+    pub fn view_finder(&self, text: &str, is_operator: bool) -> impl Fn(&str) -> Option<ViewId> + use<'_> {
+        let may_be_earlier = self.views.earlier.values().any(|view| text.contains(&view.name));
+        let arities = if may_be_earlier { query_arities(text) } else { BTreeMap::new() };
+        move |name| {
+            let is_meant = |view: &View| view.name == name && arities.get(name) == Some(&view.columns.len());
+            let earlier = self.views.earlier.iter().find_map(|(&id, view)| is_meant(view).then_some(id));
+            let view =
+                if name == clock::NAME { Some(ViewId::CLOCK) } else { earlier.or_else(|| self.view_named(name)) };
+            view.filter(|view| self.views[view].audience.admits(is_operator))
+        }
     }
 }
 
@@ -58,13 +104,13 @@ impl Deref for Views {
     type Target = BTreeMap<ViewId, View>;
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.listed
     }
 }
 
 impl DerefMut for Views {
     fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.0
+        &mut self.listed
     }
 }
 
@@ -73,6 +119,6 @@ impl<'v> IntoIterator for &'v Views {
     type IntoIter = btree_map::Iter<'v, ViewId, View>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.0.iter()
+        self.listed.iter()
     }
 }

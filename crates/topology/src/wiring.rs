@@ -9,10 +9,10 @@ use std::{
     ops::Bound,
 };
 
-use cutwater_datalog::plan::{Column, Relation};
+use cutwater_datalog::plan::{Column, Plan, Relation};
 
 use crate::{
-    Output, Publisher,
+    Output, ProgramId, Publisher, Source, SourceId,
     errors::{Errors, suggest},
     manifest::Text,
 };
@@ -25,6 +25,7 @@ struct Offer<'a> {
     publisher: Publisher,
     /// Unknown if its files have errors.
     relations: Option<&'a [Relation]>,
+    source: Option<&'a Source>,
 }
 
 /// One relation that a pattern matches.
@@ -32,21 +33,26 @@ pub struct Match<'a> {
     pub pattern: &'a Text,
     pub output: Output,
     pub columns: &'a [Column],
+    /// How many of those have no default.
+    pub required: usize,
     publisher: &'a str,
     relation: &'a str,
 }
 
 impl<'a> Offers<'a> {
-    /// Adds a source with its schema, or a program with the relations of its plan.
-    pub fn add(
-        &mut self,
-        name: &'a Text,
-        publisher: Publisher,
-        relations: Option<&'a [Relation]>,
-        report: &mut Errors,
-    ) {
+    pub fn add_source(&mut self, name: &'a Text, id: SourceId, source: Option<&'a Source>, report: &mut Errors) {
+        let relations = source.map(|source| &source.relations[..]);
+        self.add(name, Offer { publisher: Publisher::Source(id), relations, source }, report);
+    }
+
+    pub fn add_program(&mut self, name: &'a Text, id: ProgramId, plan: Option<&'a Plan>, report: &mut Errors) {
+        let relations = plan.map(|plan| &plan.relations[..]);
+        self.add(name, Offer { publisher: Publisher::Program(id), relations, source: None }, report);
+    }
+
+    fn add(&mut self, name: &'a Text, offer: Offer<'a>, report: &mut Errors) {
         match self.0.entry(name.get_ref()) {
-            Entry::Vacant(free) => drop(free.insert(Offer { publisher, relations })),
+            Entry::Vacant(free) => drop(free.insert(offer)),
             Entry::Occupied(mut taken) => {
                 taken.get_mut().relations = None;
                 let help = "rename one of them, so that a pattern can tell them apart";
@@ -78,7 +84,8 @@ impl<'a> Offers<'a> {
             for (index, Relation { name, columns, .. }) in entry.relations() {
                 if matches(relations, name) {
                     let output = Output { publisher: entry.publisher, relation: index };
-                    found.push(Match { pattern, output, columns, publisher, relation: name });
+                    let required = entry.source.map_or(columns.len(), |source| source.required_columns(index));
+                    found.push(Match { pattern, output, columns, required, publisher, relation: name });
                 }
             }
         }
@@ -114,13 +121,21 @@ impl<'a> Offer<'a> {
     }
 }
 
-/// The distinct relations of a union whose columns must be those of `name`. Only their types need agree.
+/// The distinct relations of a union whose columns must be those of `name`. Only their types need agree, and `name` may leave
+/// out last columns that have defaults.
 pub fn union(found: &[Match], name: &str, columns: &[Column], report: &mut Errors) -> Vec<Output> {
-    let agrees = |found: &&Match| found.columns.iter().map(|c| c.kind).eq(columns.iter().map(|c| c.kind));
+    let agrees = |found: &&Match| {
+        let read = found.columns.iter().take(columns.len().max(found.required));
+        read.map(|c| c.kind).eq(columns.iter().map(|c| c.kind))
+    };
     for of_one_pattern in found.chunk_by(|a, b| a.pattern.span() == b.pattern.span()) {
         if let Some(odd) = of_one_pattern.iter().find(|found| !agrees(found)) {
             let message = format!("the columns of `{}.{}` are not those of `{name}`", odd.publisher, odd.relation);
-            let help = format!("it has ({}), and `{name}` has ({})", describe(odd.columns), describe(columns));
+            let mut help = format!("it has ({}), and `{name}` has ({})", describe(odd.columns), describe(columns));
+            if matches!(odd.output.publisher, Publisher::Source(_)) && odd.required > columns.len() {
+                help +=
+                    &format!("; a last column may be left out if it has `defaults.{}.COLUMN = VALUE`", odd.relation);
+            }
             report.error(odd.pattern.span(), message, help);
         }
     }

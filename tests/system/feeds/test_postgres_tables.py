@@ -2,6 +2,7 @@
 
 import pytest
 from harness import Cluster, Feed, Postgres, network
+from harness.steps import apply
 
 VMS = network("vm(id: number, name: symbol)")
 LARGE = "(SELECT string_agg(md5(n::text || random()), '') FROM generate_series(1, 200) n)"
@@ -36,6 +37,26 @@ def test_rows_never_mix_two_values_for_null():
             with Feed(cluster, postgres, "--null", f"vm.name={null}") as feed:
                 feed.await_rows(cluster, "vm", [(each, null) for each in range(id + 1)])
                 assert snapshots(feed.await_stream()) == expected_snapshots
+
+
+def test_a_feed_goes_on_when_its_relation_gains_a_column_that_the_table_lacks():
+    wider = network("vm(id: number, name: symbol, zone: symbol)")
+    wider["network.toml"] = wider["network.toml"].replace("keys.", 'defaults.vm.zone = "none"\nkeys.')
+    with Postgres() as postgres, Cluster(VMS) as cluster:
+        postgres.sql("CREATE TABLE vm (id int PRIMARY KEY, name text); INSERT INTO vm VALUES (1, 'a'), (2, 'b')")
+        step = "DELETE FROM vm WHERE id = {0}; INSERT INTO vm VALUES ({0} + 2, 'c')"
+        with Feed(cluster, postgres) as feed:
+            feed.await_stream()
+            apply(cluster, wider)
+            follows(cluster, postgres, feed, step.format(1), columns="id, name, 'none'")
+        with Feed(cluster, postgres) as feed:
+            follows(cluster, postgres, feed.await_stream(), step.format(2), columns="id, name, 'none'")
+            assert snapshots(feed) == 0
+        postgres.sql("ALTER TABLE vm ADD zone text DEFAULT 'eu'")
+        with Feed(cluster, postgres) as feed:
+            assert "--resnapshot" in feed.error()
+        with Feed(cluster, postgres, "--resnapshot") as feed:
+            feed.await_rows(cluster, "vm", [(3, "c", "eu"), (4, "c", "eu")])
 
 
 MIGRATIONS = [

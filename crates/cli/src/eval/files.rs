@@ -15,7 +15,7 @@ use cutwater_datalog::{
     transfer::Transfer,
 };
 use cutwater_files::{EMPTY_ROW, Header, Remark, RowReader, Syntax, decoded};
-use cutwater_rows::{Changes, ChangesBuilder, Row, Sign};
+use cutwater_rows::{Arity, Changes, ChangesBuilder, Row, Sign};
 
 /// How many bad lines of one file are shown.
 const MAX_BAD_LINES: usize = 10;
@@ -59,12 +59,16 @@ pub fn open(path: &Path) -> Result<fs::File> {
 /// The rows of a file of facts. Its bad lines are added to `errors`.
 pub fn read_rows(
     (name, file): (&Path, impl Read),
-    relation: &Relation,
+    (relation, arity): (&Relation, &Arity),
     format: Format,
     errors: &mut Vec<Diagnostic>,
 ) -> Result<Changes> {
-    let columns =
-        Vec::from_iter(relation.columns.iter().map(|it| cutwater_files::Column { name: &it.name, kind: it.kind }));
+    let columns = relation.columns.iter().zip(0..);
+    let columns = Vec::from_iter(columns.map(|(it, at)| cutwater_files::Column {
+        name: &it.name,
+        kind: it.kind,
+        default: arity.default_of(at),
+    }));
     let header = if format.headers { Header::Ignored } else { Header::Unknown };
     let mut reader = RowReader::new(file, &columns, Syntax::Facts(format.delimiter), header);
     let (mut rows, most_errors) = (ChangesBuilder::default(), errors.len() + MAX_BAD_LINES);

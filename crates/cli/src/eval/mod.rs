@@ -18,6 +18,7 @@ use cutwater_datalog::{
     transfer::{Direction, Transfer},
 };
 use cutwater_engine::{DeltaRules, Evaluator, Transaction};
+use cutwater_rows::Arity;
 use cutwater_topology::Network;
 
 use self::{
@@ -104,8 +105,18 @@ impl Eval {
             let (id, input) = named(plan.inputs(), transfer);
             let format = Format::of(transfer);
             let rows = match transfer.file.as_ref().map(|file| self.fact_dir.join(file)) {
-                Some(path) => read_rows((&path, open(&path)?), input, format, &mut errors)?,
-                None => read_rows((Path::new("stdin"), io::stdin()), input, format, &mut errors)?,
+                Some(path) => read_rows(
+                    (&path, open(&path)?),
+                    (input, &Arity::exactly(input.columns.len())),
+                    format,
+                    &mut errors,
+                )?,
+                None => read_rows(
+                    (Path::new("stdin"), io::stdin()),
+                    (input, &Arity::exactly(input.columns.len())),
+                    format,
+                    &mut errors,
+                )?,
             };
             facts.push((id, rows));
         }

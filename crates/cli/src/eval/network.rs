@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_datalog::{Diagnostics, clock, plan::Relation};
-use cutwater_rows::{Changes, Row, Value};
+use cutwater_rows::{Arity, Changes, Row, Value};
 use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, View, suggest};
 
 use super::{
@@ -25,8 +25,10 @@ impl Database {
         let mut database = Database(facts.into_iter().map(|(output, rows)| (output, vec![rows])).collect());
         database.0.insert(Output::CLOCK, vec![clock::rows(now)]);
         for (&id, program) in &network.programs {
-            let inputs = program.inputs.iter();
-            let inputs = inputs.flat_map(|(input, from)| database.lists(from).map(|rows| (*input, rows.clone())));
+            let inputs = program.inputs.iter().flat_map(|(input, from)| {
+                let arity = Arity::exactly(program.plan.relations[input.0].columns.len());
+                database.lists(from).map(move |rows| (*input, arity.fit(rows)))
+            });
             let outputs = evaluate(&program.plan, inputs.collect());
             for (relation, rows) in outputs.with_context(|| format!("the program `{}` fails", program.name))? {
                 let output = Output { publisher: Publisher::Program(id), relation: relation.0 };
@@ -36,9 +38,9 @@ impl Database {
         Ok(database)
     }
 
-    /// The set union of some relations.
-    pub fn union(&self, from: &[Output]) -> Vec<Row<'_>> {
-        let mut rows = Vec::from_iter(self.lists(from).flat_map(Changes::iter).map(|(_, row)| row));
+    /// The set union of some relations, with their first so many columns.
+    pub fn union(&self, from: &[Output], width: usize) -> Vec<Row<'_>> {
+        let mut rows = Vec::from_iter(self.lists(from).flat_map(Changes::iter).map(|(_, row)| row.prefix(width)));
         rows.sort_unstable();
         rows.dedup();
         rows
@@ -46,7 +48,7 @@ impl Database {
 
     /// The rows of a view that a tenant sees, or else the operator. The view must admit that reader.
     pub fn view(&self, view: &View, tenant: Option<&str>) -> Vec<Row<'_>> {
-        let mut rows = self.union(&view.from);
+        let mut rows = self.union(&view.from, view.columns.len());
         if let (Audience::Tenant { column }, Some(tenant)) = (view.audience, tenant) {
             rows.retain(|row| row.values().nth(column) == Some(Value::from(tenant)));
         }
@@ -64,6 +66,7 @@ pub struct SourceRelation<'n> {
     pub relation: &'n Relation,
     /// The indexes of its key's columns, if it has a key.
     pub key: Option<&'n [usize]>,
+    pub arity: Arity,
 }
 
 impl<'n> SourceRelation<'n> {
@@ -82,6 +85,7 @@ impl<'n> SourceRelation<'n> {
             output: Output { publisher: Publisher::Source(SourceId(id)), relation: index },
             relation: &source.relations[index],
             key: source.keys.get(&index).map(Vec::as_slice),
+            arity: source.arity(index),
         })
     }
 
@@ -111,7 +115,8 @@ pub fn read_facts<'n>(network: &'n Network, folder: &Path) -> Result<Vec<(Source
         match SourceRelation::find(network, &path.file_stem().unwrap_or_default().to_string_lossy()) {
             Err(reason) => eprintln!("warning: {} is not read: {reason}", path.display()),
             Ok(found) => {
-                let rows = read_rows((&path, open(&path)?), found.relation, Format::PLAIN, &mut errors)?;
+                let rows =
+                    read_rows((&path, open(&path)?), (found.relation, &found.arity), Format::PLAIN, &mut errors)?;
                 found.check_key(&rows).with_context(|| path.display().to_string())?;
                 facts.push((found, rows));
             }

@@ -176,7 +176,12 @@ impl Load {
 impl Input<'_> {
     fn columns(&self) -> Vec<Column<'_>> {
         let kind = |kind| if kind == ColumnType::Number { Type::Number } else { Type::Symbol };
-        self.relation.columns.iter().map(|column| Column { name: &column.name, kind: kind(column.kind) }).collect()
+        let columns = self.relation.columns.iter().map(|column| {
+            let default =
+                column.default.as_ref().and_then(|it| it.as_str().map(Into::into).or(it.as_i64().map(Into::into)));
+            Column { name: &column.name, kind: kind(column.kind), default }
+        });
+        columns.collect()
     }
 
     fn reader<'a>(&'a self, columns: &'a [Column], bar: &ProgressBar) -> io::Result<RowReader<'a>> {

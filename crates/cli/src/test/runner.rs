@@ -123,7 +123,7 @@ impl<'a> Runner<'a> {
             bail!("`{program}` has no output `{name}`: {}", suggest(name, outputs().map(|(_, it)| &*it.name)));
         };
         let from = Output { publisher: Publisher::Program(id), relation: relation.0 };
-        Ok(Found::new(name, &output.columns, database.union(&[from])))
+        Ok(Found::new(name, &output.columns, database.union(&[from], output.columns.len())))
     }
 
     fn answer(&self, database: &Database, file: &str, tenant: Option<&str>) -> Result<Found> {

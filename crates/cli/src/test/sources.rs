@@ -38,19 +38,22 @@ impl Sources {
     /// Inserts or deletes a row. Outside the key of a deleted row, null matches any value.
     pub fn change(&mut self, relation: &SourceRelation, sign: Sign, row: &cutwater_api::Row) -> Result<()> {
         let may_be_null = |column| sign == Sign::Delete && relation.key.is_some_and(|key| !key.contains(&column));
-        let row = encode(&relation.relation.name, &relation.relation.columns, row, may_be_null)?;
+        let columns = &relation.relation.columns;
+        let given = if relation.arity.default_of(row.len()).is_some() { &columns[..row.len()] } else { columns };
+        let row = encode(&relation.relation.name, given, row, may_be_null)?;
         self.change_encoded(relation, sign, Row::from_bytes(&row));
         Ok(())
     }
 
     pub fn change_encoded(&mut self, relation: &SourceRelation, sign: Sign, row: Row) {
-        let (rows, mut key) = (self.0.entry(relation.output).or_default(), row.as_bytes().to_vec());
+        let whole = Row::encode(relation.arity.values_of(row));
+        let (rows, mut key) = (self.0.entry(relation.output).or_default(), whole.clone());
         if let Some(columns) = relation.key {
             row.project(columns, &mut key);
         }
         match sign {
-            Sign::Insert => drop(rows.insert(key, row.as_bytes().to_vec())),
-            Sign::Delete if rows.get(&key).is_some_and(|old| row.matches(Row::from_bytes(old))) => {
+            Sign::Insert => drop(rows.insert(key, whole)),
+            Sign::Delete if rows.get(&key).is_some_and(|old| relation.arity.matches(row, Row::from_bytes(old))) => {
                 drop(rows.remove(&key))
             }
             Sign::Delete => {}

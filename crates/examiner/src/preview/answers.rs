@@ -72,8 +72,8 @@ pub(super) async fn compare(
         let gained = Vec::from_iter(new.from.iter().filter(|output| !old.from.contains(output)));
         relations.load(cluster, [&lost[..], &gained].concat()).await?;
         let mut tally = Tally::default();
-        relations.rows(gained).for_each(|rows| tally.add_all(rows));
-        relations.rows(lost).for_each(|rows| tally.subtract_all(rows));
+        relations.rows(next, gained, old.columns.len()).iter().for_each(|rows| tally.add_all(rows));
+        relations.rows(next, lost, old.columns.len()).iter().for_each(|rows| tally.subtract_all(rows));
         views.differences.insert(id, Shares::new(old, Vec::from_iter((!tally.is_empty()).then(|| tally.to_changes()))));
     }
     let differs = |query: &RegisteredQuery| views.differs_for(query);
@@ -83,7 +83,7 @@ pub(super) async fn compare(
     for id in views_of(affected.iter().copied()) {
         let view = &present.views[&id];
         relations.load(cluster, &view.from).await?;
-        views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
+        views.add_rows((id, view), relations.rows(next, &view.from, view.columns.len()));
     }
     drop(relations);
     for own in by_tenant(&affected) {
@@ -166,7 +166,7 @@ impl Views {
             let view = &next.views[&id];
             relations.load(cluster, &view.from).await?;
             views.differences.insert(id, Shares::new(view, Vec::new()));
-            views.add_rows((id, view), relations.rows(&view.from).cloned().collect());
+            views.add_rows((id, view), relations.rows(next, &view.from, view.columns.len()));
         }
         Ok(views)
     }

@@ -172,7 +172,10 @@ pub(super) async fn rows_at(
     };
     let wanted = |view: &ViewId| then.views[view].from.iter().map(|&output| Wanted { output, having: None });
     match cluster.load_at(Vec::from_iter(views.iter().flat_map(wanted)), cut).await {
-        Ok(rows) => Ok(Some(views.iter().map(|id| (*id, wanted(id).map(|it| rows[&it].clone()).collect())).collect())),
+        Ok(rows) => {
+            let fit = |id, wanted: Wanted| then.fit(wanted.output, then.views[id].columns.len(), &rows[&wanted]);
+            Ok(Some(views.iter().map(|id| (*id, wanted(id).map(|it| fit(id, it)).collect())).collect()))
+        }
         Err(Failure::Gone | Failure::InGap) => Ok(None),
         Err(other) => Err(other),
     }

@@ -131,7 +131,7 @@ async fn live_queries(cluster: &Cluster, tenant: Option<&str>) -> Vec<Registered
 fn view_is_gone(present: &Network, next: &Network, view: ViewId) -> String {
     let name = &present.views[&view].name;
     match next.view_named(name) {
-        Some(_) => format!("the view `{name}` would have other column types or another audience"),
+        Some(_) => format!("the view `{name}` would have other column types, fewer columns or another audience"),
         None => format!("the view `{name}` would be removed"),
     }
 }

@@ -30,9 +30,15 @@ impl Relations {
         Ok(())
     }
 
-    /// The rows of each in turn, so that a row of their union may come several times.
-    pub fn rows<'a>(&self, outputs: impl IntoIterator<Item = &'a Output>) -> impl Iterator<Item = &Changes> {
-        outputs.into_iter().filter_map(|output| self.0.get(output)).flatten()
+    /// The rows of each in turn, with so many of their `next` columns. A row of their union may come several times.
+    pub fn rows<'a>(
+        &self,
+        next: &Network,
+        outputs: impl IntoIterator<Item = &'a Output>,
+        width: usize,
+    ) -> Vec<Changes> {
+        let lists = |&output| self.0.get(&output).into_iter().flatten().map(move |rows| next.fit(output, width, rows));
+        outputs.into_iter().flat_map(lists).collect()
     }
 }
 
@@ -45,7 +51,7 @@ pub(super) async fn evaluate(cluster: &Cluster, next: &Network, outage: &Outage)
     let mut relations = Relations::default();
     for (&id, program) in Vec::from_iter(rebuilt()) {
         relations.load(cluster, Vec::from_iter(inputs(program))).await?;
-        run(cluster, (id, program), &mut relations)?;
+        run(cluster, next, id, &mut relations)?;
         relations.0.retain(|output, _| in_views.contains(output) || last_reader.get(output) > Some(&id));
     }
     Ok(relations)
@@ -56,9 +62,11 @@ fn inputs(program: &Program) -> impl Iterator<Item = &Output> {
 }
 
 /// With the evaluator that its copies would have, and within their memory and work.
-fn run(cluster: &Cluster, (id, program): (ProgramId, &Program), relations: &mut Relations) -> Result<(), Failure> {
+fn run(cluster: &Cluster, next: &Network, id: ProgramId, relations: &mut Relations) -> Result<(), Failure> {
+    let program = &next.programs[&id];
     let rows = |(input, from): &(RelationId, Vec<Output>)| {
-        Vec::from_iter(relations.rows(from).map(|rows| (*input, rows.clone())))
+        let lists = relations.rows(next, from, program.plan.relations[input.0].columns.len());
+        Vec::from_iter(lists.into_iter().map(|rows| (*input, rows)))
     };
     let input = Vec::from_iter(program.inputs.iter().flat_map(rows));
     for (relation, rows) in Trial::new(cluster, program).step(input)? {

@@ -16,6 +16,7 @@ use cutwater_datalog::{
     clock,
     plan::Constant,
     provenance::{Allowance, OverLimit, Prover, Step},
+    reference::owned,
 };
 use cutwater_engine::OverBudget;
 use cutwater_protocol::{
@@ -27,7 +28,7 @@ use cutwater_topology::{Network, Output, Publisher};
 
 use self::tree::{Goal, Place, Tree};
 use crate::{
-    scope::{Evaluated, Scope, check_row, program_named},
+    scope::{Evaluated, Scope, check_row, is_wider, program_named},
     task::Cluster,
 };
 
@@ -112,8 +113,8 @@ impl Explainer<'_> {
         let network = &self.cluster.network;
         for (input, goals) in given {
             let origins = origins(&evaluated, &input, &goals);
-            for (goal, origin) in goals.into_iter().zip(origins) {
-                let origin = self.is_operator.then(|| self.want_output(network, origin, goal.row.clone()));
+            for (goal, (origin, row)) in goals.into_iter().zip(origins) {
+                let origin = self.is_operator.then(|| self.want_output(network, origin, row));
                 self.tree.settle_input(place, goal, origin);
             }
         }
@@ -159,17 +160,20 @@ impl Explainer<'_> {
     }
 }
 
-/// For each of some rows of an input, the first relation of its union that has it. Sources come before programs.
-fn origins(evaluated: &Evaluated, input: &str, goals: &[Goal]) -> Vec<Output> {
-    let (last, others) = evaluated.origins[input].split_last().map(|(last, rest)| (last.0, rest)).expect("an origin");
+/// For each of some rows of an input, the first relation of its union that has it, and the row as it is there. Sources come before programs.
+fn origins(evaluated: &Evaluated, input: &str, goals: &[Goal]) -> Vec<(Output, Vec<Constant>)> {
+    let (all, width) = (&evaluated.origins[input], goals[0].row.len());
+    let ((last, rows), others) = all.split_last().expect("an origin");
+    let searched = if is_wider(rows, width) { all } else { others };
     let encoded = Vec::from_iter(goals.iter().map(|goal| Row::encode(goal.row.iter().map(Constant::value))));
     let mut found = BTreeMap::from_iter(encoded.iter().map(|row| (&row[..], None)));
-    for (output, rows) in others {
+    for (output, rows) in searched {
         for (_, row) in rows.iter() {
-            if let Some(origin) = found.get_mut(row.as_bytes()) {
-                origin.get_or_insert(*output);
+            if let Some(origin) = found.get_mut(row.prefix(width).as_bytes()) {
+                origin.get_or_insert((*output, row));
             }
         }
     }
-    encoded.iter().map(|row| found[&row[..]].unwrap_or(last)).collect()
+    let origins = encoded.iter().map(|row| found[&row[..]].unwrap_or((*last, Row::from_bytes(row))));
+    origins.map(|(output, row)| (output, owned(row))).collect()
 }

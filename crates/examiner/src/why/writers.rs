@@ -12,8 +12,8 @@ use cutwater_protocol::{
         pages::{Inclusion, Inclusions, Item, PageToken, Parser},
     },
 };
-use cutwater_rows::{Sign, packed};
-use cutwater_topology::SourceId;
+use cutwater_rows::{Changes, Sign};
+use cutwater_topology::{Network, Source, SourceId};
 
 use crate::task::Cluster;
 
@@ -53,7 +53,7 @@ pub(super) async fn find(cluster: &Cluster, facts: BTreeSet<Fact>) -> Writers {
             return writers;
         }
         let replies = cluster.call(scans.values().map(Scan::request).collect()).await;
-        scans.values_mut().zip(replies).for_each(|(scan, reply)| scan.take(reply, &mut writers));
+        scans.values_mut().zip(replies).for_each(|(scan, reply)| scan.take(&cluster.network, reply, &mut writers));
     }
 }
 
@@ -106,7 +106,7 @@ impl Scan {
         }
     }
 
-    fn take(&mut self, reply: log::Reply, writers: &mut Writers) {
+    fn take(&mut self, network: &Network, reply: log::Reply, writers: &mut Writers) {
         let Window { end, size, .. } = self.window;
         let page = match reply {
             log::Reply::Page(page) if !page.bytes.is_empty() => page,
@@ -119,7 +119,7 @@ impl Scan {
         self.window.next = page.next;
         self.window.parser.feed(page.bytes);
         while let Some(item) = self.window.parser.take() {
-            self.read(item, &page.cuts);
+            self.read(&network.sources[self.source.0], item, &page.cuts);
         }
         if page.next.after < end {
             return;
@@ -132,14 +132,14 @@ impl Scan {
         self.window = Window::new(Position(end.0 - size), if self.has_met_the_floor { size } else { 2 * size });
     }
 
-    fn read(&mut self, item: Item, cuts: &Inclusions) {
+    fn read(&mut self, source: &Source, item: Item, cuts: &Inclusions) {
         let Window { writer, inserting, .. } = &mut self.window;
         if let Item::Rows(bytes) = &item {
             return inserting.iter_mut().for_each(|(_, rows)| rows.extend_from_slice(bytes));
         }
         if let Some((relation, rows)) = inserting.take() {
             let wanted = self.wanted.get_mut(&relation).expect("a relation that is wanted");
-            for (_, row) in packed::entries(&rows) {
+            for (_, row) in source.arity(relation).fit(&Changes::from_bytes(rows.into())).iter() {
                 wanted.get_mut(row.as_bytes()).into_iter().for_each(|found| *found = Some(writer.clone()));
             }
         }

@@ -107,7 +107,8 @@ mod tests {
     use crate::{Column, ColumnType};
 
     fn agree(columns: &[&str], a: &str, b: &str) -> bool {
-        let column = |name: &&str| Column { name: (*name).into(), kind: ColumnType::Symbol, is_key: true };
+        let column =
+            |name: &&str| Column { name: (*name).into(), kind: ColumnType::Symbol, is_key: true, default: None };
         let relation = Relation { name: "vm".into(), columns: columns.iter().map(column).collect(), has_key: true };
         Spelling::of(a.as_bytes(), &relation).difference(&Spelling::of(b.as_bytes(), &relation)).is_none()
     }

@@ -24,7 +24,7 @@ const REGISTRY_MAGIC: u8 = 0;
 /// The relation that a topic feeds.
 pub(super) struct Topic {
     pub(super) relation: Relation,
-    /// For each column, what stands for a field that is null or missing.
+    /// For each column, what stands for a field that is null, or is missing and has no default.
     nulls: Vec<Option<Value>>,
     keys: Keys,
 }
@@ -220,6 +220,9 @@ impl Topic {
 
     fn convert_field(&self, index: usize, field: Option<Datum<'_>>) -> Result<Value> {
         let column = &self.relation.columns[index];
+        if let (None, Some(default)) = (field, &column.default) {
+            return Ok(default.clone());
+        }
         let Some(field) = field.filter(|field| !field.is_null()) else {
             return self.nulls[index].clone().with_context(|| {
                 let (name, path) = (&column.name, self.relation.path_of(column));

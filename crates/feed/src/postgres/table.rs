@@ -49,8 +49,11 @@ impl Table {
         Ok(tables)
     }
 
-    fn map(definition: Definition, relation: Relation, options: &Options) -> Result<Table> {
+    fn map(definition: Definition, mut relation: Relation, options: &Options) -> Result<Table> {
         let Definition { name, columns, .. } = &definition;
+        // Last columns that the table lacks are left to their defaults.
+        let is_left_out = |last: &mut Column| last.default.is_some() && columns.iter().all(|it| it.name != last.name);
+        while relation.columns.pop_if(is_left_out).is_some() {}
         let place = |column: &Column| {
             let place = columns.iter().position(|attribute| attribute.name == column.name);
             place.with_context(|| format!("table {name} has no column `{}`, or it is generated", column.name))

@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_datalog::plan::Column;
+use cutwater_datalog::plan::{Column, Constant};
 use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch, Position, QueryId,
     catalog::{CatalogChange, CatalogTag, StoredCatalog},
@@ -150,9 +150,10 @@ fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
 }
 
 fn table() -> RelationTable {
-    let columns =
-        vec![Column { name: "vm".into(), kind: Type::Symbol }, Column { name: "n".into(), kind: Type::Number }];
-    let keyed = Declaration { name: "keyed".into(), columns, key: Some(vec![1]) };
+    let columns = [("vm", Type::Symbol), ("n", Type::Number), ("zone", Type::Symbol), ("rack", Type::Number)];
+    let columns = columns.map(|(name, kind)| Column { name: name.into(), kind }).into();
+    let defaults = vec![Constant::Symbol("none".into()), Constant::Number(-1)];
+    let keyed = Declaration { name: "keyed".into(), columns, key: Some(vec![1]), defaults };
     RelationTable { source: "eu1".into(), relations: vec![None, None, None, Some(keyed)] }
 }
 

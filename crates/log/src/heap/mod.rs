@@ -147,9 +147,21 @@ impl Heap {
     /// null matches any value.
     pub(crate) fn change(
         &mut self,
+        table: (usize, Key<'_>),
+        sign: Sign,
+        row: Row<'_>,
+        changed: impl FnMut(Sign, Row<'_>),
+    ) -> io::Result<()> {
+        self.change_if(table, sign, row, |old| row.matches(old), changed)
+    }
+
+    /// The same, but a delete takes the row with its key only if that `matches`.
+    pub(crate) fn change_if(
+        &mut self,
         (relation, key): (usize, Key<'_>),
         sign: Sign,
         row: Row<'_>,
+        matches: impl Fn(Row<'_>) -> bool,
         mut changed: impl FnMut(Sign, Row<'_>),
     ) -> io::Result<()> {
         let id = TableId::new(relation, key);
@@ -163,7 +175,7 @@ impl Heap {
             if identity(key, old, other) != sought {
                 continue;
             }
-            if if sign == Sign::Insert { old == row } else { key.is_some() && !row.matches(old) } {
+            if if sign == Sign::Insert { old == row } else { key.is_some() && !matches(old) } {
                 return Ok(());
             }
             changed(Sign::Delete, old);

@@ -1,7 +1,7 @@
 //! How a source's log takes the declaration of its relations.
 //!
 //! A declaration is the whole table, as the catalog has it, so to repeat one changes nothing. It may add relations after the
-//! last, and may turn one without rows into a hole, which is what becomes of one whose revision was discarded. Nothing else changes.
+//! last, and columns with defaults. It may turn one without rows into a hole, which is what becomes of one whose revision was discarded. Nothing else changes.
 
 use std::collections::BTreeSet;
 
@@ -26,10 +26,12 @@ pub(super) fn extend(
         return Err(format!("it is the log of `{}`", declared.source));
     }
     while next.relations.pop_if(|relation| relation.is_none()).is_some() {}
-    for (index, (old, new)) in declared.relations.iter().zip(&next.relations).enumerate() {
+    for (index, (old, new)) in declared.relations.iter().zip(&mut next.relations).enumerate() {
         match (old, new) {
             (Some(old), None) if with_rows.contains(&index) => return Err(format!("it has rows of `{}`", old.name)),
-            (old, Some(new)) if old.as_ref() != Some(new) => {
+            // An earlier declaration has come late.
+            (Some(old), Some(new)) if old.extends(new).is_ok() => new.clone_from(old),
+            (old, Some(new)) if old.as_ref().is_none_or(|old| new.extends(old).is_err()) => {
                 let owner =
                     old.as_ref().map_or("a relation that is gone".to_owned(), |old| format!("its `{}`", old.name));
                 return Err(format!("`{}` would take the place of {owner}", new.name));
@@ -46,13 +48,15 @@ pub(super) fn extend(
 
 #[cfg(test)]
 mod tests {
+    use cutwater_datalog::plan::{Column, Constant};
+    use cutwater_rows::Type;
     use cutwater_topology::Declaration;
 
     use super::*;
 
     /// Each letter is a relation, and `_` is a hole.
     fn table(source: &str, letters: &str) -> RelationTable {
-        let relation = |name: char| Declaration { name: name.into(), columns: Vec::new(), key: None };
+        let relation = |name: char| Declaration { name: name.into(), ..Declaration::default() };
         RelationTable {
             source: source.into(),
             relations: letters.chars().map(|it| (it != '_').then(|| relation(it))).collect(),
@@ -74,6 +78,18 @@ mod tests {
             let extended = extend(&table("s", declared), &with_rows.iter().copied().collect(), table("s", next));
             assert_eq!(extended.ok(), expected.map(|it| table("s", it)), "{declared} and {next}");
         }
+    }
+
+    #[test]
+    fn a_relation_keeps_the_columns_that_it_has_gained_and_their_defaults() {
+        let with = |defaults: &[i64]| {
+            let columns = vec![Column { name: "n".into(), kind: Type::Number }; 1 + defaults.len()];
+            let defaults = defaults.iter().copied().map(Constant::Number).collect();
+            let relations = vec![Some(Declaration { name: "a".into(), columns, key: None, defaults })];
+            RelationTable { source: "s".into(), relations }
+        };
+        let extended = [&[][..], &[1, 2], &[2]].map(|next| extend(&with(&[1]), &BTreeSet::new(), with(next)).ok());
+        assert_eq!(extended, [Some(with(&[1])), Some(with(&[1, 2])), None]);
     }
 
     #[test]

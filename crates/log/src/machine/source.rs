@@ -22,8 +22,8 @@ use cutwater_protocol::{
         batch::{Change, Header, Lists, Note, Preamble},
     },
 };
-use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
-use cutwater_topology::RelationTable;
+use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
+use cutwater_topology::{Declaration, RelationTable};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
@@ -236,12 +236,22 @@ impl Source {
     }
 
     fn apply_lists(&mut self, batch: &Preamble, lists: Lists<'_>, effects: &mut Effects) -> io::Result<()> {
-        let mut outcome = Ok(());
+        let (mut outcome, mut last) = (Ok(()), None);
         lists.for_each_change(|Change { relation, sign, row }| {
-            if outcome.is_ok() {
-                let table = (relation, batch.keys.get(&relation));
-                outcome = self.heap.change(table, sign, row, |sign, row| effects.push(relation, sign, row));
+            if outcome.is_err() {
+                return;
             }
+            last.take_if(|(known, _)| *known != relation);
+            let with_defaults = || self.table.get(relation).filter(|it| !it.defaults.is_empty());
+            let (_, arity) = last.get_or_insert_with(|| (relation, with_defaults().map(Declaration::arity)));
+            let table = (relation, batch.keys.get(&relation));
+            let changed = |sign, row: Row<'_>| effects.push(relation, sign, row);
+            outcome = match arity {
+                Some(arity) => {
+                    self.heap.change_if(table, sign, arity.trim(row), |old| arity.matches(row, old), changed)
+                }
+                None => self.heap.change(table, sign, row, changed),
+            };
         });
         outcome
     }

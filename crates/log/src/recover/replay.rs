@@ -109,7 +109,7 @@ impl RecoveredSource {
             return;
         };
         for (_, relation) in self.table.relations.iter_mut().enumerate().filter(|(at, _)| !self.rows.contains_key(at)) {
-            relation.take_if(|old| named.iter().any(|(_, new)| new.name == old.name && new != old));
+            relation.take_if(|old| named.iter().any(|(_, new)| new.name == old.name && new.extends(old).is_err()));
         }
     }
 

@@ -1,9 +1,9 @@
 //! The tables of relations for which a source's leader takes writes: the prefixes of the one that its log has declared.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_runtime::Fatal;
-use cutwater_topology::{Network, Publisher, RelationTable, TableDigest};
+use cutwater_topology::{Declaration, Network, Publisher, RelationTable, TableDigest};
 
 use super::Replica;
 
@@ -26,9 +26,15 @@ impl Declared {
         is_new
     }
 
-    /// Nearly every write names the whole table, which is compared first.
-    pub(super) fn has(&self, digest: TableDigest) -> bool {
-        self.prefixes.iter().rev().any(|&prefix| prefix == digest) || digest == TableDigest::default()
+    /// Whether it has these relations, some with at least so many columns. Nearly every write names the whole table, which is compared first.
+    pub(super) fn has(&self, digest: TableDigest, widths: &BTreeMap<usize, usize>) -> bool {
+        (self.prefixes.iter().rev().any(|&prefix| prefix == digest) || digest == TableDigest::default())
+            && widths.iter().all(|(&index, &width)| self.table.get(index).is_some_and(|it| it.columns.len() >= width))
+    }
+
+    /// Whether declaring a table would add nothing.
+    pub(super) fn covers(&self, table: &RelationTable) -> bool {
+        self.has(table.digest(), &table.iter().map(|(index, relation)| (index, relation.columns.len())).collect())
     }
 
     pub(super) fn is_begun(&self) -> bool {
@@ -44,7 +50,8 @@ impl Replica {
             return Ok(());
         };
         for (index, read) in source.table().iter() {
-            if let Some(written) = declared.table.get(index).filter(|&written| written != read) {
+            let differs = |written: &&Declaration| written.extends(read).or(read.extends(written)).is_err();
+            if let Some(written) = declared.table.get(index).filter(differs) {
                 let (log, written, read) = (&source.name, &written.name, &read.name);
                 return Err(Fatal::NeedsRecovery(format!(
                     "the log of `{log}` has `{written}` where the catalog has `{read}`"

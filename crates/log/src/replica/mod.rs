@@ -210,14 +210,20 @@ impl Replica {
     pub(crate) fn accept(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request, latest: Option<&CutVector>) {
         match request {
             Request::Write { batch, .. } => {
-                let (table, turn) = (batch.table(), turns::Turn::of(&batch));
+                let (table, widths, turn) = (batch.table(), batch.widths().clone(), turns::Turn::of(&batch));
                 let is_pipelined = turn.is_some();
                 let (mut header, entry) = batch.into_parts();
                 // Any cut that has this write has all before it in its own source, so it need not wait for those.
                 header.follows.retain(|&(id, at)| self.log != Publisher::Source(id) || at > self.head().position);
                 self.holds.note_follows(&header);
                 if self.requests.admit(io, reply_to, entry.len(), self.holds.holder_of(&header).is_some()) {
-                    self.requests.write(io, reply_to, entry, Needs { follows: header.follows, table, turn }, latest);
+                    self.requests.write(
+                        io,
+                        reply_to,
+                        entry,
+                        Needs { follows: header.follows, table, widths, turn },
+                        latest,
+                    );
                 }
                 if is_pipelined {
                     self.check_follows(io, latest);
@@ -227,9 +233,7 @@ impl Replica {
                 let entry = encode_entry(&self.stamp(io, command));
                 self.requests.command(io, reply_to, entry);
             }
-            Request::Declare { table, .. } if self.requests.declared.has(table.digest()) => {
-                reply_to.reply(io, Reply::Done)
-            }
+            Request::Declare { table, .. } if self.requests.declared.covers(&table) => reply_to.reply(io, Reply::Done),
             Request::Declare { table, .. } => self.requests.command(io, reply_to, declaration(&table)),
             read => self.requests.read(io, reply_to, read),
         }

@@ -88,12 +88,13 @@ struct WaitingWrite {
 pub(super) struct Needs {
     pub(super) follows: Vec<(SourceId, Position)>,
     pub(super) table: TableDigest,
+    pub(super) widths: std::collections::BTreeMap<usize, usize>,
     pub(super) turn: Option<Turn>,
 }
 
 impl Needs {
     fn are_met(&self, declared: &Declared, latest: Option<&CutVector>) -> bool {
-        declared.has(self.table)
+        declared.has(self.table, &self.widths)
             && (self.follows.is_empty() || latest.is_some_and(|latest| latest.includes(&self.follows)))
     }
 }
@@ -170,7 +171,7 @@ impl Requests {
                 self.bytes -= REQUEST_BYTES + write.entry.len();
                 let reply = if write.needs.are_met(&self.declared, latest) {
                     Reply::Overloaded(Overload::OutOfTurn)
-                } else if self.declared.has(write.needs.table) {
+                } else if self.declared.has(write.needs.table, &write.needs.widths) {
                     Reply::TimedOut
                 } else {
                     Reply::Overloaded(Overload::Undeclared)

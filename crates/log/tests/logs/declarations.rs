@@ -1,7 +1,8 @@
 //! A source's log declares its relations, and takes only the writes that were encoded by those.
 
 use cutwater_log::Settings;
-use cutwater_protocol::log::{Overload, Reply, Request, batch::Batch};
+use cutwater_protocol::log::{Overload, Reply, Request, Transaction, batch::Batch};
+use cutwater_rows::{Changes, Row, Sign, Value};
 use cutwater_topology::{Catalog, Definition, Layout, Network, RelationTable};
 
 use crate::cluster::{Cluster, SECOND, SOURCE};
@@ -43,6 +44,23 @@ fn a_write_is_taken_only_if_its_table_is_a_prefix_of_the_logs() {
     assert_eq!(declare(&mut cluster, table("a, b")), Reply::Done);
     assert_eq!(cluster.reply(early), crate::written(2));
     assert_eq!([write(&mut cluster, "a, c"), write(&mut cluster, "a")], [UNDECLARED, crate::written(3)]);
+}
+
+#[test]
+fn a_row_with_an_added_column_waits_for_its_declaration_and_one_without_does_not() {
+    let files = [("s.dl", ".decl a(x: number, y: number)")];
+    let wider = Network::check(&Definition::new("sources.s = { schema = 's.dl', defaults.a.y = 0 }", files)).unwrap();
+    let (mut cluster, source) = (cluster(), &wider.sources[0]);
+    let write = |width| {
+        let row = Row::encode((0..width).map(Value::Number));
+        let inserts = vec![(0, Changes::from_iter([(Sign::Insert, Row::from_bytes(&row))]))];
+        let batch = Batch::from(Transaction { inserts, ..Transaction::default() });
+        Request::Write { source: SOURCE, batch: batch.for_source(source) }
+    };
+    assert_eq!([cluster.ask(write(1)), cluster.ask(write(2))], [crate::written(1), UNDECLARED]);
+    let early = cluster.send(write(2));
+    assert_eq!(declare(&mut cluster, source.table()), Reply::Done);
+    assert_eq!(cluster.reply(early), crate::written(2));
 }
 
 #[test]

@@ -23,7 +23,7 @@ use cutwater_rows::{
     Changes, Row, Sign,
     packed::{self, Packer},
 };
-use cutwater_topology::{SourceId, TableDigest};
+use cutwater_topology::{Source, SourceId, TableDigest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
@@ -279,8 +279,9 @@ pub struct Change<'a> {
 pub struct Batch {
     preamble: Preamble,
     entry: Bytes,
-    /// It goes to the leader, and is no part of the entry.
+    /// These go to the leader, and are no part of the entry.
     table: TableDigest,
+    widths: BTreeMap<usize, usize>,
 }
 
 impl Batch {
@@ -302,6 +303,23 @@ impl Batch {
     /// Names those relations.
     pub fn with_table(self, table: TableDigest) -> Batch {
         Batch { table, ..self }
+    }
+
+    /// The most columns that its rows have, in each relation with defaults. The log must have declared those too.
+    pub fn widths(&self) -> &BTreeMap<usize, usize> {
+        &self.widths
+    }
+
+    /// Names its relations and their widths, given the source by which it was encoded.
+    pub fn for_source(self, source: &Source) -> Batch {
+        let mut widths = BTreeMap::from_iter(source.defaults.keys().map(|&relation| (relation, 0)));
+        if !widths.is_empty() {
+            self.for_each_change(|_, Change { relation, row, .. }| {
+                widths.entry(relation).and_modify(|most| *most = row.values().count().max(*most));
+            });
+        }
+        widths.retain(|&relation, most| *most > source.required_columns(relation));
+        Batch { table: source.table_digest, widths, ..self }
     }
 
     /// How many transactions it has.
@@ -352,7 +370,8 @@ impl Batch {
 
     fn with_preamble(&self, preamble: Preamble) -> Batch {
         let rest = &self.entry[self.preamble.ends.start..];
-        Batch::decode([&preamble.encode(), rest].concat().into()).expect("what was just encoded").with_table(self.table)
+        let batch = Batch::decode([&preamble.encode(), rest].concat().into()).expect("what was just encoded");
+        Batch { table: self.table, widths: self.widths.clone(), ..batch }
     }
 
     /// The size of its entry, in bytes.
@@ -383,7 +402,7 @@ impl Batch {
 
     /// The batch that an entry holds.
     pub fn decode(entry: Bytes) -> postcard::Result<Batch> {
-        Ok(Batch { preamble: Preamble::decode(&entry)?, entry, table: TableDigest::default() })
+        Ok(Batch { preamble: Preamble::decode(&entry)?, entry, table: TableDigest::default(), widths: BTreeMap::new() })
     }
 }
 
@@ -400,14 +419,14 @@ impl From<Transaction> for Batch {
 
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.table, &self.entry).serialize(serializer)
+        (self.table, &self.widths, &self.entry).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Batch, D::Error> {
-        let (table, entry) = Deserialize::deserialize(deserializer)?;
-        Ok(Batch::decode(entry).map_err(D::Error::custom)?.with_table(table))
+        let (table, widths, entry) = Deserialize::deserialize(deserializer)?;
+        Ok(Batch { table, widths, ..Batch::decode(entry).map_err(D::Error::custom)? })
     }
 }
 

@@ -53,8 +53,10 @@ impl InputStreams {
         let open = |id| {
             let view = network.views.get(&id)?;
             let owner = self.reader.owner(view.audience);
-            let inlet =
-                self.reader.inlet(owner, &labelled(&view.from), |inputs| Inlet::pinned(inputs, (epoch, cut))).ok()?;
+            let inlet = self
+                .reader
+                .inlet((owner, view.columns.len()), &labelled(&view.from), |inputs| Inlet::pinned(inputs, (epoch, cut)))
+                .ok()?;
             Some(PastView { id, owner, inlet: inlet.taken_early(), rows: Tally::default() })
         };
         let views = views.into_iter().map(open).collect::<Option<_>>()?;

@@ -56,17 +56,18 @@ impl Reader {
         if relations.any(is_gone) { Err(revision_is_gone()) } else { Ok(()) }
     }
 
-    /// An inlet for this shard's rows of some relations, each under its label.
+    /// An inlet for this shard's rows of some relations, each under its label, and with so many columns.
     pub(super) fn inlet(
         &self,
-        owner: Owner,
+        (owner, width): (Owner, usize),
         wanted: &[(Output, usize)],
         open: impl FnOnce(Vec<Input>) -> Inlet,
     ) -> Result<Inlet, Fatal> {
         self.check(wanted.iter().map(|(from, _)| from))?;
         let tenants = if let Owner::NamedIn(column) = owner { Some((column, self.shard)) } else { None };
         let select = |&(from, label): &(Output, usize)| {
-            (from.publisher, Selection { tenants, ..Selection::all(from.relation, label) })
+            let arity = self.catalog.arity(from, width);
+            (from.publisher, Selection { tenants, arity, ..Selection::all(from.relation, label) })
         };
         let inputs = Input::gather(&self.catalog.layout, self.me, wanted.iter().map(select));
         let scopes = Scopes::of_shards(&self.catalog, &inputs);
@@ -81,6 +82,8 @@ pub(super) fn revision_is_gone() -> Fatal {
 pub(super) struct ViewStream {
     pub(super) view: ViewId,
     owner: Owner,
+    /// How many columns it has. Its relations may have more.
+    width: usize,
     epoch: Epoch,
     /// The relations that it follows. There are none once it has been removed.
     from: Vec<Output>,
@@ -107,12 +110,14 @@ impl ViewStream {
         (epoch, since): (Epoch, Cut),
     ) -> Result<Self, Fatal> {
         let found = revisions.at(since).network.views.get(&view).ok_or_else(revision_is_gone)?;
-        let (owner, from) = (reader.owner(found.audience), found.from.clone());
-        let stream =
-            InputStream::new(reader.inlet(owner, &labelled(&from), |inputs| Inlet::pinned(inputs, (epoch, since)))?);
+        let (owner, width, from) = (reader.owner(found.audience), found.columns.len(), found.from.clone());
+        let stream = InputStream::new(
+            reader.inlet((owner, width), &labelled(&from), |inputs| Inlet::pinned(inputs, (epoch, since)))?,
+        );
         let mut opened = ViewStream {
             view,
             owner,
+            width,
             epoch,
             from,
             since,
@@ -165,8 +170,9 @@ impl ViewStream {
         let gained = from.iter().filter(|it| !self.from.contains(it)).map(|&it| (it, GAINED));
         let lost = self.from.iter().filter(|it| !from.contains(it)).map(|&it| (it, LOST));
         let start = Some((self.epoch, self.stream.cut().unwrap_or(self.since)));
-        let inlet =
-            reader.inlet(self.owner, &Vec::from_iter(gained.chain(lost)), |inputs| Inlet::resuming(inputs, start))?;
+        let inlet = reader.inlet((self.owner, self.width), &Vec::from_iter(gained.chain(lost)), |inputs| {
+            Inlet::resuming(inputs, start)
+        })?;
         self.difference = Some(Difference::new(revision, from, at, inlet));
         Ok(())
     }
@@ -326,7 +332,7 @@ impl ViewStream {
             return Ok(());
         }
         let earlier = [&self.stream.inlet, &difference.stream.inlet];
-        let inlet = reader.inlet(self.owner, &labelled(&self.from), |inputs| {
+        let inlet = reader.inlet((self.owner, self.width), &labelled(&self.from), |inputs| {
             Inlet::after(inputs, (self.epoch, last), lineage, &earlier)
         })?;
         self.carried = Some(difference.into_tally(io));

@@ -9,11 +9,11 @@ use cutwater_rows::Sign;
 use cutwater_store::parallel::Parallelism;
 use cutwater_stream::Delta;
 use cutwater_tenant::Published;
-use cutwater_topology::{Shard, ViewId};
+use cutwater_topology::{Network, Shard, ViewId};
 
 use super::Tenants;
 use crate::{
-    backlog::Upstream,
+    backlog::{Backlog, Upstream},
     events::{Reason, SavedAnswer, TenantEvent},
     ingest::{Applied, Ingested, Origin, ViewUpdate},
     revisions::Revisions,
@@ -151,9 +151,9 @@ impl Tenants {
         let tenant = self.tenants.get_mut(&owner).expect("just found or created");
         let ended = match (sign, about, tenant.queries.get_mut(&id)) {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
-                // Queries are compiled in any order, so the tenants' clock is followed from the first that may read it.
-                if name != Shard::OPERATOR && clock::may_be_read_by(text) {
-                    self.events.push(TenantEvent::OpenView(ViewId::CLOCK, cut.max(origin.cut)));
+                if name != Shard::OPERATOR {
+                    let views = views_on_demand(self.revisions.network(), &self.backlog, text);
+                    self.events.extend(views.into_iter().map(|view| TenantEvent::OpenView(view, cut.max(origin.cut))));
                 }
                 let compiler = Compiler::of(self.revisions.network(), name == Shard::OPERATOR, &mut self.compiler);
                 let (restored, patience) = ((cut <= origin.cut).then_some(origin.basis), Patience::new(1));
@@ -227,4 +227,16 @@ impl Tenants {
         self.tenants.insert(id, tenant);
         id
     }
+}
+
+/// The clock and the earlier versions of views are followed only once a tenant's query may read them. That is decided as it is
+/// registered, since queries are compiled in any order.
+fn views_on_demand(network: &Network, backlog: &Backlog, text: &str) -> Vec<ViewId> {
+    let mut views = Vec::from_iter(clock::may_be_read_by(text).then_some(ViewId::CLOCK));
+    let mut unopened = network.views.earlier.iter().filter(|(id, _)| !backlog.views.contains_key(id)).peekable();
+    if unopened.peek().is_some() {
+        let find = network.view_finder(text, false);
+        views.extend(unopened.filter_map(|(id, view)| find(&view.name).filter(|found| found == id)));
+    }
+    views
 }

@@ -83,7 +83,7 @@ impl QueryText {
     /// The gateway has checked the rules, but what a tenant may read is decided here as well.
     pub(super) fn compile(&self, room: usize) -> Result<CompiledQuery, Failure> {
         let (Compiler { network, is_operator, templates }, rules) = (&*self.compiler, self.rules.join());
-        let find = |name: &str| network.readable_view(name, *is_operator);
+        let find = network.view_finder(&rules, *is_operator);
         let instance = (templates.compile(&rules, &|name| Some(&network.views[&find(name)?].columns)))
             .map_err(|errors| Failure::Other(format!("the query does not compile: {errors}")))?;
         let plan_bytes = instance.template.plan_bytes + rules.len();

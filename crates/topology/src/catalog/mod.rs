@@ -38,8 +38,8 @@ pub use self::{
     revocations::{Revocations, TooManyRevocations},
 };
 use crate::{
-    Cut, Declaration, Definition, Epoch, FORMAT, Layout, Network, Node, NodeKind, PlacementError, Program, ProgramId,
-    QuotaTable, SourceId, packed,
+    Cut, Declaration, Definition, Epoch, FORMAT, Incompatibility, Layout, Network, Node, NodeKind, PlacementError,
+    Program, ProgramId, QuotaTable, SourceId, packed,
 };
 
 /// How many revisions may wait for the floor. Each has its text in the catalog, and its replaced programs have processes.
@@ -184,12 +184,12 @@ pub enum StageError {
     #[error("{MAX_REVISIONS} revisions are within the retention; apply this one when the floor has passed the oldest")]
     TooMany,
     /// Stored rows would get another meaning.
-    #[error("`{relation}` would have other {what}; add a relation with another name, and bridge the two with a rule")]
+    #[error("`{relation}` {why}")]
     Incompatible {
         /// As `SOURCE.RELATION`.
         relation: String,
-        /// `columns` or `keys`.
-        what: &'static str,
+        /// What has changed.
+        why: Incompatibility,
     },
     /// Its new nodes do not fit.
     #[error(transparent)]
@@ -484,6 +484,7 @@ impl Catalog {
         let mut next = self.next();
         let present = next.revisions.last_mut().expect("a catalog has a revision");
         present.in_force_at = Some(at);
+        next.past.sources.widen(&present.network);
         let (id, number) = (present.id, present.number);
         next.conclude(id, Outcome::InForce { number, cut: at.1 });
         next

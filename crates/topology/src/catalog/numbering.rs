@@ -21,7 +21,7 @@ use crate::{
 pub(super) struct NextIds {
     pub(super) node: usize,
     pub(super) program: usize,
-    view: usize,
+    pub(super) view: usize,
 }
 
 impl NextIds {
@@ -117,21 +117,23 @@ impl SourceTable {
                 self.0.len() - 1
             });
             let known = &mut self.0[id].relations;
-            for (index, Relation { name, columns, .. }) in source.schema() {
-                let key = source.keys.get(&index).cloned();
-                let what = match known.iter().flatten().find(|known| known.name == *name) {
-                    Some(known) if known.columns != *columns => "columns",
-                    Some(known) if known.key != key => "keys",
-                    Some(_) => continue,
-                    None => {
-                        known.push(Some(Declaration { name: name.clone(), columns: columns.clone(), key }));
-                        continue;
-                    }
-                };
-                return Err(StageError::Incompatible { relation: format!("{}.{name}", source.name), what });
+            for new in source.table().relations.into_iter().flatten() {
+                let refusal = |why| StageError::Incompatible { relation: format!("{}.{}", source.name, new.name), why };
+                match known.iter().flatten().find(|known| known.name == new.name) {
+                    Some(known) => new.extends(known).map_err(refusal)?,
+                    None => known.push(Some(new)),
+                }
             }
         }
         Ok(())
+    }
+
+    /// Adds the columns that are new in a revision which has come into force.
+    pub(super) fn widen(&mut self, in_force: &Network) {
+        for (known, source) in self.0.iter_mut().zip(&in_force.sources) {
+            let table = source.table();
+            source.schema().for_each(|(index, _)| known.relations[index].clone_from(&table.relations[index]));
+        }
     }
 
     /// Frees the names of the relations that were staged after the present network.
@@ -155,19 +157,34 @@ impl SourceTable {
         let source = |(KnownSource { name, relations, .. }, &count): (&KnownSource, &usize)| {
             let checked = checked.source_named(name).map(|id| &checked.sources[id.0]);
             let (mut all, mut keys, mut removed_relations) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+            let mut defaults = BTreeMap::new();
             for (index, known) in relations[..count].iter().enumerate() {
-                let (name, columns, key) =
-                    known.clone().map_or_else(Default::default, |it| (it.name, it.columns, it.key));
-                keys.extend(key.map(|key| (index, key)));
-                let declared = checked.and_then(|source| source.relations.iter().find(|it| it.name == name));
+                let known = known.clone().unwrap_or_default();
+                let declared = checked.and_then(|source| Some((source, source.relation_named(&known.name)?)));
+                let (relation, values) = match declared {
+                    Some((source, own)) => (source.relations[own].clone(), source.defaults_of(own).to_vec()),
+                    None => (Relation::internal(known.name, known.columns), known.defaults),
+                };
+                all.push(relation);
+                keys.extend(known.key.map(|key| (index, key)));
+                defaults.extend((!values.is_empty()).then_some((index, values)));
                 removed_relations.extend(declared.is_none().then_some(index));
-                all.push(declared.cloned().unwrap_or_else(|| Relation::internal(name, columns)));
             }
             let (name, relations, is_removed) = (name.clone(), all.into(), checked.is_none());
             let is_alone = checked.is_some_and(|source| source.is_alone);
             let expect_every = checked.and_then(|source| source.expect_every);
-            Source { name, relations, keys, removed_relations, is_removed, is_alone, expect_every, ..Source::default() }
-                .with_table_digest()
+            Source {
+                name,
+                relations,
+                keys,
+                defaults,
+                removed_relations,
+                is_removed,
+                is_alone,
+                expect_every,
+                ..Source::default()
+            }
+            .with_table_digest()
         };
         self.0.iter().zip(counts).map(source).collect()
     }
@@ -180,6 +197,9 @@ pub(super) struct Ids {
     relations: Vec<usize>,
     programs: BTreeMap<String, ProgramId>,
     views: BTreeMap<String, ViewId>,
+    /// Each earlier version of a view: its name, its number of columns and its id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_views: Vec<(String, usize, ViewId)>,
 }
 
 impl Ids {
@@ -188,12 +208,19 @@ impl Ids {
             relations: network.sources.iter().map(|source| source.relations.len()).collect(),
             programs: network.programs.iter().map(|(&id, program)| (program.name.clone(), id)).collect(),
             views: network.views.iter().map(|(&id, view)| (view.name.clone(), id)).collect(),
+            earlier_views: Vec::from_iter(
+                network.views.earlier.iter().map(|(&id, it)| (it.name.clone(), it.columns.len(), id)),
+            ),
         }
     }
 
     pub(super) fn restore(&self, checked: &Network, table: &SourceTable) -> Network {
         let sources = table.sources(checked, &self.relations);
-        renumber(checked, sources, |program| self.programs[&program.name], |view| self.views[&view.name])
+        let view_ids = |view: &View| {
+            let earlier = self.earlier_views.iter().filter(|it| it.0 == view.name).map(|&(_, width, id)| (width, id));
+            earlier.chain([(view.columns.len(), self.views[&view.name])]).collect()
+        };
+        renumber(checked, sources, |program| self.programs[&program.name], view_ids)
     }
 }
 
@@ -205,20 +232,21 @@ pub(super) fn continue_from(present: &Network, checked: &Network, table: &Source
         let same = earlier.programs.get(&program.name).filter(|id| present.programs[id].is_same_version(program));
         same.copied().unwrap_or_else(|| ProgramId(fresh(&mut next.program)))
     };
-    let view_id = |view: &View| {
-        let same = earlier.views.get(&view.name).filter(|id| present.views[id].has_same_interface(view));
-        same.copied().unwrap_or_else(|| ViewId(fresh(&mut next.view)))
+    let view_ids = |view: &View| {
+        let mut ids = present.views.continued_by(view);
+        ids.entry(view.columns.len()).or_insert_with(|| ViewId(fresh(&mut next.view)));
+        ids
     };
     let counts = Vec::from_iter(table.0.iter().map(|source| source.relations.len()));
-    Network { limits: present.limits, ..renumber(checked, table.sources(checked, &counts), program_id, view_id) }
+    Network { limits: present.limits, ..renumber(checked, table.sources(checked, &counts), program_id, view_ids) }
 }
 
-/// Each program and view is given its id once its inputs have theirs.
+/// Each program and view is given its id once its inputs have theirs. A view has one for each number of columns that it has had.
 fn renumber(
     checked: &Network,
     sources: Vec<Source>,
     mut program_id: impl FnMut(&Program) -> ProgramId,
-    mut view_id: impl FnMut(&View) -> ViewId,
+    mut view_ids: impl FnMut(&View) -> BTreeMap<usize, ViewId>,
 ) -> Network {
     let mut network = Network { sources, programs: BTreeMap::new(), views: Views::default(), ..checked.clone() };
     let source_id = |source: &Source| network.source_named(&source.name).expect("the table has every source");
@@ -252,7 +280,7 @@ fn renumber(
     for mut view in checked.views.values().cloned() {
         translate(&mut view.from, &program_ids);
         translate_sources(&mut view.sources);
-        network.views.insert(view_id(&view), view);
+        network.views.add(&view, view_ids(&view));
     }
     network
 }

@@ -1,7 +1,7 @@
 //! The catalog of a backup that `recover` makes, from the relations that the logs have declared and a network that the operator names.
 //!
 //! The registry's own may be lost, or be older than the rows. So it decides nothing, and the latest catalog that is left
-//! only lends its revision's number and its quotas, and says who may see which view.
+//! only lends its revision's number, its quotas and its views' earlier versions, and says who may see which view.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -20,7 +20,12 @@ impl Catalog {
         let mut catalog =
             Catalog { version, ..Arc::unwrap_or_clone(Catalog::first(checked.clone(), Layout::default())) };
         catalog.past.sources = SourceTable::recovered(tables);
-        let network = Arc::new(catalog.past.number(&Network::default(), checked)?);
+        let mut present = Network::default();
+        if let Some(latest) = latest {
+            (present.views, catalog.past.next.view) = (latest.network().views.clone(), latest.past.next.view);
+        }
+        let network = Arc::new(catalog.past.number(&present, checked)?);
+        catalog.past.sources.widen(&network);
         let mut number = 1;
         if let Some(latest) = latest {
             number = latest.present().number + u64::from(!latest.present().is_like(checked));

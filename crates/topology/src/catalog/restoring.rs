@@ -26,6 +26,7 @@ impl Catalog {
             .map(|(_, cut)| (present.id, Outcome::InForce { number: present.number, cut }))
             .into_iter()
             .collect();
+        next.past.sources.widen(&present.network);
         next.past.next.node = layout.nodes.len();
         next.past.is_restored = true;
         next.past.drained.clear();

@@ -63,9 +63,10 @@ pub(crate) async fn preview_write(
 /// Evaluates each tenant that has a query whose views would differ. All its queries are, as they share its quotas.
 async fn compare_answers(cluster: &Cluster, catalog: &Catalog, differences: &Differences) -> Result<Findings, Failure> {
     let (network, mut views) = (&*cluster.network, Views::default());
-    for id in network.views.keys().copied().chain([ViewId::CLOCK]) {
+    for id in network.views.versions().map(|(id, _)| id).chain([ViewId::CLOCK]) {
         let view = &network.views[&id];
-        let changes = view.from.iter().filter_map(|output| differences.get(output).cloned());
+        let changes =
+            view.from.iter().filter_map(|it| Some(network.fit(*it, view.columns.len(), differences.get(it)?)));
         views.differences.insert(id, Shares::new(view, changes.collect()));
     }
     let queries = readers(cluster, differences).await;
@@ -87,7 +88,11 @@ async fn compare_answers(cluster: &Cluster, catalog: &Catalog, differences: &Dif
     let all = Vec::from_iter(wanted.iter().flat_map(|(_, wanted)| wanted).copied());
     let loaded = cluster.load_at(all, cluster.at.cut).await?;
     for (id, wanted) in wanted {
-        views.add_rows((id, &network.views[&id]), wanted.iter().map(|it| loaded[it].clone()).collect());
+        let view = &network.views[&id];
+        views.add_rows(
+            (id, view),
+            wanted.iter().map(|it| network.fit(it.output, view.columns.len(), &loaded[it])).collect(),
+        );
     }
     drop(loaded);
     let mut findings = Findings::with_rows_up_to(MAX_ROWS);

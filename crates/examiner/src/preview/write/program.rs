@@ -23,9 +23,12 @@ pub(super) async fn effect(
     (id, program): (ProgramId, &Program),
     differences: &Differences,
 ) -> Result<Differences, Failure> {
+    let fit = |input: RelationId, output, rows: &Changes| {
+        (input, cluster.network.fit(output, program.plan.relations[input.0].columns.len(), rows))
+    };
     let mut changed = Transaction::new();
     for (input, from) in &program.inputs {
-        changed.extend(from.iter().filter_map(|output| Some((*input, differences.get(output)?.clone()))));
+        changed.extend(from.iter().filter_map(|output| Some(fit(*input, *output, differences.get(output)?))));
     }
     let (preserved, symbols) = slice(&program.plan, &changed).unwrap_or_default();
     let mut wanted = Vec::new();
@@ -35,7 +38,7 @@ pub(super) async fn effect(
     }
     let loaded = cluster.load_at(Vec::from_iter(wanted.iter().map(|it| it.1)), cluster.at.cut).await?;
     let mut trial = Trial::new(cluster, program);
-    let present = wanted.iter().map(|(input, wanted)| (*input, loaded[wanted].clone()));
+    let present = wanted.iter().map(|(input, wanted)| fit(*input, wanted.output, &loaded[wanted]));
     // If that fails, so has the program, for all or for a tenant, and the changes are not to blame.
     trial.step(present.collect()).map_err(|_| Failure::InGap)?;
     drop(loaded);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::{examine::Failure, log::Transaction};
-use cutwater_rows::{Changes, Row, Sign, Tally, Type};
+use cutwater_rows::{Arity, Changes, Row, Sign, Tally, Type};
 use cutwater_topology::{Output, Publisher, SourceId};
 
 use super::{Differences, symbols, want};
@@ -22,13 +22,17 @@ pub(super) async fn effect(cluster: &Cluster, id: SourceId, transaction: &Transa
             Changes::from_iter(lists.iter().filter(|it| it.0 == relation).flat_map(|it| it.1.iter()))
         };
         let (deletes, inserts) = (own(deletes), own(inserts));
+        if deletes.iter().chain(inserts.iter()).any(|(_, row)| row.values().count() > columns.len()) {
+            return Err(Failure::Gone);
+        }
         let is_cleared = clears.contains(&relation);
-        let by_symbol = key.iter().filter(|&&column| columns[column].kind == Type::Symbol && !is_cleared);
+        let in_every_row = key.iter().filter(|&&column| column < source.required_columns(relation));
+        let by_symbol = in_every_row.filter(|&&column| columns[column].kind == Type::Symbol && !is_cleared);
         let slice =
             by_symbol.map(|&column| (column, symbols([&deletes, &inserts], column))).min_by_key(|it| it.1.len());
         let output = Output { publisher: Publisher::Source(id), relation };
         let present = cluster.load(want(&[output], slice.as_ref().map(|(column, symbols)| (*column, symbols)))).await;
-        let net = apply(present.values(), &key, is_cleared, (&deletes, &inserts));
+        let net = apply(present.values(), (&key, &source.arity(relation)), is_cleared, (&deletes, &inserts));
         differences.extend((!net.is_empty()).then(|| (output, net.to_changes())));
     }
     Ok(differences)
@@ -37,26 +41,26 @@ pub(super) async fn effect(cluster: &Cluster, id: SourceId, transaction: &Transa
 /// The net effect on a relation, given at least those of its rows that the transaction touches.
 fn apply<'r>(
     present: impl Iterator<Item = &'r Changes>,
-    key: &[usize],
+    (key, arity): (&[usize], &Arity),
     is_cleared: bool,
     (deletes, inserts): (&Changes, &Changes),
 ) -> Tally {
     let key_of = |row: Row| {
         let mut bytes = Vec::new();
-        row.project(key, &mut bytes);
+        Row::from_bytes(&Row::encode(arity.values_of(row))).project(key, &mut bytes);
         bytes
     };
     let (replaced, mut patterns) = (BTreeSet::from_iter(inserts.iter().map(|it| key_of(it.1))), BTreeMap::new());
     deletes.iter().for_each(|(_, pattern)| patterns.entry(key_of(pattern)).or_insert_with(Vec::new).push(pattern));
     let mut net = Tally::default();
-    for (_, row) in inserts.iter() {
+    for (_, row) in arity.fit(inserts).iter() {
         if net.count(row) == 0 {
             net.add(Sign::Insert, row);
         }
     }
     for (_, row) in present.flat_map(Changes::iter) {
         let key = key_of(row);
-        let is_deleted = patterns.get(&key).is_some_and(|patterns| patterns.iter().any(|pattern| pattern.matches(row)));
+        let is_deleted = patterns.get(&key).is_some_and(|patterns| patterns.iter().any(|&it| arity.matches(it, row)));
         if is_cleared || is_deleted || replaced.contains(&key) {
             net.add(Sign::Delete, row);
         }

@@ -5,7 +5,7 @@ use super::*;
 /// What a record does to `vm(name: symbol, zone: symbol, port: number)`, in which a missing zone is `none`.
 fn convert(keys: &[&str], key: Option<&str>, value: Option<&str>) -> String {
     let columns = [("name", ColumnType::Symbol), ("zone", ColumnType::Symbol), ("port", ColumnType::Number)]
-        .map(|(name, kind)| Column { name: name.into(), kind, is_key: keys.contains(&name) });
+        .map(|(name, kind)| Column { name: name.into(), kind, is_key: keys.contains(&name), default: None });
     let relation = Relation { name: "vm".into(), columns: columns.into(), has_key: !keys.is_empty() };
     let topic = Topic::new(relation, &[("vm.zone".into(), "none".into())]).unwrap();
     match topic.convert(key.map(str::as_bytes), value.map(str::as_bytes)) {
@@ -26,6 +26,16 @@ fn a_key_is_an_object_a_string_or_plain_text_and_a_tombstone_deletes_by_it() {
     }
     assert_eq!(convert(&["port"], Some("22"), None), "-[null,null,22]");
     assert_eq!(convert(&["name", "port"], Some(r#"{"port": 22, "name": "a"}"#), None), r#"-["a",null,22]"#);
+}
+
+#[test]
+fn a_field_that_is_missing_has_its_columns_default_and_one_that_is_null_has_not() {
+    let columns =
+        vec![Column { name: "port".into(), kind: ColumnType::Number, is_key: false, default: Some(json!(22)) }];
+    let topic = Topic::new(Relation { name: "vm".into(), columns, has_key: false }, &[]).unwrap();
+    let rows =
+        ["{}", r#"{"port": 80}"#, r#"{"port": null}"#].map(|value| topic.convert(None, Some(value.as_bytes())).ok());
+    assert_eq!(rows, [Some(Change::Upsert(vec![json!(22)])), Some(Change::Upsert(vec![json!(80)])), None]);
 }
 
 #[test]

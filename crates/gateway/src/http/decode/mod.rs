@@ -73,7 +73,7 @@ pub(crate) fn parse(network: &Network, source: SourceId, body_kind: BodyKind, bo
     if body.len() > network.limits.row_bytes {
         check_row_sizes(&write.batch, network.limits.row_bytes)?;
     }
-    Ok(Write { batch: write.batch.with_table(network.sources[source.0].table_digest), ..write })
+    Ok(Write { batch: write.batch.for_source(&network.sources[source.0]), ..write })
 }
 
 /// A longer row may be deleted, as an earlier build may have taken it.
@@ -424,8 +424,9 @@ impl<'de> Visitor<'de> for Lists<'_, '_> {
             if let Some(key) = key {
                 batch.declare_key(index, key);
             }
+            let required = source.required_columns(index);
             batch.push_list(sign, index, |list| {
-                members.next_value_seed(Seed(Rows { relation, key, sign, list, row }))
+                members.next_value_seed(Seed(Rows { relation, required, key, sign, list, row }))
             })?;
         }
         Ok(())
@@ -434,6 +435,7 @@ impl<'de> Visitor<'de> for Lists<'_, '_> {
 
 struct Rows<'a> {
     relation: &'a Relation,
+    required: usize,
     key: Option<&'a [usize]>,
     sign: Sign,
     list: &'a mut Packer,
@@ -450,7 +452,7 @@ impl<'de> Visitor<'de> for Rows<'_> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<(), A::Error> {
         let (deleted_by, replaced_by) = if self.sign == Sign::Delete { (self.key, None) } else { (None, self.key) };
         let mut keys = HashSet::new();
-        while rows.next_element_seed(Seed(Columns(self.relation, self.row, deleted_by)))?.is_some() {
+        while rows.next_element_seed(Seed(Columns(self.relation, self.row, deleted_by, self.required)))?.is_some() {
             let row = Row::from_bytes(self.row);
             if let Some(columns) = replaced_by {
                 let mut key = Vec::new();
@@ -467,8 +469,8 @@ impl<'de> Visitor<'de> for Rows<'_> {
     }
 }
 
-/// Encodes one row. If it is deleted by a key, its other columns may be null.
-struct Columns<'a>(&'a Relation, &'a mut Vec<u8>, Option<&'a [usize]>);
+/// Encodes one row, which must have so many of its columns. If it is deleted by a key, its other columns may be null.
+struct Columns<'a>(&'a Relation, &'a mut Vec<u8>, Option<&'a [usize]>, usize);
 
 impl<'de> Visitor<'de> for Columns<'_> {
     type Value = ();
@@ -482,7 +484,7 @@ impl<'de> Visitor<'de> for Columns<'_> {
         for (index, column) in self.0.columns.iter().enumerate() {
             let may_be_null = self.2.is_some_and(|key| !key.contains(&index));
             if values.next_element_seed(Seed(Cell(self.0, column, self.1, may_be_null)))?.is_none() {
-                return Err(Error::invalid_length(index, &self));
+                return if index < self.3 { Err(Error::invalid_length(index, &self)) } else { Ok(()) };
             }
         }
         match values.next_element()? {

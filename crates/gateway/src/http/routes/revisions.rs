@@ -161,7 +161,7 @@ async fn spare_queries(
     next: Arc<Network>,
 ) -> Result<(), Refusal> {
     let mut broken = BrokenQueries { first: Vec::new(), count: 0 };
-    let mut from = present.views.keys().any(|view| !next.views.contains_key(view)).then(log::QueryName::default);
+    let mut from = present.views.versions().any(|(id, _)| !next.views.contains_key(&id)).then(log::QueryName::default);
     while let Some(first) = from {
         let page;
         (page, from) = match app.role.call(Request::Scan { from: first, bytes: PAGE_BYTES }).await {

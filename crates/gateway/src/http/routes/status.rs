@@ -18,6 +18,7 @@ use cutwater_api::{
         Source, Status, Version, ViewStatus, WaitingTenant,
     },
 };
+use cutwater_datalog::plan::Constant;
 use cutwater_protocol::{
     Cut, format_time, log,
     log::NodeStatus,
@@ -199,7 +200,12 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
     let describe = |(index, relation): (usize, &cutwater_datalog::plan::Relation)| {
         let name = |&column: &usize| relation.columns[column].name.clone();
         let key = source.keys.get(&index).map(|columns| columns.iter().map(name).collect());
-        Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key }
+        let default = |(column, value): (usize, &Constant)| match value {
+            Constant::Symbol(text) => (name(&column), text[..].into()),
+            Constant::Number(number) => (name(&column), (*number).into()),
+        };
+        let defaults = (source.required_columns(index)..).zip(source.defaults_of(index)).map(default).collect();
+        Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key, defaults }
     };
     source.schema().map(describe).collect()
 }
