@@ -34,6 +34,7 @@ The other audits had `--faults all,corrupt --hosts 3` and clingo, and those of t
 | 31022007 | A common relation runs away, and three tenants are blamed in turn. They return at three cuts, where the checker expects one. | the checker was obsolete |
 
 For 282, a gateway first refused writes until it knew the epoch (686e649e). That was wrong, as four tests showed: one that starts while the cut log is down must take writes.
+It now asks the source's leader for the epoch, after the write. A history names none only if that leader has heard no cut either, or is lost just then. Such a history is still good.
 
 281 has since been fixed. The preview rebuilt waiting queries one by one, and listed the first that did not fit; an evaluator rebuilds them together, and ends the one that has grown most since the gap began.
 Where they do not fit, the preview now evaluates the tenant before the gap and does the same. Sorting by the growth of the answers would have been cheaper, but misses inner relations and the queries that did not wait.

@@ -29,6 +29,20 @@ def test_a_gateway_that_restarts_while_the_registry_is_down_takes_writes():
         assert offer(cluster, {"added": [[2]]}, timeout=5) == 200
 
 
+@pytest.mark.bug(282)
+def test_a_retry_has_the_same_history_at_a_gateway_that_has_heard_no_cut():
+    with Cluster(FILES, "--log-servers", 6, "--gateways", 1, "--shards", 1) as cluster:
+        write = {"producer": "p", "seq": 1, "insert": {"item": [[1]]}}
+        # It waits for a cut, so the source's leader has heard one.
+        cluster.write("s", follows={"s": cluster.write("s", insert={"item": [[0]]})})
+        first = cluster.ok("source:s", "POST", "/v1/sources/s/transactions", write)
+        for server in "log-0", "log-1", "log-2":
+            cluster.signal(server, signal.SIGSTOP)
+        cluster.signal("gateway-0")
+        assert cluster.ok("source:s", "POST", "/v1/sources/s/transactions", write) == first
+        assert cluster.ok("source:s", "GET", "/v1/sources/s/producers/p")["history"] == first["history"]
+
+
 @pytest.mark.bug(166)
 def test_a_sources_server_that_missed_a_catalog_admits_every_gateway_while_the_cut_log_is_down():
     network = FILES["network.toml"] + 'programs.p = { rules = "p.dl", inputs.a = "s.item" }\n'

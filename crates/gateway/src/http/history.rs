@@ -20,10 +20,26 @@ use crate::{Refusal, Reply, Request};
 /// The log is asked once for each mark, so a request may name no more for one source.
 const MARKS_PER_SOURCE: usize = 8;
 
+/// The epoch for the histories of a source's positions. A gateway takes writes before it has heard a cut, and then asks the leader.
+pub(super) async fn epoch(app: &AppState, source: SourceId) -> u32 {
+    if app.epoch() == 0
+        && let Reply::Epoch(Some(epoch)) = app.role.call(Request::Epoch(source)).await
+    {
+        return epoch.digest();
+    }
+    app.epoch()
+}
+
 /// The history of one position that a source's leader has just given.
-pub(super) fn of(app: &AppState, source: SourceId, Position(position): Position, Mark(mark): Mark) -> String {
+pub(super) fn of(
+    app: &AppState,
+    epoch: u32,
+    source: SourceId,
+    Position(position): Position,
+    Mark(mark): Mark,
+) -> String {
     let network = app.network();
-    history::to_string(app.epoch(), [Claim { source: &network.sources[source.0].name, position, mark }])
+    history::to_string(epoch, [Claim { source: &network.sources[source.0].name, position, mark }])
 }
 
 /// Refuses a write unless its producer's write before it stands. The `seq` cannot tell: after a restore, another producer

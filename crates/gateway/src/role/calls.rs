@@ -58,6 +58,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
     match reply {
         log::Reply::Done => Reply::Done,
         log::Reply::Written(position, mark) => Reply::Written(position, mark),
+        log::Reply::Epoch(epoch) => Reply::Epoch(epoch),
         log::Reply::Reach(position) => Reply::Reach(position),
         log::Reply::LatestWrite(write) => Reply::LatestWrite(write),
         log::Reply::Hold(hold) => Reply::Hold(hold),

@@ -213,6 +213,7 @@ impl Gateway {
                     None => shared.call(io, request_id, Purpose::Source, log::Request::Reach { source, mark }),
                 }
             }
+            Request::Epoch(source) => shared.call(io, request_id, Purpose::Source, log::Request::Epoch(source)),
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
             Request::Waiting => self.stoppage.ask(io, &shared.catalog.layout, request_id),
             _ if !self.receives_cuts => return Err(self.stoppage.refusal()),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    Cut, Mark, Position, Waiting,
+    Cut, Epoch, Mark, Position, Waiting,
     catalog::CatalogChange,
     log::{
         Hold, LatestWrite, QueryName, QueryVersion, RegisteredQuery, Registration, Status, Tip,
@@ -60,6 +60,8 @@ pub enum Request {
         /// If the gateway's latest cut shows this much, its log is not asked. That cut may be of an undone history.
         enough: Option<Position>,
     },
+    /// Asks a source's leader for the epoch: [`Reply::Epoch`].
+    Epoch(SourceId),
     /// Reads a source back: [`Reply::Page`].
     Read {
         /// The source.
@@ -247,6 +249,8 @@ pub enum Reply {
     Written(Position, Mark),
     /// The log is as it was under the mark, at least up to here.
     Reach(Position),
+    /// `None` if that leader has heard no cut.
+    Epoch(Option<Epoch>),
     /// A producer's latest write, if it has written.
     LatestWrite(Option<LatestWrite>),
     /// What the producers that hold a source wait for.

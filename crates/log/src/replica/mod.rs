@@ -518,6 +518,7 @@ impl Replica {
                 (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
                     Reply::Reach(source.reach(mark, self.head().position))
                 }
+                (Request::Epoch(_), _) => Reply::Epoch(self.boundaries.as_ref().map(|boundaries| boundaries.epoch)),
                 (Request::Hold(_), _) => {
                     Reply::Hold(Hold { stable: self.last_stable.position, awaited: self.holds.awaited() })
                 }

@@ -155,7 +155,10 @@ impl Requests {
             io,
             reply_to,
             0,
-            matches!(request, Request::Hold(_) | Request::LatestWrite { .. } | Request::Reach { .. }),
+            matches!(
+                request,
+                Request::Hold(_) | Request::LatestWrite { .. } | Request::Reach { .. } | Request::Epoch(_)
+            ),
         ) {
             self.reads.push_back(Read { round: self.round, reply_to, request });
         }

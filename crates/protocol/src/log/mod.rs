@@ -130,6 +130,8 @@ pub enum Request {
         /// The mark.
         mark: Mark,
     },
+    /// Asks a source's leader of which epoch its cuts are: [`Reply::Epoch`].
+    Epoch(SourceId),
     /// Records a source's relations in its log: [`Reply::Done`] or [`Reply::Contradicted`].
     Declare {
         /// The source.
@@ -153,6 +155,7 @@ impl Request {
             | Request::LatestWrite { source, .. }
             | Request::Declare { source, .. }
             | Request::Reach { source, .. }
+            | Request::Epoch(source)
             | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
@@ -486,6 +489,8 @@ pub enum Reply {
     Written(Position, Mark),
     /// The last position that the log has as it was under the mark; 0 if it lacks the mark.
     Reach(Position),
+    /// `None` if it has heard no cut.
+    Epoch(Option<Epoch>),
     /// Nothing changed: the `seq` is old or was used for other changes, the name is that of another text, or the
     /// piece is not the next.
     Conflict,

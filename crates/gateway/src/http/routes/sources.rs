@@ -149,10 +149,11 @@ async fn write(
     }
     let count = batch.count() as u64;
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
-    let (position, history) = match app.role.call(Request::Write { source, batch }).await {
-        Reply::Written(position, mark) => (position.0, history::of(app, source, position, mark)),
+    let (position, mark) = match app.role.call(Request::Write { source, batch }).await {
+        Reply::Written(position, mark) => (position, mark),
         other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
     };
+    let (position, history) = (position.0, history::of(app, history::epoch(app, source).await, source, position, mark));
     Ok(match body_kind {
         BodyKind::Transaction => Json(Written { position, history, alone: is_alone, expect_every_ms }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position, history }).into_response(),
@@ -203,7 +204,8 @@ pub(super) async fn read_producer(
     let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
     match app.role.call(Request::LatestWrite { source, producer: producer.clone() }).await {
         Reply::LatestWrite(Some(LatestWrite { seq, position, mark, earlier, checkpoint, continued })) => {
-            let history = |position, mark| history::of(&app, source, position, mark);
+            let epoch = history::epoch(&app, source).await;
+            let history = |position, mark| history::of(&app, epoch, source, position, mark);
             let describe =
                 |(seq, at, mark): (_, Position, _)| EarlierWrite { seq, position: at.0, history: history(at, mark) };
             let (earlier, history) = (earlier.into_iter().map(describe).collect(), history(position, mark));
