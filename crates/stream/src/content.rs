@@ -134,6 +134,10 @@ impl Content {
 
     /// Drops all that it has of an unfinished cut, as a recovery would.
     pub(crate) fn take_back(&mut self) -> io::Result<()> {
+        // The tail then has whole cuts.
+        if self.is_whole {
+            return Ok(());
+        }
         if let Some(open) = self.unsealed.get_mut(self.closed).filter(|open| !open.last().header.whole) {
             let file = open.last().file().clone();
             while let Some(block) = open.blocks.pop_if(|block| !block.header.whole) {

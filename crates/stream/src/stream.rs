@@ -283,6 +283,28 @@ mod tests {
         });
     }
 
+    #[test]
+    fn taking_back_a_deletion_keeps_the_earlier_cuts_though_it_has_found_no_row() {
+        let mut world = World::new(0);
+        let publisher = world.add("publisher", |_| Ok(IdleRole));
+        world.with(publisher, |_: &mut IdleRole, io| {
+            let (mut stream, mut row) = (Stream::recover(io.disk(), "stream").unwrap(), ChangesBuilder::default());
+            let snapshot = Delta { cut: Cut(1), changes: vec![(0, row.finish())] };
+            stream.begin(io, Epoch { began: 1, nonce: 1 }, &Lineage::default(), snapshot).unwrap();
+            row.push_values(Sign::Insert, [Value::Number(7)]);
+            stream.append(Delta { cut: Cut(2), changes: vec![(0, row.finish())] }).unwrap();
+            for finds_it in [false, true, false] {
+                let seen = std::cell::Cell::new(0);
+                let select = |_, rows: Changes| {
+                    seen.set(seen.get() + rows.len());
+                    rows.filter(|_| finds_it)
+                };
+                stream.delete(Cut(3), select).and_then(|()| stream.take_back()).unwrap();
+                assert_eq!(seen.get(), 1);
+            }
+        });
+    }
+
     /// A rule that repeats a long column makes such a row.
     #[test]
     fn a_row_may_be_longer_than_any_transaction() {
