@@ -168,6 +168,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Three things that were passed over in silence](unknown-parameters-and-two-instances.md)
 - [Six crates for the engine and the evaluators](crates-of-engine-and-queries.md)
 - [A source's log declares its relations](declared-relations.md)
+- [Added columns: rows are stored short, and fitted to each reader](added-columns.md)
 - [Founding a cluster, and what an empty host believes](founding.md)
 - [Checks side by side, each in its own namespaces](parallel-tests.md)
 - [`recover` makes a backup from what is left](recover.md)
@@ -481,3 +482,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 278: a pair waits for a third that was briefly back](bug-278-a-pair-waits-for-a-third-that-was-briefly-back.md)
 - [Bug 283: a refill kept missing its snapshot](bug-283-a-refill-misses-its-snapshot.md)
 - [Bug 284: a late part ended another's transaction after a restore](bug-284-a-late-part-after-a-restore.md)
+- [Bug 285: a stream lost its latest cuts when a second tenant failed](bug-285-a-stream-loses-its-tail.md)
