@@ -11,6 +11,7 @@ use std::{
     io,
     ops::{Deref, DerefMut},
     sync::Arc,
+    time::Duration,
 };
 
 use cutwater_protocol::Cut;
@@ -31,6 +32,10 @@ const FILE_NAME: &str = "staged";
 /// The size of the lists in which a net effect is passed on.
 const LIST_BYTES: usize = kib(64);
 
+/// While the rows of a large load go into the tables, the memory that held them is released this often. After a restart of the
+/// cluster all programs load at once, and each would otherwise take 1.8 times its size.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(200);
+
 /// Lists of changes, each with its input.
 type Lists = Vec<(usize, Payload)>;
 
@@ -45,6 +50,8 @@ pub(crate) struct Staging {
     spill: Option<Spill>,
     /// The cut that has come whole, while its rows are being read back.
     whole: Option<Cut>,
+    /// The cut of a large load that is being evaluated, and when memory is next released.
+    release: Option<(Cut, Instant)>,
 }
 
 /// The rows on disk.
@@ -60,7 +67,7 @@ impl Staging {
     /// For an evaluation of a program that has this much memory.
     pub(crate) fn new(inner: Runner, memory: u64) -> Staging {
         let limit = ((memory / MEMORY_SHARE) as usize).clamp(LEAST_HELD_BYTES, MOST_HELD_BYTES);
-        Staging { inner, is_loading: true, limit, held: Vec::new(), held_bytes: 0, spill: None, whole: None }
+        Staging { inner, is_loading: true, limit, held: Vec::new(), held_bytes: 0, spill: None, whole: None, release: None }
     }
 
     fn hold(&mut self, input: usize, rows: Payload) {
@@ -71,6 +78,15 @@ impl Staging {
     fn take_held(&mut self) -> Lists {
         self.held_bytes = 0;
         std::mem::take(&mut self.held)
+    }
+
+    fn release_memory(&mut self, io: &mut dyn Io) -> Instant {
+        if let Some((cut, _)) = self.release.take_if(|(_, due)| io.now() >= *due) {
+            io.release_memory();
+            let goes_on = self.inner.next_cut() == Some(cut) && self.inner.exhausted().is_none();
+            self.release = goes_on.then(|| (cut, io.now() + RELEASE_INTERVAL));
+        }
+        self.release.map_or(Instant::NEVER, |(_, due)| due)
     }
 
     /// Writes what is too much, and passes on some of a cut that is whole.
@@ -138,7 +154,7 @@ fn hash(row: Row<'_>) -> u64 {
     FixedState::default().hash_one(row)
 }
 
-/// The same rows, but for those that cancel.
+/// The same rows, but for those that cancel. Each input's come together, so that its table gets its size at once.
 fn net_effect(lists: Lists) -> Lists {
     let mut deleted = BTreeMap::<usize, Tally>::new();
     let mut kept = Vec::new();
@@ -150,6 +166,7 @@ fn net_effect(lists: Lists) -> Lists {
     }
     kept.reverse();
     kept.extend(lists_of(deleted));
+    kept.sort_by_key(|&(input, _)| input);
     kept
 }
 
@@ -177,6 +194,7 @@ impl Staging {
             Arrival::Cut(Delta { cut, changes }) => {
                 changes.into_iter().for_each(|(input, rows)| self.hold(input, rows));
                 let is_load = std::mem::take(&mut self.is_loading);
+                self.release = (self.held_bytes >= LEAST_HELD_BYTES).then_some((cut, Instant::START));
                 if self.spill.is_some() {
                     self.whole = Some(cut);
                 } else {
@@ -193,7 +211,7 @@ impl Staging {
         if was_whole || self.held_bytes >= self.limit {
             self.move_rows(&*io.disk())?;
         }
-        let deadline = self.inner.run(io);
+        let deadline = self.inner.run(io).min(self.release_memory(io));
         Ok(if was_whole && self.inner.has_room() { Instant::START } else { deadline })
     }
 

@@ -295,6 +295,12 @@ impl Jobs for Process {
         self.thread_pool.is_background = is_background;
     }
 
+    fn release_memory(&mut self) {
+        if let Some(release) = self.thread_pool.on_thread_exit {
+            self.spawn(Box::new(release));
+        }
+    }
+
     fn spawn_in_background(&mut self, work: Box<dyn FnOnce() + Send>) {
         let was_background = std::mem::replace(&mut self.thread_pool.is_background, true);
         self.spawn(work);
