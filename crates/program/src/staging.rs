@@ -67,7 +67,16 @@ impl Staging {
     /// For an evaluation of a program that has this much memory.
     pub(crate) fn new(inner: Runner, memory: u64) -> Staging {
         let limit = ((memory / MEMORY_SHARE) as usize).clamp(LEAST_HELD_BYTES, MOST_HELD_BYTES);
-        Staging { inner, is_loading: true, limit, held: Vec::new(), held_bytes: 0, spill: None, whole: None, release: None }
+        Staging {
+            inner,
+            is_loading: true,
+            limit,
+            held: Vec::new(),
+            held_bytes: 0,
+            spill: None,
+            whole: None,
+            release: None,
+        }
     }
 
     fn hold(&mut self, input: usize, rows: Payload) {

@@ -315,6 +315,10 @@ impl QueryEvaluator {
         }
         if io.now() >= self.next_heartbeat {
             self.next_heartbeat = io.now() + HEARTBEAT;
+            // A view's snapshot is copied thrice on its way into the tables.
+            if self.startup == Startup::Rebuilding {
+                io.release_memory();
+            }
             self.tenants.sample_registry(io.now());
             let heartbeat = self.heartbeat(io.now());
             self.watches.send_heartbeat(io, heartbeat);
