@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Build, Disk, Fatal, Incarnation, Instant};
 
+/// Most messages are no larger than this, and are encoded on the stack.
 const SMALL_MESSAGE_BYTES: usize = 1024;
 
 /// A node's id in the cluster's layout.
@@ -196,12 +197,15 @@ pub trait Io: Clock + Transport + Storage + Jobs {
 impl dyn Io + '_ {
     /// Queues a message with tagged fields, for [`decode`](crate::decode).
     pub fn send(&mut self, link: Link, message: &impl Serialize) {
-        self.send_bytes(link, &crate::encode(message));
+        let mut small = std::io::Cursor::new([0; SMALL_MESSAGE_BYTES]);
+        match rmp_serde::encode::write_named(&mut small, message) {
+            Ok(()) => self.send_bytes(link, &small.get_ref()[..small.position() as usize]),
+            Err(_) => self.send_bytes(link, &crate::encode(message)),
+        }
     }
 
     /// Queues a message of the kind that carries rows, for [`decode_positional`](crate::decode_positional).
     pub fn send_positional(&mut self, link: Link, message: &impl Serialize) {
-        // Most messages are small, and spare the allocator.
         match postcard::to_slice(message, &mut [0; SMALL_MESSAGE_BYTES]) {
             Ok(bytes) => self.send_bytes(link, bytes),
             Err(_) => self.send_bytes(link, &postcard::to_stdvec(message).expect("every message can be encoded")),
