@@ -193,6 +193,7 @@ impl Connection {
 
     /// Reads the socket once, and returns how many bytes came. They must then be [received](Connection::receive).
     pub(super) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.socket.delay_ack();
         let may_be_offered = self.link.is_none_or(|link| link.dialed && is_busy_both_ways(link.service));
         let read = match may_be_offered && self.shm.sender.is_none() && self.socket.is_local() {
             true => shm_channel::read_with_handles(&self.socket, buffer, &mut self.shm.offered),

@@ -43,11 +43,19 @@ const DNS_TTL: Duration = Duration::from_secs(5);
 pub(super) trait Socket: Read + Write + Source + AsFd + Send {
     /// Whether it is a Unix socket: one that stays within the host, and can pass file descriptors.
     fn is_local(&self) -> bool;
+
+    /// Has the next read send no bare acknowledgement, unless a second segment awaits one. Linux forgets this whenever one has
+    /// waited in vain for a reply to carry it.
+    fn delay_ack(&self) {}
 }
 
 impl Socket for TcpStream {
     fn is_local(&self) -> bool {
         false
+    }
+
+    fn delay_ack(&self) {
+        _ = rustix::net::sockopt::set_tcp_quickack(self, false);
     }
 }
 
