@@ -55,7 +55,7 @@ pub struct Report {
     /// The sources that a log server leads.
     pub sources: Vec<(SourceId, SourceReport)>,
     /// Its [`Clock::cpu_wait`](cutwater_runtime::Clock::cpu_wait), which the reporter fills in. The pace of cuts follows it.
-    pub cpu_wait: Duration,
+    pub cpu_wait: cutwater_runtime::CpuWait,
     /// Its [`Clock::cpu_time`](cutwater_runtime::Clock::cpu_time), likewise. With the wait, it is what the node costs its host.
     pub cpu_time: Duration,
     /// Named numbers for `/metrics`, such as `undefined_expressions_total`. A name that ends in `_total` only rises.

@@ -92,6 +92,15 @@ pub trait Role {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal>;
 }
 
+/// A thread's waits in the kernel's run queue: one before each time that it runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct CpuWait {
+    /// How long they have taken together.
+    pub time: Duration,
+    /// How many there have been.
+    pub count: u64,
+}
+
 /// Time, and how much of it the processors have given.
 pub trait Clock {
     /// The monotonic clock, as of the last time that the role was woken or [`Transport::flush`] was called.
@@ -100,9 +109,9 @@ pub trait Clock {
     /// The wall clock. It may be wrong, and may jump either way.
     fn wall_clock(&self) -> SystemTime;
 
-    /// For how long the role's thread has been ready to run and without a processor, since the process started. Zero if that is unknown.
-    fn cpu_wait(&self) -> Duration {
-        Duration::ZERO
+    /// The waits of the role's thread for a processor, since the process started. None are counted if they are unknown.
+    fn cpu_wait(&self) -> CpuWait {
+        CpuWait::default()
     }
 
     /// For how long the process's threads have run, all added together. Zero if that is unknown.

@@ -31,7 +31,7 @@ pub use catalog_check::CatalogCheck;
 pub use disk::{Disk, File, is_damage, is_media_error};
 pub use encoding::{decode, decode_next, decode_positional, encode, encode_into, encode_unnamed_into};
 pub use fatal::Fatal;
-pub use io::{Clock, Event, Io, Jobs, Link, NodeId, Role, Service, Storage, Transport};
+pub use io::{Clock, CpuWait, Event, Io, Jobs, Link, NodeId, Role, Service, Storage, Transport};
 pub use job::Job;
 pub use reconnect::ReconnectingLink;
 pub use secrets::Secrets;

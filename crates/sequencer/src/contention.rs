@@ -1,6 +1,7 @@
 //! How short of CPU a cluster is, judged by the time that its nodes spend in the kernel's run queues.
 //!
-//! A node's *contention* is the share of the time between its last two reports for which it was ready to run and did not.
+//! A node's *contention* is how long it has lately waited for a processor each time that it was ready to run. The share of its
+//! time that it waits would not do: a server that is woken thousands of times a second has a large one, and yet delays no cut.
 //! That needs no knowledge of the machines, and covers other work on them and their limits too. Standbys are left out,
 //! as no tenant waits for them. A cut needs every host, so only the busiest hosts count.
 //!
@@ -9,7 +10,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_protocol::report::{INTERVAL, Report};
-use cutwater_runtime::{Instant, NodeId};
+use cutwater_runtime::{CpuWait, Instant, NodeId};
 use cutwater_topology::{Layout, Network, NodeKind, Publisher};
 
 /// A report counts for this long.
@@ -18,34 +19,37 @@ const FRESH: Duration = Duration::from_secs(3);
 const BUSIEST_SHARE: usize = 8;
 /// The latest report is one part in so many of a node's cost.
 const COST_REPORTS: f64 = 10.0;
+/// A source's leader and a follower commit a write, those of the cut log its cut, and a replica publishes that.
+const LOG_HOPS: usize = 7;
+const GATEWAY_HOPS: usize = 2;
 
 pub(super) struct Contention {
     /// The log servers, programs, evaluators, gateways and relays.
     stages: [Stage; 5],
-    /// Whether the stages have hosts of their own, and so work on different cuts without taking CPU from one another.
-    is_pipelined: bool,
     samples: BTreeMap<NodeId, Sample>,
 }
 
 struct Stage {
     /// Its nodes, by the name of their host.
     hosts: BTreeMap<String, Vec<NodeId>>,
-    /// How many of them a cut passes on its way to a tenant.
+    /// How many times one of them is woken, one after another, between a write and its diff.
     hops: usize,
 }
 
 #[derive(Clone, Copy)]
 struct Sample {
     at: Instant,
-    cpu_wait: Duration,
+    cpu_wait: CpuWait,
     cpu_time: Duration,
-    contention: f64,
+    /// The waits since the report before.
+    latest: CpuWait,
     cost: f64,
 }
 
 impl Contention {
     pub(super) fn new(network: &Network, layout: &Layout) -> Self {
-        let mut stages = [1, depth(network), 1, 1, 1].map(|hops| Stage { hosts: BTreeMap::new(), hops });
+        let depth = depth(network);
+        let mut stages = [LOG_HOPS, depth, 1, GATEWAY_HOPS, depth].map(|hops| Stage { hosts: BTreeMap::new(), hops });
         for (id, node) in layout.iter().filter(|(_, node)| !node.kind.is_standby()) {
             let stage = match node.kind {
                 NodeKind::Log { .. } => 0,
@@ -57,7 +61,7 @@ impl Contention {
             };
             stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }
-        Contention { stages, is_pipelined: layout.uses_many_hosts(), samples: BTreeMap::new() }
+        Contention { stages, samples: BTreeMap::new() }
     }
 
     /// Takes the present network, and a later layout.
@@ -70,13 +74,14 @@ impl Contention {
     pub(super) fn on_report(&mut self, now: Instant, node: NodeId, &Report { cpu_wait, cpu_time, .. }: &Report) {
         let since = |last: Sample| {
             let elapsed = (now - last.at).max(INTERVAL);
-            let contention = cpu_wait.saturating_sub(last.cpu_wait).div_duration_f64(elapsed).min(1.0);
-            let cost = contention + cpu_time.saturating_sub(last.cpu_time).div_duration_f64(elapsed);
-            (contention, last.cost + (cost - last.cost) / COST_REPORTS)
+            let time = cpu_wait.time.saturating_sub(last.cpu_wait.time).min(elapsed);
+            let cost = (time + cpu_time.saturating_sub(last.cpu_time)).div_duration_f64(elapsed);
+            let latest = CpuWait { time, count: cpu_wait.count.saturating_sub(last.cpu_wait.count) };
+            (latest, last.cost + (cost - last.cost) / COST_REPORTS)
         };
         let sample = self.samples.get(&node).copied();
-        let (contention, cost) = sample.map(since).unwrap_or_default();
-        self.samples.insert(node, Sample { at: now, cpu_wait, cpu_time, contention, cost });
+        let (latest, cost) = sample.map(since).unwrap_or_default();
+        self.samples.insert(node, Sample { at: now, cpu_wait, cpu_time, latest, cost });
     }
 
     /// A node's cost in thousandths, as of its last report.
@@ -84,22 +89,21 @@ impl Contention {
         self.samples.get(&node).map_or(0, |sample| (sample.cost * 1000.0) as u64)
     }
 
-    /// The sum over the hops of a cut's way of the mean contention on its busiest hosts. A silent node has none.
-    /// In a pipeline those waits overlap, so only the worst stage counts.
-    pub(super) fn on_path(&self, now: Instant) -> f64 {
+    /// How long a write waits for CPU on its way to a diff: the sum over its hops of the contention on their busiest hosts.
+    /// A silent node has none.
+    pub(super) fn on_path(&self, now: Instant) -> Duration {
         let on_host = |nodes: &Vec<NodeId>| {
             let fresh = nodes.iter().filter_map(|node| self.samples.get(node)).filter(|sample| now - sample.at < FRESH);
-            fresh.map(|sample| sample.contention).sum::<f64>() / nodes.len() as f64
+            let count: u64 = fresh.clone().map(|sample| sample.latest.count).sum();
+            fresh.map(|sample| sample.latest.time).sum::<Duration>().div_f64(count.max(1) as f64)
         };
-        let at_stage = |Stage { hosts, .. }: &Stage| {
+        let at_stage = |Stage { hosts, hops }: &Stage| {
             let mut means = Vec::from_iter(hosts.values().map(on_host));
-            means.sort_by(|a, b| b.total_cmp(a));
+            means.sort_by(|a, b| b.cmp(a));
             let busiest = means.len().div_ceil(BUSIEST_SHARE).max(1);
-            means.iter().take(busiest).sum::<f64>() / busiest as f64
+            means.iter().take(busiest).sum::<Duration>() * *hops as u32 / busiest as u32
         };
-        let shares = self.stages.each_ref().map(at_stage);
-        let sum: f64 = shares.iter().zip(&self.stages).map(|(share, stage)| share * stage.hops as f64).sum();
-        if self.is_pipelined { shares.into_iter().fold(0.0, f64::max) } else { sum }
+        self.stages.iter().map(at_stage).sum()
     }
 }
 
@@ -120,47 +124,39 @@ mod tests {
 
     use super::*;
 
-    /// The contention in a chain of two programs, some seconds after each node has said twice how long it has waited.
-    fn after(seconds: u64, waited_ms: impl Fn(&NodeKind) -> [u64; 2]) -> f64 {
-        after_on(&Placement::default(), seconds, waited_ms)
-    }
-
-    fn after_on(placement: &Placement, seconds: u64, waited_ms: impl Fn(&NodeKind) -> [u64; 2]) -> f64 {
+    /// The milliseconds of contention in a chain of two programs, some seconds after each node has said twice how many
+    /// milliseconds it has waited, and how often.
+    fn after(seconds: u64, waited: impl Fn(&NodeKind) -> [(u64, u64); 2]) -> u128 {
         let text = "sources.s.schema = 'r'
             programs.second = { rules = 'r', inputs.a = 'first.b' }
             programs.first = { rules = 'r', inputs.a = 's.a' }";
         let rules = ".decl a(n: number)\n.input a\n.decl b(n: number)\n.output b\nb(n) :- a(n).";
         let network = Network::check(&Definition::new(text, [("r", rules)])).unwrap();
-        let layout = Layout::plan(&network, placement).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
         let (mut contention, at) = (Contention::new(&network, &layout), |s| Instant::START + Duration::from_secs(s));
         for (id, node) in layout.iter() {
-            for (second, waited) in (0..).zip(waited_ms(&node.kind)) {
-                let report = Report { cpu_wait: Duration::from_millis(waited), ..Report::default() };
-                contention.on_report(at(second), id, &report);
+            for (second, (ms, count)) in (0..).zip(waited(&node.kind)) {
+                let cpu_wait = CpuWait { time: Duration::from_millis(ms), count };
+                contention.on_report(at(second), id, &Report { cpu_wait, ..Report::default() });
             }
         }
-        contention.on_path(at(1 + seconds))
+        contention.on_path(at(1 + seconds)).as_millis()
     }
 
     #[test]
-    fn each_hop_on_the_way_to_a_tenant_adds_its_share() {
-        assert_eq!(after(0, |_| [5000, 5250]), 5.0 * 0.25);
+    fn each_hop_on_the_way_to_a_tenant_adds_one_wait() {
+        assert_eq!(after(0, |_| [(5000, 7), (5250, 57)]), (7 + 2 + 1 + 2) * 5);
+    }
+
+    #[test]
+    fn nodes_that_wait_often_but_briefly_add_little() {
+        assert_eq!(after(0, |_| [(0, 0), (300, 3000)]), 1);
     }
 
     #[test]
     fn standby_copies_restarts_and_silent_nodes_add_nothing() {
-        assert_eq!(after(0, |kind| [0, if kind.is_standby() { 900 } else { 0 }]), 0.0);
-        assert_eq!(after(0, |_| [5000, 900]), 0.0);
-        assert_eq!(after(10, |_| [0, 900]), 0.0);
-    }
-
-    #[test]
-    fn on_many_hosts_only_the_worst_stage_counts() {
-        let on = |count| {
-            let hosts = (0..count).map(|host| format!("h{host}").parse().unwrap()).collect();
-            let placement = Placement { hosts, gateways: Some(count), ..Placement::default() };
-            after_on(&placement, 0, |kind| [0, if *kind == NodeKind::Gateway { 500 } else { 250 }])
-        };
-        assert_eq!([on(48), on(60)], [1.5, 0.5]);
+        assert_eq!(after(0, |kind| [(0, 0), (if kind.is_standby() { 900 } else { 0 }, 9)]), 0);
+        assert_eq!(after(0, |_| [(5000, 50), (900, 9)]), 0);
+        assert_eq!(after(10, |_| [(0, 0), (900, 9)]), 0);
     }
 }

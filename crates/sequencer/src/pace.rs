@@ -31,6 +31,8 @@ const TARGET_CONTENTION: f64 = 0.75;
 /// The interval grows to at most this many times the shortest. By then nearly all the work is that of the rows.
 /// Between hosts that takes [`BETWEEN_HOSTS`] times as long again.
 const MAX_SLOWDOWN: u32 = 16;
+/// A node that moves rebuilds its state, which delays diffs by more than an interval that has grown by this much.
+const WORTH_MOVES: Duration = Duration::from_millis(30);
 /// The interval is reviewed as often as nodes report.
 const REVIEW: Duration = cutwater_protocol::report::INTERVAL;
 /// It grows only if so many reviews in a row have asked for that.
@@ -40,8 +42,7 @@ pub(super) struct Pace {
     /// The least time between two cuts, in the long run.
     interval: Duration,
     bounds: RangeInclusive<Duration>,
-    /// The interval before the last review, and those that the last reviews asked for.
-    previous: Duration,
+    /// The intervals that the last reviews asked for.
     wanted: [Duration; REVIEWS],
     next_review: Instant,
     last: Option<Instant>,
@@ -72,7 +73,6 @@ impl Pace {
         Pace {
             interval,
             bounds,
-            previous: interval,
             wanted: [interval; REVIEWS],
             next_review: Instant::START,
             last: None,
@@ -85,24 +85,22 @@ impl Pace {
         self.interval
     }
 
-    /// Whether cuts are held apart for want of CPU.
+    /// Whether cuts are held so far apart for want of CPU that nodes should move.
     pub(super) fn is_slowed(&self) -> bool {
-        self.interval > *self.bounds.start()
+        self.interval > *self.bounds.start() + WORTH_MOVES
     }
 
     /// Adapts the interval to the [contention](super::contention::Contention::on_path) for CPU, if a review is due.
-    pub(super) fn review(&mut self, now: Instant, contention: impl FnOnce() -> f64) {
+    pub(super) fn review(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
         if now < self.next_review {
             return;
         }
         self.next_review = now + REVIEW;
-        // Half of what the reports cover came before the last review. To ignore that would make the interval oscillate.
-        let reported = (std::mem::replace(&mut self.previous, self.interval) + self.interval) / 2;
         self.wanted.rotate_right(1);
         let contention = contention();
-        self.wanted[0] = reported.mul_f64(contention / TARGET_CONTENTION);
+        self.wanted[0] = contention.div_f64(TARGET_CONTENTION);
         self.interval = self.wanted.into_iter().fold(*self.bounds.end(), Duration::min).max(*self.bounds.start());
-        tracing::debug!(contention, interval = ?self.interval, "reviewed the pace");
+        tracing::debug!(?contention, interval = ?self.interval, "reviewed the pace");
     }
 
     /// When the next cut is due, given whether any log has moved since the last.
@@ -128,17 +126,17 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The interval in each second, in milliseconds, from 20 at the start. Each second has a load: the contention that
-    /// the rows cause, and the milliseconds for which a cut waits besides.
+    /// The interval in each second, in milliseconds, from 20 at the start. Each second has a load: the wait that the rows of
+    /// a cut cause, as a share of the interval, and the milliseconds for which a cut waits besides.
     fn intervals(loads: impl IntoIterator<Item = (f64, f64)>) -> Vec<u32> {
         let mut pace = Pace::within(Duration::from_millis(20)..=Duration::from_millis(80));
-        let (mut now, mut earlier) = (Instant::START, 0.0);
-        let second = |(of_rows, of_cut)| {
-            let interval = pace.interval.as_secs_f64() * 1000.0;
-            let contention: f64 = of_rows + of_cut / interval;
+        let (mut now, mut earlier) = (Instant::START, Duration::ZERO);
+        let second = |(of_rows, of_cut): (f64, f64)| {
+            let interval = pace.interval;
+            let contention = interval.mul_f64(of_rows) + Duration::from_secs_f64(of_cut / 1000.0);
             now = now + REVIEW;
-            pace.review(now, || contention.midpoint(std::mem::replace(&mut earlier, contention)));
-            interval.round() as u32
+            pace.review(now, || (contention + std::mem::replace(&mut earlier, contention)) / 2);
+            (interval.as_secs_f64() * 1000.0).round() as u32
         };
         loads.into_iter().map(second).collect()
     }

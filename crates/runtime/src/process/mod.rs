@@ -42,8 +42,8 @@ pub use self::{
     socket_folder::SocketFolder,
 };
 use crate::{
-    Address, AddressBook, Build, CatalogCheck, Clock, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link, NodeId, Role,
-    Secrets, Service, Storage, Transport,
+    Address, AddressBook, Build, CatalogCheck, Clock, CpuWait, Disk, Fatal, Incarnation, Instant, Io, Jobs, Link,
+    NodeId, Role, Secrets, Service, Storage, Transport,
 };
 
 /// The longest that other events are deferred for the links that a role awaits.
@@ -220,7 +220,7 @@ impl Clock for Process {
         SystemTime::now()
     }
 
-    fn cpu_wait(&self) -> Duration {
+    fn cpu_wait(&self) -> CpuWait {
         self.scheduler.as_ref().and_then(SchedulerStats::run_delay).unwrap_or_default()
     }
 

@@ -4,6 +4,8 @@ use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::CpuWait;
+
 /// Kept open, as finding the file costs more than reading it.
 pub(super) struct SchedulerStats(File);
 
@@ -14,10 +16,11 @@ impl SchedulerStats {
     }
 
     /// For how long the thread has waited in a run queue.
-    pub(super) fn run_delay(&self) -> Option<Duration> {
+    pub(super) fn run_delay(&self) -> Option<CpuWait> {
         let mut line = [0; 64];
         let length = self.0.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+        let mut numbers = str::from_utf8(&line[..length]).ok()?.split_whitespace().skip(1).flat_map(str::parse);
+        Some(CpuWait { time: Duration::from_nanos(numbers.next()?), count: numbers.next()? })
     }
 }
 
