@@ -39,14 +39,16 @@ pub(super) struct Affinity {
 }
 
 impl Affinity {
-    /// `None` unless the host is large and crowded enough for pinning to pay.
+    /// `None` unless the host is large and crowded enough for pinning to pay. On any crowded one, the thread ceases to preempt others.
     pub(super) fn new(processes: SmallProcesses) -> Option<Affinity> {
         let all = sched_getaffinity(None).ok()?;
         let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)));
+        if processes.crowd(cores.len()) {
+            // Or each process would be preempted by the first reader that it wakes, with the others still to be told.
+            scheduler::set_self_policy(scheduler::Policy::Batch, 0).ok()?;
+        }
         let mut few = CpuSet::new();
         cores[processes.share_of(cores.len())?].iter().for_each(|&core| few.set(core));
-        // Or each process would be preempted by the first reader that it wakes, with the others still to be told.
-        scheduler::set_self_policy(scheduler::Policy::Batch, 0).ok()?;
         Some(Affinity { few, all, unpinned_until: Some(Instant::START + UNPINNED_FOR) })
     }
 
@@ -80,10 +82,14 @@ fn change(from: &CpuSet, to: &CpuSet) {
 }
 
 impl SmallProcesses {
+    fn crowd(self, cores: usize) -> bool {
+        self.count >= MIN_PROCESSES_PER_CORE * cores
+    }
+
     /// Its cores among so many. The lower half is left to the servers, and to the interrupts that the first core takes.
     fn share_of(self, cores: usize) -> Option<Range<usize>> {
         let share = if self.is_standby { cores / 2..cores * 5 / 8 } else { cores * 5 / 8..cores };
-        (cores >= MIN_CORES && self.count >= MIN_PROCESSES_PER_CORE * cores).then_some(share)
+        (cores >= MIN_CORES && self.crowd(cores)).then_some(share)
     }
 }
 
