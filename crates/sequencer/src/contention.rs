@@ -27,6 +27,8 @@ pub(super) struct Contention {
     /// The log servers, programs, evaluators, gateways and relays.
     stages: [Stage; 5],
     samples: BTreeMap<NodeId, Sample>,
+    /// This node's totals, when they were last looked at.
+    own: CpuWait,
 }
 
 struct Stage {
@@ -61,12 +63,12 @@ impl Contention {
             };
             stages[stage].hosts.entry(node.host.clone()).or_default().push(id);
         }
-        Contention { stages, samples: BTreeMap::new() }
+        Contention { stages, samples: BTreeMap::new(), own: CpuWait::default() }
     }
 
     /// Takes the present network, and a later layout.
     pub(super) fn reconfigure(&mut self, network: &Network, layout: &Layout) {
-        *self = Contention { samples: std::mem::take(&mut self.samples), ..Contention::new(network, layout) };
+        self.stages = Contention::new(network, layout).stages;
         self.samples.retain(|node, _| layout.nodes.contains_key(node));
     }
 
@@ -87,6 +89,14 @@ impl Contention {
     /// A node's cost in thousandths, as of its last report.
     pub(super) fn cost(&self, node: NodeId) -> u64 {
         self.samples.get(&node).map_or(0, |sample| (sample.cost * 1000.0) as u64)
+    }
+
+    /// What [`Contention::on_path`] would be if every node waited as this one has since the last call, given its totals.
+    pub(super) fn by_own_waits(&mut self, totals: CpuWait) -> Duration {
+        let before = std::mem::replace(&mut self.own, totals);
+        let hops: usize = self.stages.iter().filter(|stage| !stage.hosts.is_empty()).map(|stage| stage.hops).sum();
+        (totals.time.saturating_sub(before.time) * hops as u32)
+            .div_f64(totals.count.saturating_sub(before.count).max(1) as f64)
     }
 
     /// How long a write waits for CPU on its way to a diff: the sum over its hops of the contention on their busiest hosts.

@@ -140,6 +140,11 @@ impl Sequencer {
         self.pace.review(now, || self.contention.on_path(now));
     }
 
+    /// Adapts the pace to this node's own.
+    pub fn review_own_waits(&mut self, io: &dyn Io) {
+        self.pace.review_own(io.now(), || self.contention.by_own_waits(io.cpu_wait()));
+    }
+
     /// What a node costs its host, as a [`Balancer`](cutwater_topology::Balancer) wants it.
     pub fn cost(&self, node: NodeId) -> u64 {
         self.contention.cost(node)

@@ -5,49 +5,74 @@
 //! same CPU in any large one. It never waits for a program.
 //!
 //! Where CPU is short, a cut waits for it at every hop, and the interval grows until those waits fit well within it. As in CoDel
-//! (Nichols and Jacobson, 2012), only the least wait of the last few seconds counts. So a burst changes nothing, and the pace
+//! (Nichols and Jacobson, 2012), only the least of the last few waits counts. So one bad moment changes nothing, and the pace
 //! is back as soon as the queues have gone. A slow link, a slow disk or a large cut is no such wait.
+//!
+//! The nodes' reports take seconds to show a shortage, by when a storm is over. So the leader also goes by its own waits.
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use cutwater_protocol::report;
 use cutwater_runtime::{Instant, NodeId};
 use cutwater_topology::{Layout, Network};
 
 /// The time between two cuts while nothing moves. It leaves slack within the second that subscribers are promised.
 const IDLE: Duration = Duration::from_millis(800);
 
-/// What each relation that a program or a view reads adds to the interval.
-const PER_INPUT: Duration = Duration::from_micros(2);
-/// Between hosts a message is a packet, which costs more than shared memory. So several hosts wait this many times as long.
-const BETWEEN_HOSTS: u32 = 2;
+/// What each relation that a program or a view reads adds to the interval. Between hosts a message is a packet, which costs
+/// more than shared memory.
+const PER_INPUT: Duration = Duration::from_nanos(1300);
+const PER_INPUT_BETWEEN_HOSTS: Duration = Duration::from_micros(4);
+/// And what it adds at most while CPU is short. By then nearly all the work is that of the rows.
+const MOST_PER_INPUT: Duration = Duration::from_micros(40);
+/// The range of that longest interval, whatever the network.
+const SLOWEST: RangeInclusive<Duration> = Duration::from_millis(16)..=Duration::from_millis(400);
+/// The shortest interval of the largest networks.
+const MAX_SHORTEST: Duration = Duration::from_millis(200);
 /// A cut's time is in milliseconds, so no two are closer than one.
 const RESOLUTION: Duration = Duration::from_millis(1);
 /// After a lull, so many cuts may come ahead of their turns.
 const BURST: u32 = 4;
-const SLOWEST: Duration = Duration::from_millis(200);
 
 /// The share of the interval for which a cut may wait for CPU, over all its hops.
 const TARGET_CONTENTION: f64 = 0.75;
-/// The interval grows to at most this many times the shortest. By then nearly all the work is that of the rows.
-/// Between hosts that takes [`BETWEEN_HOSTS`] times as long again.
-const MAX_SLOWDOWN: u32 = 16;
 /// A node that moves rebuilds its state, which delays diffs by more than an interval that has grown by this much.
 const WORTH_MOVES: Duration = Duration::from_millis(30);
-/// The interval is reviewed as often as nodes report.
-const REVIEW: Duration = cutwater_protocol::report::INTERVAL;
-/// It grows only if so many reviews in a row have asked for that.
-const REVIEWS: usize = 3;
+/// The leader looks at its own waits this often, and at the other nodes' as often as they report.
+const OWN_REVIEW: Duration = Duration::from_millis(100);
 
 pub(super) struct Pace {
-    /// The least time between two cuts, in the long run.
-    interval: Duration,
     bounds: RangeInclusive<Duration>,
-    /// The intervals that the last reviews asked for.
-    wanted: [Duration; REVIEWS],
-    next_review: Instant,
+    reported: Reviews<3>,
+    own: Reviews<2>,
     last: Option<Instant>,
     /// When the next cut would be due, had none come ahead of its turn.
     turn: Instant,
+}
+
+/// The intervals that the last so many reviews of some waits have asked for.
+struct Reviews<const COUNT: usize> {
+    wanted: [Duration; COUNT],
+    period: Duration,
+    next: Instant,
+}
+
+impl<const COUNT: usize> Reviews<COUNT> {
+    fn every(period: Duration) -> Self {
+        Reviews { wanted: [Duration::ZERO; COUNT], period, next: Instant::START }
+    }
+
+    fn review_if_due(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
+        if now >= self.next {
+            self.next = now + self.period;
+            self.wanted.rotate_right(1);
+            self.wanted[0] = contention().div_f64(TARGET_CONTENTION);
+        }
+    }
+
+    fn least(&self) -> Duration {
+        self.wanted.into_iter().min().unwrap_or_default()
+    }
 }
 
 impl Pace {
@@ -56,9 +81,11 @@ impl Pace {
         let unions = network.programs.values().flat_map(|program| &program.inputs).map(|(_, from)| from);
         let inputs: usize = unions.chain(network.views.values().map(|view| &view.from)).map(Vec::len).sum();
         let on_one_host = layout.nodes.values().all(|node| node.host == layout.node(NodeId(0)).host);
-        let factor = if on_one_host { 1 } else { BETWEEN_HOSTS };
-        let shortest = ((PER_INPUT * inputs as u32).max(RESOLUTION) * factor).min(SLOWEST);
-        Pace::within(chosen.map_or(shortest..=shortest * MAX_SLOWDOWN * factor, |chosen| chosen..=chosen))
+        let (per_input, least) =
+            if on_one_host { (PER_INPUT, RESOLUTION) } else { (PER_INPUT_BETWEEN_HOSTS, 2 * RESOLUTION) };
+        let shortest = (per_input * inputs as u32).clamp(least, MAX_SHORTEST);
+        let longest = (MOST_PER_INPUT * inputs as u32).clamp(*SLOWEST.start(), *SLOWEST.end());
+        Pace::within(chosen.map_or(shortest..=longest, |chosen| chosen..=chosen))
     }
 
     /// Takes the bounds of a pace that was made for a later network.
@@ -69,56 +96,54 @@ impl Pace {
     }
 
     fn within(bounds: RangeInclusive<Duration>) -> Self {
-        let interval = *bounds.start();
-        Pace {
-            interval,
-            bounds,
-            wanted: [interval; REVIEWS],
-            next_review: Instant::START,
-            last: None,
-            turn: Instant::START,
-        }
+        let (reported, own) = (Reviews::every(report::INTERVAL), Reviews::every(OWN_REVIEW));
+        Pace { bounds, reported, own, last: None, turn: Instant::START }
     }
 
-    /// The least time between two cuts, at present.
+    /// The least time between two cuts in the long run, at present.
     pub(super) fn interval(&self) -> Duration {
-        self.interval
+        self.reported.least().max(self.own.least()).clamp(*self.bounds.start(), *self.bounds.end())
     }
 
-    /// Whether cuts are held so far apart for want of CPU that nodes should move.
+    /// Whether cuts have for seconds been held so far apart, for want of CPU, that nodes should move.
     pub(super) fn is_slowed(&self) -> bool {
-        self.interval > *self.bounds.start() + WORTH_MOVES
+        !self.is_chosen() && self.reported.least() > *self.bounds.start() + WORTH_MOVES
+    }
+
+    fn is_chosen(&self) -> bool {
+        self.bounds.start() == self.bounds.end()
     }
 
     /// Adapts the interval to the [contention](super::contention::Contention::on_path) for CPU, if a review is due.
     pub(super) fn review(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
-        if now < self.next_review {
-            return;
-        }
-        self.next_review = now + REVIEW;
-        self.wanted.rotate_right(1);
-        let contention = contention();
-        self.wanted[0] = contention.div_f64(TARGET_CONTENTION);
-        self.interval = self.wanted.into_iter().fold(*self.bounds.end(), Duration::min).max(*self.bounds.start());
-        tracing::debug!(?contention, interval = ?self.interval, "reviewed the pace");
+        self.reported.review_if_due(now, contention);
+    }
+
+    /// The same, for what [its own waits](super::contention::Contention::by_own_waits) suggest.
+    pub(super) fn review_own(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
+        self.own.review_if_due(now, contention);
     }
 
     /// When the next cut is due, given whether any log has moved since the last.
     pub(super) fn due(&self, moved: bool) -> Instant {
         let Some(last) = self.last else { return Instant::START };
-        let is_chosen = self.bounds.start() == self.bounds.end();
         let wait = match moved {
             false => IDLE,
-            true if is_chosen => self.interval,
-            true => (self.turn - last).saturating_sub(self.interval * BURST).max(RESOLUTION).min(self.interval),
+            true if self.is_chosen() => self.interval(),
+            true => (self.turn - last).saturating_sub(self.tolerance()).max(RESOLUTION).min(self.interval()),
         };
         last + wait.min(IDLE)
+    }
+
+    /// How long before its turn a cut may come. If that grew with the interval, each slowing would begin with a burst.
+    fn tolerance(&self) -> Duration {
+        *self.bounds.start() * BURST
     }
 
     /// A cut has been taken.
     pub(super) fn on_cut(&mut self, now: Instant) {
         self.last = Some(now);
-        self.turn = self.turn.clamp(now, now + self.interval * BURST) + self.interval;
+        self.turn = self.turn.clamp(now, now + self.tolerance()) + self.interval();
     }
 }
 
@@ -132,9 +157,9 @@ mod tests {
         let mut pace = Pace::within(Duration::from_millis(20)..=Duration::from_millis(80));
         let (mut now, mut earlier) = (Instant::START, Duration::ZERO);
         let second = |(of_rows, of_cut): (f64, f64)| {
-            let interval = pace.interval;
+            let interval = pace.interval();
             let contention = interval.mul_f64(of_rows) + Duration::from_secs_f64(of_cut / 1000.0);
-            now = now + REVIEW;
+            now = now + report::INTERVAL;
             pace.review(now, || (contention + std::mem::replace(&mut earlier, contention)) / 2);
             (interval.as_secs_f64() * 1000.0).round() as u32
         };
@@ -166,6 +191,18 @@ mod tests {
     fn a_lasting_shortage_slows_the_pace_within_its_bound_and_only_while_it_lasts() {
         let intervals = intervals([[SATURATED; 6], [CALM; 6]].concat());
         assert_eq!(intervals, [20, 20, 20, 70, 80, 80, 80, 80, 20, 20, 20, 20]);
+    }
+
+    #[test]
+    fn the_leaders_own_waits_slow_the_pace_at_once_and_move_no_node() {
+        let (mut pace, mut now) = (Pace::within(Duration::from_millis(3)..=Duration::from_millis(80)), Instant::START);
+        let intervals = [45, 0, 45, 45, 900, 900, 0].map(|waited| {
+            now = now + OWN_REVIEW;
+            pace.review_own(now, || Duration::from_millis(waited));
+            assert!(!pace.is_slowed());
+            pace.interval().as_millis()
+        });
+        assert_eq!(intervals, [3, 3, 3, 60, 60, 80, 3]);
     }
 
     #[test]
