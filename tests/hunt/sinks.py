@@ -183,7 +183,8 @@ class Run:
             "cut a target off": f"tcp sport {self.ports[sink.kind]}",
         }
         paused = {"pause a sink": [sink.process.pid], "pause Postgres": servers}
-        fault = self.dice.choice([*dropped, *paused, "kill a sink", "kill a sink", "kill Postgres"])
+        kinds = [*dropped, *paused, "kill a sink", "kill Postgres"]
+        fault = min(kinds, key=lambda kind: self.faults[kind] + self.dice.random())
         self.faults[fault] += 1
         if fault in dropped:
             filter_packets(f"{dropped[fault]} drop", hook="output")
