@@ -357,7 +357,7 @@ mod tests {
     use std::time::Duration;
 
     use cutwater_protocol::report::Progress;
-    use cutwater_runtime::Incarnation;
+    use cutwater_runtime::{Incarnation, Service};
     use cutwater_topology::{Definition, Network, Placement};
 
     use super::*;
@@ -401,6 +401,25 @@ mod tests {
     #[test]
     fn a_gap_begins_where_the_copy_that_came_furthest_has_failed() {
         assert_eq!([5, 10, 50].map(|cut| begins(failed_at(cut), Duration::ZERO)), [Some(10), Some(10), Some(50)]);
+    }
+
+    #[test]
+    fn a_gap_ends_only_at_a_cut_that_every_partition_can_evaluate() {
+        let toml = "programs.p = { rules = 'p.dl', workers = 2 }";
+        let network = Network::check(&Definition::new(toml, [("p.dl", ".decl r(x: number) .output r")])).unwrap();
+        let layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let workers = layout.group(layout.copies(Publisher::Program(ProgramId(0)))[0]);
+        let (mut keeper, mut health) = (GapKeeper::new(Instant::START), Health::new(&layout));
+        let catalog = Catalog::first(network, layout);
+        let ends = [(workers[0], 20), (workers[1], 15)].map(|(peer, cut)| {
+            let report = Report { evaluable: Some((EPOCH, Cut(cut))), ..at(cut) };
+            health.on_report(Instant::START, peer, report, Duration::ZERO);
+            let link = Link { serial: 0, peer, service: Service::Report, dialed: false };
+            keeper.on_report(Instant::START, link, &catalog, &health);
+            let Verdict::Evaluable(_, end, _) = keeper.verdicts.values().next()? else { panic!("nothing has failed") };
+            Some(end.0)
+        });
+        assert_eq!(ends, [None, Some(15)]);
     }
 
     #[test]

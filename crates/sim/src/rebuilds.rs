@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_program::ProgramNode;
-use cutwater_protocol::{Position, log::NodeStatus, report::Progress};
+use cutwater_protocol::{Position, log::NodeStatus, report::Progress, watch::PieceKind};
 use cutwater_rows::Sign;
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{Catalog, Network, Placement, ProgramId, Publisher, SourceId, StageOptions};
@@ -103,6 +103,35 @@ fn stall_until_a_gap_is_forgotten(has_loaded: bool) {
     });
     let has_stopped = cluster.world().fatal_errors().iter().any(|(_, why)| why.contains("was about to enter"));
     assert!(has_stopped || !has_loaded, "the story no longer comes to its point");
+}
+
+/// It still gets the cuts, from its input. If it took them all for the gap's, it would lack the diffs that the other has served.
+#[test]
+fn a_copy_that_hears_late_of_the_end_of_its_gap_ends_it_at_the_same_cut() {
+    let (cluster, _) = &start(1);
+    let [other, late] = cluster.layout.copies(Publisher::Program(ProgramId(0)))[..] else { panic!("two copies") };
+    cluster.block_on(async {
+        let text = ".decl answer(a: symbol) .output answer answer(a) :- v0(_, a, _).".into();
+        ask(cluster, Request::register(&cluster.network, "ada".into(), "q".into(), text).unwrap()).await;
+        write(cluster, Sign::Insert, &[TRIGGER]).await;
+        await_failures(cluster, 1).await;
+        cluster.sleep(10 * MOMENT).await;
+
+        cluster.replicas(Publisher::Cuts).into_iter().for_each(|replica| cluster.world().block(replica, late));
+        write(cluster, Sign::Delete, &[TRIGGER]).await;
+        let at_least = vec![(SourceId(0), Position(2))];
+        let (served, _) = first_event(cluster, "ada", WatchStart::Answer { at_least }).await;
+        write(cluster, Sign::Insert, &[ROW]).await;
+        cluster.sleep(5 * MOMENT).await;
+        cluster.world().heal();
+        cluster.sleep(5 * MOMENT).await;
+
+        cluster.world().kill(other);
+        let is_evaluator = |&node: &NodeId| cluster.node(node).kind.shards().is_some();
+        cluster.nodes().into_iter().filter(is_evaluator).for_each(|node| rebuild(cluster, node));
+        let (_, event) = first_event(cluster, "ada", WatchStart::After(served.cursor.parse().unwrap())).await;
+        assert_eq!((event[0].kind, rows(event).len()), (PieceKind::Diff, 1));
+    });
 }
 
 /// It hears late that it has been replaced: after each of its steps with a later cut in turn.

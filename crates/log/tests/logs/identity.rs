@@ -1,7 +1,7 @@
 //! Disks of another cluster, and machines that are replaced under their name.
 
 use cutwater_log::{LogServer, Settings, identify};
-use cutwater_protocol::Position;
+use cutwater_protocol::{Position, Waiting};
 use cutwater_runtime::{Disk, NodeId, simulated::Image};
 use cutwater_topology::SourceId;
 
@@ -70,6 +70,9 @@ fn the_disks_of_three_clusters_make_no_log() {
     cluster.world.run_for(LINKS_CLOSE);
     assert!([1, 2].iter().all(|&server| !Cluster::has_recovered(&cluster.world, NodeId(server))));
     assert_stopped(&mut cluster);
+    // Their branches would keep them apart too, but only their clusters make them no witnesses for one another.
+    let waiting = [1, 2].map(|server| cluster.world.role::<LogServer>(NodeId(server)).waiting());
+    assert!(waiting.iter().all(|it| matches!(it, Some(Waiting::ForServers(_)))), "{waiting:?}");
 }
 
 #[test]
@@ -163,19 +166,25 @@ fn a_replaced_machine_that_returns_makes_no_majority() {
 #[test]
 fn a_replacement_does_not_count_on_a_replica_that_has_since_forgotten_it() {
     let (mut cluster, [old, first, second]) = (Cluster::small(), [0, 1, 2].map(NodeId));
-    let volume = cluster.snapshot(&[first]);
+    let (volume, deaths) = (cluster.snapshot(&[first]), cluster.world.deaths(old));
     separate(&mut cluster, &[old, first], &[second]);
     separate(&mut cluster, &[old], &[first]);
     cluster.world.run_for(LINKS_CLOSE);
+
+    // The second greets the new machine, but never hears of its tenure. If it did, the old one would start again.
+    cluster.world.pause(first);
     let new = cluster.start_twin(old, Image::new());
     cluster.world.point(cluster.client, old);
-    cluster.world.run_until(|world| identify(world.disk(new)).unwrap().0.is_some());
+    cluster.world.run_for(2 * SECOND);
     separate(&mut cluster, &[new], &[second]);
+    cluster.world.resume(first);
+    cluster.world.run_until(|world| identify(world.disk(new)).unwrap().0.is_some());
     cluster.world.run_for(LINKS_CLOSE);
 
     // The first has answered the new machine. It forgets that, and recovers from the old one and the second.
     cluster.world.pause(new);
     cluster.roll_back(&volume);
+    cluster.world.run_for(LINKS_CLOSE);
     cluster.world.heal();
     separate(&mut cluster, &[new], &[first, second]);
     cluster.world.run_until(|world| Cluster::has_recovered(world, first));
@@ -186,6 +195,7 @@ fn a_replacement_does_not_count_on_a_replica_that_has_since_forgotten_it() {
     cluster.world.resume(new);
     cluster.world.run_for(LINKS_CLOSE);
 
+    assert_eq!(cluster.world.deaths(old), deaths, "the old machine has kept its tenure");
     // The old machine and the first are a majority, so the new one and the second must not be.
     cluster.write(SOURCE);
     assert!([new, second].iter().all(|&server| cluster.world.role::<LogServer>(server).leading().is_empty()));
