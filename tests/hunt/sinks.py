@@ -38,6 +38,7 @@ FIRST_GROUP = 61000
 """Each sink runs in a group of its own, by which its packets are dropped."""
 LARGE = 10_000
 """A diff of so many rows is a storm's."""
+PROMPT = 0.05
 
 
 class Diff(NamedTuple):
@@ -265,13 +266,13 @@ class Run:
         print("transactions broken off:", (self.postgres.folder / "log").read_text().count("during COPY from stdin"))
 
     def report(self, kind: str, diffs: dict[int, Diff], times: dict[int, float]) -> None:
-        """A storm lasts until the sink has no diff waiting any more. The snapshot counts as one."""
-        calm, storms, is_behind, free_at = [], [0.0], True, float("inf")
+        """A storm lasts until both the sink and the watch have a diff promptly again. The snapshot counts as one."""
+        calm, storms, is_behind = list[float](), list[float](), True
         for cut, arrival, document in (it for it in self.watched if it.cut in times and it.cut in diffs):
+            taken = datetime.fromisoformat(head(document)["time"]).timestamp()
             if diffs[cut].rows >= LARGE:
-                since = datetime.fromisoformat(head(document)["time"]).timestamp()
-                print(f"{kind} has a diff of {diffs[cut].rows} rows {times[cut] - since:.1f} s after its cut")
-            is_behind, free_at = diffs[cut].rows >= LARGE or is_behind and arrival < free_at, times[cut]
+                print(f"{kind} has a diff of {diffs[cut].rows} rows {times[cut] - taken:.1f} s after its cut")
+            is_behind = diffs[cut].rows >= LARGE or is_behind and max(arrival, times[cut]) > taken + PROMPT
             (storms if is_behind else calm).append(1000 * (times[cut] - arrival))
         for name, added in ("outside storms", calm), ("behind them", storms), ("in all", calm + storms):
             shown = [f"p{it} {sorted(added)[(len(added) - 1) * it // 100]:.1f}" for it in (50, 90, 99, 100) if added]
