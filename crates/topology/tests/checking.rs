@@ -251,3 +251,15 @@ fn a_catalog_remembers_the_highest_quotas_of_the_revisions_that_are_gone() {
     }
     assert_eq!(["ann", "bob"].map(|tenant| catalog.former_quotas().unwrap().of(tenant).rows), [900, 50]);
 }
+
+#[test]
+fn a_program_gets_a_new_version_with_any_that_it_reads() {
+    use cutwater_topology::{Cut, Epoch, Placement, StageOptions};
+    let graph = |source| network(&[relay("a", source), relay("b", "'a.out'"), relay("c", "'north.link'")].concat());
+    let first = graph("'north.link'");
+    let catalog = Catalog::first(first.clone(), Layout::plan(&first, &Placement::default()).unwrap());
+    let options = StageOptions { breaks_queries: false, timeout: std::time::Duration::MAX };
+    let next = catalog.stage(&graph("'south.link'"), (Epoch { began: 1, nonce: 1 }, Cut(1)), options).unwrap().commit();
+    let kept = next.network().programs.iter().filter(|(id, _)| catalog.network().programs.contains_key(id));
+    assert_eq!(Vec::from_iter(kept.map(|(_, program)| &program.name)), ["c"]);
+}
