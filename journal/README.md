@@ -23,6 +23,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Checks of version 0.6](checks-of-version-0.6.md)
 - [A check of seals, the roll call and histories](a-check-of-seals-and-histories.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
+- [Seven planted bugs that got through](planted-bugs-that-got-through.md)
 - [The promises and the changed tests, after the rewrites since d6bc2756](checks-after-the-rewrites.md)
 - [Trying to break founding and recovery with an operator's mistakes](an-operators-mistakes.md)
 - [An audit that can judge 200 million facts, and waits of a few milliseconds](the-audit-at-scale.md)

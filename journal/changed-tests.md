@@ -556,3 +556,21 @@ A model that had not written the changes read them on f630c8a3.
 | The far link no longer refuses the retry of an empty transaction | The old form was wrong: a fence names no relation. As strict. |
 | The thin volume is set up twelve times at most, not three | Its file system aborted in 3 of 10 set-ups, so the test could fail without having made its fault. As strict: the first set-up that does not abort still decides. |
 | The stopped replacement's retries are dropped, and its stalled part is sent late | A retry could race the signal. Stricter: it shows [bug 284](bug-284-a-late-part-after-a-restore.md). |
+
+## From 7f2135f5 on
+
+A model that had written none of these changes read each as it landed.
+
+| change | verdict |
+|---|---|
+| A late part after a restore must get `409`, and no longer `410` | It follows the contract's `previous`. As strict: the rows are still checked, and five more cases were added. |
+| Bug 273's expected failure became a longer test | Stricter: it also has `added`, a gap, a revision, and starts with and without manifests. |
+| That test passes over `program_failed` notices in a replay | Its first form was wrong: an evaluator that is still within the gap does wait, and may say so. Every event with an id is still compared, and so is the last notice. |
+| Bug 278's test has lost the steps of the remedy | As strict. Its one assertion and its 20 s are the same. |
+| The test that a gateway without an epoch takes no write went with that fix | It asserted what the contract forbids. |
+| The simulated operator also drains a lost host to which a gateway has since been moved | The old form was wrong, as a gateway never leaves a dead host unasked, and a host can die just as one moves. Programs and evaluators must still leave by themselves. The seed does show that a host which has been silent for 2.5 s can still be chosen. |
+| The audit and the simulation's oracle pad and narrow rows, and a workload's revision may add columns with defaults | They follow the contract. Without defaults they compare what they did. |
+| The simulated subscriber leaves it to the gateway to find a query's views | As strict: that is what a real request does. |
+| The pinned declaration of format 10 has two defaults; two planted bugs patch rewritten lines | The format is open, and the bugs are the same. |
+| The audit's parts tell one another their acknowledgements | Stricter: such a run could not be judged. |
+| The test of links also checks anchors | Stricter. |

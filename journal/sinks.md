@@ -47,4 +47,33 @@ The sink now turns the other plans off, and stages deletes once they fill a batc
 | the sink's peak memory | 18 MiB at most |
 
 So a large diff takes 1.0 to 1.7 times a `COPY` into the same table, but 6 to 8 times one into a table without an index. It has the deep storm's size, and is made by a smaller network.
-Under the full reference load there is no figure: three runs were made, and my command cut their results off. One run at a tenth of that load, with its storm, on a busy machine and a debug build, added 4 ms at the median in Postgres, and 950 ms at the p99. I have not found out why.
+
+## Under the reference load
+
+`tests/hunt/sinks.py` gives two sinks of each kind one query of the operator's: the exposed databases of all tenants, through which the deep storm goes. A model that had not written the sinks made these runs, on 7f2135f5.
+
+**Faults.** At scale 0.1, in two runs of 150 s (seeds 410011 and 410012), the audit killed, paused and wiped nodes, and held the query to clingo. Meanwhile sinks and Postgres were killed, paused or cut off 75 times.
+The first run happened to draw no kill of Postgres, so the faults now take turns. All 371 reads of the table equalled a plain watch at their cursors, and both targets took each of the 20,754 diffs that they came to once.
+The oracle judged that watch's query only at some cuts. The standby's delay was not timed here.
+
+**The 950 ms.** An earlier run at scale 0.1 had Postgres add that at the p99. It had counted the diffs that wait behind the storm's: 225,000 rows take a second there, and 180 small diffs queue meanwhile.
+In a run like it the p99 was 405 ms of all diffs, and 28 ms of the others, on a machine with a load above 100.
+
+**At scale 1,** in three runs of 56 s on a quiet machine of 32 cores, the answer has over 2.25 million rows and 210 diffs a second:
+
+| | Postgres | HTTP |
+|---|---|---|
+| the storm's 2.25 million deletes, from their cut | 18.1, 20.3, 20.2 s | 4.5, 4.5, 4.3 s |
+| as many inserts, 21 s later | 24.8, 26.2, 26.0 s | 4.5, 4.7, 4.6 s |
+| a plain `COPY` of the whole answer | 8.1, 7.1, 8.3 s | |
+| added to a watch, median | 14 to 16 s | 0.4 to 0.5 ms |
+| added outside storms, p99 | no such diff | 5.6 ms; unknown for two runs |
+
+**All three runs failed,** as the Postgres sink had not caught up when the cluster stopped. Its table was right. By the figures above its snapshot, the storm and the restore each take 9 to 13 s, and the small diffs that queue behind one were
+not worked off before the next. So its times include that queue, and whether it adds at most 20 ms in calm times at this load is not known. A run of 200 s would tell.
+In two runs the receiver had a storm's diff before the watch did, and the hunt then counted the queue behind it as calm. It no longer does.
+
+Each event costs Postgres up to six round trips and a sync, one after another. So by arithmetic, a database that is a millisecond away cannot keep up with 210 diffs a second. Putting all the events that wait into one transaction would end that,
+and would still leave the tables at one cursor. It was not built: the contract says one transaction for each event.
+
+On a busy machine a sink also once left its gateway for a prompter one in the middle of a storm's diff, and so began that anew. No run on the quiet machine did.
