@@ -154,18 +154,19 @@ pub(crate) async fn settle(cluster: &Cluster) {
             |node: &Node| open.contains(&index_of(&node.host)) && node.kind.shards().is_none_or(|of| of == shards);
         layout.shards == shards && layout.nodes.values().all(stays)
     };
-    // A node that may not leave unasked can have been moved to a host just as that was lost.
-    let needs_a_drain = |Catalog { layout, .. }: &Catalog| {
-        let lost =
-            layout.hosts.iter().filter(|it| !it.is_draining && cluster.hosts[index_of(&it.host.name)].borrow().is_lost);
-        lost.flat_map(|it| layout.nodes.values().filter(|node| node.host == it.host.name))
-            .any(|node| !node.kind.moves_by_itself())
-    };
     while !is_done(&cluster.catalog()) {
-        if needs_a_drain(&cluster.catalog()) {
-            drain_lost_hosts(cluster, &mut Rng::with_seed(0)).await;
-        }
+        drain_for_stuck_nodes(cluster).await;
         cluster.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A node that may not leave unasked can be moved to a lost host before that is seen to be silent.
+pub(crate) async fn drain_for_stuck_nodes(cluster: &Cluster) {
+    let layout = cluster.catalog().layout.clone();
+    let lost =
+        layout.hosts.iter().filter(|it| !it.is_draining && cluster.hosts[index_of(&it.host.name)].borrow().is_lost);
+    if lost.flat_map(|it| layout.nodes_on(&it.host.name)).any(|(_, node)| !node.kind.moves_by_itself()) {
+        drain_lost_hosts(cluster, &mut Rng::with_seed(0)).await;
     }
 }
 

@@ -350,6 +350,9 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
         |Status { nodes, .. }| nodes.into_iter().find(|(id, node)| !node.as_ref().is_some_and(|it| passed(*id, it)));
     while let Some(straggler) = straggler(status().await) {
         tracing::info!("{:?} waits for {straggler:?}", cluster.now());
+        if cluster.spec.has_hosts {
+            hosts::drain_for_stuck_nodes(cluster).await;
+        }
         cluster.sleep(Duration::from_millis(500)).await;
     }
     fail_on_timeout(cluster, "the floor does not rise");
