@@ -352,9 +352,42 @@ fn digest(batch: &Preamble, entry: &[u8]) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use cutwater_protocol::log::{IdempotencyKey, Transaction, batch::Batch};
+    use cutwater_protocol::log::{
+        IdempotencyKey, Transaction,
+        batch::{Batch, BatchBuilder},
+    };
+    use cutwater_topology::{Definition, Network};
 
     use super::*;
+
+    #[test]
+    fn a_delete_finds_a_row_whether_or_not_either_spells_its_default_out() {
+        let text = "sources.s = { schema = 's.dl', defaults.r.zone = 0 }";
+        let network = Network::check(&Definition::new(text, [("s.dl", ".decl r(vm: number, zone: number)")])).unwrap();
+        let is_deleted = |has_key: bool, inserted: &[i64], deleted: &[i64]| {
+            let (mut source, mut head, mut batch) = (Source::default(), Head::default(), BatchBuilder::default());
+            if has_key {
+                batch.declare_key(0, &[0]);
+            }
+            let list = |sign, row: &[i64]| {
+                let row = Row::encode(row.iter().map(|&number| number.into()));
+                [(0, Changes::from_iter([(sign, Row::from_bytes(&row))]))]
+            };
+            batch.push_transaction(&[], &list(Sign::Insert, inserted));
+            batch.push_transaction(&list(Sign::Delete, deleted), &[]);
+            for entry in
+                [relations::declaration(&network.sources[0].table()), batch.finish(Header::default()).into_parts().1]
+            {
+                source.apply(&entry, &mut head, &mut Effects::default()).unwrap();
+            }
+            source.rows() == 0
+        };
+        let rows: [&[i64]; 3] = [&[7], &[7, 0], &[7, 1]];
+        for has_key in [false, true] {
+            let outcomes = rows.map(|inserted| rows.map(|deleted| is_deleted(has_key, inserted, deleted)));
+            assert_eq!(outcomes, [[true, true, false], [true, true, false], [false, false, true]]);
+        }
+    }
 
     #[test]
     fn a_retry_is_known_after_any_number_of_other_producers() {
