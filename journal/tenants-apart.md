@@ -35,4 +35,4 @@ With the same cores crowded by other clusters and builds it was 1.6 to 4.8 s: a 
 The count is 25 million, so that no storm of the workloads is set aside however slow the host. Restoring the deep storm takes 18 million units in `exposure`, and so was beyond 2^24, the first choice.
 A recursion's work counts threefold, as `estate`'s runaway took 2 s without that. With a `tenant_turn` of 0 s, nobody is set aside in the deep storm at full size, in `ledger`'s at scale 0.1, or in `estate`'s at 0.02.
 
-**Not built.** An operator's query waits while any tenant that it reads does. To go on without that tenant it would need the tenant's part of its answer as of the gap's beginning, which a rebuilt copy cannot compute once the floor has passed that cut.
+An operator's query waits while any tenant that it reads does, unless it is watched with [`partial=ok`](partial-watches.md).

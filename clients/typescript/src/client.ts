@@ -37,6 +37,8 @@ export interface ClientOptions {
   fetch?: typeof fetch;
 }
 
+const PARTIAL = { partial: "ok" };
+
 export interface CallOptions {
   /** Ends the call, which then rejects with the signal's reason. It may have taken effect all the same. */
   signal?: AbortSignal | undefined;
@@ -49,6 +51,8 @@ export interface SnapshotOptions extends CallOptions {
   history?: string | undefined;
   /** Takes the latest cut that is ready, though a later one may have been served before. */
   stale?: boolean;
+  /** For the operator: goes on while single tenants wait for a failed program. Those are `behind`, and keep their rows. */
+  partial?: boolean;
 }
 
 export interface WatchOptions extends SnapshotOptions {
@@ -70,7 +74,7 @@ export interface SubscriptionOptions extends CallOptions {
   holdAbove?: number | undefined;
 }
 
-export interface SubscribeOptions extends CallOptions, Pick<WatchOptions, "onWaiting"> {
+export interface SubscribeOptions extends CallOptions, Pick<WatchOptions, "onWaiting" | "partial"> {
   /** A cursor, or `null` for a snapshot. The default is the acknowledged cursor, or a snapshot if there is none. */
   after?: string | null | undefined;
   /** Waits until no other reader has a lease, and takes one. If it loses that, it throws `Refused`. */
@@ -157,7 +161,8 @@ export class Client {
 
   /** A query's answer. It is no older than any that was served before. */
   async answer(name: string, options: SnapshotOptions = {}): Promise<Answer> {
-    const path = `queries/${segment(name)}/answer?${new URLSearchParams(this.#snapshotParameters(options))}`;
+    const parameters = { ...this.#snapshotParameters(options), ...(options.partial && PARTIAL) };
+    const path = `queries/${segment(name)}/answer?${new URLSearchParams(parameters)}`;
     try {
       return this.#read(await this.#gateways.send({ method: "GET", path, signal: options.signal }));
     } catch (error) {
@@ -299,7 +304,8 @@ export class Client {
     let start = options.after ? { after: options.after } : this.#snapshotParameters(options);
     let lastChange = options.after ?? "";
     for (let resumes = false; ; resumes = true) {
-      const path = `${target}?${new URLSearchParams({ ...fixed, ...start, ...acknowledger?.parameters() })}`;
+      const parameters = { ...fixed, ...(options.partial && PARTIAL), ...start, ...acknowledger?.parameters() };
+      const path = `${target}?${new URLSearchParams(parameters)}`;
       const asked = performance.now();
       const onOpened = (response: Response) => acknowledger?.onOpened(response, asked);
       const stream = this.#gateways.stream({ method: "GET", path, signal: options.signal, resumes }, onOpened);

@@ -23,6 +23,14 @@ export interface Cut {
   readonly history: string;
   /** Those of its sources that have been silent for longer than expected, if any have. */
   readonly stale?: readonly string[];
+  /** With `partial`: the tenants that wait for a failed program, and whose rows are of an earlier cut, if there are any. */
+  readonly behind?: Readonly<Record<string, Behind>>;
+}
+
+/** The cut at which a waiting tenant's rows stay. */
+export interface Behind {
+  readonly cut: number;
+  readonly positions: Positions;
 }
 
 /** The whole answer of a query at one cut. */
@@ -141,7 +149,7 @@ export function readEvent<Query extends string>(
   queries: readonly Query[],
 ): WatchEvent<Query> {
   const sent = parse(text) as AsSent<WatchEvent> & { queries?: string[] };
-  const { cut, revision, time, positions, history, stale, changes, merged = false, cause } = sent;
+  const { cut, revision, time, positions, history, stale, behind, changes, merged = false, cause } = sent;
   const { added, removed = [], lease } = sent;
   const changed = new Map(Object.entries(changes));
   const names = [...queries, ...(sent.queries ?? added ?? []), ...changed.keys()];
@@ -157,6 +165,7 @@ export function readEvent<Query extends string>(
     changes: all as Record<Query, Change>,
     merged,
     ...(stale && { stale }),
+    ...(behind && { behind }),
     ...(cause && { cause }),
     ...(added && { added, removed }),
     ...(lease && { lease }),

@@ -13,6 +13,7 @@ export type {
 } from "./client.js";
 export type {
   Answer,
+  Behind,
   Cause,
   Change,
   Cut,

@@ -72,6 +72,8 @@ pub enum ErrorCode {
     QueryFailed,
     /// A program on which an explanation, a relation or a preview depends has failed at that cut.
     ProgramFailed,
+    /// With `partial=ok`: the query does not keep tenants apart.
+    MixesTenants,
     /// The query was deleted while it was watched.
     QueryDeleted,
     /// The queries do not all have the same acknowledged cursor.

@@ -22,7 +22,8 @@ pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
 pub use queries::{
-    Acknowledgement, Answer, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings, Waiting,
+    Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
+    Waiting,
 };
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};

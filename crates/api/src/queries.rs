@@ -53,6 +53,20 @@ pub struct CutInfo {
     /// Those of these sources that have been silent for longer than expected. It is left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stale: Vec<String>,
+    /// With `partial=ok`: the tenants that wait for a failed program, each with the earlier cut as of which the answers have its
+    /// rows. It is left out if there are none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub behind: BTreeMap<String, Behind>,
+}
+
+/// The cut at which a waiting tenant's rows stay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Behind {
+    /// Its number.
+    pub cut: u64,
+    /// Of at least each source that the queries depend on.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub positions: Positions,
 }
 
 /// The whole answer of a query.

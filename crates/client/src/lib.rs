@@ -32,9 +32,9 @@ use cutwater_api::{
     programs::Profile, status::Relation,
 };
 pub use cutwater_api::{
-    Answer, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Positions, Problem, Query,
-    QueryChange, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery, Transaction, Waiting,
-    Why,
+    Answer, Behind, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Positions,
+    Problem, Query, QueryChange, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery,
+    Transaction, Waiting, Why,
     subscriptions::{Queries, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
 use reqwest::{
@@ -151,6 +151,7 @@ pub struct Client {
     credential: Credential,
     timeout: Duration,
     stale_ok: bool,
+    partial_ok: bool,
     /// The only subject whose token the gateways are to take, as its header has it.
     expected_subject: Option<String>,
     /// That of the positions in `at_least`, if its caller has given it.
@@ -195,6 +196,7 @@ impl Client {
             credential,
             timeout: TIMEOUT,
             stale_ok: false,
+            partial_ok: false,
             expected_subject: None,
             given_history: None,
             sightings,
@@ -213,6 +215,12 @@ impl Client {
     /// With `true`, answers and snapshots are of the latest cut that is ready, and do not wait for the cluster's latest.
     pub fn allowing_stale(self, stale_ok: bool) -> Client {
         Client { stale_ok, ..self }
+    }
+
+    /// With `true`, the operator's answers, watches and subscriptions go on while single tenants wait for a failed program.
+    /// Those tenants' rows stay as they were, and [`CutInfo::behind`] names them.
+    pub fn allowing_partial(self, partial_ok: bool) -> Client {
+        Client { partial_ok, ..self }
     }
 
     /// Sets the history of the positions for which answers and snapshots wait, if those come from another process.
@@ -273,7 +281,8 @@ impl Client {
     pub fn answer(&self, name: &str, at_least: &Positions) -> Result<Answer, Error> {
         let path = ["queries", name, "answer"];
         let parameters = self.snapshot_parameters(at_least);
-        let answer = self.call(Method::GET, &path, |request| request.query(&parameters));
+        let answer =
+            self.call(Method::GET, &path, |request| request.query(&parameters).query(self.partial_parameter()));
         let answer = answer.inspect_err(|error| self.sightings.note_failure(at_least, error))?;
         parse(answer).inspect(|answer: &Answer| self.sightings.note(&answer.cut_info.history, 1))
     }
@@ -479,6 +488,10 @@ impl Client {
                 thread::sleep(RETRY_INTERVAL);
             }
         }
+    }
+
+    fn partial_parameter(&self) -> &'static [(&'static str, &'static str)] {
+        if self.partial_ok { &[("partial", "ok")] } else { &[] }
     }
 
     fn snapshot_parameters(&self, at_least: &Positions) -> Vec<(&'static str, String)> {

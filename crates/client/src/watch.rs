@@ -185,7 +185,7 @@ impl<'a> Watch<'a> {
         }
         let client = self.client;
         let request = |url| {
-            let request = client.http.get(url).query(&[("notices", "true")]);
+            let request = client.http.get(url).query(&[("notices", "true")]).query(client.partial_parameter());
             let request = match self.acknowledger() {
                 Some(acknowledger) => acknowledger.ask_for_lease(request),
                 None => request.query(&[("queries", self.queries.join(","))]),

@@ -24,6 +24,7 @@ mod problem;
 pub mod profile;
 pub mod provenance;
 mod query_id;
+pub mod query_tenancy;
 pub mod random;
 pub mod reference;
 mod rule_error;

@@ -36,6 +36,10 @@ pub struct Place {
 
 /// The place of each rule of a program.
 pub fn places(files: &[File]) -> Result<BTreeMap<Origin, Place>, Diagnostics> {
+    Ok(places_in(&checked(Role::Program, files)?, files))
+}
+
+pub(crate) fn places_in(program: &Program, files: &[File]) -> BTreeMap<Origin, Place> {
     let line_ends: Vec<Vec<_>> =
         files.iter().map(|file| memchr::memchr_iter(b'\n', file.text.as_bytes()).collect()).collect();
     let place = |span: Span| {
@@ -43,7 +47,7 @@ pub fn places(files: &[File]) -> Result<BTreeMap<Origin, Place>, Diagnostics> {
         let line = 1 + line_ends[span.file as usize].partition_point(|&end| end < start);
         Place { file: name.clone(), line, text: text[start..].lines().next().unwrap_or_default().trim_end().to_owned() }
     };
-    Ok(origins(&checked(Role::Program, files)?).into_iter().map(|(span, origin)| (origin, place(span))).collect())
+    origins(program).into_iter().map(|(span, origin)| (origin, place(span))).collect()
 }
 
 /// By where each head is written. The alternatives of one rule share their origin.

@@ -5,7 +5,7 @@
 
 use crate::{
     Plan, clock,
-    plan::{Literal, RelationId, Rule, Term},
+    plan::{Literal, RelationId, Rule, Term, declared_name},
     preserved::{Analysis, Preserved, Unpreserved},
 };
 
@@ -25,6 +25,27 @@ impl<'a> Mixing<'a> {
     pub fn rule(self) -> &'a Rule {
         match self {
             Mixing::Drops(Unpreserved { rule, .. }) | Mixing::Invents(rule) | Mixing::Lacks(rule) => rule,
+        }
+    }
+
+    /// How to change it.
+    pub fn help(self, plan: &Plan) -> String {
+        let name = |relation: RelationId| declared_name(&plan.relations[relation.0].name);
+        let head = name(self.rule().head.relation);
+        match self {
+            Mixing::Drops(Unpreserved { relation, column, .. }) => format!(
+                "column {} of `{}` names the tenant; have the same variable there and as the tenant of `{head}`",
+                column + 1,
+                name(relation)
+            ),
+            Mixing::Invents(_) => format!("take the tenant of `{head}` from an atom that is not negated"),
+            Mixing::Lacks(rule) if plan.relations[rule.head.relation.0].name != head => {
+                "some of these atoms are joined before any that has a tenant; give one of them a column for the tenant"
+                    .to_owned()
+            }
+            Mixing::Lacks(_) => {
+                format!("no view or reader finds a tenant in `{head}`; give it a column for the tenant")
+            }
         }
     }
 }

@@ -212,7 +212,15 @@ impl Cluster {
         }));
         let positions = claims.iter().map(|claim| (claim.source.to_owned(), claim.position)).collect();
         let history = history::to_string(epoch.digest(), claims);
-        CutInfo { cut: cut.0, revision: *revision, time: time.clone(), positions, history, stale }
+        CutInfo {
+            behind: Default::default(),
+            cut: cut.0,
+            revision: *revision,
+            time: time.clone(),
+            positions,
+            history,
+            stale,
+        }
     }
 
     async fn wait(&self, need: Need) -> Supply {

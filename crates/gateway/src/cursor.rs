@@ -3,11 +3,13 @@
 //! A cut's number means something only within one history of one cluster. So a cursor is the number and a MAC over the
 //! number, the epoch and the cut's branch. One that passes against the cut log's present lineage names a cut of the present
 //! history. Any other is forged, foreign, of an earlier epoch, or of a history that a restore has undone.
+//!
+//! While tenants are behind in a partial watch, its cursors also have a digest of who is. So only a watch with the same rows goes on from one.
 
 use std::{fmt, str::FromStr};
 
 use cutwater_api::ErrorCode;
-use cutwater_protocol::{Cut, Epoch, Lineage, log::Tip};
+use cutwater_protocol::{BehindDigest, Cut, Epoch, Lineage, log::Tip};
 use cutwater_runtime::Secrets;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
@@ -24,11 +26,20 @@ const MAC_DIGITS: usize = 16;
 pub struct Cursor {
     cut: Cut,
     mac: u64,
+    behind: BehindDigest,
+}
+
+impl Cursor {
+    /// Who is behind at it. That means nothing until it has been checked.
+    pub fn behind(self) -> BehindDigest {
+        self.behind
+    }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:0MAC_DIGITS$x}", self.cut, self.mac)
+        write!(f, "{}-{:0MAC_DIGITS$x}", self.cut, self.mac)?;
+        if self.behind.is_nobody() { Ok(()) } else { write!(f, "-{:0MAC_DIGITS$x}", self.behind.0) }
     }
 }
 
@@ -36,11 +47,12 @@ impl FromStr for Cursor {
     type Err = Refusal;
 
     fn from_str(text: &str) -> Result<Self, Refusal> {
-        let parse = |(cut, mac): (&str, &str)| {
-            Some(Cursor { cut: Cut(cut.parse().ok()?), mac: u64::from_str_radix(mac, 16).ok()? })
+        let word = |text: &str| u64::from_str_radix(text, 16).ok().filter(|_| text.len() == MAC_DIGITS);
+        let parse = |(cut, rest): (&str, &str)| {
+            let (mac, behind) = rest.split_once('-').map_or((rest, Some(0)), |(mac, behind)| (mac, word(behind)));
+            Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?) })
         };
-        let cursor = text.split_once('-').filter(|(_, mac)| mac.len() == MAC_DIGITS).and_then(parse);
-        cursor.ok_or_else(|| {
+        text.split_once('-').and_then(parse).ok_or_else(|| {
             Refusal::new(ErrorCode::BadCursor, "that is no cursor; send an event's id, or an answer's `cursor`")
         })
     }
@@ -59,8 +71,8 @@ impl CursorKey {
         CursorKey { current: key(&secrets.current), accepted: secrets.accepted.as_deref().map(key) }
     }
 
-    pub(crate) fn name(&self, epoch: Epoch, lineage: &Lineage, cut: Cut) -> Cursor {
-        sign(&self.current, epoch, lineage, cut)
+    pub(crate) fn name(&self, epoch: Epoch, lineage: &Lineage, cut: Cut, behind: BehindDigest) -> Cursor {
+        sign(&self.current, epoch, lineage, cut, behind)
     }
 
     /// As [`CursorKey::check`], with the refusal.
@@ -71,19 +83,23 @@ impl CursorKey {
 
     /// The cut that a cursor names, if it is of this cluster and of the history that leads to `tip`.
     pub(crate) fn check(&self, tip: &Tip, cursor: Cursor) -> Option<Cut> {
-        let has_signed = |key| sign(key, tip.epoch, &tip.lineage, cursor.cut) == cursor;
+        let has_signed = |key| sign(key, tip.epoch, &tip.lineage, cursor.cut, cursor.behind) == cursor;
         (cursor.cut <= tip.cut && [&self.current].into_iter().chain(&self.accepted).any(has_signed))
             .then_some(cursor.cut)
     }
 }
 
-fn sign(key: &Hmac<Sha256>, epoch: Epoch, lineage: &Lineage, cut: Cut) -> Cursor {
+fn sign(key: &Hmac<Sha256>, epoch: Epoch, lineage: &Lineage, cut: Cut, behind: BehindDigest) -> Cursor {
     let mut mac = key.clone();
     for word in [epoch.began, epoch.nonce, cut.0].into_iter().chain(lineage.branch_at(cut).map(|id| id.0)) {
         mac.update(&word.to_le_bytes());
     }
+    if !behind.is_nobody() {
+        // Its length tells it from a branch.
+        mac.update(&[&b"behind"[..], &behind.0.to_le_bytes()].concat());
+    }
     let digest = mac.finalize().into_bytes();
-    Cursor { cut, mac: u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word")) }
+    Cursor { cut, behind, mac: u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer than a word")) }
 }
 
 #[cfg(test)]
@@ -104,7 +120,7 @@ mod tests {
     #[test]
     fn a_cursor_is_good_only_for_its_own_cut_history_and_secret() {
         let (key, own) = (CursorKey::new(&Secrets::only("secret")), tip(40, 7));
-        let text = key.name(EPOCH, &own.lineage, Cut(42)).to_string();
+        let text = key.name(EPOCH, &own.lineage, Cut(42), BehindDigest(0)).to_string();
         let check = |key: &CursorKey, tip: &Tip, text: &str| key.check(tip, text.parse().unwrap());
         assert_eq!(check(&key, &own, &text), Some(Cut(42)));
         let changing = Secrets { current: "another".into(), accepted: Some("secret".into()) };
@@ -119,6 +135,15 @@ mod tests {
             assert_eq!(refused, None);
         }
         assert_eq!("42".parse::<Cursor>().unwrap_err().code, ErrorCode::BadCursor);
+    }
+
+    #[test]
+    fn who_is_behind_can_be_neither_changed_nor_left_out() {
+        let (key, own) = (CursorKey::new(&Secrets::only("secret")), tip(40, 7));
+        let text = key.name(EPOCH, &own.lineage, Cut(42), BehindDigest(5)).to_string();
+        let (bare, _) = text.rsplit_once('-').unwrap();
+        let checked = [&text, bare, &format!("{bare}-{:016}", 6)].map(|text| key.check(&own, text.parse().unwrap()));
+        assert_eq!(checked, [Some(Cut(42)), None, None]);
     }
 
     #[test]

@@ -20,5 +20,6 @@ pub use cursor::Cursor;
 pub use http::{AuditFile, IdentityProvider, Options, Tls, openapi, serve};
 pub use refusal::Refusal;
 pub use role::{
-    EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Reply, Request, RequestId, Watch, WatchStart,
+    EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Reply, Request, RequestId, TenantBehind,
+    Watch, WatchStart,
 };

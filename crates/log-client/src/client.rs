@@ -236,7 +236,10 @@ fn leaves_doubt(request: &Request, reply: &Reply) -> bool {
     matches!(
         (request, reply),
         (Request::Write { .. } | Request::Change(Command::SetCatalog(_)), Reply::Conflict)
-            | (Request::Change(Command::Acknowledge { .. }), Reply::NoSuchQuery(_) | Reply::Gone)
+            | (
+                Request::Change(Command::Acknowledge { .. } | Command::AcknowledgePartial { .. }),
+                Reply::NoSuchQuery(_) | Reply::Gone
+            )
     )
 }
 

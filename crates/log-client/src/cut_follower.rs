@@ -9,7 +9,7 @@
 
 use std::{cell::Cell, io, sync::Arc};
 
-use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position};
+use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position, SourcePositions};
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_runtime::{
     Disk, Event, Fatal, Instant, Io, Link, NodeId,
@@ -73,6 +73,11 @@ impl CutVector {
         self.at(slot(Publisher::Registry)).0
     }
 
+    /// The positions of all sources.
+    pub fn sources(&self) -> SourcePositions {
+        self.positions.iter().skip(slot(Publisher::Source(SourceId(0)))).map(|&(position, _)| position).collect()
+    }
+
     /// Whether it includes all these positions.
     pub fn includes(&self, positions: &[(SourceId, Position)]) -> bool {
         positions.iter().all(|&(source, position)| self.position(source) >= position)
@@ -103,8 +108,15 @@ impl CutFollower {
 
     /// A follower of only these relations.
     pub fn of(relations: &[usize], layout: &Layout, me: NodeId) -> Self {
-        let wanted = relations.iter().map(|&relation| (Publisher::Cuts, Selection::all(relation, relation)));
-        let inlet = Inlet::new(Input::gather(layout, me, wanted));
+        CutFollower::with_inlet(Inlet::new(inputs(relations, layout, me)))
+    }
+
+    /// A follower of the positions alone, whose first cut is this one.
+    pub fn pinned(layout: &Layout, me: NodeId, start: (Epoch, Cut)) -> Self {
+        CutFollower::with_inlet(Inlet::pinned(inputs(&[HEAD], layout, me), start))
+    }
+
+    fn with_inlet(inlet: Inlet) -> Self {
         CutFollower {
             inlet,
             vectors: PagedQueue::new(PAGES_IN_MEMORY),
@@ -185,6 +197,11 @@ impl CutFollower {
         self.inlet.handle(io, link, event)
     }
 
+    /// Closes its links.
+    pub fn close(self, io: &mut dyn Io) {
+        self.inlet.close(io);
+    }
+
     /// Takes in the cuts that have come, so call it before reading. Says when to be polled again.
     pub fn poll(&mut self, io: &mut dyn Io) -> Instant {
         self.poll_with(io, |_, _| {})
@@ -237,6 +254,10 @@ impl CutFollower {
         vector.cause = new_cause.unwrap_or(vector.cause);
         self.vectors.push(disk, delta.cut, Arc::new(vector));
     }
+}
+
+fn inputs(relations: &[usize], layout: &Layout, me: NodeId) -> Vec<Input> {
+    Input::gather(layout, me, relations.iter().map(|&relation| (Publisher::Cuts, Selection::all(relation, relation))))
 }
 
 fn cause_of(row: Row<'_>) -> Cause {

@@ -90,6 +90,8 @@ pub enum QueryAttribute<'a> {
         cut: Cut,
         /// How many bytes the answer has.
         size: u64,
+        /// What the evaluator has noted of it.
+        note: &'a [u8],
     },
 }
 
@@ -119,7 +121,8 @@ impl<'a> RegistryRow<'a> {
                 (cut, 1) => QueryAttribute::Saved(cut, columns.number()),
                 (cut, _) => {
                     let [size, since, began, nonce] = [(); 4].map(|()| columns.number());
-                    QueryAttribute::GapAnswer { epoch: Epoch { began, nonce }, since: Cut(since), cut, size }
+                    let (epoch, note) = (Epoch { began, nonce }, columns.bytes());
+                    QueryAttribute::GapAnswer { epoch, since: Cut(since), cut, size, note }
                 }
             },
             _ => panic!("the registry has no relation {relation}"),
@@ -144,8 +147,9 @@ impl<'a> RegistryRow<'a> {
             QueryAttribute::Work(work) => (FAILED, &[number(work)]),
             QueryAttribute::Saved(cut, size) => (SAVED, &[number(cut.0), number(size)]),
             QueryAttribute::Postponed(cut) => (SAVED, &[number(cut.0)]),
-            QueryAttribute::GapAnswer { epoch, since, cut, size } => {
-                (SAVED, &[cut.0, size, since.0, epoch.began, epoch.nonce].map(number))
+            QueryAttribute::GapAnswer { epoch, since, cut, size, note } => {
+                let [cut, size, since, began, nonce] = [cut.0, size, since.0, epoch.began, epoch.nonce].map(number);
+                (SAVED, &[cut, size, since, began, nonce, Value::Symbol(note)])
             }
         };
         (relation, Row::encode([tenant.into(), number(id.0)].iter().chain(rest).copied()))
@@ -161,8 +165,12 @@ impl<'a, I: Iterator<Item = Value<'a>>> Columns<I> {
         number as u64
     }
 
-    fn text(&mut self) -> &'a str {
+    fn bytes(&mut self) -> &'a [u8] {
         let Some(Value::Symbol(bytes)) = self.0.next() else { panic!("a row of the registry lacks a symbol") };
-        std::str::from_utf8(bytes).expect("text that was a string")
+        bytes
+    }
+
+    fn text(&mut self) -> &'a str {
+        std::str::from_utf8(self.bytes()).expect("text that was a string")
     }
 }

@@ -124,6 +124,16 @@ impl StreamGaps {
         self.tenants.get(tenant).map_or_else(|| self.all.clone(), |own| own.union(&self.all))
     }
 
+    /// Whether a cut is one of those.
+    pub fn lack(&self, tenant: &str, cut: Cut) -> bool {
+        self.all.contains(cut) || self.tenants.get(tenant).is_some_and(|own| own.contains(cut))
+    }
+
+    /// The cuts at which any rows are missing.
+    pub fn any(&self) -> Gaps {
+        self.tenants.values().fold(self.all.clone(), |any, own| any.union(own))
+    }
+
     /// Says which gaps `from` and all cuts after it are in, whatever was said of them before.
     pub fn set(&mut self, from: Cut, marks: &Marks) {
         self.all.set(from, *marks == Marks::All);
@@ -149,13 +159,14 @@ impl StreamGaps {
         others.tenants.iter().all(|(tenant, gaps)| self.of(tenant).cover(gaps, first, last))
     }
 
-    /// Forgets those that have ended by this cut.
-    pub fn forget_through(&mut self, cut: Cut) {
-        self.all.forget_through(cut);
+    /// Forgets those that have ended by this cut, and returns where the last of them did.
+    pub fn forget_through(&mut self, cut: Cut) -> Option<Cut> {
+        let mut end = self.all.forget_through(cut);
         self.tenants.retain(|_, gaps| {
-            gaps.forget_through(cut);
+            end = end.max(gaps.forget_through(cut));
             !gaps.is_empty()
         });
+        end
     }
 
     fn each(&self) -> impl Iterator<Item = &Gaps> {
@@ -182,6 +193,16 @@ impl Gaps {
     /// Their beginnings and ends, in turn.
     pub fn bounds(&self) -> impl Iterator<Item = Cut> {
         self.bounds.iter().copied()
+    }
+
+    /// The beginning of each, and its end unless it is open.
+    pub fn iter(&self) -> impl Iterator<Item = (Cut, Option<Cut>)> {
+        self.bounds.chunks(2).map(|gap| (gap[0], gap.get(1).copied()))
+    }
+
+    /// Adds such a gap, which may overlap others.
+    pub fn insert(&mut self, (first, end): (Cut, Option<Cut>)) {
+        *self = self.union(&Gaps { bounds: [first].into_iter().chain(end).collect() });
     }
 
     /// Whether a cut is within one.

@@ -15,6 +15,7 @@
 //!
 //! The frames of streams are private to `cutwater-stream`, which has both of their ends, as Raft's are to `cutwater-log`.
 
+mod behind;
 pub mod catalog;
 pub mod examine;
 pub mod files;
@@ -30,6 +31,7 @@ mod time;
 mod waiting;
 pub mod watch;
 
+pub use behind::{Behind, BehindDigest, BehindFrom, Partial, SourcePositions};
 pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{Attempt, GapNotice, Gaps, Marks, StreamGaps, Tenants};

@@ -25,7 +25,7 @@ use cutwater_rows::{Changes, Sign};
 use cutwater_topology::RevisionId;
 use serde::{Deserialize, Serialize};
 
-use crate::{BranchId, Cut, Epoch, QueryId};
+use crate::{BehindFrom, BranchId, Cut, Epoch, Partial, QueryId};
 
 /// How often an evaluator sends a heartbeat.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -88,6 +88,8 @@ pub struct Subscription {
     pub takes_chunks: bool,
     /// Only for the reader of a named subscription.
     pub span: Option<Box<Span>>,
+    /// Only for a watch that goes on within the gaps of single tenants.
+    pub partial: Option<Box<Partial>>,
 }
 
 /// The cuts for which a named subscription has the same queries. Its stream is one watch for each span, one after another.
@@ -136,10 +138,13 @@ pub enum Reply {
     Watermark(Watermark),
     /// The epoch and the `tenants` that a heartbeat would have.
     Probed(Option<(Epoch, Cut)>),
-    /// Between events: the watch has had all that comes before an open gap, which begins at this cut.
-    Suspended(WatchId, Cut),
+    /// Between events: the watch has had all that comes before an open gap, which begins at this cut. If it is
+    /// partial, one of its queries may be why it waits all the same: that one's index, and what is to be said of it.
+    Suspended(WatchId, Cut, Option<(usize, String)>),
     /// The next diff is of this cut, and is held for having so many rows. Nothing follows.
     Held(WatchId, Cut, u64),
+    /// Between the events of a partial watch.
+    Behind(WatchId, Box<BehindFrom>),
 }
 
 /// For each watch of a link, a cut at which its queries have answers, and up to which all its events have been sent. Or else
@@ -287,4 +292,6 @@ pub enum EndReason {
     /// All events of its [`Span`] have been sent, and the answers are still the same at this cut. A span without queries ends so
     /// at once, with progress up to the evaluator's latest cut.
     Reached(Cut),
+    /// The watch is partial, and the query would wait with any tenant. This is to be said of it.
+    Mixes(usize, String),
 }

@@ -8,7 +8,7 @@ use cutwater_protocol::{Cut, QueryId, watch::WatchId};
 use cutwater_rows::{Changes, Sign};
 use cutwater_topology::ViewId;
 
-use crate::tenant_id::TenantId;
+use crate::{tenant::Combination, tenant_id::TenantId};
 
 /// Identifies a watch among those of all gateways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +41,8 @@ pub(crate) enum ReadRequest {
     /// That for the first so many queries, and [`ReadRequest::AsOf`] for the others, at one cut. With the last answers of those
     /// others that have failed.
     Change(Arc<[QueryId]>, Cut, usize, Vec<(QueryId, Arc<Changes>)>),
+    /// A combination for each of some queries. If the history no longer has what one needs, only the notice that the cut has been reached.
+    Combined(Arc<[QueryId]>, Vec<Combination>),
 }
 
 impl ReadRequest {
@@ -50,6 +52,7 @@ impl ReadRequest {
             | ReadRequest::Latest(queries)
             | ReadRequest::AsOf(queries, _)
             | ReadRequest::Change(queries, ..)
+            | ReadRequest::Combined(queries, _)
             | ReadRequest::Sum(queries, _) => queries,
         }
     }
@@ -59,7 +62,7 @@ impl ReadRequest {
 pub(crate) enum TenantEvent {
     /// These queries have diffs at these cuts, which their tenant may have yet to reach.
     Diffs(Vec<(QueryId, Cut)>),
-    /// A query's history has changed in any other way: a gap has ended, or its tenant has skipped some cuts.
+    /// A query's history has changed in any other way: a gap has ended, its tenant has skipped some cuts, or a gap answer has come or gone.
     Changed(QueryId),
     /// A query has been deleted or given up.
     Ended(QueryId),

@@ -57,7 +57,7 @@ use self::{
     checkpoint::Checkpoint,
     events::{ReadResult, Requester, TenantEvent},
     history::Manifest,
-    ingest::{InputStreams, NO_LIMIT},
+    ingest::{InputStreams, NO_LIMIT, PositionReader},
     recompute::Recomputations,
     registry_client::RegistryClient,
     schedule::{LagLimit, Tenants},
@@ -77,6 +77,7 @@ pub struct QueryEvaluator {
     watches: Watches,
     registry_client: RegistryClient,
     recomputations: Recomputations,
+    positions: PositionReader,
     checkpoint: Checkpoint,
     reporter: Reporter,
     /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
@@ -139,6 +140,7 @@ impl QueryEvaluator {
             recomputations: Recomputations::recover(&*io.disk(), &mut tenants.history.recomputed)?,
             tenants,
             watches: Watches::default(),
+            positions: PositionReader::default(),
             registry_client: RegistryClient::new(io, &catalog),
             reporter: Reporter::new(&catalog),
             inputs: InputStreams::new(catalog, me, shard, resume),
@@ -284,6 +286,7 @@ impl QueryEvaluator {
     fn route(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         match link.service {
             Service::Stream if self.recomputations.owns(link) => self.recomputations.handle(io, link, event),
+            Service::Stream if self.positions.owns(link) => self.positions.handle(io, link, event)?,
             Service::Stream if link.dialed => self.inputs.handle(io, link, event, self.tenants.applied())?,
             Service::Relay if link.dialed => self.inputs.handle_relay(io, link, event)?,
             Service::Log if link.dialed => self.registry_client.handle(io, link, event)?,
@@ -343,6 +346,7 @@ impl QueryEvaluator {
             self.next_report = self.reporter.poll(io, || report);
         }
         deadline = deadline.min(self.recomputations.poll(io, &self.inputs, &mut self.tenants));
+        deadline = deadline.min(self.positions.poll(io, &self.inputs, self.tenants.operator()));
         if is_due {
             self.checkpoint.maintain(io.now(), &self.inputs, &mut self.tenants);
         }

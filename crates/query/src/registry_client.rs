@@ -77,11 +77,12 @@ pub(crate) struct RegistryClient {
     logged: u64,
 }
 
-#[derive(Clone, Copy)]
 struct Reading {
     reason: Reason,
     tenant: TenantId,
     since: Instant,
+    /// What goes before the rows.
+    prefix: Bytes,
 }
 
 #[derive(Default)]
@@ -176,11 +177,12 @@ impl RegistryClient {
 
     /// Saves the answer that was requested at `cut`, and has been read as of `as_of`.
     pub(crate) fn save(&mut self, query: QueryId, cut: Cut, as_of: Cut, parts: &[SignedRows]) {
-        let Some(Reading { reason, tenant, .. }) = self.reading.remove(&(query, cut)) else { return };
+        let Some(Reading { reason, tenant, prefix, .. }) = self.reading.remove(&(query, cut)) else { return };
         self.stalled.remove(&tenant);
         let answer = SavedAnswer { tenant, query, cut };
         let pending = if as_of == cut {
             let bytes = parts.first().map(|part| part.rows.pack()).unwrap_or_default();
+            let bytes = if prefix.is_empty() { bytes } else { [prefix, bytes].concat().into() };
             PendingRequest::Save(reason, answer, bytes, None)
         } else if reason == Reason::Acked {
             PendingRequest::Expire(answer)
@@ -235,7 +237,7 @@ impl RegistryClient {
     /// Finds the stalled tenants, and has their acknowledged answers awaited. One that has been for `limit` may forgo its gap answers.
     fn review_stalled(&mut self, now: Instant, limit: Duration, tenants: &Tenants) {
         self.stalled.clear();
-        for (&(query, cut), &Reading { reason, tenant, since }) in &self.reading {
+        for (&(query, cut), &Reading { reason, tenant, since, .. }) in &self.reading {
             if now - since >= STALL && tenants.get(tenant).is_some_and(Tenant::owes_an_answer) {
                 self.stalled.entry(tenant).and_modify(|oldest| *oldest = since.min(*oldest)).or_insert(since);
                 if reason == Reason::Acked {
@@ -290,7 +292,9 @@ impl RegistryClient {
                 Reason::Acked => is_still_needed(answer, tenants, |query, cut| {
                     query.savable().any(|acked| acked == cut) || query.is_unsavable(cut)
                 }),
-                Reason::Gap => gap_answer_since(answer, tenants).is_some(),
+                Reason::Gap => {
+                    gap_answer_since(answer, tenants).and_then(|_| tenants.get(tenant)?.gap_note(query, cut)).is_some()
+                }
             };
             if !is_needed || reading == Some(reason) || self.sending.contains(&(reason, answer)) {
                 continue;
@@ -305,7 +309,9 @@ impl RegistryClient {
             } else if tenants.cut(tenant) < cut.max(tenants.history.start) {
                 self.awaited.entry(answer).or_insert(now);
             } else {
-                self.reading.insert((query, cut), Reading { reason, tenant, since: now });
+                let acked = tenants.get(tenant).filter(|_| reason == Reason::Acked);
+                let prefix = acked.map(|tenant| tenant.prefix_of_acked(query, cut)).unwrap_or_default();
+                self.reading.insert((query, cut), Reading { reason, tenant, since: now, prefix });
                 let request = ReadRequest::AsOf([query].into(), Vec::new());
                 tenants.request_read(tenant, cut, Requester::Save(query, cut), request);
             }
@@ -337,8 +343,12 @@ impl RegistryClient {
             PendingRequest::Save(Reason::Gap, answer, ref bytes, offset) => {
                 let (since, size, offset) =
                     (gap_answer_since(answer, tenants)?, bytes.len() as u64, offset.unwrap_or(0));
+                let note = tenants.get(answer.tenant)?.gap_note(answer.query, answer.cut)?;
                 let (answer, bytes) = (id(answer)?, piece(bytes, offset));
-                Command::SaveGapAnswer(GapAnswerPiece { answer, since, size, offset, bytes, quota: 0, capacity: 0 })
+                Command::SaveGapAnswer(
+                    GapAnswerPiece { answer, since, size, offset, bytes, quota: 0, capacity: 0 },
+                    note,
+                )
             }
             // A history that is short for another reason is a fault of this copy alone, which must not expire a cursor.
             PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::is_unsavable)?),

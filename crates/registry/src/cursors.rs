@@ -196,10 +196,14 @@ impl Registry {
         Reply::Done
     }
 
-    pub(super) fn save_gap_answer(&mut self, piece: GapAnswerPiece, effects: &mut Effects) -> Reply {
+    pub(super) fn save_gap_answer(&mut self, piece: GapAnswerPiece, note: Bytes, effects: &mut Effects) -> Reply {
         let AnswerId { ref tenant, query, epoch, cut } = piece.answer;
         let is_live = self.queries.get(&query).is_some_and(|query| query.is_live_for(tenant));
-        if is_live && Some((epoch, cut)) >= self.seal { self.gap_answers.save(piece, effects) } else { Reply::Gone }
+        if is_live && Some((epoch, cut)) >= self.seal {
+            self.gap_answers.save(piece, note, effects)
+        } else {
+            Reply::Gone
+        }
     }
 
     /// Says where an answer goes on, or lets the floor pass it.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     Cut, Epoch, QueryId,
@@ -26,18 +27,28 @@ const OVERHEAD_BYTES: u64 = 64;
 
 type Key = (QueryId, Epoch, Cut);
 
+/// Formats 8 and 9 have `()` for a note.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct GapAnswers {
-    answers: BTreeMap<Key, GapAnswer>,
+pub(super) struct GapAnswers<Note: Default = Bytes> {
+    answers: BTreeMap<Key, GapAnswer<Note>>,
     /// By the cut of the answers. None is empty.
     usage: BTreeMap<(Epoch, Cut), Usage>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct GapAnswer {
+struct GapAnswer<Note: Default = Bytes> {
     tenant: String,
     since: Cut,
     answer: Answer,
+    #[serde(default)]
+    note: Note,
+}
+
+impl From<GapAnswers<()>> for GapAnswers {
+    fn from(GapAnswers { answers, usage }: GapAnswers<()>) -> Self {
+        let noted = |GapAnswer { tenant, since, answer, .. }| GapAnswer { tenant, since, answer, note: Bytes::new() };
+        GapAnswers { answers: answers.into_iter().map(|(key, saved)| (key, noted(saved))).collect(), usage }
+    }
 }
 
 impl GapAnswers {
@@ -51,12 +62,12 @@ impl GapAnswers {
         (found.tenant == id.tenant && found.answer.is_whole()).then_some(&found.answer)
     }
 
-    pub(super) fn save(&mut self, piece: GapAnswerPiece, effects: &mut Effects) -> Reply {
+    pub(super) fn save(&mut self, piece: GapAnswerPiece, note: Bytes, effects: &mut Effects) -> Reply {
         let GapAnswerPiece { answer: id, since, size, offset, bytes, quota, capacity } = piece;
         if self.get(&id).is_some() {
             return Reply::Done;
         }
-        let (key, weight) = ((id.query, id.epoch, id.cut), size + OVERHEAD_BYTES);
+        let (key, weight) = ((id.query, id.epoch, id.cut), size + note.len() as u64 + OVERHEAD_BYTES);
         let needed = if self.answers.contains_key(&key) { 0 } else { weight };
         let used = self.usage.get(&(id.epoch, id.cut)).map_or(0, |usage| usage.of(&id.tenant));
         if needed > 0 && used + needed > quota {
@@ -67,7 +78,7 @@ impl GapAnswers {
         }
         self.usage.entry((id.epoch, id.cut)).or_default().add(&id.tenant, needed);
         let saved =
-            self.answers.entry(key).or_insert(GapAnswer { tenant: id.tenant, since, answer: Answer::new(size) });
+            self.answers.entry(key).or_insert(GapAnswer { tenant: id.tenant, since, answer: Answer::new(size), note });
         if !saved.answer.extend(offset, bytes) {
             return if offset == 0 { Reply::Saving(saved.answer.end()) } else { Reply::Conflict };
         }
@@ -100,7 +111,7 @@ impl GapAnswers {
     fn remove(&mut self, key: Key, effects: &mut Effects) {
         let saved = self.answers.remove(&key).expect("an answer that was just seen");
         let usage = self.usage.get_mut(&(key.1, key.2)).expect("every answer is counted");
-        usage.subtract(&saved.tenant, saved.answer.size + OVERHEAD_BYTES);
+        usage.subtract(&saved.tenant, saved.answer.size + saved.note.len() as u64 + OVERHEAD_BYTES);
         if usage.total == 0 {
             self.usage.remove(&(key.1, key.2));
         }
@@ -112,7 +123,8 @@ impl GapAnswer {
     /// Only a whole one has a row.
     fn emit(&self, (id, epoch, cut): Key, sign: Sign, effects: &mut Effects) {
         if self.answer.is_whole() {
-            let about = QueryAttribute::GapAnswer { epoch, since: self.since, cut, size: self.answer.size };
+            let about =
+                QueryAttribute::GapAnswer { epoch, since: self.since, cut, size: self.answer.size, note: &self.note };
             emit(effects, sign, RegistryRow::Query { tenant: &self.tenant, id, about });
         }
     }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
-    Cut, Epoch, Position, QueryId,
+    BehindDigest, Cut, Epoch, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange},
     log::{Command, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
 };
@@ -101,7 +101,10 @@ impl Registry {
             }
             Command::DeleteAt { tenant, name, version } => self.delete_at(&tenant, name, version, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {
-                self.acknowledge(&tenant, names, (epoch, cut), registry, effects)
+                self.acknowledge(&tenant, names, (epoch, cut, BehindDigest::default()), registry, effects)
+            }
+            Command::AcknowledgePartial { tenant, names, cursor, registry } => {
+                self.acknowledge(&tenant, names, cursor, registry, effects)
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
             Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
@@ -114,7 +117,8 @@ impl Registry {
             Command::SealAndExpire { epoch, cut } => self.seal((epoch, cut), true, effects),
             Command::SealQueries { tenant, epoch, cuts } => self.seal_queries(&tenant, epoch, cuts),
             Command::Postpone(answer) => self.postpone(&answer, effects),
-            Command::SaveGapAnswer(piece) => self.save_gap_answer(piece, effects),
+            Command::SaveGapAnswer(piece, note) => self.save_gap_answer(piece, note, effects),
+            Command::SaveBareGapAnswer(piece) => self.save_gap_answer(piece, Default::default(), effects),
             Command::DropGapAnswers { tenant, cut } => {
                 for &id in self.names.get(&tenant).into_iter().flat_map(BTreeMap::values) {
                     self.gap_answers.drop_of(id, |at| at == cut, effects);
@@ -262,7 +266,7 @@ impl Registry {
         }
         self.names.entry(tenant.clone()).or_default().insert(name.clone(), id);
         self.subscriptions.on_registered(&tenant, &name, id);
-        let known = Query { id, views, acked: None, failure: None };
+        let known = Query { id, views, acked: None, failure: None, acked_behind: BehindDigest::default() };
         let query = Registered { tenant, name, text, known, last_answered: None };
         query.emit_all(effects, Sign::Insert);
         self.query_bytes += query.bytes();
@@ -384,11 +388,11 @@ impl Registry {
         &mut self,
         tenant: &str,
         names: Vec<String>,
-        cursor: Cursor,
+        (epoch, cut, behind): (Epoch, Cut, BehindDigest),
         registry: Position,
         effects: &mut Effects,
     ) -> Reply {
-        let mut moving = BTreeSet::new();
+        let (cursor, mut moving) = ((epoch, cut), BTreeSet::new());
         for name in names {
             let Some(Registered { known, .. }) = self.find(tenant, &name) else { return Reply::NoSuchQuery(name) };
             if known.acked < Some(cursor) {
@@ -400,6 +404,7 @@ impl Registry {
         }
         for id in moving {
             self.move_cursor(id, Some(cursor), effects);
+            self.queries.entry(id).and_modify(|query| query.known.acked_behind = behind);
         }
         Reply::Done
     }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_protocol::{Cut, Epoch, QueryId, log::Query};
+use cutwater_topology::ViewId;
 use serde::Deserialize;
 
 use crate::{
@@ -35,8 +36,16 @@ struct Registered3 {
     tenant: String,
     name: String,
     text: String,
-    known: Query,
+    known: Query3,
     answer: Saving,
+}
+
+#[derive(Deserialize)]
+struct Query3 {
+    id: QueryId,
+    views: Vec<ViewId>,
+    acked: Option<(Epoch, Cut)>,
+    failure: Option<String>,
 }
 
 /// From format 5 on.
@@ -46,7 +55,9 @@ pub struct Registry5(Registry3, CatalogState);
 impl From<Registry3> for Registry {
     fn from(Registry3 { names, queries, seal, unsaved, saved, shares, query_bytes }: Registry3) -> Self {
         let mut registry = Registry { names, seal, unsaved, saved, shares, query_bytes, ..Registry::default() };
-        for (id, Registered3 { tenant, name, text, known, answer }) in queries {
+        for Registered3 { tenant, name, text, known, answer } in queries.into_values() {
+            let Query3 { id, views, acked, failure } = known;
+            let known = Query { id, views, acked, failure, acked_behind: Default::default() };
             let kept = KeptCursor { references: 1, answer, is_postponed: false };
             registry.cursors.extend(known.acked.map(|acked| ((id, acked), kept)));
             registry.queries.insert(id, Registered { tenant, name, text, known, last_answered: None });
@@ -70,13 +81,14 @@ pub struct Additions7(Versions);
 pub struct Additions8 {
     seals: BTreeMap<QueryId, (Epoch, Cut)>,
     postponed: BTreeSet<QueryId>,
-    gap_answers: GapAnswers,
+    gap_answers: GapAnswers<()>,
     work: BTreeMap<QueryId, u64>,
 }
 
 /// Gives a registry what was stored apart from it.
 pub fn add(registry: &mut Registry, Additions7(versions): Additions7, later: Additions8) {
     let Additions8 { seals, postponed, gap_answers, work } = later;
-    (registry.versions, registry.seals, registry.gap_answers, registry.work) = (versions, seals, gap_answers, work);
+    (registry.versions, registry.seals, registry.gap_answers, registry.work) =
+        (versions, seals, gap_answers.into(), work);
     registry.cursors.iter_mut().for_each(|((id, _), kept)| kept.is_postponed = postponed.contains(id));
 }

@@ -43,7 +43,7 @@ pub(crate) const WORK: u64 = 20_000;
 /// An honest program needs up to about so much, with short symbols.
 const SHORT_MEMORY: u64 = 6000;
 /// Longer than a short retention, and than it takes to log a gap or its end.
-const STANDING_TIME: Duration = Duration::from_secs(9);
+pub(crate) const STANDING_TIME: Duration = Duration::from_secs(9);
 
 /// Whether programs fail in a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -137,7 +137,7 @@ pub(crate) async fn outlast_a_failure(
 }
 
 /// Deletes every row from which the trigger could be derived.
-async fn mend(writers: &mut [Writer<'_>], seq: u64) {
+pub(crate) async fn mend(writers: &mut [Writer<'_>], seq: u64) {
     for writer in writers {
         writer.cluster.is_mended.set(true);
         let symbols = writer.symbols;
@@ -153,7 +153,7 @@ pub(crate) fn symbol(text: &str) -> Constant {
     Constant::Symbol(text.into())
 }
 
-fn positions(writers: &[Writer]) -> Vec<(SourceId, Position)> {
+pub(crate) fn positions(writers: &[Writer]) -> Vec<(SourceId, Position)> {
     writers.iter().map(|writer| (writer.source, writer.cluster.history().position(writer.source))).collect()
 }
 

@@ -19,7 +19,7 @@ use cutwater_protocol::{
 };
 use cutwater_topology::{Publisher, SourceId};
 
-use crate::{random_network::Query, revisions::Revisions};
+use crate::{partial::PartialEvent, random_network::Query, revisions::Revisions};
 
 /// Some pages of a log, as they were read back.
 pub(crate) struct LogRead {
@@ -37,6 +37,7 @@ pub(crate) struct History {
     /// The cuts that those named.
     pub(crate) inclusions: Vec<(SourceId, Inclusion)>,
     pub(crate) events: Vec<Event>,
+    pub(crate) partial_events: Vec<PartialEvent>,
     pub(crate) expiries: Vec<Expiry>,
     /// Every query that a subscriber has had.
     pub(crate) queries: BTreeSet<Query>,
@@ -187,6 +188,8 @@ impl History {
 
     pub(crate) fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let events = |kind| self.events.iter().filter(|event| event.kind == kind).count();
+        let behind =
+            |kind| self.partial_events.iter().filter(|it| it.kind == kind && !it.after.at.behind.is_empty()).count();
         let counts = [
             ("faults", self.faults),
             ("recoveries", self.recoveries),
@@ -205,6 +208,8 @@ impl History {
                 self.expiries.iter().filter(|it| it.merged && it.acknowledged == Some(false)).count(),
             ),
             ("tenants named as waiting", self.standing_tenants.len()),
+            ("diffs with tenants behind", behind(PieceKind::Diff)),
+            ("snapshots with tenants behind", behind(PieceKind::Snapshot)),
             ("cursors too old", self.expiries.iter().filter(|expiry| !expiry.merged).count()),
             ("forks", self.forks),
             ("cuts skipped by relays", self.skipped_cuts),

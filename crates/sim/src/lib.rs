@@ -41,6 +41,7 @@ mod nemesis;
 mod operator;
 mod oracle;
 mod pairs;
+mod partial;
 mod promises;
 mod random_network;
 #[cfg(test)]

@@ -379,6 +379,7 @@ impl Nemesis<'_> {
                 begin: WatchStart::Acked,
                 stale_ok: false,
                 notices: false,
+                partial_ok: false,
                 progress: POLL_INTERVAL,
                 window: usize::from(u16::MAX),
             };

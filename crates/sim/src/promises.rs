@@ -45,6 +45,7 @@ pub(crate) fn check(retention: Duration, history: &History) {
     let edits = Vec::from_iter(record.logs.iter().map(|log| Vec::from_iter(log.iter().map(|write| &write.edit))));
     let oracle = &mut Oracle::new(specs, &edits);
     record.answers_are_exact(oracle);
+    record.partial_answers_are_exact(oracle);
     record.what_is_alone_has_its_own_cut(oracle);
     record.the_log_names_the_right_cuts();
     record.gaps_are_crossed_alike(oracle, retention);
@@ -66,7 +67,8 @@ fn sources(spec: &RandomNetwork) -> impl Iterator<Item = SourceId> + use<> {
 /// A cut names one vector and one time, for everyone.
 fn one_chain_of_cuts(history: &History) -> BTreeMap<Cut, &CutVector> {
     let mut cuts = BTreeMap::from_iter(history.cuts.iter().map(|(&cut, vector)| (cut, &**vector)));
-    for event_header in history.events.iter().map(|event| &event.after.event_header) {
+    let partial = history.partial_events.iter().map(|event| &event.after.at);
+    for event_header in history.events.iter().map(|event| &event.after.event_header).chain(partial) {
         let known = cuts.entry(event_header.cut).or_insert(&event_header.vector);
         assert_eq!(**known, *event_header.vector, "promise 3: cut {} names two things", event_header.cut);
     }

@@ -260,6 +260,16 @@ impl Query {
         Query { added, ..self }
     }
 
+    /// The same rules, for another tenant.
+    pub(crate) fn of(&self, tenant: &'static str) -> Query {
+        Query { tenant, ..self.clone() }
+    }
+
+    /// Whether its rules do, given views that have tenants.
+    pub(crate) fn keeps_tenants_apart(&self) -> bool {
+        !self.runaway && !self.has_ballast
+    }
+
     /// Its text, which tells whose it is.
     pub(crate) fn text(&self) -> String {
         self.text_with(RUNAWAY, if self.has_ballast { BALLAST } else { "" })

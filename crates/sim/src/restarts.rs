@@ -224,6 +224,7 @@ pub(crate) fn watch(tenant: &str, begin: WatchStart) -> Request {
         window: 1 << 20,
         stale_ok: false,
         notices: false,
+        partial_ok: false,
     })
 }
 

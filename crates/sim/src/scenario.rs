@@ -28,7 +28,7 @@ use crate::{
     hosts,
     nemesis::{Fault, Nemesis},
     operator::{Operator, settle},
-    promises,
+    partial, promises,
     random_network::RandomNetwork,
     restore::{lose_two_folders, restore_the_logs, roll_back_one_set},
     subscriber::Subscriber,
@@ -199,6 +199,9 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
     }
     tasks.extend(subscribers.iter_mut().map(|subscriber| task(subscriber.run())));
     tasks.push(task(disturb(cluster, rng.fork())));
+    if cluster.spec.has_tenant_gaps {
+        tasks.push(task(partial::read_at_random(cluster, rng.clone().fork())));
+    }
     join_all(tasks).await;
 
     if cluster.spec.failures != Failures::Never {
@@ -216,6 +219,12 @@ async fn run_scenario(cluster: &Cluster, mut rng: Rng, disturb: impl AsyncFnOnce
         let subscriber = Subscriber::new(cluster, rng.fork(), TENANTS[0], 3);
         has_faults = rng.bool();
         outlast_a_failure(writers, subscriber, has_faults.then(|| suffer_while_waiting(cluster, rng.fork()))).await;
+    }
+
+    if cluster.spec.has_tenant_gaps {
+        let mut rng = rng.clone().fork();
+        let writers = sources.iter().map(|&source| writer(&mut rng, source, Some("partial"))).collect();
+        partial::outlast_two_tenants(writers, rng).await;
     }
 
     fail_on_timeout(cluster, "a write is not notified");

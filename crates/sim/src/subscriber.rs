@@ -394,6 +394,7 @@ impl<'a> Subscriber<'a> {
             queries: self.names(),
             begin,
             stale_ok: self.rng.u8(..4) == 0,
+            partial_ok: false,
             notices: true,
             progress,
             window: any_window(&mut self.rng),

@@ -266,6 +266,7 @@ impl Story<'_> {
             position: vector.registry(),
             time: vector.time,
             unchanged_since: *cut,
+            behind: Default::default(),
         };
         let request = Request::ChangeSubscription(name(), Action::Acknowledge(Some(acked), None));
         retry(self.cluster, rng, request).await.0 == Reply::Done

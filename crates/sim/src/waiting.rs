@@ -273,6 +273,7 @@ fn watch(queries: &[&str], begin: WatchStart) -> Request {
         begin,
         stale_ok: true,
         notices: false,
+        partial_ok: false,
         progress: Duration::MAX,
         window: 1 << 20,
     })

@@ -77,7 +77,7 @@ fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
 #[test_case(run_with_causes, 30, &["cuts with a cause", "continued writes"]; "causes")]
 #[test_case(run_with_failures, 60, &["diffs across gaps"]; "failures")]
-#[test_case(run_with_tenant_gaps, 40, &["diffs across gaps", "tenants named as waiting"]; "tenants")]
+#[test_case(run_with_tenant_gaps, 40, &["diffs across gaps", "tenants named as waiting", "diffs with tenants behind", "snapshots with tenants behind"]; "tenants")]
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
 #[test_case(run_with_columns, 30, &["added columns", "continued writes"]; "columns")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]

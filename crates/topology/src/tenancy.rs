@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::{
     origin::places,
-    plan::{RelationId, declared_name},
-    preserved::{Preserved, Unpreserved},
+    plan::RelationId,
+    preserved::Preserved,
     tenancy::{Mixing, first_without_tenant, tenant_columns},
 };
 
@@ -48,9 +48,21 @@ impl Program {
 }
 
 impl View {
+    /// The column that names its tenants, if it has one.
+    pub fn tenant_column(&self) -> Option<usize> {
+        self.audience.tenant_column()
+    }
+
     fn reads(&self) -> impl Iterator<Item = (Output, Option<usize>)> {
-        let column = if let Audience::Tenant { column } = self.audience { Some(column) } else { None };
+        let column = self.tenant_column();
         self.from.iter().map(move |&output| (output, column))
+    }
+}
+
+impl Audience {
+    /// The column by which tenants see the rows, if they do.
+    pub fn tenant_column(self) -> Option<usize> {
+        if let Audience::Tenant { column } = self { Some(column) } else { None }
     }
 }
 
@@ -97,6 +109,11 @@ impl Network {
 
     fn tenant_column(&self, Output { publisher, relation }: Output) -> Option<usize> {
         if let Publisher::Program(id) = publisher { self.programs[&id].tenant_column(relation) } else { None }
+    }
+
+    /// Whether a view has a gap for all where a program that it reads has one for a single tenant.
+    pub fn widens_gaps(&self, view: &View) -> bool {
+        view.reads().any(|(output, column)| GapScope::of(self.tenant_column(output), column) == GapScope::All)
     }
 
     /// For each program that lacks any rows while some have gaps of single tenants: whose rows, and a program that is the reason.
@@ -170,23 +187,7 @@ impl Network {
     }
 
     fn describe(&self, program: &Program, mixing: Mixing) -> String {
-        let name = |relation: RelationId| declared_name(&program.plan.relations[relation.0].name);
-        let head = name(mixing.rule().head.relation);
-        let help = match mixing {
-            Mixing::Drops(Unpreserved { relation, column, .. }) => format!(
-                "column {} of `{}` names the tenant; have the same variable there and as the tenant of `{head}`",
-                column + 1,
-                name(relation)
-            ),
-            Mixing::Invents(_) => format!("take the tenant of `{head}` from an atom that is not negated"),
-            Mixing::Lacks(rule) if program.plan.relations[rule.head.relation.0].name != head => {
-                "some of these atoms are joined before any that has a tenant; give one of them a column for the tenant"
-                    .to_owned()
-            }
-            Mixing::Lacks(_) => {
-                format!("no view or reader finds a tenant in `{head}`; give it a column for the tenant")
-            }
-        };
+        let help = mixing.help(&program.plan);
         let places = places(&self.definition.rules_of(&program.name)).unwrap_or_default();
         let place = mixing.rule().origin.as_ref().and_then(|origin| places.get(origin));
         let place = place.map(|it| format!("\n --> {}:{}\n  | {}", it.file, it.line, it.text)).unwrap_or_default();

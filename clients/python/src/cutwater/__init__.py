@@ -3,6 +3,7 @@
 from .client import ACKED, Client
 from .documents import (
     Answer,
+    Behind,
     Cause,
     Change,
     Event,
@@ -23,6 +24,7 @@ __all__ = [
     "ACKED",
     "Aborted",
     "Answer",
+    "Behind",
     "Cause",
     "Change",
     "Client",

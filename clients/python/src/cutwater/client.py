@@ -125,14 +125,21 @@ class Client:
         self._remove(_query(name))
 
     def answer(
-        self, name: str, *, at_least: Positions | None = None, history: str | None = None, stale: bool = False
+        self,
+        name: str,
+        *,
+        at_least: Positions | None = None,
+        history: str | None = None,
+        stale: bool = False,
+        partial: bool = False,
     ) -> Answer:
         """A query's answer, at some cut that includes the positions `at_least`.
 
         It is no older than any that was served before. With `stale`, it is the latest that is ready.
         A position that a restore has undone is refused. Give the `history` of those that come from another process.
+        With `partial`, the operator's comes while single tenants wait for a failed program, and `behind` names them.
         """
-        parameters = self._snapshot(at_least, history, stale)
+        parameters = self._snapshot(at_least, history, stale) | _partial(partial)
         with self._gateways.sightings.checking(at_least or {}):
             response = self._gateways.send("GET", f"{_query(name)}/answer", params=parameters)
         return self._noted(read_answer(response.json()))
@@ -176,6 +183,7 @@ class Client:
         at_least: Positions | None = None,
         history: str | None = None,
         stale: bool = False,
+        partial: bool = False,
         progress_ms: int = 1000,
         on_waiting: Callable[[Waiting], object] | None = None,
     ) -> Generator[Event, None, None]:
@@ -183,10 +191,11 @@ class Client:
 
         It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor or `ACKED`.
         `on_waiting` is called when the queries wait for a failed program, and again if the watch reconnects meanwhile.
+        With `partial`, the operator's go on while single tenants wait. Those are `behind`, and keep their rows.
         """
         if any("," in name for name in queries):
             raise ValueError('a name has no comma; give each by itself, as in watch("a", "b")')
-        fixed = {"queries": ",".join(queries), "progress_ms": progress_ms, "notices": "true"}
+        fixed = {"queries": ",".join(queries), "progress_ms": progress_ms, "notices": "true"} | _partial(partial)
         start = {"after": after} if after else self._snapshot(at_least, history, stale)
         with self._gateways.sightings.checking(at_least or {}):
             yield from self._events("watch", fixed, start, queries, on_waiting)
@@ -219,20 +228,22 @@ class Client:
         after: str | None = ACKED,
         lease: float | None = None,
         acknowledge: bool = True,
+        partial: bool = False,
         on_waiting: Callable[[Waiting], object] | None = None,
     ) -> Generator[Event, None, None]:
         """Each event of a subscription. One is acknowledged once the next is asked for, unless `acknowledge` is off.
 
         It goes on `after` a cursor, by default the acknowledged one. If there is none, it begins with a snapshot.
         With a `lease` of so many seconds it waits until no other reader has one. If it loses that, it raises `Refused`.
+        `partial` is as for `watch`.
         """
-        path = _subscription(name)
+        path, fixed = _subscription(name), _partial(partial)
         with Acknowledger(self._gateways, path, lease) as acknowledger:
             start, last_change = after, None if after == ACKED else after
             while True:
                 try:
                     where = {"after": start} if start else {}
-                    for event in self._events(f"{path}/events", {}, where, (), on_waiting, acknowledger):
+                    for event in self._events(f"{path}/events", fixed, where, (), on_waiting, acknowledger):
                         acknowledger.check_lease()
                         yield event
                         last_change = last_change if event.kind == "progress" else event.cursor
@@ -324,6 +335,10 @@ def _whole_events(stream: httpx.Response, on_waiting: Callable[[Waiting], object
                 on_waiting(read_waiting(sent.json()))
             elif sent.event == "error" and sent.json()["code"] not in PASSING:
                 raise Refused(sent.json())
+
+
+def _partial(is_ok: bool) -> dict[str, Any]:
+    return {"partial": "ok"} if is_ok else {}
 
 
 def _query(name: str) -> str:

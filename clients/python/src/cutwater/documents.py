@@ -25,6 +25,14 @@ class Position(int):
 
 
 @dataclass(frozen=True)
+class Behind:
+    """The cut at which a waiting tenant's rows stay."""
+
+    cut: int
+    positions: Positions
+
+
+@dataclass(frozen=True)
 class Stamp:
     """A cut, and what it stands for."""
 
@@ -39,6 +47,8 @@ class Stamp:
     """To be stored with the positions, or handed to another process."""
     stale: frozenset[str] = field(default=frozenset(), kw_only=True)
     """Those of its sources that have been silent for longer than expected."""
+    behind: Mapping[str, Behind] = field(default_factory=dict, kw_only=True)
+    """With `partial`: the tenants that wait for a failed program, and whose rows are of an earlier cut."""
 
 
 @dataclass(frozen=True)
@@ -176,7 +186,8 @@ class LatestWrite:
 
 
 def read_answer(document: Any) -> Answer:
-    return Answer(document["cursor"], *_cut(document), _rows(document["rows"]), stale=_stale(document))
+    rows = _rows(document["rows"])
+    return Answer(document["cursor"], *_cut(document), rows, stale=_stale(document), behind=_behind(document))
 
 
 def read_supposed(document: Any) -> Supposed:
@@ -217,6 +228,7 @@ def read_event(kind: Any, cursor: str, document: Any, queries: Iterable[str]) ->
         removed,
         document.get("lease"),
         stale=_stale(document),
+        behind=_behind(document),
     )
 
 
@@ -243,6 +255,10 @@ def _cut(document: Any) -> tuple[int, int, datetime, Positions, str]:
 
 def _stale(document: Any) -> frozenset[str]:
     return frozenset(document.get("stale", ()))
+
+
+def _behind(document: Any) -> dict[str, Behind]:
+    return {tenant: Behind(at["cut"], at["positions"]) for tenant, at in document.get("behind", {}).items()}
 
 
 def _change(sent: Any) -> Change:

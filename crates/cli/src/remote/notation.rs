@@ -84,9 +84,12 @@ pub fn greatest(conditions: impl IntoIterator<Item = (String, u64)>) -> Position
     positions
 }
 
-pub fn show_stamp(CutInfo { cut, time, positions, stale, .. }: &CutInfo) -> String {
+pub fn show_stamp(CutInfo { cut, time, positions, stale, behind, .. }: &CutInfo) -> String {
     let stale = if stale.is_empty() { String::new() } else { format!("  stale: {}", stale.join(",")) };
-    format!("cut {cut}  {time}  {}{stale}", show_positions(positions))
+    let behind =
+        behind.iter().map(|(tenant, at)| format!("  behind: {} at cut {}", show_value(&tenant.clone().into()), at.cut));
+    let behind = String::from_iter(behind);
+    format!("cut {cut}  {time}  {}{stale}{behind}", show_positions(positions))
 }
 
 /// A row as the HTTP interface has it.

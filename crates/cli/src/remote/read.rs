@@ -1,6 +1,7 @@
 //! `cutwater answer` and `cutwater watch`: a query's rows now, and each change to them.
 
 use std::{
+    collections::BTreeMap,
     io,
     io::{BufWriter, Write},
     thread,
@@ -44,6 +45,8 @@ struct ReadFlags {
     /// Take the latest answer that is ready, and do not wait for a view that is behind
     #[arg(long)]
     stale: bool,
+    #[command(flatten)]
+    partial: Partial,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -51,10 +54,20 @@ struct ReadFlags {
     owner: Owner,
 }
 
+/// The flag of every command that reads answers or events.
+#[derive(clap::Args)]
+pub(super) struct Partial {
+    // Lets all other tenants' diffs through for as long as one waits. Off, as the rows are then not all of one cut, which a
+    // reader must expect. Give it to whatever acts on each tenant's rows by themselves. See journal/partial-watches.md.
+    /// As the operator, go on while single tenants wait for a failed program. Their rows stay as they were
+    #[arg(long = "partial")]
+    pub(super) is_ok: bool,
+}
+
 impl ReadFlags {
     fn client(&self) -> Result<Client> {
         let history = (!self.history.is_empty()).then(|| self.history.join(","));
-        Ok(self.owner.client()?.allowing_stale(self.stale).with_history(history))
+        Ok(self.owner.client()?.allowing_stale(self.stale).allowing_partial(self.partial.is_ok).with_history(history))
     }
 }
 
@@ -121,8 +134,9 @@ impl Watch {
             .on_waiting(|notice| eprintln!("waiting since cut {}: {}", notice.since_cut, notice.detail));
         let mut event = watch.next_event()?;
         let (mut printed, mut is_acknowledged, mut catches_up_until) = (0, true, Instant::now());
+        let mut is_news = news_filter();
         loop {
-            let is_shown = self.progress || event.kind != EventKind::Progress;
+            let is_shown = is_news(&event) || self.progress;
             if is_shown {
                 if self.reading.json {
                     print_json(&event)?
@@ -163,6 +177,14 @@ impl Watch {
             }
             outcome => outcome.map(|()| true),
         })
+    }
+}
+
+/// Says of each event in turn whether it changes any rows, or who is behind.
+pub(super) fn news_filter() -> impl FnMut(&Event) -> bool {
+    let mut behind = BTreeMap::new();
+    move |event| {
+        std::mem::replace(&mut behind, event.cut_info.behind.clone()) != behind || event.kind != EventKind::Progress
     }
 }
 

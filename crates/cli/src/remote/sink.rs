@@ -6,7 +6,10 @@ use anyhow::Result;
 use cutwater_sink::{Options, http, postgres};
 use reqwest::Url;
 
-use super::access::{Owner, read_certificate};
+use super::{
+    access::{Owner, read_certificate},
+    read::Partial,
+};
 use crate::{data_dir::read_secret, logging::Logging};
 
 /// Carry a subscription's diffs into Postgres or to a webhook. Run two, and one is a standby
@@ -65,6 +68,8 @@ struct Common {
     #[arg(long)]
     resnapshot: bool,
     #[command(flatten)]
+    partial: Partial,
+    #[command(flatten)]
     owner: Owner,
     #[command(flatten)]
     logging: Logging,
@@ -74,7 +79,7 @@ impl Sink {
     pub fn run(self) -> Result<()> {
         let (Target::Postgres { common, .. } | Target::Http { common, .. }) = &self.target;
         common.logging.start();
-        let client = common.owner.client()?;
+        let client = common.owner.client()?.allowing_partial(common.partial.is_ok);
         let options =
             Options { subscription: common.subscription.clone(), lease: common.lease, resnapshot: common.resnapshot };
         match self.target {

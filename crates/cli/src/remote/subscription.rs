@@ -3,11 +3,14 @@
 use std::{io, io::Write, time::Duration};
 
 use anyhow::Result;
-use cutwater_client::{
-    Client, Consumer, EventKind, Queries, Start, SubscriptionDefinition, SubscriptionState, Wildcard,
-};
+use cutwater_client::{Client, Consumer, Queries, Start, SubscriptionDefinition, SubscriptionState, Wildcard};
 
-use super::{access::Owner, notation::show_value, print_json, print_table};
+use super::{
+    access::Owner,
+    notation::show_value,
+    print_json, print_table,
+    read::{Partial, news_filter},
+};
 
 /// Set, list or remove named sets of queries, for programs and sinks that act on their diffs
 #[derive(clap::Args)]
@@ -67,7 +70,7 @@ impl Subscription {
     pub fn run(self) -> Result<()> {
         let client = self.owner.client()?;
         let done = match self.action {
-            Action::Read(read) => return read.run(&client.with_timeout(Duration::MAX)),
+            Action::Read(read) => return read.run(client.with_timeout(Duration::MAX)),
             Action::Show { name } => return print_json(&client.subscription(&name)?),
             Action::List { json: true, all } => return print_json(&client.subscriptions(all)?),
             Action::List { json: false, all } => {
@@ -103,15 +106,18 @@ struct Read {
     /// Stop after printing this many events
     #[arg(long, value_name = "N")]
     count: Option<usize>,
+    #[command(flatten)]
+    partial: Partial,
 }
 
 impl Read {
-    fn run(self, client: &Client) -> Result<()> {
+    fn run(self, client: Client) -> Result<()> {
+        let (client, mut is_news) = (client.allowing_partial(self.partial.is_ok), news_filter());
         let consumer = self.lease.map_or(if self.ack { Consumer::Active } else { Consumer::Passive }, Consumer::Leased);
         let watch = client.subscribe(&self.name, self.after.map_or(Start::Acked, Start::After), consumer);
         let mut watch = watch.on_waiting(|notice| drop(print_json(&notice)));
         let events = std::iter::repeat_with(|| watch.next_event());
-        let events = events.filter(|event| !event.as_ref().is_ok_and(|event| event.kind == EventKind::Progress));
+        let events = events.filter(|event| !event.as_ref().is_ok_and(|event| !is_news(event)));
         events.take(self.count.unwrap_or(usize::MAX)).try_for_each(|event| print_json(&event?))
     }
 }

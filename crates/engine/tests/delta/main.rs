@@ -21,6 +21,7 @@ mod sharing;
 mod subsumption;
 mod threads;
 mod verdicts;
+mod without_tenants;
 #[path = "../workers/mod.rs"]
 mod workers;
 

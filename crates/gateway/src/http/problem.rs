@@ -54,6 +54,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::SourceChanged
         | ErrorCode::VersionConflict
         | ErrorCode::QueryFailed
+        | ErrorCode::MixesTenants
         | ErrorCode::ProgramFailed
         | ErrorCode::NotAcked
         | ErrorCode::LeaseConflict

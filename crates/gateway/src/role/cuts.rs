@@ -8,7 +8,7 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{CutFollower, CutVector};
-use cutwater_protocol::{Cut, Epoch, format_time, log::Tip};
+use cutwater_protocol::{BehindDigest, Cut, Epoch, SourcePositions, format_time, log::Tip};
 use cutwater_runtime::{Instant, Secrets};
 use cutwater_topology::{Catalog, Revision, RevisionId};
 
@@ -39,6 +39,19 @@ pub struct EventHeader {
     pub epoch: u32,
     /// Its positions.
     pub vector: Arc<CutVector>,
+    /// Only in a partial watch, which then has a header of its own.
+    pub behind: Vec<TenantBehind>,
+}
+
+/// A tenant whose rows an event leaves at an earlier cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TenantBehind {
+    /// Its name.
+    pub tenant: Arc<str>,
+    /// That cut.
+    pub cut: Cut,
+    /// Its positions.
+    pub positions: SourcePositions,
 }
 
 impl EventHeader {
@@ -129,7 +142,12 @@ impl Cuts {
 
     /// The cursor of a cut that has been heard of.
     pub(super) fn name(&self, cut: Cut) -> Cursor {
-        self.key.name(self.epoch(), self.follower.lineage(), cut)
+        self.name_partial(cut, BehindDigest::default())
+    }
+
+    /// The same, with some tenants behind.
+    pub(super) fn name_partial(&self, cut: Cut, behind: BehindDigest) -> Cursor {
+        self.key.name(self.epoch(), self.follower.lineage(), cut, behind)
     }
 
     /// The header of a cut at which the revision of this number is in force. `None` if the cut is yet to be heard of, or below the floor and forgotten.
@@ -139,7 +157,8 @@ impl Cuts {
             let vector = self.follower.at(cut)?;
             let cursor = self.name(cut).to_string();
             let (time, epoch) = (format_time(vector.time), self.epoch().digest());
-            self.headers[slot] = Some(Arc::new(EventHeader { cut, revision, cursor, time, epoch, vector }));
+            self.headers[slot] =
+                Some(Arc::new(EventHeader { cut, revision, cursor, time, epoch, vector, behind: Vec::new() }));
         }
         self.headers[slot].clone()
     }

@@ -232,7 +232,8 @@ impl Evaluators {
             reply @ (Reply::Accepted(id, _)
             | Reply::Piece(id, _)
             | Reply::Ended(id, _)
-            | Reply::Suspended(id, _)
+            | Reply::Suspended(id, ..)
+            | Reply::Behind(id, _)
             | Reply::Held(id, ..)) => copy.watches.get(&id).map(|&request_id| EvaluatorEvent::Reply(request_id, reply)),
         }
     }

@@ -27,7 +27,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{Client, CutFollower, Reporter};
 use cutwater_protocol::{
-    Cut, Epoch, Position, log,
+    BehindDigest, Cut, Epoch, Position, log,
     log::{Command, Tip, subscriptions::Action},
     report::{Progress, Report},
 };
@@ -49,7 +49,7 @@ pub(crate) use self::{
     examinations::EXAMINER_LINKS,
 };
 pub use self::{
-    cuts::EventHeader,
+    cuts::{EventHeader, TenantBehind},
     examinations::Examine,
     request::{QueryChange, Reading, Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
@@ -93,6 +93,7 @@ pub struct Gateway {
 struct Ack {
     tenant: String,
     queries: Vec<String>,
+    behind: BehindDigest,
 }
 
 /// What all requests are served with: the cuts so far, and a client of the logs.
@@ -245,7 +246,13 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Registry, log::Request::List { tenant, after, bytes });
             }
             Request::Acknowledge { tenant, queries, cursor } => {
-                self.watches.check_ack(io, shared, request_id, Ack { tenant, queries }, cursor);
+                self.watches.check_ack(
+                    io,
+                    shared,
+                    request_id,
+                    Ack { tenant, queries, behind: cursor.behind() },
+                    cursor,
+                );
             }
             Request::Watch(watch) => {
                 self.shedder.rush.arrivals += u32::from(!matches!(watch.begin, WatchStart::Answer { .. }));
@@ -298,10 +305,13 @@ impl Gateway {
     fn send_acks(&mut self, io: &mut dyn Io) {
         let shared = &mut self.shared;
         while let Some(ack) = shared.checked_acks.first_entry().filter(|ack| shared.cuts.has_reached(ack.key().0)) {
-            let ((cut, request_id), Ack { tenant, queries }) = ack.remove_entry();
+            let ((cut, request_id), Ack { tenant, queries: names, behind }) = ack.remove_entry();
             let epoch = shared.cuts.epoch();
             let registry = shared.cuts.follower.at(cut).map_or(Position(0), |vector| vector.registry());
-            let command = Command::Acknowledge { tenant, names: queries, epoch, cut, registry };
+            let command = match behind.is_nobody() {
+                true => Command::Acknowledge { tenant, names, epoch, cut, registry },
+                false => Command::AcknowledgePartial { tenant, names, cursor: (epoch, cut, behind), registry },
+            };
             shared.call(io, request_id, Purpose::Acknowledge, log::Request::Change(command));
         }
     }

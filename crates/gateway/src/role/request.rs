@@ -184,6 +184,8 @@ pub struct Watch {
     pub begin: WatchStart,
     /// Whether a snapshot may be of an older cut than one that has been served already, here or at another gateway.
     pub stale_ok: bool,
+    /// Whether it goes on while single tenants wait. Only the operator's can.
+    pub partial_ok: bool,
     /// Whether its client is told when it waits for a gap to end.
     pub notices: bool,
     /// After this long without an event, an advance of the cut is an event too.

@@ -245,6 +245,7 @@ pub fn watch(tenant: &str, begin: WatchStart) -> Request {
         begin,
         stale_ok: false,
         notices: false,
+        partial_ok: false,
         progress: Duration::MAX,
         window: WINDOW,
     })

@@ -59,9 +59,9 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
             let quota = network.quotas.of(&answer.tenant).saved_answers;
             Command::GrantWithin { answer, size, quota, capacity: network.limits.log_saved_answers }
         }
-        Request::Change(Command::SaveGapAnswer(piece)) => {
+        Request::Change(Command::SaveGapAnswer(piece, note)) => {
             let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
-            Command::SaveGapAnswer(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece })
+            Command::SaveGapAnswer(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece }, note)
         }
         Request::Change(Command::Subscription(command)) => {
             let quotas = network.quotas.of(&command.name.0);
@@ -182,11 +182,11 @@ impl DiskAdmission {
             {
                 Ok(Request::Change(Command::Expire(answer)))
             }
-            Request::Change(Command::SaveGapAnswer(piece))
+            Request::Change(Command::SaveGapAnswer(piece, _))
                 if now - *self.waiting_since.get_or_insert(now) >= self.grace =>
             {
                 let refused = GapAnswerPiece { bytes: Bytes::new(), capacity: 0, ..piece };
-                Ok(Request::Change(Command::SaveGapAnswer(refused)))
+                Ok(Request::Change(Command::SaveGapAnswer(refused, Bytes::new())))
             }
             _ => Err(Overload::Disk),
         }
@@ -217,6 +217,7 @@ fn tenant_of(request: &Request) -> Option<&String> {
             Command::RegisterWithin { registration: Registration { tenant, .. }, .. }
             | Command::RegisterAt { registration: Registration { tenant, .. }, .. }
             | Command::Acknowledge { tenant, .. }
+            | Command::AcknowledgePartial { tenant, .. }
             | Command::Subscription(SubscriptionCommand { name: (tenant, _), .. })
             | Command::Delete { tenant, .. }
             | Command::DeleteAt { tenant, .. },
@@ -234,7 +235,7 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
         Request::Change(Command::SealQueries { .. } | Command::Postpone(_) | Command::DropGapAnswers { .. }) => None,
-        Request::Change(Command::SaveGapAnswer(piece)) => {
+        Request::Change(Command::SaveGapAnswer(piece, _)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
         }
         // It may be what lets programs stop, or the floor rise.

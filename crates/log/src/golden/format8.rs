@@ -27,7 +27,7 @@ pub(super) fn commands() -> Vec<Command> {
         Command::SealAndExpire { epoch, cut: Cut(800) },
         Command::SealQueries { tenant: tenant.clone(), epoch, cuts: vec![(query, Cut(810))] },
         Command::Postpone(answer),
-        Command::SaveGapAnswer(piece),
+        Command::SaveBareGapAnswer(piece),
         Command::DropGapAnswers { tenant: tenant.clone(), cut: Cut(899) },
         Command::RecordWork { tenant, id: query, work: 1 << 33 },
         Command::ResumeCatalog(CatalogChange {

@@ -29,6 +29,7 @@ pub(super) fn commands() -> Vec<Command> {
         position: Position(300),
         time: EPOCH.began,
         unchanged_since: Cut(8000),
+        behind: [0, u64::MAX - 4].map(cutwater_protocol::BehindDigest),
     };
     vec![
         Command::RegisterWithin {

@@ -17,7 +17,7 @@ use cutwater_topology::{ProgramId, Publisher, QuotaExceeded, RelationTable, Sour
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cut, Epoch, Lineage, Mark, Position, QueryId,
+    BehindDigest, Cut, Epoch, Lineage, Mark, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange, StoredCatalog},
     log::{
         backup::{Export, Exported},
@@ -437,9 +437,8 @@ pub enum Command {
     /// Lets the floor pass an answer that is to be saved later: [`Reply::Done`]. The leader refuses it, with
     /// [`Reply::Overloaded`], while the logs have room for the floor to wait.
     Postpone(AnswerId),
-    /// Saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
-    /// A first piece that has come before is answered with where to go on.
-    SaveGapAnswer(GapAnswerPiece),
+    /// Only in logs of formats 8 and 9: a [`Command::SaveGapAnswer`] without a note.
+    SaveBareGapAnswer(GapAnswerPiece),
     /// Drops a tenant's gap answers at a cut: [`Reply::Done`].
     DropGapAnswers {
         /// Whose.
@@ -479,6 +478,20 @@ pub enum Command {
         reason: String,
         /// The last cut at which it has one.
         last: Cut,
+    },
+    /// Saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
+    /// A first piece that has come before is answered with where to go on. The bytes are a note, for the evaluators to read.
+    SaveGapAnswer(GapAnswerPiece, Bytes),
+    /// As [`Command::Acknowledge`], for a cursor at which some tenants are behind.
+    AcknowledgePartial {
+        /// Whose.
+        tenant: String,
+        /// Which.
+        names: Vec<String>,
+        /// The cursor.
+        cursor: (Epoch, Cut, BehindDigest),
+        /// The registry's position at that cut; 0 if the cut is below the floor.
+        registry: Position,
     },
 }
 
@@ -648,6 +661,9 @@ pub struct Query {
     pub acked: Option<(Epoch, Cut)>,
     /// Why it has failed, if it has.
     pub failure: Option<String>,
+    /// Who is behind at its acknowledged cursor.
+    #[serde(default, skip_serializing_if = "BehindDigest::is_nobody")]
+    pub acked_behind: BehindDigest,
 }
 
 /// All that the registry knows of a query.

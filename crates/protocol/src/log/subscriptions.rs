@@ -88,6 +88,8 @@ pub struct Acknowledged {
     pub time: u64,
     /// The reader has had only progress after this cut.
     pub unchanged_since: Cut,
+    /// Who is behind at that cut, and at the cursor.
+    pub behind: [crate::BehindDigest; 2],
 }
 
 /// What the registry says about subscriptions.

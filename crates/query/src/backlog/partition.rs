@@ -17,7 +17,8 @@ pub(crate) enum Owner {
     /// To the tenant in this column.
     NamedIn(usize),
     Everyone,
-    Operator,
+    /// To the operator, who finds the tenant in this column, if in any.
+    Operator(Option<usize>),
 }
 
 /// What one delta of a view holds for one tenant.
@@ -34,7 +35,7 @@ pub(crate) fn partition_by_tenant(delta: Delta, owner: Owner) -> Vec<Partition> 
     let lists = delta.changes.iter().map(|(_, changes)| changes).filter(|changes| !changes.is_empty());
     let column = match owner {
         Owner::NamedIn(column) => column,
-        Owner::Operator => {
+        Owner::Operator(_) => {
             let lists = Some(Vec::from_iter(lists.cloned())).filter(|lists| !lists.is_empty());
             return Vec::from_iter(lists.map(|lists| Partition::new(Shard::OPERATOR.as_bytes(), lists)));
         }

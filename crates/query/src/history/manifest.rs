@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use cutwater_protocol::{Cut, Epoch, Gaps, Lineage, Marks, QueryId};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks, QueryId, StreamGaps};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, is_damage, record, record::Scan};
 use cutwater_topology::{FORMAT, RevisionId, Shard, ViewId};
@@ -46,9 +46,11 @@ pub(crate) struct Kept {
     /// In the order of their ids, once they have been read back.
     pub(crate) queries: Vec<KeptQuery>,
     /// The gaps of each query that has any, and its last answer if it is suspended.
-    pub(crate) gaps: BTreeMap<QueryId, (Gaps, Option<Arc<Changes>>)>,
+    pub(crate) gaps: BTreeMap<QueryId, (StreamGaps, Option<Arc<Changes>>)>,
     /// For each query that has failed before the cut, the last at which it has an answer, and why.
     pub(crate) failures: BTreeMap<QueryId, (Cut, String)>,
+    /// The tenants' column in each answer of the operator's that has one. A query that has failed is not compiled again.
+    pub(crate) tenant_columns: BTreeMap<QueryId, usize>,
 }
 
 /// The fields of a [`Query`](crate::tenant::Query) that say how far back its history goes.

@@ -14,6 +14,7 @@ mod difference;
 mod event;
 mod input;
 mod past;
+mod positions;
 mod relays;
 mod view;
 
@@ -30,6 +31,7 @@ use foldhash::HashMap;
 pub(crate) use self::{
     event::{Applied, Ingested, Origin, ViewUpdate},
     past::{PastViews, Reading, ViewRows},
+    positions::PositionReader,
 };
 use self::{
     input::{InputStream, ROUND_BYTES},
@@ -312,7 +314,7 @@ impl InputStreams {
     fn open_views(&mut self, io: &mut dyn Io, cut: Cut, applied: Applied) -> Result<Vec<Ingested>, Fatal> {
         let mut events = Vec::new();
         for (&id, view) in &applied.revisions.network().views {
-            if !matches!(self.reader.owner(view.audience), Owner::Operator) {
+            if !matches!(self.reader.owner(view.audience), Owner::Operator(_)) {
                 events.extend(self.open(io, id, cut, applied)?);
             }
         }

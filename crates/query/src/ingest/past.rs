@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use cutwater_protocol::{Cut, Epoch, Lineage};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_rows::{Changes, Tally};
 use cutwater_runtime::{Event, Instant, Io, Link};
 use cutwater_stream::{Arrival, Delta, Inlet, Payload};
 use cutwater_topology::{Network, RevisionId, ViewId};
 
 use super::{InputStreams, NO_LIMIT, view::labelled};
-use crate::backlog::{Owner, partition_by_tenant};
+use crate::{
+    backlog::{Owner, partition_by_tenant},
+    tenant::marks_for,
+};
 
 /// A tenant's rows of some views at one cut.
 pub(crate) type ViewRows = Vec<(ViewId, Changes)>;
@@ -82,8 +85,8 @@ impl PastViews {
         let mut deadline = Instant::NEVER;
         for view in self.views.iter_mut().filter(|view| view.inlet.released().is_none()) {
             deadline = deadline.min(view.poll(io, self.tenant.as_bytes()));
-            self.has_failed |=
-                view.inlet.marks().include(&self.tenant) || view.inlet.check_against(self.epoch, lineage).is_err();
+            self.has_failed |= marks_for(&self.tenant, view.inlet.marks().clone()) != Marks::default()
+                || view.inlet.check_against(self.epoch, lineage).is_err();
         }
         let unfinished = || self.views.iter().filter(|view| view.inlet.released().is_none());
         if self.has_failed || floor > self.cut && unfinished().next().is_some() {

@@ -43,7 +43,7 @@ pub(super) struct Reader {
 impl Reader {
     pub(super) fn owner(&self, audience: Audience) -> Owner {
         match (self.shard, audience) {
-            (Shard::Operator, _) | (_, Audience::Operator) => Owner::Operator,
+            (Shard::Operator, _) | (_, Audience::Operator) => Owner::Operator(audience.tenant_column()),
             (_, Audience::Tenant { column }) => Owner::NamedIn(column),
             (_, Audience::Public) => Owner::Everyone,
         }
@@ -70,7 +70,10 @@ impl Reader {
             (from.publisher, Selection { tenants, arity, ..Selection::all(from.relation, label) })
         };
         let inputs = Input::gather(&self.catalog.layout, self.me, wanted.iter().map(select));
-        let scopes = Scopes::of_shards(&self.catalog, &inputs);
+        let scopes = match owner {
+            Owner::Operator(column) => Scopes::new(&self.catalog, &inputs, |_| column),
+            _ => Scopes::of_shards(&self.catalog, &inputs),
+        };
         Ok(open(inputs).scoped(&scopes))
     }
 }

@@ -181,7 +181,10 @@ impl Tenants {
             (_, _, Some(query)) => {
                 query.apply_attribute(sign, about);
                 self.events.extend((about == QueryAttribute::Deleted).then_some(TenantEvent::Deleted(id)));
-                tenant.gap_answers.are_saved |= matches!(about, QueryAttribute::GapAnswer { .. });
+                if let QueryAttribute::GapAnswer { .. } = about {
+                    tenant.gap_answers.are_saved = true;
+                    self.events.push(TenantEvent::Changed(id));
+                }
                 false
             }
             (_, _, None) => false,

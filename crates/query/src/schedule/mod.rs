@@ -40,7 +40,7 @@ use crate::{
     history::{History, Kept},
     revisions::Revisions,
     spool::SPILL_BYTES,
-    tenant::{Compiler, Query, Step, Task, Tenant},
+    tenant::{Compiler, Past, Query, Step, Task, Tenant},
     tenant_id::TenantId,
 };
 
@@ -127,6 +127,16 @@ impl Tenants {
     /// The same, for a change that gives it nothing to do.
     pub(crate) fn get_mut(&mut self, id: TenantId) -> Option<&mut Tenant> {
         self.tenants.get_mut(&id)
+    }
+
+    /// The operator, if this is its evaluator and it has any queries.
+    pub(crate) fn operator(&mut self) -> Option<&mut Tenant> {
+        self.tenants.values_mut().next().filter(|_| self.backlog.is_operators)
+    }
+
+    /// The past of some of a tenant's queries.
+    pub(crate) fn past<'a>(&'a self, id: TenantId, queries: &'a [QueryId]) -> Past<'a> {
+        Past { tenant: &self.tenants[&id], foremost: self.foremost(id, queries), queries, floor: self.history.floor }
     }
 
     /// A query, unless it has been deleted.
@@ -216,6 +226,7 @@ impl Tenants {
             bytes.extend_from_slice(piece);
             if bytes.len() == size {
                 query.set_fetched(answer.cut, &Changes::from_bytes(std::mem::take(bytes).into()));
+                self.events.push(TenantEvent::Changed(answer.query));
             }
         }
     }

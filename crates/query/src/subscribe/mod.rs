@@ -169,7 +169,7 @@ impl Watches {
         let Some(watch) = self.watches.get_mut(&key) else { return };
         watch.read_cut = None;
         if let Some(result) = result {
-            watch.receive(result);
+            watch.receive(result.cut, result.parts);
             if watch.held().iter().map(|rows| rows.size()).sum::<usize>() > PIECE_BYTES {
                 watch.holds_since = Some(now);
                 self.holders.entry(watch.tenant).or_default().insert((now, key));
@@ -191,7 +191,8 @@ impl Watches {
 
     fn tell_of_gap(&mut self, io: &mut dyn Io, key: WatchKey, tenants: &Tenants) {
         if let Some(since) = self.watches.get_mut(&key).and_then(|watch| watch.take_open_gap(tenants)) {
-            self.gateway(key).send(io, Reply::Suspended(key.id, since));
+            let obstacle = self.watches[&key].obstacle(since, tenants);
+            self.gateway(key).send(io, Reply::Suspended(key.id, since, obstacle));
         }
     }
 
@@ -272,6 +273,10 @@ impl Watches {
             };
             match admission {
                 Admission::Defer => self.defer(key, read.next(), subscription),
+                Admission::Fetch(answer) => {
+                    tenants.fetch_all(&subscription.queries, answer);
+                    self.defer(key, read.next(), subscription);
+                }
                 Admission::Reject(end_reason) => self.end(io, key, end_reason, tenants),
                 Admission::Serve(event, reached) => {
                     event.into_iter().for_each(|piece| self.gateway(key).send(io, Reply::Piece(key.id, piece)));
@@ -332,6 +337,12 @@ impl Watches {
             Next::AwaitCut(cut) => watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants),
             Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),
             Next::Held(cut, rows) => gateway.send(io, Reply::Held(key.id, cut, rows)),
+            Next::Behind(behind) => {
+                gateway.send(io, Reply::Behind(key.id, behind));
+                gateway.schedule(key.id, watch);
+            }
+            Next::Again => gateway.schedule(key.id, watch),
+            Next::Suspended => self.suspend_read(io, key, tenants),
             Next::Ended(end_reason) => self.end(io, key, end_reason, tenants),
             Next::Over => self.remove(key, tenants),
         }

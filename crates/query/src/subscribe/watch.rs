@@ -10,21 +10,23 @@
 //! No event is of a cut at which one of its queries is in a gap. The first cut after a gap brings one merged diff, even
 //! an empty one.
 
+mod partial;
 mod span;
 
 use std::{collections::VecDeque, io, sync::Arc, task::Poll, time::Duration};
 
 use bytes::{Buf, Bytes};
 use cutwater_protocol::{
-    Cut, Gaps, QueryId,
+    BehindFrom, Cut, Gaps, QueryId, StreamGaps,
     watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Span, Start, Subscription},
 };
 use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
 
+use self::partial::PartialState;
 use super::next_diffs::{NextDiff, NextDiffs};
 use crate::{
-    events::{ReadRequest, ReadResult, Requester, SignedRows, WatchKey},
+    events::{ReadRequest, Requester, SavedAnswer, SignedRows, WatchKey},
     schedule::Tenants,
     spool::SpoolEntryId,
     tenant::Query,
@@ -62,6 +64,7 @@ pub(crate) struct Watch {
     expander: Option<Expander>,
     /// With the failure of a query, if it has been cut short for that.
     span: Option<Box<(Span, Option<EndReason>)>>,
+    partial: Option<Box<PartialState>>,
 }
 
 enum State {
@@ -85,6 +88,8 @@ enum NextEvent {
     Diff(Cut),
     /// The end of a gap.
     Merged(Cut),
+    /// A diff at which or before which some tenant is behind, or a change of who is.
+    Partial(Cut),
 }
 
 /// A position within the first of a watch's next diffs.
@@ -112,6 +117,8 @@ pub(crate) enum Admission {
     Serve(Option<Piece>, Cut),
     /// Validate it again after the registry's next cut.
     Defer,
+    /// The same, and have this saved answer fetched meanwhile.
+    Fetch(SavedAnswer),
 }
 
 /// What a watch sends next.
@@ -125,6 +132,12 @@ pub(crate) enum Next {
     Read(Cut, ReadRequest),
     /// That the diff of this cut is held, for so many rows.
     Held(Cut, u64),
+    /// Who is behind.
+    Behind(Box<BehindFrom>),
+    /// Nothing, as its read waits for a gap to end.
+    Suspended,
+    /// Nothing in this turn.
+    Again,
     Ended(EndReason),
     /// It has sent the one answer that was asked for.
     Over,
@@ -169,7 +182,12 @@ impl Watch {
             state: State::Reading(PieceKind::Snapshot),
             expander: (!subscription.takes_chunks).then(Expander::default),
             span: subscription.span.as_ref().map(|_| Box::new((span, failure))),
+            partial: None,
         });
+        let kept = &subscription.queries[..queries.len() - span.added];
+        if let Err(admission) = watch.make_partial(subscription, kept, tenants) {
+            return Ok(admission);
+        }
         let since = queries.iter().map(|query| query.since).max().unwrap_or_default();
         let mut first = since.max(subscription.not_before).max(span.first.unwrap_or_default());
         // A first read waits out any gap. Only at the span's end is it known whether that outlasts the span.
@@ -202,7 +220,7 @@ impl Watch {
             }
         };
         // The client has no answers of those that are added.
-        let (kept, queries) = (&ids[..ids.len() - span.added], &queries[..ids.len() - span.added]);
+        let queries = &queries[..kept.len()];
         // A query that is there from the start may be much older.
         if let Some(younger) = queries.iter().position(|query| query.first_cut > cursor.max(start)) {
             return Ok(Admission::Reject(EndReason::Younger(younger)));
@@ -212,7 +230,8 @@ impl Watch {
         if watch.is_in_gap(kept, tenants) {
             return Ok(Admission::Reject(EndReason::Gone));
         }
-        let is_kept = |(NextEvent::Diff(cut) | NextEvent::Merged(cut))| cut >= subscription.not_before;
+        let is_kept =
+            |(NextEvent::Diff(cut) | NextEvent::Merged(cut) | NextEvent::Partial(cut))| cut >= subscription.not_before;
         if span.first.is_none() && cursor >= since && watch.next_event(tenants)?.is_none_or(is_kept) {
             let may_yet_differ = cursor.max(reached).next() < subscription.not_before;
             return Ok(if may_yet_differ { Admission::Defer } else { Admission::Accept(watch, None) });
@@ -229,6 +248,12 @@ impl Watch {
                 Poll::Ready(Err(failure)) => Admission::Reject(failure),
                 Poll::Pending => Admission::Defer,
             });
+        } else if watch.furthest_behind().is_some() {
+            watch.state = State::Reading(PieceKind::Merged);
+            return Ok(Admission::Accept(
+                watch,
+                Some((first, ReadRequest::Change(ids, cursor, kept.len(), Vec::new()))),
+            ));
         }
         let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
         let has_rows = tenants.history.recomputed.has_rows(&subscription.tenant, cursor);
@@ -253,6 +278,11 @@ impl Watch {
 
     /// Requests a read, in place of any earlier one.
     pub(crate) fn request_read(&mut self, key: WatchKey, cut: Cut, request: ReadRequest, tenants: &mut Tenants) {
+        if let Some(partial) = &mut self.partial
+            && !matches!(request, ReadRequest::Progress(_) | ReadRequest::Combined(..))
+        {
+            return partial.wanted = Some((cut, request));
+        }
         if let Some(earlier) = self.read_cut.replace(cut) {
             tenants.cancel_read(self.tenant, earlier, Requester::Watch(key));
         }
@@ -261,9 +291,13 @@ impl Watch {
 
     /// Takes the result of its read. A merged diff is sent even if it is empty: silence would mean that nothing had
     /// changed.
-    pub(crate) fn receive(&mut self, ReadResult { cut, parts, .. }: ReadResult) {
+    pub(crate) fn receive(&mut self, cut: Cut, parts: Vec<SignedRows>) {
         let State::Reading(kind) = self.state else { panic!("rows for a watch that requested none") };
         let kind = if kind == PieceKind::Diff && cut > self.cut.next() { PieceKind::Merged } else { kind };
+        let Some(kind) = self.settle(kind, &parts) else {
+            (self.state, self.cut) = (State::Following, cut);
+            return self.pass_read();
+        };
         if let Some(limit) = self.row_limit(kind, cut)
             && let rows = parts.iter().map(|part| part.rows.len() as u64).sum()
             && limit < rows
@@ -279,6 +313,12 @@ impl Watch {
         let runs = parts.iter().map(run).collect();
         let held = parts.into_iter().map(|part| part.rows).collect();
         self.state = State::Sending { kind, cut, runs, held };
+        self.pass_read();
+    }
+
+    /// It goes on from the cut of its read.
+    fn pass_read(&mut self) {
+        self.move_behind();
         self.next_diffs = NextDiffs::new(self.queries.len());
         self.invalidate();
     }
@@ -291,12 +331,13 @@ impl Watch {
     /// The cut after which it has yet to send the diffs, unless there are none to send.
     pub(crate) fn needs_diffs_after(&self) -> Option<Cut> {
         let cut = if let State::Sending { cut, .. } = self.state { cut } else { self.cut };
+        let cut = self.furthest_behind().unwrap_or(cut);
         (matches!(self.start, Start::Snapshot | Start::After(_)) && !self.is_settled()).then_some(cut)
     }
 
     /// Whether it has sent all that the history has for it.
     pub(super) fn is_settled(&self) -> bool {
-        self.is_current && self.next_diffs.first().is_none()
+        self.is_current && self.next_diffs.first().is_none() && !self.has_untold()
     }
 
     /// One of its queries has a diff. A tenant and its fork may both say so.
@@ -315,7 +356,7 @@ impl Watch {
 
     /// Its cut for a watermark.
     pub(super) fn sent_through(&self, tenants: &mut Tenants) -> Cut {
-        if !self.is_current {
+        if !self.is_current || self.has_untold() {
             return Cut(0);
         }
         let reached = tenants.cut_of(self.tenant, &self.queries);
@@ -350,6 +391,11 @@ impl Watch {
 
     /// The next thing to send, as far as its credit allows.
     pub(crate) fn next(&mut self, tenants: &mut Tenants) -> io::Result<Next> {
+        if self.partial.is_some()
+            && let Some(next) = self.next_of_partial(tenants)?
+        {
+            return Ok(next);
+        }
         if self.span.is_some()
             && let Some(next) = self.next_of_span(tenants)?
         {
@@ -378,7 +424,7 @@ impl Watch {
                 runs: split_front(runs, room, &mut self.expander),
                 last: runs.is_empty(),
             },
-            State::Following if self.has_lost_diffs(tenants) || self.is_in_gap(&self.queries, tenants) => {
+            State::Following if self.is_lost(tenants) => {
                 return Ok(Next::Ended(EndReason::Gone));
             }
             State::Following => match self.next_event(tenants)? {
@@ -390,6 +436,7 @@ impl Watch {
                     self.state = State::Reading(PieceKind::Merged);
                     return Ok(Next::Read(cut, ReadRequest::Sum(self.queries.clone(), self.cut)));
                 }
+                Some(NextEvent::Partial(_)) => unreachable!("a partial watch has read that"),
                 None => {
                     let reached = tenants.foremost(self.tenant, &self.queries).cut;
                     let ahead = self.next_diffs.cut().filter(|&cut| cut > reached && self.read_cut != Some(cut));
@@ -420,14 +467,38 @@ impl Watch {
         }
     }
 
+    /// Whether no diffs lead on from its cut.
+    fn is_lost(&self, tenants: &Tenants) -> bool {
+        self.has_lost_diffs(tenants) || self.is_in_gap(&self.queries, tenants)
+    }
+
+    /// The cuts at which it has no event.
     fn gaps(&self, tenants: &Tenants) -> Gaps {
-        tenants.foremost(self.tenant, &self.queries).suspensions.gaps_of(&self.queries)
+        match (&self.partial, &self.state) {
+            (Some(partial), State::Reading(PieceKind::Diff | PieceKind::Merged)) => {
+                tenants.past(self.tenant, &self.queries).gaps_after((self.cut, &partial.behind))
+            }
+            _ => self.stream_gaps(tenants).all,
+        }
+    }
+
+    /// Those, and the cuts at which each tenant is behind.
+    fn stream_gaps(&self, tenants: &Tenants) -> StreamGaps {
+        if self.partial.is_some() {
+            return tenants.past(self.tenant, &self.queries).gaps();
+        }
+        let all = tenants.foremost(self.tenant, &self.queries).suspensions.gaps_of(&self.queries);
+        StreamGaps { all, ..StreamGaps::default() }
     }
 
     /// Whether its cut has turned out to be within a gap. Only an evaluator that missed the gap can have served that.
     fn is_in_gap(&self, queries: &[QueryId], tenants: &Tenants) -> bool {
         let foremost = tenants.foremost(self.tenant, queries);
-        foremost.suspensions.gaps_of(queries).contains(self.cut) && self.cut <= foremost.cut
+        let is_within = match &self.partial {
+            Some(partial) => tenants.past(self.tenant, queries).is_in_gap(self.cut, &partial.behind),
+            None => foremost.suspensions.gaps_of(queries).contains(self.cut),
+        };
+        is_within && self.cut <= foremost.cut
     }
 
     fn next_event(&mut self, tenants: &Tenants) -> io::Result<Option<NextEvent>> {
@@ -442,11 +513,13 @@ impl Watch {
         }
         // A fork may have taken some of its queries further than the others.
         let foremost = tenants.foremost(self.tenant, &self.queries);
-        let next = self.next_diffs.cut().filter(|&cut| cut <= foremost.cut);
-        let gaps = foremost.suspensions.gaps_of(&self.queries);
-        let event = match gaps.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
-            Some(gap) => gaps.first_outside(gap).map(NextEvent::Merged),
-            None => next.map(NextEvent::Diff),
+        let gaps = self.stream_gaps(tenants);
+        let bounds = gaps.tenants.values().filter_map(|gaps| gaps.next_bound(self.cut));
+        let next = bounds.chain(self.next_diffs.cut()).min().filter(|&cut| cut <= foremost.cut);
+        let is_partial = |cut| self.furthest_behind().is_some() || !gaps.tenants_at(cut).is_empty();
+        let event = match gaps.all.first_within(self.cut.next()).filter(|&gap| next.is_none_or(|diff| diff >= gap)) {
+            Some(gap) => gaps.all.first_outside(gap).map(NextEvent::Merged),
+            None => next.map(|cut| if is_partial(cut) { NextEvent::Partial(cut) } else { NextEvent::Diff(cut) }),
         };
         (self.has_gaps, self.is_current) = (!gaps.is_empty(), event.is_none());
         Ok(event)

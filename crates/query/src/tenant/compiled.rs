@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::shape::{Instance, Templates, Text};
+use cutwater_datalog::{
+    preserved::Preserved,
+    query_tenancy,
+    shape::{Instance, Templates, Text},
+};
 use cutwater_engine::{OverBudget, Patience};
-use cutwater_protocol::QueryId;
-use cutwater_tenant::{Basis, Tenant as Engine};
+use cutwater_protocol::{QueryId, Tenants};
+use cutwater_tenant::{Basis, Rules, Tenant as Engine};
 use cutwater_topology::{Network, Quota, ViewId};
 
 /// Why a query has to end.
@@ -33,6 +37,14 @@ pub(crate) struct QueryText {
     pub(crate) patience: Patience,
 }
 
+/// How a query treats the tenants in its views.
+pub(super) enum Tenancy {
+    /// It keeps them apart, in these columns of its relations, and in this one of its answer.
+    Apart(Preserved, usize),
+    /// It does not, in the rule that this names.
+    Mixed(String),
+}
+
 /// A query that is ready to start.
 pub(crate) struct CompiledQuery {
     pub(super) instance: Instance,
@@ -43,6 +55,8 @@ pub(crate) struct CompiledQuery {
     pub(crate) views: Vec<ViewId>,
     /// Those that only rules name which its answer does not need.
     pub(super) unread_views: Vec<ViewId>,
+    /// Only the operator's can have any.
+    pub(super) tenancy: Option<Arc<Tenancy>>,
 }
 
 impl Compiler {
@@ -56,11 +70,18 @@ impl Compiler {
 
 impl CompiledQuery {
     /// Adds it to an engine. One that has run before has a basis.
-    pub(super) fn start(&self, engine: &mut Engine, query: QueryId, basis: Option<Basis>) {
+    pub(super) fn start(&self, engine: &mut Engine, query: QueryId, basis: Option<Basis>, without: Option<&Tenants>) {
+        let rules = match (without, self.tenancy.as_deref()) {
+            (None, _) => Rules::from(&self.instance),
+            (Some(tenants), Some(Tenancy::Apart(columns, _))) => {
+                Rules::Plan(query_tenancy::without(self.instance.plan(), columns, tenants).into())
+            }
+            (Some(_), _) => panic!("only a query that keeps tenants apart goes on without some"),
+        };
         let views = Vec::from_iter(self.views.iter().map(|view| view.0));
         match basis {
-            Some(basis) => engine.restore(query, &self.instance, &views, basis),
-            None => engine.add(query, &self.instance, &views),
+            Some(basis) => engine.restore(query, rules, &views, basis),
+            None => engine.add(query, rules, &views),
         }
         engine.run_until(query, self.patience.clone());
     }
@@ -93,7 +114,9 @@ impl QueryText {
         let views = Vec::from_iter(instance.template.plan.inputs().filter_map(|(_, input)| find(&input.name)));
         let named = instance.template.views.iter().filter(|_| instance.template.views.len() > views.len());
         let unread_views = named.filter_map(|view| find(&view.name)).filter(|view| !views.contains(view)).collect();
+        let tenancy = is_operator.then(|| tenancy(&instance, &|name| network.views[&find(name)?].tenant_column()));
         Ok(CompiledQuery {
+            tenancy: tenancy.flatten().map(Arc::new),
             instance,
             plan_bytes,
             views,
@@ -102,4 +125,19 @@ impl QueryText {
             patience: self.patience.clone(),
         })
     }
+}
+
+/// That of a query, given the column that names the tenants in each view; `None` if its answer has no tenant's rows.
+fn tenancy(instance: &Instance, of_view: &dyn Fn(&str) -> Option<usize>) -> Option<Tenancy> {
+    let plan = instance.plan();
+    Some(match query_tenancy::columns(&plan, of_view) {
+        Ok(columns) => {
+            let of_answer = plan.outputs().find_map(|(answer, _)| columns.get(&answer).copied())?;
+            Tenancy::Apart(columns, of_answer)
+        }
+        Err(mixing) => {
+            let (text, views) = (instance.text().join(), &instance.template.views);
+            Tenancy::Mixed(format!("does not keep tenants apart {}", mixing.describe(&text, views, of_view)))
+        }
+    })
 }

@@ -30,7 +30,7 @@ impl Tenant {
         }
         let Some(query) = self.queries.swap_remove(&id) else { return false };
         let Query { registered, first_cut, since, last_answered: due, failure: earlier, plan_bytes, text, .. } = *query;
-        let reached = self.suspensions.gaps_of(&[id]).last_outside(reached);
+        let reached = self.suspensions.last_answered(id, reached);
         let last_answered = failure.and((since <= reached).then_some(reached));
         text.iter().for_each(|text| text.patience.end());
         self.plan_bytes -= plan_bytes;

@@ -8,9 +8,10 @@
 //! The views of a storm come one after the other. While a tenant waits for the last, it *stages ahead* the large ones
 //! that have come: their rows go into its tables, but no query runs. It then makes no commit before that cut's.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use cutwater_protocol::{Cut, QueryId};
+use cutwater_protocol::{Cut, Marks, QueryId};
+use cutwater_rows::Changes;
 use cutwater_tenant::Basis;
 
 use super::{
@@ -257,6 +258,11 @@ impl Tenant {
         }
     }
 
+    /// A query's present answer, if no task has to work that out.
+    pub(super) fn known_answer(&self, id: QueryId) -> Option<Arc<Changes>> {
+        self.suspensions.answers.get(&id).cloned().or_else(|| self.queries[&id].answer.upgrade())
+    }
+
     /// Gives a task the reads whose cut has been reached, as many as fit: those of saves, or else those of watches.
     fn take_reads(
         &mut self,
@@ -273,7 +279,14 @@ impl Tenant {
             let Some(due) = reads.first_entry().filter(|due| due.key().0.max(history.start) <= self.cut) else {
                 return;
             };
-            let ((requested, requester), request) = due.remove_entry();
+            let ((requested, requester), mut request) = due.remove_entry();
+            if let ReadRequest::Combined(_, combinations) = &mut request {
+                let read =
+                    AsOfRead { combinations: std::mem::take(combinations), ..AsOfRead::new(requester, requested) };
+                if self.take_combinations(read, history, input, output) {
+                    continue;
+                }
+            }
             let has_diffs =
                 |ids: &[QueryId], after| ids.iter().all(|id| self.queries.get(id).is_some_and(|it| it.since <= after));
             let (ids, not_before, less) = match &request {
@@ -288,7 +301,10 @@ impl Tenant {
                     input.sums.push((requester, requested, diffs));
                     continue;
                 }
-                ReadRequest::Progress(_) | ReadRequest::Sum(..) | ReadRequest::Change(..) => {
+                ReadRequest::Progress(_)
+                | ReadRequest::Sum(..)
+                | ReadRequest::Change(..)
+                | ReadRequest::Combined(..) => {
                     if let Requester::Watch(key) = requester {
                         events.push(TenantEvent::CutReached(key));
                     }
@@ -309,7 +325,7 @@ impl Tenant {
             let cut = match (&request, requester) {
                 (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),
                 // Only an evaluator that has missed a gap can have served such a cursor. It expires as if trimmed.
-                (_, Requester::Save(id, _)) if gaps.contains(requested) => {
+                (_, Requester::Save(id, _)) if self.suspensions.marks_at(id, requested) == Marks::All => {
                     self.queries.entry(id).and_modify(|query| query.trimmed = query.trimmed.max(requested.next()));
                     events.push(TenantEvent::ReadCompleted(ReadResult {
                         requester,
@@ -328,7 +344,7 @@ impl Tenant {
                 self.suspensions.reads.insert((requested, requester), request);
                 continue;
             };
-            let mut read = AsOfRead { requester, cut, sums: Vec::new(), queries: Vec::with_capacity(ids.len()) };
+            let mut read = AsOfRead { queries: Vec::with_capacity(ids.len()), ..AsOfRead::new(requester, cut) };
             if let ReadRequest::Change(_, after, ..) = request {
                 read.sums.extend(ids[..kept].iter().map(|&id| history.diffs.reader(id, after.next(), cut)));
                 input.read_bytes += read.sums.iter().map(DiffReader::size).sum::<usize>();
@@ -337,7 +353,7 @@ impl Tenant {
                 let present = query.last_answered.map_or(self.cut, |last| last.min(self.cut));
                 let since = history.diffs.reader(id, cut.min(present).next(), present);
                 let earlier = less.get(index).cloned().unwrap_or_default();
-                if let Some(answer) = self.suspensions.answers.get(&id).cloned().or_else(|| query.answer.upgrade()) {
+                if let Some(answer) = self.known_answer(id) {
                     output.answers.insert(id, answer);
                 }
                 // The present answer is built once, however many read it.

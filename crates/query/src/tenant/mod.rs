@@ -4,6 +4,8 @@
 //! runs on any thread, and [`Tenant::finish`] takes the engine back and publishes the results. A tenant has at most one
 //! task at a time. A long one comes back *paused* after each turn, and is given the deletions and saves that are due.
 
+mod behind;
+mod combination;
 mod compiled;
 mod diff;
 mod ending;
@@ -30,7 +32,7 @@ use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Tenant as Engine, Usage};
-use cutwater_topology::{QuotaTable, Quotas, RevisionId, ViewId};
+use cutwater_topology::{QuotaTable, Quotas, RevisionId, Shard, ViewId};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
@@ -44,10 +46,13 @@ use crate::{
 };
 
 pub(crate) use self::{
+    behind::Past,
+    combination::{Combination, Lack},
     compiled::{Compiler, QueryText},
     fork::Fork,
     frontier::Step,
     query::Query,
+    suspension::marks_for,
     task::Task,
 };
 
@@ -187,6 +192,15 @@ impl Tenant {
         engine.set_budget(budget(revisions.highest_quotas(&self.name, former)));
         engine.set_budget(budget(quotas));
         (self.quotas, self.quotas_of) = (quotas, Some(revisions.at(self.cut.next()).id));
+    }
+
+    fn is_operator(&self) -> bool {
+        *self.name == *Shard::OPERATOR
+    }
+
+    /// Whether a query has been compiled, or has ended.
+    pub(crate) fn has_compiled(&self, id: QueryId) -> bool {
+        self.queries.get(&id).is_none_or(|query| !self.uncompiled.contains_key(&(query.registered, id)))
     }
 
     /// A query, unless it has been deleted or given up.

@@ -45,7 +45,7 @@ impl Tenant {
             let mut engine = Engine::new(budget);
             views.into_iter().for_each(|(view, rows)| engine.change(view.0, &rows));
             for (id, text) in &texts {
-                text.compile(usize::MAX).ok()?.start(&mut engine, *id, Some(Basis::Passed));
+                text.compile(usize::MAX).ok()?.start(&mut engine, *id, Some(Basis::Passed), None);
             }
             let has_failed = engine.commit(u64::MAX)?.iter().any(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
             (!has_failed).then(|| texts.iter().map(|&(id, _)| sorted(&engine.answer(id))).collect())

@@ -227,6 +227,7 @@ impl Tenant {
             events.push(TenantEvent::OpenView(view, cut));
         }
         self.unread_views.extend(compiled.unread_views.iter().map(|&view| (id, view)));
+        self.suspensions.tenancies.extend(compiled.tenancy.clone().map(|tenancy| (id, tenancy)));
         self.uncompiled.remove(&(cut, id));
         self.unstarted.insert((cut, id), Arc::new(compiled));
     }

@@ -4,11 +4,15 @@
 use std::{collections::BTreeMap, sync::Weak};
 
 use cutwater_log_client::registry::QueryAttribute;
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, SourcePositions, Tenants};
 use cutwater_rows::{Changes, Sign};
+use cutwater_runtime::decode;
 use cutwater_topology::Network;
 
-use super::compiled::QueryText;
+use super::{
+    behind::{GapNote, split_prefix},
+    compiled::QueryText,
+};
 
 /// What is known of a query besides its answer.
 #[derive(Default)]
@@ -57,11 +61,27 @@ pub(crate) struct Saved {
     pub(crate) size: usize,
     /// Its rows, if they have been fetched or there are none.
     pub(crate) rows: Option<Changes>,
+    /// The tenants whose gaps it is in. Of an acknowledged answer, that is known only with its rows.
+    pub(super) lacks: Option<Tenants>,
+    /// Those of its cut, if it has a note.
+    pub(super) positions: Option<SourcePositions>,
 }
 
 impl Saved {
+    /// Whether it is known to lack any tenants.
+    pub(super) fn is_partial(&self) -> bool {
+        self.lacks.as_ref().is_some_and(|tenants| !tenants.is_empty())
+    }
+
     fn new(since: Cut, cut: Cut, size: u64) -> Saved {
-        Saved { since, cut, size: size as usize, rows: (size == 0).then(Changes::default) }
+        Saved {
+            since,
+            cut,
+            size: size as usize,
+            rows: (size == 0).then(Changes::default),
+            lacks: (size == 0).then(Tenants::new),
+            positions: None,
+        }
     }
 }
 
@@ -98,13 +118,26 @@ impl Query {
 
     /// Whether the registry has its answer at a cut that the history has passed, or is about to show that it has.
     pub(crate) fn has_saved(&self, cut: Cut) -> bool {
-        let is_lost = self.is_unsavable(cut) || self.is_postponed(cut) && self.savable().all(|acked| acked != cut);
+        let is_lost = self.saved_as(cut).is_some_and(Saved::is_partial)
+            || self.is_unsavable(cut)
+            || self.is_postponed(cut) && self.savable().all(|acked| acked != cut);
         self.saved_at(cut).is_some() || self.acked.iter().any(|acked| acked.cut == cut) && !is_lost
     }
 
-    /// Its answer at a cut, if the registry has that.
+    /// Its answer at a cut, if the registry has that with all tenants' rows.
     pub(crate) fn saved_at(&self, cut: Cut) -> Option<&Saved> {
-        self.all_saved().find(|saved| (saved.since..=saved.cut).contains(&cut))
+        let mut whole = self.all_saved().filter(|saved| !saved.is_partial());
+        whole.find(|saved| (saved.since..=saved.cut).contains(&cut))
+    }
+
+    /// The answer that the registry knows by this cut, whomever it lacks.
+    pub(super) fn saved_as(&self, cut: Cut) -> Option<&Saved> {
+        self.gap_answers.get(&cut).or_else(|| self.acked.iter().find(|acked| acked.cut == cut)?.saved.as_deref())
+    }
+
+    /// The cuts of its acknowledged cursors.
+    pub(super) fn acked_cuts(&self) -> impl Iterator<Item = Cut> {
+        self.acked.iter().map(|acked| acked.cut)
     }
 
     /// The answer that the registry knows by this cut, unless it is in memory.
@@ -118,9 +151,13 @@ impl Query {
 
     /// That answer has been fetched.
     pub(crate) fn set_fetched(&mut self, cut: Cut, rows: &Changes) {
+        let (lacks, rows) = split_prefix(rows);
         let acked = self.acked.iter_mut().filter_map(|acked| acked.saved.as_deref_mut());
         let both = acked.chain(self.gap_answers.get_mut(&cut));
-        both.filter(|saved| saved.cut == cut).for_each(|saved| saved.rows = Some(rows.clone()));
+        for saved in both.filter(|saved| saved.cut == cut) {
+            saved.rows = Some(rows.clone());
+            saved.lacks.get_or_insert(lacks.clone());
+        }
     }
 
     /// Applies a row of the registry about its acknowledgements, its saved answers or its work.
@@ -139,8 +176,13 @@ impl Query {
                 acked.filter(|it| it.cut == cut).for_each(|it| it.is_postponed = sign == Sign::Insert);
             }
             (Sign::Insert, QueryAttribute::Deleted) => self.is_deleted = true,
-            (Sign::Insert, QueryAttribute::GapAnswer { since, cut, size, .. }) => {
-                self.gap_answers.insert(cut, Saved::new(since, cut, size));
+            (Sign::Insert, QueryAttribute::GapAnswer { since, cut, size, note, .. }) => {
+                let note = (!note.is_empty()).then(|| decode(note).expect("a note that an evaluator has written"));
+                let (lacks, positions) = note.map(|GapNote { lacks, positions }| (lacks, positions)).unzip();
+                self.gap_answers.insert(
+                    cut,
+                    Saved { lacks: Some(lacks.unwrap_or_default()), positions, ..Saved::new(since, cut, size) },
+                );
             }
             (Sign::Delete, QueryAttribute::GapAnswer { cut, .. }) => _ = self.gap_answers.remove(&cut),
             _ => {}

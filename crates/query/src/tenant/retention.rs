@@ -14,7 +14,7 @@ use std::{
     io,
 };
 
-use cutwater_protocol::{Cut, Gaps, QueryId};
+use cutwater_protocol::{Cut, Gaps, Marks, QueryId, SourcePositions};
 
 use super::Tenant;
 use crate::{
@@ -37,6 +37,8 @@ pub(crate) struct GapAnswers {
     pub(crate) without_room: BTreeSet<Cut>,
     /// The cuts whose answers have had to share the logs with those of an earlier gap that is over.
     crowded: BTreeSet<Cut>,
+    /// For the operator, the positions of their cuts.
+    pub(crate) positions: BTreeMap<Cut, SourcePositions>,
     /// Whether it may have any.
     pub(crate) are_saved: bool,
 }
@@ -142,6 +144,11 @@ impl Tenant {
         // Nothing is known of the gaps before the history began.
         let live = self.queries.values().filter(|query| query.failure.is_none());
         let floor = history.floor.max(live.map(|query| query.first_cut).min().unwrap_or_default());
+        // A partial watch's acknowledged cursor needs the answers from before the gaps that it is in.
+        let partial = self.partial_acks(events);
+        let end_of_use = |tenant: &Tenant, cut: Cut| {
+            tenant.end_of_wait(cut, floor).filter(|&end| partial.range(cut.next()..end).next().is_none())
+        };
         let is_over = |cut: Cut, end: Option<Cut>| {
             end.is_some_and(|end| {
                 let is_long_ago = present.0.saturating_sub(end.0) > GAP_ANSWER_LIFETIMES * (end.0 - cut.0);
@@ -149,9 +156,11 @@ impl Tenant {
             })
         };
         let saved = BTreeSet::from_iter(self.queries.values().flat_map(|query| query.gap_answers.keys().copied()));
-        let saved = BTreeMap::from_iter(saved.into_iter().map(|cut| (cut, self.end_of_wait(cut, floor))));
+        let saved = BTreeMap::from_iter(saved.into_iter().map(|cut| (cut, end_of_use(self, cut))));
         self.gap_answers.are_saved = !saved.is_empty();
-        let useless = saved.iter().filter(|&(&cut, &end)| is_over(cut, end));
+        // The other copy may have a gap that this one has missed. It would save those answers again, and hold the floor each time.
+        let own = BTreeSet::from_iter(self.suspensions.cuts_before_gaps().map(|(_, cut)| cut));
+        let useless = saved.iter().filter(|&(&cut, &end)| is_over(cut, end) && (cut < floor || own.contains(&cut)));
         events.extend(useless.map(|(&cut, _)| TenantEvent::DropGapAnswers(self.id, cut)));
 
         self.gap_answers.refused.retain(|&(cut, _)| cut >= floor);
@@ -160,7 +169,8 @@ impl Tenant {
         let earlier = std::mem::take(&mut self.gap_answers.due);
         let before_gaps = self.suspensions.cuts_before_gaps().filter(|&(id, cut)| cut >= self.queries[&id].since);
         let mut cuts = BTreeSet::from_iter(before_gaps.map(|(_, cut)| cut));
-        cuts.retain(|&cut| cut >= floor && !is_over(cut, self.end_of_wait(cut, floor)));
+        self.gap_answers.positions.retain(|cut, _| cuts.contains(cut));
+        cuts.retain(|&cut| cut >= floor && !is_over(cut, end_of_use(self, cut)));
         let mut awaits_room = None;
         for cut in cuts {
             // Those are dropped by the time that the floor is at this cut.
@@ -186,10 +196,17 @@ impl Tenant {
     /// A query that has no answer there is in no such watch, so its gaps do not count. But the other copy may have saved one at a
     /// cut that is within a gap here, if that gap has begun at a cut that was already served.
     pub(super) fn end_of_wait(&self, cut: Cut, floor: Cut) -> Option<Cut> {
-        let answered = self.queries.iter().filter(|(_, query)| cut >= floor || query.has_saved(cut));
+        let answered = self
+            .queries
+            .iter()
+            .filter(|(_, query)| cut >= floor || query.has_saved(cut) || query.gap_answers.contains_key(&cut));
         let gaps = answered.filter_map(|(&id, query)| {
-            Some(self.suspensions.gaps_of(&[id]))
-                .filter(|own| !own.contains(cut) || query.gap_answers.contains_key(&cut))
+            let (mut gaps, saved) = (self.suspensions.gaps.get(&id)?.clone(), query.gap_answers.get(&cut));
+            // Nobody waits there for the tenants that the answer lacks.
+            let noted = saved.and_then(|saved| saved.lacks.clone());
+            let lacks = noted.unwrap_or_else(|| gaps.tenants_at(cut));
+            gaps.tenants.retain(|tenant, _| !lacks.contains(tenant));
+            Some(gaps.any()).filter(|own| !own.contains(cut) || saved.is_some())
         });
         let gaps = gaps.fold(Gaps::default(), |all, own| all.union(&own));
         gaps.first_outside(cut.next().max(floor)).filter(|&end| end <= self.cut)
@@ -205,7 +222,8 @@ impl Tenant {
         let (mut suspended, mut others) = (Vec::new(), Vec::new());
         for (&id, query) in self.queries.iter().filter(|(_, query)| query.failure.is_none() && query.since <= cut) {
             let own = self.suspensions.gaps_of(&[id]);
-            if own.contains(cut)
+            let marks = self.suspensions.marks_at(id, cut);
+            if marks == Marks::All
                 || query.gap_answers.contains_key(&cut)
                 || self.gap_answers.refused.contains(&(cut, id))
             {
@@ -217,7 +235,8 @@ impl Tenant {
                     history.diffs.last_cut(id, cut)?.max(last_bound(&own, cut)).unwrap_or_default().max(query.since)
                 }
             };
-            if own.contains(cut.next()) { &mut suspended } else { &mut others }.push(((cut, id), since));
+            let begins_a_gap = self.suspensions.marks_at(id, cut.next()) != marks;
+            if begins_a_gap { &mut suspended } else { &mut others }.push(((cut, id), since));
         }
         Ok(if suspended.is_empty() { others } else { suspended })
     }

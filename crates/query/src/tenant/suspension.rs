@@ -4,16 +4,23 @@
 //! gap's first cut such a query leaves the engine, and its last answer is kept. At the gap's end it starts again from
 //! scratch, and the difference from that answer is its one diff. A query that starts within a gap has kept no rows.
 //!
-//! A watch has the gaps of all its queries, and no event of it is of a cut within one. Its other queries' diffs are merged
+//! An operator's query that keeps tenants apart is not suspended for the gaps of single tenants. At either end of one it starts again from
+//! scratch, without the tenants that any of its views lacks. So their rows leave its answer and come back, and it has their gaps as its own.
+//!
+//! A watch has the gaps of all its queries, and unless it is [partial](super::behind), no event of it is of a cut within one. Its other queries' diffs are merged
 //! across the gap, so a tenant's history reaches back to the last cut up to the floor that is in none of its gaps,
 //! while the disk has room.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use cutwater_protocol::{Cut, Gaps, QueryId};
+use cutwater_protocol::{Cut, Gaps, Marks, QueryId, StreamGaps, Tenants};
 use cutwater_rows::Changes;
+use cutwater_topology::{Network, Shard};
 
-use super::{Tenant, switch::Switch};
+use super::{Tenant, compiled::Tenancy, switch::Switch};
 use crate::{
     backlog::Backlog,
     earliest,
@@ -29,26 +36,65 @@ pub(crate) struct Suspensions {
     /// The same from a manifest, until the tenant has come to its cut and suspended them again.
     restored: BTreeMap<QueryId, Arc<Changes>>,
     /// Each query's gaps, up to the tenant's cut or the manifest's.
-    gaps: BTreeMap<QueryId, Gaps>,
+    pub(super) gaps: BTreeMap<QueryId, StreamGaps>,
+    /// The tenants that each query in the engine is without, if any.
+    without: BTreeMap<QueryId, Tenants>,
+    /// That of each query that has one, from its compilation on.
+    pub(super) tenancies: BTreeMap<QueryId, Arc<Tenancy>>,
     /// The reads that wait for a gap to end.
     pub(crate) reads: BTreeMap<(Cut, Requester), ReadRequest>,
 }
 
+/// What the marks of a view mean to a tenant. Only the operator can do without some of its rows.
+pub(crate) fn marks_for(tenant: &str, marks: Marks) -> Marks {
+    match tenant {
+        Shard::OPERATOR => marks,
+        _ if marks.include(tenant) => Marks::All,
+        _ => Marks::default(),
+    }
+}
+
 impl Suspensions {
-    /// The cuts at which any of these queries has no answer.
-    pub(crate) fn gaps_of(&self, queries: &[QueryId]) -> Gaps {
-        let queries = if self.gaps.is_empty() { &[] } else { queries };
-        queries.iter().filter_map(|query| self.gaps.get(query)).fold(Gaps::default(), |all, gaps| all.union(gaps))
+    /// Which of its gaps a query is in at a cut.
+    pub(super) fn marks_at(&self, query: QueryId, cut: Cut) -> Marks {
+        self.gaps.get(&query).map(|gaps| gaps.at(cut)).unwrap_or_default()
     }
 
-    /// The cuts at which any query has no answer.
+    /// The column of a query's answer that names the tenant, if it keeps tenants apart.
+    pub(super) fn column(&self, query: QueryId) -> Option<usize> {
+        if let Tenancy::Apart(_, column) = **self.tenancies.get(&query)? { Some(column) } else { None }
+    }
+
+    /// What is to be said of a query, if it does not.
+    pub(super) fn mixing(&self, query: QueryId) -> Option<&str> {
+        if let Tenancy::Mixed(why) = &**self.tenancies.get(&query)? { Some(why) } else { None }
+    }
+
+    /// The cuts at which any of these queries has no whole answer.
+    pub(crate) fn gaps_of(&self, queries: &[QueryId]) -> Gaps {
+        let queries = if self.gaps.is_empty() { &[] } else { queries };
+        queries
+            .iter()
+            .filter_map(|query| self.gaps.get(query))
+            .fold(Gaps::default(), |all, gaps| all.union(&gaps.any()))
+    }
+
+    /// The last cut up to this one at which a query has an answer, whole or not.
+    pub(super) fn last_answered(&self, query: QueryId, through: Cut) -> Cut {
+        self.gaps.get(&query).map_or(through, |gaps| gaps.all.last_outside(through))
+    }
+
+    /// The cuts at which any query has none.
     pub(super) fn all_gaps(&self) -> Gaps {
-        self.gaps.values().fold(Gaps::default(), |all, gaps| all.union(gaps))
+        self.gaps.values().fold(Gaps::default(), |all, gaps| all.union(&gaps.any()))
     }
 
     /// For each gap of each query, the last cut before it.
     pub(super) fn cuts_before_gaps(&self) -> impl Iterator<Item = (QueryId, Cut)> {
-        self.gaps.iter().flat_map(|(&id, gaps)| gaps.bounds().step_by(2).map(move |first| (id, first.previous())))
+        self.gaps.iter().flat_map(|(&id, gaps)| {
+            let each = gaps.tenants.values().chain([&gaps.all]).flat_map(Gaps::iter);
+            each.map(move |(first, _)| (id, first.previous())).filter(|&(_, before)| !gaps.all.contains(before))
+        })
     }
 
     /// Forgets the gaps of a query that have ended by a cut, and returns where the last of them did.
@@ -71,35 +117,43 @@ impl Suspensions {
         self.gaps.extend(from.gaps.get(&query).map(|gaps| (query, gaps.clone())));
         self.answers.extend(from.answers.get(&query).map(|answer| (query, answer.clone())));
         self.restored.extend(from.restored.get(&query).map(|answer| (query, answer.clone())));
+        self.tenancies.extend(from.tenancies.get(&query).map(|tenancy| (query, tenancy.clone())));
         self.answers.contains_key(&query)
     }
 
     /// Adds a query's gaps up to a cut, and its last answer if it is suspended there. Fails if that is gone.
     pub(super) fn keep(&self, query: QueryId, cut: Cut, kept: &mut Kept) -> Option<()> {
+        kept.tenant_columns.extend(self.column(query).map(|column| (query, column)));
         let Some(mut gaps) = self.gaps.get(&query).cloned() else { return Some(()) };
-        let answer = match gaps.contains(cut) {
+        let answer = match gaps.all.contains(cut) {
             true => Some(self.answers.get(&query).filter(|_| gaps.next_bound(cut).is_none())?.clone()),
             false => None,
         };
-        gaps.set(cut.next(), answer.is_some());
+        gaps.set(cut.next(), &gaps.at(cut));
         kept.gaps.extend((!gaps.is_empty()).then_some((query, (gaps, answer))));
         Some(())
     }
 
     /// Takes those back.
     pub(super) fn restore(&mut self, query: QueryId, kept: &mut Kept) {
+        let apart = |column| (query, Arc::new(Tenancy::Apart(Default::default(), column)));
+        self.tenancies.extend(kept.tenant_columns.remove(&query).map(apart));
         if let Some((gaps, answer)) = kept.gaps.remove(&query) {
             self.gaps.insert(query, gaps);
             self.restored.extend(answer.map(|answer| (query, answer)));
         }
     }
 
-    /// Forgets a query, but for its gaps before the last cut at which it has an answer.
+    /// Forgets a query, but for its tenancy and its gaps before the last cut at which it has an answer.
     pub(super) fn end(&mut self, query: QueryId, last_answered: Option<Cut>) {
+        if last_answered.is_none() {
+            self.tenancies.remove(&query);
+        }
+        self.without.remove(&query);
         self.answers.remove(&query);
         self.restored.remove(&query);
         if let Some((mut gaps, last)) = self.gaps.remove(&query).zip(last_answered) {
-            gaps.set(last.next(), false);
+            gaps.set(last.next(), &Marks::default());
             self.gaps.extend((!gaps.is_empty()).then_some((query, gaps)));
         }
     }
@@ -111,56 +165,88 @@ impl Tenant {
         !self.suspensions.gaps.is_empty() || self.gap_answers.are_saved
     }
 
+    /// What is to be said of a query, if it would wait with any tenant of a program that does not.
+    pub(crate) fn why_waits(&self, query: QueryId, network: &Network) -> Option<String> {
+        let mut views = self.views_of(&[query]).into_iter().filter_map(|view| network.views.get(&view));
+        self.suspensions.mixing(query).map(str::to_owned).or_else(|| {
+            let name = &views.find(|view| network.widens_gaps(view))?.name;
+            Some(format!("reads the view `{name}`, whose `tenant_column` must name the column in which its program has the tenant"))
+        })
+    }
+
     /// The next cut at which a query may have to be suspended or resumed.
     pub(super) fn next_switch(&self, backlog: &Backlog) -> Option<Cut> {
         let mut next = None;
         for (view, gaps) in &backlog.gaps {
             let Some(readers) = self.views.get(view).map(|state| &state.readers) else { continue };
             let Some(&(first, _)) = readers.first() else { continue };
-            let gaps = gaps.of(&self.name);
+            let own = (!self.is_operator()).then(|| StreamGaps { all: gaps.of(&self.name), ..StreamGaps::default() });
+            let gaps = own.as_ref().unwrap_or(gaps);
             let mut starts = readers.range((self.cut.next(), QueryId(0))..).map(|&(start, _)| start);
             next = earliest(next, gaps.next_bound(self.cut.max(first)));
-            next = earliest(next, starts.find(|&start| gaps.contains(start)));
+            next = earliest(next, starts.find(|&start| gaps.at(start) != Marks::default()));
         }
         next
     }
 
     /// What the gaps at a cut call for.
     pub(super) fn switch_at(&self, cut: Cut, backlog: &Backlog) -> Switch {
-        let views = backlog.gaps.iter().filter(|(_, gaps)| gaps.of(&self.name).contains(cut));
-        let readers = views.filter_map(|(view, _)| self.views.get(view)).flat_map(|state| &state.readers);
-        let started = readers.filter(|&&(start, _)| start <= cut);
-        let mut switch =
-            Switch { suspended: started.map(|&(_, id)| (id, Arc::default())).collect(), ..Switch::default() };
-        for (&id, answer) in &self.suspensions.answers {
-            if switch.suspended.remove(&id).is_none() {
-                let text = self.queries[&id].text.clone().expect("a live query has rules");
-                switch.resumed.insert(id, (text, answer.clone()));
+        let Suspensions { answers, without, .. } = &self.suspensions;
+        let mut marked = BTreeMap::from_iter(answers.keys().chain(without.keys()).map(|&id| (id, Marks::default())));
+        for (view, gaps) in &backlog.gaps {
+            let marks = marks_for(&self.name, gaps.at(cut));
+            let Some(state) = self.views.get(view).filter(|_| marks != Marks::default()) else { continue };
+            for &(_, id) in state.readers.iter().filter(|&&(start, _)| start <= cut) {
+                let others = marked.remove(&id).unwrap_or_default();
+                let goes_on = self.suspensions.column(id).is_some();
+                marked.insert(id, if goes_on { others.union(marks.clone()) } else { Marks::All });
             }
+        }
+        let mut switch = Switch::default();
+        for (id, marks) in marked {
+            let (query, last) = (&self.queries[&id], answers.get(&id));
+            let lacks = Some(marks.tenants()).filter(|tenants| !tenants.is_empty());
+            let restarts = lacks != without.get(&id) && !self.unstarted.contains_key(&(query.registered, id));
+            if last.is_none() && (marks == Marks::All || restarts) {
+                switch.suspended.insert(id, Arc::default());
+            }
+            if marks != Marks::All && (last.is_some() || restarts) {
+                let text = query.text.clone().expect("a live query has rules");
+                switch.resumed.insert(id, (text, last.cloned().unwrap_or_default()));
+            }
+            switch.without.extend(lacks.map(|tenants| (id, tenants.clone())));
         }
         switch
     }
 
     /// Records a switch that a task has made.
-    pub(super) fn finish_switch(&mut self, cut: Cut, switch: Switch, events: &mut Vec<TenantEvent>) {
+    pub(super) fn finish_switch(&mut self, cut: Cut, mut switch: Switch, events: &mut Vec<TenantEvent>) {
         let mut restored = std::mem::take(&mut self.suspensions.restored);
+        switch.suspended.retain(|id, _| !switch.resumed.contains_key(id));
         for (id, mut answer) in switch.suspended {
             if let Some(query) = self.queries.get_mut(&id).filter(|query| query.failure.is_none()) {
                 if let Some(last) = restored.remove(&id) {
                     (query.answer_bytes, answer) = (last.size(), last);
                 }
                 self.suspensions.answers.insert(id, answer);
-                self.suspensions.gaps.entry(id).or_default().set(cut, true);
+                self.suspensions.gaps.entry(id).or_default().set(cut, &Marks::All);
                 events.push(TenantEvent::Changed(id));
             }
         }
+        switch.without.retain(|&id, _| self.live(id).is_some());
         // A tenant may have skipped from the manifest's cut to beyond a gap.
-        for id in switch.resumed.into_keys().chain(restored.into_keys()) {
+        let Suspensions { gaps, answers, .. } = &self.suspensions;
+        let open = gaps.iter().filter(|(id, gaps)| gaps.is_open() && !answers.contains_key(id)).map(|(id, _)| id);
+        for id in BTreeSet::from_iter(open.chain(switch.resumed.keys()).chain(switch.without.keys()).copied()) {
+            if self.live(id).is_some() {
+                let marks = Marks::Of(switch.without.get(&id).cloned().unwrap_or_default());
+                self.suspensions.gaps.entry(id).or_default().set(cut, &marks);
+            }
             self.suspensions.answers.remove(&id);
-            self.suspensions.gaps.entry(id).and_modify(|gaps| gaps.set(cut, false));
             self.pending_reads.append(&mut self.suspensions.reads);
             events.push(TenantEvent::Changed(id));
         }
+        self.suspensions.without = switch.without;
     }
 }
 
@@ -179,12 +265,13 @@ mod tests {
         let (query, cut, floors) = (QueryId(1), Cut(31), [Cut(31), Cut(40)]);
         let mut tenant = Tenant::new(TenantId(0), "ada".into(), Default::default(), Default::default());
         tenant.cut = Cut(1000);
-        tenant.suspensions.gaps.entry(query).or_default().set(Cut(7), true);
-        let saved = QueryAttribute::GapAnswer { epoch: Epoch { began: 1, nonce: 1 }, since: cut, cut, size: 0 };
+        tenant.suspensions.gaps.entry(query).or_default().all.set(Cut(7), true);
+        let saved =
+            QueryAttribute::GapAnswer { epoch: Epoch { began: 1, nonce: 1 }, since: cut, cut, size: 0, note: &[] };
         tenant.queries.entry(query).or_default().apply_attribute(Sign::Insert, saved);
         assert_eq!(floors.map(|floor| tenant.end_of_wait(cut, floor)), [None; 2]);
 
-        tenant.suspensions.gaps.entry(query).or_default().set(Cut(900), false);
+        tenant.suspensions.gaps.entry(query).or_default().all.set(Cut(900), false);
         assert_eq!(floors.map(|floor| tenant.end_of_wait(cut, floor)), [Some(Cut(900)); 2]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_protocol::{Cut, QueryId};
+use cutwater_protocol::{Cut, QueryId, Tenants};
 use cutwater_rows::Changes;
 use cutwater_tenant::{Basis, Tenant as Engine, difference};
 
@@ -11,13 +11,16 @@ use super::{
     diff::Diff,
 };
 
-/// The queries that leave the engine at one cut, and those that come back. Its task applies that cut alone.
+/// The queries that leave the engine at one cut, and those that come back. One that is to be without other tenants does both.
+/// Its task applies that cut alone.
 #[derive(Default)]
 pub(crate) struct Switch {
     /// Each with its last answer, which the task fills in.
     pub(super) suspended: BTreeMap<QueryId, Arc<Changes>>,
     /// Each with its rules and its last answer.
     pub(super) resumed: BTreeMap<QueryId, (QueryText, Arc<Changes>)>,
+    /// The tenants that each query is to be without, if any. It may also start at this cut, or just go on.
+    pub(super) without: BTreeMap<QueryId, Tenants>,
 }
 
 impl Switch {
@@ -29,6 +32,7 @@ impl Switch {
     pub(super) fn stage(&mut self, engine: &mut Engine, failures: &mut Vec<(QueryId, Failure)>) {
         for (&query, answer) in &mut self.suspended {
             *answer = Arc::new(engine.answer(query));
+            self.resumed.entry(query).and_modify(|(_, last)| *last = answer.clone());
         }
         engine.suspend(self.suspended.keys().copied());
         for (&query, (text, _)) in &self.resumed {
@@ -36,7 +40,7 @@ impl Switch {
             let basis = if is_seen { Basis::Merged } else { Basis::Unseen };
             // Its plan has been counted all along.
             match text.compile(usize::MAX) {
-                Ok(compiled) => compiled.start(engine, query, Some(basis)),
+                Ok(compiled) => compiled.start(engine, query, Some(basis), self.without.get(&query)),
                 Err(failure) => failures.push((query, failure)),
             }
         }

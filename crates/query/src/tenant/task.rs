@@ -21,6 +21,7 @@ use cutwater_tenant::{Outcome, Pin, PublicView, Tenant as Engine};
 use cutwater_topology::ViewId;
 
 use super::{
+    combination::Combination,
     compiled::{CompiledQuery, Failure, QueryText},
     diff::{Diff, rows_of_sign},
     mode::Mode,
@@ -149,6 +150,15 @@ pub(crate) struct AsOfRead {
     pub(crate) queries: Vec<(QueryId, DiffReader, Changes)>,
     /// The diffs to sum up for the queries that come before those.
     pub(super) sums: Vec<DiffReader>,
+    /// In place of both, for a partial watch.
+    pub(super) combinations: Vec<Combination>,
+}
+
+impl AsOfRead {
+    /// One of no query yet.
+    pub(super) fn new(requester: Requester, cut: Cut) -> Self {
+        AsOfRead { requester, cut, queries: Vec::new(), sums: Vec::new(), combinations: Vec::new() }
+    }
 }
 
 impl Task {
@@ -304,11 +314,10 @@ impl Task {
         std::mem::take(&mut self.input.reads).into_iter().try_for_each(|read| self.read(read))
     }
 
-    fn read(&mut self, AsOfRead { requester, cut, sums, queries }: AsOfRead) -> io::Result<()> {
+    fn read(&mut self, AsOfRead { requester, cut, sums, queries, combinations }: AsOfRead) -> io::Result<()> {
         let (indexes, mut parts) = (sums.len().., sum(sums)?);
         for (index, (query, since, earlier)) in indexes.zip(queries) {
-            let present = &self.output.answers.get(&query).cloned().unwrap_or_else(|| self.answer_before(query));
-            self.output.answers.insert(query, present.clone());
+            let present = &self.present_answer(query);
             if since.size() == 0 && earlier.is_empty() {
                 parts.push(SignedRows { query: index, sign: Sign::Insert, rows: present.clone() });
                 continue;
@@ -319,12 +328,23 @@ impl Task {
             since.drain(|diff| net.subtract_all(diff))?;
             parts.extend(signed_rows(index, &net));
         }
+        for (index, combination) in combinations.into_iter().enumerate() {
+            let query = combination.query;
+            parts.extend(combination.rows(index, &mut || self.present_answer(query))?);
+        }
         parts.retain(|part| !part.rows.is_empty());
         if let (Requester::Save(..), Some(SignedRows { rows, .. })) = (requester, parts.first_mut()) {
             *rows = Arc::new(super::past::sorted(rows));
         }
         self.output.read_results.push(ReadResult { requester, cut, parts });
         Ok(())
+    }
+
+    /// The same as [`Task::answer_before`], which it works out only once.
+    fn present_answer(&mut self, query: QueryId) -> Arc<Changes> {
+        let present = self.output.answers.get(&query).cloned().unwrap_or_else(|| self.answer_before(query));
+        self.output.answers.insert(query, present.clone());
+        present
     }
 
     /// A query's answer at the tenant's cut, whatever the task has done since.
@@ -389,7 +409,8 @@ impl Task {
         self.stage_rows(cut)?;
         let Task { engine, input, output, .. } = self;
         while let Some(QueryStart { query, compiled, .. }) = input.starts.pop_front_if(|start| start.cut <= cut) {
-            compiled.start(engine, query, skip.or(compiled.restored));
+            let without = input.mode.switch().and_then(|switch| switch.without.get(&query));
+            compiled.start(engine, query, skip.or(compiled.restored), without);
             self.starting.insert(query);
         }
         if let Some(switch) = input.mode.switch_mut() {
@@ -477,7 +498,7 @@ fn sum(queries: Vec<DiffReader>) -> io::Result<Vec<SignedRows>> {
 }
 
 /// The difference of two answers of one query, the inserts first.
-fn signed_rows(query: usize, net: &Tally) -> impl Iterator<Item = SignedRows> {
+pub(super) fn signed_rows(query: usize, net: &Tally) -> impl Iterator<Item = SignedRows> {
     let part = move |sign| SignedRows { query, sign, rows: Arc::new(rows_of_sign(net, sign)) };
     [Sign::Insert, Sign::Delete].map(part).into_iter().filter(|part| !part.rows.is_empty())
 }

@@ -96,7 +96,7 @@ impl Role for FakeGateway {
         };
         for reply in decode_positional::<Vec<Reply>>(&message)? {
             match reply {
-                Reply::Suspended(..) | Reply::Held(..) => {}
+                Reply::Suspended(..) | Reply::Held(..) | Reply::Behind(..) => {}
                 Reply::Probed(_) => unreachable!("it sends no probe"),
                 Reply::Heartbeat(heartbeat) => _ = self.heartbeats.insert(link.peer, heartbeat),
                 Reply::Accepted(id, tenant) => {

@@ -317,6 +317,7 @@ impl Harness {
             credit: 1,
             min_piece_bytes: PIECE_BYTES,
             takes_chunks: true,
+            partial: None,
             span: None,
         }
     }

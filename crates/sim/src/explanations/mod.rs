@@ -290,6 +290,7 @@ impl Run {
             begin,
             stale_ok: false,
             notices: false,
+            partial_ok: false,
             progress: Duration::MAX,
             window: 1 << 20,
         };

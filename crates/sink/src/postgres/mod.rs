@@ -81,7 +81,7 @@ impl<'a> Database<'a> {
         let own = [
             (SINKS, "subscription text PRIMARY KEY, tenant text NOT NULL, cursor text NOT NULL, unchanged_since text NOT NULL,
                 cut bigint NOT NULL, time timestamptz NOT NULL, positions jsonb NOT NULL, lease bigint NOT NULL,
-                stale jsonb NOT NULL"),
+                stale jsonb NOT NULL, behind jsonb NOT NULL"),
             (TABLES, "name text PRIMARY KEY, subscription text NOT NULL, query text NOT NULL, columns jsonb NOT NULL"),
         ];
         for (name, columns) in own.into_iter().chain(self.layout.changes.as_deref().zip(Some(changes))) {
@@ -125,15 +125,16 @@ impl<'a> Database<'a> {
     /// The compare-and-set.
     fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<()> {
         let sql = format!(
-            "INSERT INTO {} AS old VALUES ($1, $2, $3, $3, $4, $5, $6, $7, $10) ON CONFLICT (subscription) DO UPDATE
+            "INSERT INTO {} AS old VALUES ($1, $2, $3, $3, $4, $5, $6, $7, $10, $11) ON CONFLICT (subscription) DO UPDATE
                 SET cursor = $3, unchanged_since = CASE WHEN $8 THEN old.unchanged_since ELSE $3 END,
-                cut = $4, time = $5, positions = $6, lease = $7, stale = $10
+                cut = $4, time = $5, positions = $6, lease = $7, stale = $10, behind = $11
                 WHERE old.cursor = $9 RETURNING 1",
             connection.qualified(SINKS)?
         );
         let [cut, lease] = [event.cut_info.cut, event.lease.unwrap_or_default()].map(|number| number.to_string());
         let (positions, is_progress) =
             (serde_json::to_string(&event.cut_info.positions)?, (event.kind == EventKind::Progress).to_string());
+        let behind = event.cut_info.behind.iter().map(|(tenant, at)| (storable(tenant), at));
         let values = [
             self.subscription,
             &self.tenant,
@@ -145,15 +146,21 @@ impl<'a> Database<'a> {
             &is_progress,
             &self.cursor,
             &serde_json::to_string(&event.cut_info.stale)?,
+            &serde_json::to_string(&BTreeMap::from_iter(behind))?,
         ];
         ensure!(!connection.query(&sql, &values)?.is_empty(), Setback::Elsewhere);
         Ok(())
     }
 }
 
+/// A tenant's name without the one character that Postgres cannot store.
+fn storable(tenant: &str) -> String {
+    tenant.replace('\0', "\u{fffd}")
+}
+
 impl Target for Database<'_> {
     fn connect(&mut self, subscription: &SubscriptionState) -> Result<()> {
-        self.tenant = subscription.tenant.clone().unwrap_or_default().replace('\0', "\u{fffd}");
+        self.tenant = storable(subscription.tenant.as_deref().unwrap_or_default());
         self.session = None;
         self.session = Some(self.take_session()?);
         Ok(())

@@ -283,6 +283,7 @@ mod tests {
             time: "t".into(),
             epoch: 1,
             vector: Arc::<CutVector>::default(),
+            behind: Vec::new(),
         });
         for mut rng in (0..300).map(Rng::with_seed) {
             let ((pieces, changes), limit_bytes, mut text) = (any_event(&mut rng), 1 << rng.u8(..17), String::new());

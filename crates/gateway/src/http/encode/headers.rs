@@ -6,12 +6,12 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use cutwater_api::history::{self, Claim};
-use cutwater_protocol::Cut;
+use cutwater_protocol::{Cut, Position};
 use cutwater_topology::{Catalog, SourceId};
 use foldhash::HashMap;
 
 use super::json::{put_each, put_json, put_key, put_meta};
-use crate::EventHeader;
+use crate::{EventHeader, TenantBehind};
 
 const UNPOISONED: &str = "a panic ends the process";
 
@@ -46,7 +46,7 @@ pub(crate) struct HeaderEncoder {
 }
 
 impl HeaderEncoder {
-    /// Writes the members `cut`, `revision`, `time`, `positions`, `history` and any `stale`.
+    /// Writes the members `cut`, `revision`, `time`, `positions`, `history` and any `stale` and `behind`.
     pub(super) fn put(&self, out: &mut Vec<u8>, header: &EventHeader) {
         let (cut, text) = &mut *self.last.lock().expect(UNPOISONED);
         if cut.replace(header.cut) != Some(header.cut) {
@@ -54,6 +54,17 @@ impl HeaderEncoder {
             self.render(text, header);
         }
         out.extend_from_slice(text);
+        if !header.behind.is_empty() {
+            out.extend_from_slice(b",\"behind\":{");
+            put_each(out, &header.behind, |out, TenantBehind { tenant, cut, positions }| {
+                put_key(out, tenant);
+                out.extend_from_slice(b"{\"cut\":");
+                put_json(out, cut);
+                self.put_positions(out, |source| positions.get(source.0).copied().unwrap_or_default());
+                out.push(b'}');
+            });
+            out.push(b'}');
+        }
     }
 
     /// About how long those are.
@@ -73,6 +84,15 @@ impl HeaderEncoder {
         out.push(b'}');
     }
 
+    fn put_positions(&self, out: &mut Vec<u8>, position: impl Fn(SourceId) -> Position) {
+        out.extend_from_slice(b",\"positions\":{");
+        put_each(out, &self.sources, |out, (source, name)| {
+            put_key(out, name);
+            put_json(out, &position(*source));
+        });
+        out.push(b'}');
+    }
+
     fn render(&self, out: &mut Vec<u8>, header: &EventHeader) {
         out.extend_from_slice(b"\"cut\":");
         put_json(out, &header.cut);
@@ -80,12 +100,9 @@ impl HeaderEncoder {
         put_json(out, &header.revision);
         out.extend_from_slice(b",\"time\":\"");
         out.extend_from_slice(header.time.as_bytes());
-        out.extend_from_slice(b"\",\"positions\":{");
-        put_each(out, &self.sources, |out, (source, name)| {
-            put_key(out, name);
-            put_json(out, &header.vector.position(*source));
-        });
-        out.extend_from_slice(b"},\"history\":\"");
+        out.push(b'"');
+        self.put_positions(out, |source| header.vector.position(source));
+        out.extend_from_slice(b",\"history\":\"");
         let claims = self.sources.iter().map(|&(id, ref source)| Claim {
             source,
             position: header.vector.position(id).0,

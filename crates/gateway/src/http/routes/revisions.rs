@@ -370,7 +370,13 @@ mod tests {
             tenant: "t".to_owned(),
             name: name.to_owned(),
             text: format!(".decl q, unused(a: number) .output q q(a) :- kept(a). {rule}"),
-            known: log::Query { id: cutwater_protocol::QueryId(1), views: Vec::new(), acked: None, failure: None },
+            known: log::Query {
+                id: cutwater_protocol::QueryId(1),
+                views: Vec::new(),
+                acked: None,
+                failure: None,
+                acked_behind: Default::default(),
+            },
         };
         let queries = [("names", "unused(a) :- old(a)."), ("mentions", "unused(old) :- kept(old).")].map(query);
         assert_eq!(broken_among(queries.into(), &present, &next), [("t".to_owned(), "names".to_owned())]);

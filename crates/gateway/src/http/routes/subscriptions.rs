@@ -35,7 +35,7 @@ use super::{
     watch::{StreamParameters, respond},
 };
 use crate::{
-    Reading, Refusal, Reply, Request,
+    Cursor, Reading, Refusal, Reply, Request,
     http::{
         AppState,
         extract::{Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
@@ -311,9 +311,18 @@ pub(super) async fn acknowledge_subscription(
         Some(cursor) => {
             let tip = tip(&app).await?;
             let cut = resolve(&app, &tip, &cursor)?;
-            let unchanged_since = unchanged_since.map_or(Ok(cut), |since| resolve(&app, &tip, &since))?.min(cut);
+            let own = (cut, cursor.parse::<Cursor>()?.behind());
+            let earlier =
+                |since: String| Ok::<_, Refusal>((resolve(&app, &tip, &since)?, since.parse::<Cursor>()?.behind()));
+            let since = unchanged_since.map(earlier).transpose()?.filter(|since| since.0 < cut).unwrap_or(own);
             let (position, time) = vector_at(&app, cut).await?.map_or((Position(0), 0), |it| (it.registry(), it.time));
-            Some(Acknowledged { cursor: (tip.epoch, cut), position, time, unchanged_since })
+            Some(Acknowledged {
+                cursor: (tip.epoch, cut),
+                position,
+                time,
+                unchanged_since: since.0,
+                behind: [since.1, own.1],
+            })
         }
     };
     app.role.execute(Request::ChangeSubscription(name, Action::Acknowledge(acked, lease))).await?;
@@ -416,13 +425,13 @@ async fn describe_all(app: &AppState, tenant: Option<&str>) -> Result<Json<Vec<S
 }
 
 fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
-    let cursor = |(epoch, cut): (Epoch, Cut)| app.cursors.name(epoch, &tip.lineage, cut).to_string();
+    let cursor = |(epoch, cut): (Epoch, Cut), behind| app.cursors.name(epoch, &tip.lineage, cut, behind).to_string();
     SubscriptionState {
         all: summary.has_all,
         hold_above: summary.hold_above,
-        held: summary.held.map(cursor),
-        acked: summary.acked.map(|acked| cursor(acked.cursor)),
-        unchanged_since: summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since))),
+        held: summary.held.map(|held| cursor(held, Default::default())),
+        acked: summary.acked.map(|acked| cursor(acked.cursor, acked.behind[1])),
+        unchanged_since: summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0])),
         lag_ms: lag(&summary).as_millis() as u64,
         lease: summary.lease.filter(|_| summary.is_leased),
         tenant: Some(summary.name.0).filter(|tenant| tenant != Shard::OPERATOR),

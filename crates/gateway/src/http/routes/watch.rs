@@ -42,13 +42,17 @@ pub(super) struct AnswerParameters {
     history: Option<String>,
     /// With `ok`, the answer is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
     #[param(inline)]
-    stale: Option<Stale>,
+    stale: Option<Consent>,
+    /// With `ok`, the operator's answer comes while single tenants wait for a failed program. Their rows stay as they were, and `behind` names them.
+    /// The query must keep tenants apart. For a tenant it changes nothing.
+    #[param(inline)]
+    partial: Option<Consent>,
 }
 
-/// The one value of the parameter `stale`.
+/// The one value of the parameters `stale` and `partial`.
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
-enum Stale {
+enum Consent {
     Ok,
 }
 
@@ -72,8 +76,16 @@ pub(super) async fn read_answer(
     let begin = WatchStart::Answer { at_least };
     let window = account.read_window();
     let (queries, stale_ok) = (vec![query_name(&name)?], parameters.stale.is_some());
-    let watch =
-        Watch { tenant, queries, begin, stale_ok, notices: false, progress: Duration::MAX, window: window.bytes };
+    let watch = Watch {
+        tenant,
+        queries,
+        begin,
+        stale_ok,
+        partial_ok: parameters.partial.is_some(),
+        notices: false,
+        progress: Duration::MAX,
+        window: window.bytes,
+    };
     let body = AnswerBody::open(&app, watch, window.clone()).await?;
     expiry.check()?;
     Ok(([(header::CONTENT_TYPE, "application/json")], coding.respond(window, body)).into_response())
@@ -104,7 +116,11 @@ pub(super) struct StreamParameters {
     history: Option<String>,
     /// With `ok`, the snapshot is of the latest cut that is ready. Without, it waits up to 30 s for the cluster's latest cut.
     #[param(inline)]
-    stale: Option<Stale>,
+    stale: Option<Consent>,
+    /// With `ok`, the operator's stream goes on while single tenants wait for a failed program. Their rows stay as they were, and `behind` names them.
+    /// The queries must keep tenants apart. For a tenant it changes nothing.
+    #[param(inline)]
+    partial: Option<Consent>,
     /// After this many milliseconds without an event, an advance of the cut is sent as `progress`.
     #[param(minimum = 10, default = 1000)]
     progress_ms: Option<u64>,
@@ -184,7 +200,16 @@ impl StreamParameters {
         };
         let (stale_ok, notices) = (self.stale.is_some(), self.notices.unwrap_or_default());
         let (tenant, progress) = (owner.tenant.clone(), Duration::from_millis(progress_ms));
-        let watch = Watch { tenant, queries, begin, stale_ok, notices, progress, window: 0 };
+        let watch = Watch {
+            tenant,
+            queries,
+            begin,
+            stale_ok,
+            partial_ok: self.partial.is_some(),
+            notices,
+            progress,
+            window: 0,
+        };
         Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers) })
     }
 }

@@ -54,6 +54,7 @@ impl WatchState {
                 "the cursor is from before the upgrade, and the query `{}` depends on a negated `range`, whose meaning has been corrected",
                 self.request.queries[query]
             ))),
+            EndReason::Mixes(query, why) => Err(Refusal::new(ErrorCode::MixesTenants, self.not_partial(query, &why))),
             EndReason::Checked | EndReason::Reached(_) => unreachable!("that is no refusal"),
             _ if is_check => {
                 Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))
@@ -82,6 +83,10 @@ impl WatchState {
                 Ok(())
             }
         }
+    }
+
+    pub(super) fn not_partial(&self, query: usize, why: &str) -> String {
+        format!("`partial=ok` cannot leave a tenant behind, as the query `{}` {why}", self.request.queries[query])
     }
 
     pub(super) fn deleted(&self, query: usize) -> Refusal {

@@ -15,7 +15,7 @@ use cutwater_protocol::{
 use cutwater_runtime::Instant;
 use cutwater_topology::{Publisher, Revision, SourceId};
 
-use super::{Context, LogPosition, Progress, Stage, WatchEnd, WatchState};
+use super::{Context, LogPosition, Progress, Stage, WatchEnd, WatchState, behind::BehindState};
 use crate::role::{
     Reply, Shared,
     evaluators::{Evaluators, FailoverReason},
@@ -81,13 +81,15 @@ impl WatchState {
                         || self.needs_tip()
                         || !self.at_least().is_empty() => {}
                 watch::Reply::Accepted(..) => self.open(context.shared),
-                watch::Reply::Suspended(_, since) => {
+                watch::Reply::Behind(_, told) => self.behind.as_mut().expect("a partial watch").later.push_back(told),
+                watch::Reply::Suspended(_, since, obstacle) => {
                     if self.request.notices && !std::mem::replace(&mut self.is_suspended, true) {
                         self.open(context.shared);
-                        context
-                            .shared
-                            .replies
-                            .push((self.request_id, Reply::Notice(Waiting::for_program(since.0).into())));
+                        let mut notice = Waiting::for_program(since.0);
+                        notice
+                            .detail
+                            .extend(obstacle.map(|(query, why)| format!("; {}", self.not_partial(query, &why))));
+                        context.shared.replies.push((self.request_id, Reply::Notice(notice.into())));
                     }
                 }
                 watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked()),
@@ -120,9 +122,15 @@ impl WatchState {
         // A reader has fallen too far below the floor. The evaluator knows what, if anything, can still be served.
         let Shared { catalog, cuts, .. } = &mut *context.shared;
         let revision = cuts.revision(catalog, piece.revision);
-        let Some((event_header, revision)) =
-            revision.and_then(|it| Some((cuts.event_header(piece.cut, it.number)?, it)))
-        else {
+        let mut event_header = revision.as_ref().and_then(|it| cuts.event_header(piece.cut, it.number));
+        if let Some(behind) = &mut self.behind {
+            // Nobody is behind in a span without queries.
+            if self.ids.is_empty() {
+                *behind = BehindState::new(Default::default());
+            }
+            event_header = event_header.and_then(|common| behind.header(common, cuts));
+        }
+        let Some((event_header, revision)) = event_header.zip(revision) else {
             return Ok(self.fail_over(context, FailoverReason::Lost)?);
         };
         self.open(context.shared);
@@ -135,7 +143,7 @@ impl WatchState {
         let answered = piece.last && self.start == Start::Answer;
         (self.is_within_event, self.is_suspended) = (!piece.last, false);
         if piece.last {
-            self.start = Start::After(piece.cut);
+            self.pass(piece.cut);
             self.refused_by.take_if(|_| piece.cut >= self.tip);
         }
         self.needs_cuts_from = Some(piece.cut);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
-    Cut, Epoch, log,
+    BehindDigest, Cut, Epoch, log,
     log::{Query, Tip, subscriptions::Outcome},
     watch::Start,
 };
@@ -38,10 +38,15 @@ impl WatchState {
             {
                 let cut = context.shared.cuts.resolve(&tip, cursor)?;
                 if let Start::Check(_) = self.start {
-                    self.adopt_for_check(context.shared, cut, found);
+                    // One at which tenants are behind is within a gap, and is checked when a watch resumes there.
+                    self.adopt_for_check(
+                        context.shared,
+                        cut,
+                        if cursor.behind().is_nobody() { found } else { Vec::new() },
+                    );
                     return Ok(());
                 }
-                self.start = Start::After(cut);
+                self.start_after(cut, cursor.behind())?;
             }
             let cuts = &context.shared.cuts;
             let acked =
@@ -99,21 +104,28 @@ impl WatchState {
     /// Records the queries that were found, now that their history is confirmed. Returns the cut that all have acknowledged.
     fn adopt(&mut self, cuts: &Cuts, tip: &Tip, found: Vec<Option<Query>>) -> Result<Option<Cut>, Refusal> {
         let queries = self.check(found)?;
-        let acked = queries[0].acked.filter(|&acked| queries.iter().all(|query| query.acked == Some(acked)));
-        self.use_acked(cuts, tip, acked)?;
+        let (acked, behind) = (queries[0].acked, queries[0].acked_behind);
+        let acked = acked.filter(|_| queries.iter().all(|query| (query.acked, query.acked_behind) == (acked, behind)));
+        self.use_acked(cuts, tip, acked, behind)?;
         self.ids = queries.iter().map(|query| query.id).collect();
         self.views = BTreeSet::from_iter(queries.iter().flat_map(|query| &query.views).copied()).into_iter().collect();
         Ok(acked.filter(|&(epoch, _)| epoch == tip.epoch).map(|(_, cut)| cut))
     }
 
     /// Starts at the acknowledged cursor, if the client has asked for that or the watch falls back to it.
-    pub(super) fn use_acked(&mut self, cuts: &Cuts, tip: &Tip, acked: Option<(Epoch, Cut)>) -> Result<(), Refusal> {
+    pub(super) fn use_acked(
+        &mut self,
+        cuts: &Cuts,
+        tip: &Tip,
+        acked: Option<(Epoch, Cut)>,
+        behind: BehindDigest,
+    ) -> Result<(), Refusal> {
         match (&self.request.begin, self.fell_back_from) {
             _ if self.opened => {}
             (WatchStart::AfterProgress { unchanged_since, .. }, Some(last)) => {
                 let first = unchanged_since.map_or(Ok(Cut(0)), |cursor| cuts.resolve(tip, cursor))?;
                 let acked = acked.filter(|(epoch, cut)| *epoch == tip.epoch && (first..last).contains(cut));
-                self.start = Start::After(acked.map_or(last, |(_, cut)| cut));
+                acked.map_or(Ok(()), |(_, cut)| self.start_after(cut, behind))?;
             }
             (WatchStart::Acked, _) => {
                 let why = match self.reader {
@@ -124,7 +136,7 @@ impl WatchState {
                 if epoch != tip.epoch {
                     return Err(gone("the acknowledged cursor is of an earlier epoch"));
                 }
-                self.start = Start::After(cut);
+                self.start_after(cut, behind)?;
             }
             _ => {}
         }

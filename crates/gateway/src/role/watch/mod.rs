@@ -10,6 +10,7 @@
 //!
 //! An acknowledgement's cursor is checked by a watch without events, because the registry knows neither branches nor gaps.
 
+mod behind;
 mod ending;
 mod events;
 mod lookup;
@@ -25,9 +26,9 @@ use cutwater_protocol::{
     watch::{Start, Subscription},
 };
 use cutwater_runtime::{Instant, Io, NodeId};
-use cutwater_topology::{Publisher, RevisionId, SourceId, ViewId};
+use cutwater_topology::{Publisher, RevisionId, Shard, SourceId, ViewId};
 
-use self::reader::Reader;
+use self::{behind::BehindState, reader::Reader};
 use super::{
     Ack, Reading, RequestId, Shared, Watch, WatchStart,
     evaluators::{Evaluators, FailoverReason, SubscriptionHandle},
@@ -109,6 +110,8 @@ pub(super) struct WatchState {
     stage: Stage,
     /// If it reads a named subscription.
     reader: Option<Box<Reader>>,
+    /// If it is partial.
+    behind: Option<Box<BehindState>>,
     /// From the lookup: the queries' ids, and the views that they read.
     ids: Vec<QueryId>,
     views: Vec<ViewId>,
@@ -155,6 +158,8 @@ impl WatchState {
         let start = if matches!(request.begin, WatchStart::Answer { .. }) { Start::Answer } else { Start::Snapshot };
         let mut watch = WatchState {
             reader,
+            behind: (request.partial_ok && request.tenant == Shard::OPERATOR)
+                .then(|| BehindState::new(Default::default())),
             request_id,
             request,
             stage: Stage::LookingUp,
@@ -186,12 +191,20 @@ impl WatchState {
     pub(super) fn for_ack(
         context: &mut Context,
         request_id: RequestId,
-        Ack { tenant, queries }: Ack,
+        Ack { tenant, queries, .. }: Ack,
         cursor: Cursor,
     ) -> Self {
         let begin = WatchStart::After(cursor);
-        let request =
-            Watch { tenant, queries, begin, stale_ok: true, notices: false, progress: Duration::MAX, window: 0 };
+        let request = Watch {
+            tenant,
+            queries,
+            begin,
+            stale_ok: true,
+            partial_ok: false,
+            notices: false,
+            progress: Duration::MAX,
+            window: 0,
+        };
         WatchState { start: Start::Check(Cut(0)), ..WatchState::new(context, request_id, request, None) }
     }
 
@@ -242,6 +255,7 @@ impl WatchState {
             evaluators.unsubscribe(io, self.request_id, &self.request.tenant, handle);
             self.stage = Stage::Resolved;
             self.inbox.clear();
+            self.behind.iter_mut().for_each(|state| state.later.clear());
         }
     }
 
@@ -301,9 +315,12 @@ impl WatchState {
     }
 
     fn checked(&self) -> WatchEnd {
-        let Start::Check(cut) = self.start else { panic!("only an acknowledgement's cursor is checked") };
-        let Watch { tenant, queries, .. } = self.request.clone();
-        WatchEnd::Checked(cut, Ack { tenant, queries })
+        let (Start::Check(cut), Watch { tenant, queries, begin: WatchStart::After(cursor), .. }) =
+            (self.start, self.request.clone())
+        else {
+            panic!("only an acknowledgement's cursor is checked")
+        };
+        WatchEnd::Checked(cut, Ack { tenant, queries, behind: cursor.behind() })
     }
 
     fn at_least(&self) -> &[(SourceId, Position)] {
@@ -359,6 +376,7 @@ impl WatchState {
             min_piece_bytes: MIN_PIECE_BYTES,
             takes_chunks: self.request.window >= cutwater_rows::WATCH_CHUNK_BYTES,
             span: self.reader.as_ref().map(|reader| reader.span.into()),
+            partial: self.partial(),
         };
         self.outstanding_progress = 0;
         let handle = context.evaluators.subscribe(context.io, self.request_id, subscription, self.refused_by);

@@ -52,7 +52,7 @@ pub(super) struct Reader {
     /// Whether the next two have yet to be found.
     needs_locating: bool,
     /// The queries that the client has, and a position of their span.
-    has: Vec<(QueryId, String)>,
+    pub(super) has: Vec<(QueryId, String)>,
     has_at: Position,
     /// Whether it has been told those of the span.
     is_announced: bool,
@@ -159,7 +159,7 @@ fn cut_of(reply: &watch::Reply) -> Option<Cut> {
     match *reply {
         Piece(_, watch::Piece { cut, .. })
         | Held(_, cut, _)
-        | Suspended(_, cut)
+        | Suspended(_, cut, _)
         | Ended(_, EndReason::Reached(cut)) => Some(cut),
         _ => None,
     }
@@ -216,12 +216,17 @@ impl WatchState {
             && let Some((cut, acked)) = self.after().filter(is_forgotten).zip(present)
         {
             if (acked.unchanged_since..=acked.cursor.1).contains(&cut) {
-                self.start = Start::After(acked.cursor.1);
+                self.start_after(acked.cursor.1, acked.behind[1])?;
             } else {
                 self.fell_back_from = Some(cut);
             }
         }
-        self.use_acked(cuts, tip, acked.map(|acked| acked.cursor))?;
+        self.use_acked(
+            cuts,
+            tip,
+            acked.map(|acked| acked.cursor),
+            acked.map(|acked| acked.behind[1]).unwrap_or_default(),
+        )?;
         self.reader().needs_locating = !self.opened;
         Ok(present.map(|acked| acked.cursor.1))
     }
@@ -366,7 +371,7 @@ impl WatchState {
             _ => return false,
         };
         if let (&EndReason::Reached(reached), Some(cut)) = (ending, self.after()) {
-            self.start = Start::After(cut.max(reached));
+            self.pass(cut.max(reached));
             self.open(context.shared);
         }
         self.unsubscribe(context.io, context.evaluators);

@@ -102,13 +102,13 @@ impl Watch {
         let is_within = |cut| until.is_none_or(|until| cut < until);
         match self.state {
             State::Sending { cut, .. } if !is_within(cut) => return Ok(self.give_up_span().map(Next::Ended)),
-            State::Following if !self.has_lost_diffs(tenants) && !self.is_in_gap(&self.queries, tenants) => {}
+            State::Following if !self.is_lost(tenants) => {}
             _ => return Ok(None),
         }
         let reached = tenants.cut_of(self.tenant, &self.queries);
         match (self.next_event(tenants)?, until.map(Cut::previous)) {
             (Some(NextEvent::Diff(cut)), _) if is_within(cut) => self.hold_if_large(cut, tenants).map(|()| None),
-            (Some(NextEvent::Merged(cut)), _) if is_within(cut) => Ok(None),
+            (Some(NextEvent::Merged(cut) | NextEvent::Partial(cut)), _) if is_within(cut) => Ok(None),
             (_, Some(last)) if reached >= last => {
                 Ok(Some(Next::Ended(self.ending(self.gaps(tenants).last_outside(last)))))
             }

@@ -1,0 +1,224 @@
+//! The rows of a partial watch's event, as a signed sum of answers and diffs, each of which counts only for some tenants.
+//!
+//! For each tenant, an event is the answer at that tenant's new cut less the answer at its old one. So the tenants fall into
+//! classes by those two cuts, and each class has a few [`Term`]s.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use cutwater_protocol::{Behind, Cut, QueryId, Tenants};
+use cutwater_rows::{Changes, Row, Sign, Tally, Value};
+
+use super::{
+    Tenant,
+    behind::Past,
+    task::{AsOfRead, TaskInput, TaskOutput, signed_rows},
+};
+use crate::{
+    events::{SavedAnswer, SignedRows},
+    history::{DiffReader, History},
+};
+
+/// Which of an answer's versions a client has: the cut for most tenants, and those who are behind it.
+pub(crate) type Version<'a> = (Cut, &'a Behind);
+
+/// One query's rows of one event.
+pub(crate) struct Combination {
+    pub(super) query: QueryId,
+    terms: Vec<Term>,
+}
+
+/// What keeps one from being made.
+pub(crate) enum Lack {
+    Unfetched(SavedAnswer),
+    Gone,
+}
+
+struct Term {
+    rows: Rows,
+    is_negative: bool,
+    class: Arc<Class>,
+}
+
+enum Rows {
+    /// The answer at a cut of the history.
+    Answer(Cut),
+    /// The answer at the cut of the task.
+    Present,
+    Diffs(DiffReader),
+    Saved(Changes),
+}
+
+/// Whose rows count, going by a column.
+enum Class {
+    All,
+    Only(usize, Tenants),
+    Except(usize, Tenants),
+}
+
+impl Class {
+    fn has(&self, row: Row<'_>) -> bool {
+        let is_of = |column: usize, tenants: &Tenants| match row.values().nth(column) {
+            Some(Value::Symbol(name)) => tenants.contains(str::from_utf8(name).expect("a symbol is text")),
+            _ => panic!("a row of an answer names no tenant"),
+        };
+        match self {
+            Class::All => true,
+            Class::Only(column, tenants) => is_of(*column, tenants),
+            Class::Except(column, tenants) => !is_of(*column, tenants),
+        }
+    }
+}
+
+impl Past<'_> {
+    /// What takes a client from one version of a query's answer, or else from no rows, to another.
+    pub(crate) fn combination(
+        self,
+        id: QueryId,
+        (from, to): (Option<Version>, Version),
+        history: &History,
+    ) -> Result<Combination, Lack> {
+        let (query, mut terms) = (&self.tenant.queries[&id], Vec::new());
+        let answer = |cut| match query.saved_as(cut).filter(|_| cut < query.since) {
+            Some(saved) => (saved.rows.clone().map(Rows::Saved)).ok_or(Lack::Unfetched(SavedAnswer {
+                tenant: self.tenant.id,
+                query: id,
+                cut,
+            })),
+            None => (cut >= query.since).then_some(Rows::Answer(cut)).ok_or(Lack::Gone),
+        };
+        // Only with its rows does an acknowledged answer say whom it lacks.
+        from.filter(|&(cut, _)| cut < query.since).map(|(cut, _)| answer(cut)).transpose()?;
+        for ((old, new), class) in self.classes(id, from, to)? {
+            let class = Arc::new(class);
+            let mut add = |rows, is_negative| terms.push(Term { rows, is_negative, class: class.clone() });
+            match old {
+                Some(old) if old == new => {}
+                Some(old) if old >= query.since => add(Rows::Diffs(history.diffs.reader(id, old.next(), new)), false),
+                Some(old) => {
+                    add(answer(old)?, true);
+                    add(answer(new)?, false);
+                }
+                None => add(answer(new)?, false),
+            }
+        }
+        Ok(Combination { query: id, terms })
+    }
+
+    /// The classes of a query's rows, each with its old cut and its new one.
+    fn classes(self, id: QueryId, from: Option<Version>, to: Version) -> Result<Vec<(Step, Class)>, Lack> {
+        let common = (from.map(|(cut, _)| cut), to.0);
+        let named = Tenants::from_iter(from.iter().chain([&to]).flat_map(|(_, behind)| behind.0.keys()).cloned());
+        let Some(column) = self.foremost.suspensions.column(id).filter(|_| !named.is_empty()) else {
+            return Ok(vec![(common, Class::All)]);
+        };
+        let mut classes = BTreeMap::<_, Tenants>::new();
+        for tenant in &named {
+            let (old, new) = (from.map(|(cut, behind)| behind.cut_of(tenant, cut)), to.1.cut_of(tenant, to.0));
+            if old > Some(new) || !old.into_iter().chain([new]).all(|cut| self.has_rows(id, tenant, cut)) {
+                return Err(Lack::Gone);
+            }
+            classes.entry((old, new)).or_default().insert(tenant.clone());
+        }
+        let classes = classes.into_iter().map(|(step, tenants)| (step, Class::Only(column, tenants)));
+        Ok(classes.chain([(common, Class::Except(column, named))]).collect())
+    }
+}
+
+/// From which cut, if any, to which.
+type Step = (Option<Cut>, Cut);
+
+impl Tenant {
+    /// Gives a task the read of some combinations. Returns false if its history no longer leads back to one of their answers.
+    pub(super) fn take_combinations(
+        &self,
+        mut read: AsOfRead,
+        history: &History,
+        input: &mut TaskInput,
+        output: &mut TaskOutput,
+    ) -> bool {
+        for combination in &mut read.combinations {
+            if let Some(earliest) = combination.answers().min() {
+                let id = combination.query;
+                let Some(query) = self.live(id).filter(|query| query.since <= earliest) else { return false };
+                output.answers.extend(self.known_answer(id).map(|answer| (id, answer)));
+                input.read_bytes += query.answer_bytes;
+                combination.rebase(self.cut, history);
+            }
+            input.read_bytes += combination.size();
+        }
+        input.reads.push(read);
+        true
+    }
+}
+
+impl Combination {
+    /// The same, for a client that has these rows already.
+    pub(crate) fn less(mut self, rows: Changes) -> Combination {
+        self.terms.push(Term { rows: Rows::Saved(rows), is_negative: true, class: Arc::new(Class::All) });
+        self
+    }
+
+    /// Has it do without a task, given the answer that its query had at the last cut before it failed.
+    pub(crate) fn rebase_on(&mut self, (last, answer): (Cut, &Changes), history: &History) {
+        self.rebase(last, history);
+        let present = self.terms.iter_mut().filter(|term| matches!(term.rows, Rows::Present));
+        present.for_each(|term| term.rows = Rows::Saved(answer.clone()));
+    }
+
+    /// The cuts at which it needs the query's whole answer, which only a task can give.
+    pub(crate) fn answers(&self) -> impl Iterator<Item = Cut> {
+        self.terms.iter().filter_map(|term| if let Rows::Answer(cut) = term.rows { Some(cut) } else { None })
+    }
+
+    /// How many bytes it goes through besides those.
+    pub(crate) fn size(&self) -> usize {
+        let size = |term: &Term| match &term.rows {
+            Rows::Answer(_) | Rows::Present => 0,
+            Rows::Diffs(diffs) => diffs.size(),
+            Rows::Saved(rows) => rows.size(),
+        };
+        self.terms.iter().map(size).sum()
+    }
+
+    /// Makes each of those answers the one at a later cut, less the diffs in between.
+    fn rebase(&mut self, present: Cut, history: &History) {
+        let mut later = Vec::new();
+        for Term { rows, is_negative, class } in &mut self.terms {
+            if let Rows::Answer(cut) = *rows {
+                *rows = Rows::Present;
+                let diffs = Some(history.diffs.reader(self.query, cut.next(), present)).filter(|it| it.size() > 0);
+                let undo = |diffs| Term { rows: Rows::Diffs(diffs), is_negative: !*is_negative, class: class.clone() };
+                later.extend(diffs.map(undo));
+            }
+        }
+        self.terms.append(&mut later);
+    }
+
+    /// Its rows, under the query's index. `present` gives the answer on which it has been rebased.
+    pub(crate) fn rows(self, index: usize, present: &mut dyn FnMut() -> Arc<Changes>) -> io::Result<Vec<SignedRows>> {
+        if let [Term { rows: Rows::Present, is_negative: false, class }] = &self.terms[..]
+            && let Class::All = **class
+        {
+            let whole = SignedRows { query: index, sign: Sign::Insert, rows: present() };
+            return Ok(Vec::from_iter(Some(whole).filter(|part| !part.rows.is_empty())));
+        }
+        let mut net = Tally::default();
+        for Term { rows, is_negative, class } in self.terms {
+            let mut add = |changes: &Changes| {
+                changes.for_each(|sign, row| {
+                    if class.has(row) {
+                        net.add(if is_negative == (sign == Sign::Insert) { Sign::Delete } else { Sign::Insert }, row);
+                    }
+                })
+            };
+            match rows {
+                Rows::Answer(_) => unreachable!("a combination is rebased before a task reads it"),
+                Rows::Present => add(&present()),
+                Rows::Diffs(diffs) => diffs.drain(add)?,
+                Rows::Saved(rows) => add(&rows),
+            }
+        }
+        assert!(net.iter().all(|(_, count)| count.abs() <= 1), "an event is the difference of two sets");
+        Ok(signed_rows(index, &net).collect())
+    }
+}
