@@ -22,7 +22,7 @@ impl Waiting {
     }
 
     /// What to do about any number of [`Waiting::ForServers`].
-    pub const FOR_SERVERS_ADVICE: &str = "Start those hosts, each on its latest folder, or one of a log's three on an empty one. \
-        Any that run may know that a server has moved since its folder was copied. If two folders of a log are gone, run \
-        `cutwater recover`";
+    pub const FOR_SERVERS_ADVICE: &str = "Start those hosts, each on its latest folder. If one of a log's three is gone, \
+        start an empty host under its name. Start all other hosts too, as they may know where a server has moved. If two folders \
+        of a log are gone, run `cutwater recover`";
 }

@@ -17,7 +17,7 @@ use crate::counted;
 const SHOWN: usize = 10;
 
 pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries }: &Preview) -> Result<()> {
-    eprintln!("compared with revision {revision} at cut {cut}; nothing has changed");
+    eprintln!("compared with revision {revision} at cut {cut}; this is only a preview");
     match &rebuilt[..] {
         [] => eprintln!("it would rebuild no program"),
         _ => eprintln!("it would build {}: {}", counted(rebuilt.len(), "program"), some_of(rebuilt)),
