@@ -161,6 +161,15 @@ impl QueryEvaluator {
         self.tenants.hold_for_room().filter(|_| self.inputs.floor_limit(self.tenants.applied()) == NO_LIMIT)
     }
 
+    /// Opens the views that queries have just asked for. The registry's next delta may be a revision, which would open one from its own cut.
+    fn open_wanted_views(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+        let QueryEvaluator { inputs, tenants, .. } = self;
+        for (view, cut) in std::mem::take(&mut tenants.wanted_views) {
+            inputs.open(io, view, cut, tenants.applied())?.into_iter().for_each(|event| tenants.apply(event));
+        }
+        Ok(())
+    }
+
     /// Dispatches the tenants' events. This runs before any watch is served, so no progress is sent for a query that
     /// has ended.
     fn dispatch_events(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -302,6 +311,7 @@ impl QueryEvaluator {
         if self.tenants.is_between_rounds() {
             while let Some(events) = self.inputs.ingest(io, self.tenants.applied())? {
                 events.into_iter().for_each(|event| self.tenants.apply(event));
+                self.open_wanted_views(io)?;
             }
             self.tenants.raise_floor(self.inputs.floor(), || self.watches.unsent());
         }

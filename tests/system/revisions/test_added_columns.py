@@ -1,8 +1,12 @@
 """A source's relation and a view gain last columns, and old queries and old producers go on."""
 
 import json
+import signal
 import subprocess
+from itertools import islice
+from pathlib import Path
 
+import pytest
 from harness import BINARY, Cluster, events
 from harness.recovery import log_folders, recover, restore
 from harness.steps import apply, await_floor, preview, read, run, status
@@ -185,6 +189,33 @@ def test_a_rollback_takes_a_column_from_a_view_and_breaks_only_the_queries_that_
         assert refused.returncode == 1 and "new" in refused.stderr and "old" not in refused.stderr
         run(cluster, "rollback", "--break-queries")
         assert (answer(cluster, "old"), read(cluster, 1, "new")[0]) == ([["a", 1, 1, 1]], 409)
+
+
+@pytest.mark.bug(286)
+def test_an_evaluator_that_starts_before_such_a_rollback_replays_the_same_diffs():
+    narrow = {
+        "network.toml": """sources.s.schema = "s.dl"
+            programs.p = { rules = ["s.dl", "p.dl"], inputs.e = "s.e" }
+            views.v = { from = "p.e", tenant_column = "t" }""",
+        "s.dl": ".decl e(t: symbol, x: number)",
+        "p.dl": ".decl w(t: symbol, x: number, y: number) .input e .output e, w w(t, x, 0) :- e(t, x).",
+    }
+    with Cluster(narrow) as cluster:
+        cluster.register("t", "q", ".decl q(x: number) .output q q(x) :- v(_, x).")
+        apply(cluster, {"network.toml": narrow["network.toml"].replace("p.e", "p.w")})
+        # The floor then stays within that revision.
+        run(cluster, "backup", cluster.folder / "backup")
+        cluster.restore(cluster.folder / "backup")
+        cursor = read(cluster, cluster.write("s", insert={"e": [["t", 1]]}))[1]["cursor"]
+        cluster.write("s", insert={"e": [["t", 2]]})
+        apply(cluster, narrow)
+        cluster.write("s", insert={"e": [["t", 3]]})
+        for node in cluster.nodes("query"):
+            cluster.signal(node["name"], signal.SIGSTOP)
+            Path(node["dir"]).rename(cluster.folder / node["name"])
+            cluster.signal(node["name"])
+        with cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}") as watch:
+            assert list(islice(diffs(watch), 2)) == [{"q": {"insert": [[x]], "delete": []}} for x in (2, 3)]
 
 
 def test_eval_reads_facts_of_any_width(tmp_path):

@@ -153,7 +153,7 @@ impl Tenants {
             (Sign::Insert, QueryAttribute::Registered { text, .. }, _) => {
                 if name != Shard::OPERATOR {
                     let views = views_on_demand(self.revisions.network(), &self.backlog, text);
-                    self.events.extend(views.into_iter().map(|view| TenantEvent::OpenView(view, cut.max(origin.cut))));
+                    self.wanted_views.extend(views.into_iter().map(|view| (view, cut.max(origin.cut))));
                 }
                 let compiler = Compiler::of(self.revisions.network(), name == Shard::OPERATOR, &mut self.compiler);
                 let (restored, patience) = ((cut <= origin.cut).then_some(origin.basis), Patience::new(1));

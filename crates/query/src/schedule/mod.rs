@@ -67,6 +67,8 @@ pub(crate) struct Tenants {
     pub(crate) passed: Cut,
     /// The events that have yet to be dispatched.
     pub(crate) events: Vec<TenantEvent>,
+    /// The views that newly registered queries may read, each from a cut on, and that have yet to be opened.
+    pub(crate) wanted_views: Vec<(ViewId, Cut)>,
     ids: HashMap<Box<[u8]>, TenantId>,
     tenants: IndexMap<TenantId, Tenant, RandomState>,
     forks: Forks,
@@ -96,6 +98,7 @@ impl Tenants {
             passed: Cut(0),
             compiler: None,
             events: Vec::new(),
+            wanted_views: Vec::new(),
             ids: HashMap::default(),
             tenants: IndexMap::default(),
             forks: Forks::new(),
