@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use cutwater_gateway::{Reply, Request};
+use cutwater_log::LogServer;
 use cutwater_protocol::catalog::CatalogChange;
+use cutwater_runtime::simulated::World;
 use cutwater_topology::{Catalog, Host, HostChange, Member, Node, NodeKind, Placement, Publisher};
 use fastrand::Rng;
 
@@ -103,7 +105,7 @@ async fn latest_catalog(cluster: &Cluster, rng: &mut Rng) -> Catalog {
 }
 
 /// In a healthy cluster, loses a host for good, if it can be spared. Either it is replaced under its name, or it is drained if it
-/// has nodes that may not leave unasked.
+/// has nodes that may not leave unasked. One whose loss may leave a log without a quorum is always replaced.
 pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
     let catalog = cluster.catalog();
     let (layout, open) = (&catalog.layout, open_hosts(cluster, &catalog));
@@ -112,7 +114,7 @@ pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
     let stuck =
         layout.families().into_iter().map(|it| it.copies.iter().filter(|copy| is_stuck(layout.node(copy[0]))).count());
     let stuck = stuck.max().unwrap_or(0);
-    if stuck < 2 && rng.u8(..3) == 0 {
+    if stuck < 2 && (rng.u8(..3) == 0 || is_needed_by_a_move(cluster, &host(lost).name)) {
         tracing::info!("{:?} host {lost} is lost, and will be replaced", cluster.now());
         let machines = cluster.machines_on(lost);
         machines.iter().for_each(|&machine| cluster.world().cut_power(machine));
@@ -126,16 +128,36 @@ pub(crate) async fn lose_a_host(cluster: &Cluster, rng: &mut Rng) {
     } else if open.len() > 1 && stuck < 2 {
         tracing::info!("{:?} host {lost} is lost for good", cluster.now());
         fail_on_timeout(cluster, "a lost host cannot be drained");
-        for machine in cluster.machines_on(lost) {
-            cluster.world().cut_power(machine);
-            cluster.remove_node(machine);
-        }
-        cluster.hosts[lost].borrow_mut().is_lost = true;
+        lose_for_good(cluster, lost);
         cluster.sleep(random_duration(rng, PAUSE)).await;
         if stuck > 0 {
             drain_lost_hosts(cluster, rng).await;
         }
     }
+}
+
+pub(crate) fn lose_for_good(cluster: &Cluster, host: usize) {
+    for machine in cluster.machines_on(host) {
+        cluster.world().cut_power(machine);
+        cluster.remove_node(machine);
+    }
+    cluster.hosts[host].borrow_mut().is_lost = true;
+}
+
+/// Whether a host has a replica of a log, of which another is marked as leaving, or has moved and is yet to catch up.
+pub(crate) fn is_needed_by_a_move(cluster: &Cluster, host: &str) -> bool {
+    let Catalog { layout, leaving, .. } = &*cluster.catalog();
+    let is_behind = |machine| {
+        !cluster.nodes().contains(&machine) || cluster.world().try_role(machine).is_none_or(LogServer::is_recovering)
+    };
+    let is_moving = |id| {
+        let incarnation = layout.node(id).incarnation;
+        leaving.contains(&id) || incarnation.0 > 0 && is_behind(World::machine(id, incarnation))
+    };
+    layout.nodes_on(host).any(|(id, _)| {
+        let replicas = cluster.logs_at(id).iter().flat_map(|&log| layout.copies(log));
+        replicas.filter(|&other| other != id).any(is_moving)
+    })
 }
 
 async fn drain_lost_hosts(cluster: &Cluster, rng: &mut Rng) {

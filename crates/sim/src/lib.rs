@@ -34,6 +34,8 @@ mod history;
 mod host_machine;
 mod hosts;
 mod impostors;
+#[cfg(test)]
+mod lost_in_a_move;
 mod machines;
 #[cfg(test)]
 mod moves;
