@@ -3,7 +3,7 @@
 Fixed. It gave wrong answers, and was in no release.
 
 **How it was found.** A model of every event ran beside revisions that added a column to a view and took it away, tenants' overflows, and kills. In one run of five, a tenant got a `progress` event within its own gap, at the last cut before a revision.
-A smaller network showed it in five runs of ten whose revisions changed a view's columns, and in none of three others.
+A smaller network showed it in five runs of nine whose revisions changed a view's columns, and in none of three others.
 
 **The cause.** An evaluator follows an [earlier version](added-columns.md) of a view only once a query asks for it. That request was an event, which was dispatched after a whole round of the registry's deltas.
 In a replay the same round could have a revision that made this version the present one again, and so opened it from its own cut. Before that cut the query saw no rows and no gaps. Its diffs there were missing, and at the revision every row was inserted again.
