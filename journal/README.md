@@ -484,3 +484,5 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 283: a refill kept missing its snapshot](bug-283-a-refill-misses-its-snapshot.md)
 - [Bug 284: a late part ended another's transaction after a restore](bug-284-a-late-part-after-a-restore.md)
 - [Bug 285: a stream lost its latest cuts when a second tenant failed](bug-285-a-stream-loses-its-tail.md)
+- [Bug 286: after a rollback of an added column, a replay saw an empty view](bug-286-a-view-is-opened-too-late.md)
+- [Bug 287: a query that failed while a tenant waited took earlier diffs with it](bug-287-a-failure-within-a-tenants-gap.md)

@@ -574,3 +574,6 @@ A model that had written none of these changes read each as it landed.
 | The pinned declaration of format 10 has two defaults; two planted bugs patch rewritten lines | The format is open, and the bugs are the same. |
 | The audit's parts tell one another their acknowledgements | Stricter: such a run could not be judged. |
 | The test of links also checks anchors | Stricter. |
+| The simulated operator drains such a host also while it waits for the nodes to catch up | As the first: the move can come half a second after the loss. |
+| It replaces, and does not drain, a host that is lost while a sibling replica moves | The old form demanded what the known limits exclude. As strict: the excuse is that window alone, the dice are drawn as before, and new stories demand the replacement within it and the drain at both its ends. |
+| `--tenants` has partial watches, and a planted bug matches less of its line | Stricter, and the same bug. |

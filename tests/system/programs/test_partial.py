@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 from http.client import HTTPException
 
 import cutwater
+import pytest
 from harness import Cluster, Postgres, events, eventually, wait_for
 from harness.command import start
 from harness.steps import await_floor, run
@@ -232,6 +233,33 @@ def test_a_subscription_has_every_diff_before_a_query_fails_within_a_wait():
         replay = Reader(log, target, after=reader.events[:1])
         assert eventually(lambda: replay.notices)[0]["code"] == "query_failed"
         assert replay.diffs() == reader.diffs() != []
+
+
+@pytest.mark.bug(287)
+def test_a_query_that_fails_while_a_tenant_waits_takes_no_earlier_diff_from_a_replay():
+    with Cluster(FILES) as cluster:
+        log = Log(cluster)
+        cluster.ok("operator", "PUT", "/v1/subscriptions/s", {"queries": "*"})
+        cursor = cluster.ok("operator", "GET", f"/v1/queries/ends/answer?at_least=s:{log.position}")["cursor"]
+        rules = f"a(n, t) :- port(t, n), !next(t, n). a({MAX} + strlen(t), t) :- next(t, 100)."
+        cluster.ok("operator", "PUT", "/v1/queries/late", HEAD + rules)
+        for change in ("big", 7), ("big", MAX), ("small", 9):
+            log.toggle(*change)
+            cluster.ok("operator", "GET", f"/v1/queries/late/answer?partial=ok&at_least=s:{log.position}")
+        log.toggle("small", 99)
+        eventually(lambda: cluster.call("operator", "GET", "/v1/queries/late/answer?partial=ok")[0] == 409)
+
+        def inserts(parameters):
+            target = f"/v1/subscriptions/s/events?after={cursor}{parameters}"
+            for kind, _, data in events(cluster.open("operator", "GET", target)):
+                if kind == "diff":
+                    yield sorted(data["changes"]["late"]["insert"])
+                elif kind == "waiting":
+                    return
+
+        whole = [sorted([n, tenant] for n in (1, 5) for tenant in ("big", "small", ODD)), [[7, "big"]]]
+        assert list(inserts("")) == whole
+        assert list(inserts("&partial=ok")) == [*whole, [[9, "small"]]]
 
 
 def test_the_clients_and_a_sink_say_who_is_behind():

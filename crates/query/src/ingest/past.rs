@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
+use cutwater_protocol::{Cut, Epoch, Lineage, Marks, Tenants};
 use cutwater_rows::{Changes, Tally};
 use cutwater_runtime::{Event, Instant, Io, Link};
 use cutwater_stream::{Arrival, Delta, Inlet, Payload};
@@ -21,6 +21,8 @@ pub(crate) struct PastViews {
     tenant: Box<str>,
     epoch: Epoch,
     cut: Cut,
+    /// The gaps that its reader can do with.
+    pub(crate) lacks: Marks,
     views: Vec<PastView>,
     has_failed: bool,
 }
@@ -44,13 +46,13 @@ impl InputStreams {
         Some(&self.reader.catalog.revision(revision)?.network)
     }
 
-    /// Begins to read views at a cut, given the network there. `None` if a program of theirs has been collected.
+    /// Begins to read views at a cut, given the network there and the tenants that may be missing. `None` if a program of theirs has been collected.
     pub(crate) fn read_past(
         &self,
         tenant: &str,
         views: impl IntoIterator<Item = ViewId>,
         network: &Network,
-        cut: Cut,
+        (cut, lacks): (Cut, Tenants),
     ) -> Option<PastViews> {
         let epoch = self.origin?.epoch;
         let open = |id| {
@@ -63,7 +65,7 @@ impl InputStreams {
             Some(PastView { id, owner, inlet: inlet.taken_early(), rows: Tally::default() })
         };
         let views = views.into_iter().map(open).collect::<Option<_>>()?;
-        Some(PastViews { tenant: tenant.into(), epoch, cut, views, has_failed: false })
+        Some(PastViews { tenant: tenant.into(), epoch, cut, lacks: Marks::Of(lacks), views, has_failed: false })
     }
 }
 
@@ -85,7 +87,8 @@ impl PastViews {
         let mut deadline = Instant::NEVER;
         for view in self.views.iter_mut().filter(|view| view.inlet.released().is_none()) {
             deadline = deadline.min(view.poll(io, self.tenant.as_bytes()));
-            self.has_failed |= marks_for(&self.tenant, view.inlet.marks().clone()) != Marks::default()
+            self.has_failed |= marks_for(&self.tenant, view.inlet.marks().clone()).union(self.lacks.clone())
+                != self.lacks
                 || view.inlet.check_against(self.epoch, lineage).is_err();
         }
         let unfinished = || self.views.iter().filter(|view| view.inlet.released().is_none());

@@ -209,9 +209,9 @@ impl Running {
         let next = match &mut self.stage {
             Stage::Reading(views) => match views.poll(io, inputs.lineage(), inputs.floor()) {
                 Reading::Pending(deadline) => return deadline,
-                Reading::Over(rows) => {
-                    rows.and_then(|rows| self.request.use_rows(io, inputs, tenants, rows)).or(Some(Stage::Over(None)))
-                }
+                Reading::Over(rows) => rows
+                    .and_then(|rows| self.request.use_rows(io, inputs, tenants, (views, rows)))
+                    .or(Some(Stage::Over(None))),
             },
             Stage::Keeping(job) => job.finished().map(|kept| {
                 let kept =
@@ -232,26 +232,32 @@ impl Request {
     fn begin(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Option<Stage> {
         let tenant = tenants.get(self.tenant)?;
         let kept = tenants.history.recomputed.rows(&tenant.name, self.cut);
-        let queries = match &self.purpose {
+        let (queries, lacks) = match &self.purpose {
             Purpose::Keep if kept.is_some() => return None,
-            Purpose::Keep => unsaved(tenant, self.cut).collect(),
-            Purpose::Watch(queries) => queries.clone(),
+            Purpose::Keep => (unsaved(tenant, self.cut).collect(), [].into()),
+            Purpose::Watch(queries) => (queries.clone(), tenant.lacks(queries, self.cut)),
             Purpose::Save(queries) => {
-                let (kept, evaluate, disk) = (kept?.clone(), tenant.evaluation(queries)?, io.disk());
+                let (kept, evaluate, disk) = (kept?.clone(), tenant.evaluation(queries, [].into())?, io.disk());
                 return Some(Stage::Evaluating(Job::start(io, move || evaluate(kept.read(&*disk).ok()?))));
             }
         };
         let network = inputs.network_of(tenants.revisions.id_at(self.cut))?;
         let tenant = tenants.get_mut(self.tenant)?;
         tenant.bind_failed(&queries, network);
-        inputs.read_past(&tenant.name, tenant.views_of(&queries), network, self.cut).map(Stage::Reading)
+        inputs.read_past(&tenant.name, tenant.views_of(&queries), network, (self.cut, lacks)).map(Stage::Reading)
     }
 
     /// The stage after the views have been read.
-    fn use_rows(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &Tenants, rows: ViewRows) -> Option<Stage> {
+    fn use_rows(
+        &self,
+        io: &mut dyn Io,
+        inputs: &InputStreams,
+        tenants: &Tenants,
+        (views, rows): (&PastViews, ViewRows),
+    ) -> Option<Stage> {
         let (tenant, cut) = (tenants.get(self.tenant)?, self.cut);
         if let Purpose::Watch(queries) = &self.purpose {
-            let evaluate = tenant.evaluation(queries)?;
+            let evaluate = tenant.evaluation(queries, views.lacks.tenants().clone())?;
             return Some(Stage::Evaluating(Job::start(io, move || evaluate(rows))));
         }
         let (epoch, branch, disk) = (inputs.origin()?.epoch, inputs.lineage().branch_at(cut), io.disk());

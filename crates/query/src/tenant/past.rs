@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cutwater_protocol::QueryId;
+use cutwater_protocol::{Cut, QueryId, Tenants};
 use cutwater_rows::Changes;
 use cutwater_tenant::{Basis, Outcome, Tenant as Engine};
 use cutwater_topology::{Network, ViewId};
@@ -33,10 +33,17 @@ impl Tenant {
         self.views.keys().copied().filter(reads).chain(named).collect()
     }
 
-    /// The work of evaluating them, for any thread; `None` if the rules of one are gone. It gives no answers if one fails.
+    /// The tenants that all of them are without at a cut.
+    pub(crate) fn lacks(&self, queries: &[QueryId], cut: Cut) -> Tenants {
+        let each = queries.iter().map(|&id| self.suspensions.marks_at(id, cut).tenants().clone());
+        each.reduce(|common, own| &common & &own).unwrap_or_default()
+    }
+
+    /// The work of evaluating them without some tenants, for any thread; `None` if the rules of one are gone. It gives no answers if one fails.
     pub(crate) fn evaluation(
         &self,
         queries: &[QueryId],
+        lacks: Tenants,
     ) -> Option<impl FnOnce(ViewRows) -> Option<Vec<Changes>> + Send + use<>> {
         let texts =
             queries.iter().map(|&id| Some((id, self.queries.get(&id)?.text.clone()?))).collect::<Option<Vec<_>>>()?;
@@ -44,8 +51,9 @@ impl Tenant {
         Some(move |views: ViewRows| {
             let mut engine = Engine::new(budget);
             views.into_iter().for_each(|(view, rows)| engine.change(view.0, &rows));
+            let without = Some(&lacks).filter(|tenants| !tenants.is_empty());
             for (id, text) in &texts {
-                text.compile(usize::MAX).ok()?.start(&mut engine, *id, Some(Basis::Passed), None);
+                text.compile(usize::MAX).ok()?.start(&mut engine, *id, Some(Basis::Passed), without);
             }
             let has_failed = engine.commit(u64::MAX)?.iter().any(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
             (!has_failed).then(|| texts.iter().map(|&(id, _)| sorted(&engine.answer(id))).collect())
