@@ -63,19 +63,16 @@ impl Deferral {
         }
         let burst = self.burst.insert(ongoing.or_else(|| Burst::begin(io))?);
         burst.last_seen = now;
+        if now >= burst.deadline {
+            return None;
+        }
         if now >= burst.window.end {
             let idle_time = io.host_idle_time()?;
             let enough = (now - burst.window.start) * io.cores() as u32 / IDLE_SHARE;
             burst.is_host_busy = idle_time < burst.idle_time + enough;
             (burst.window, burst.idle_time) = (now..after(io, WINDOW), idle_time);
         }
-        (burst.is_host_busy && now < burst.deadline).then_some(burst.window.end.min(burst.deadline))
-    }
-
-    /// How many of its cores large work may take that is no longer deferred. While the host is still busy, that is one.
-    pub fn share_of(&self, cores: usize, now: Instant) -> usize {
-        let is_held_back = |burst: &Burst| burst.is_host_busy && now - burst.last_seen < BURST_GAP;
-        if crate::knob("CW_ONE").is_some() && self.is_unread_standby && self.burst.as_ref().is_some_and(is_held_back) { 1 } else { cores }
+        burst.is_host_busy.then_some(burst.window.end.min(burst.deadline))
     }
 }
 

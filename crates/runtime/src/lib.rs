@@ -31,10 +31,6 @@ pub use catalog_check::CatalogCheck;
 pub use disk::{Disk, File, is_damage, is_media_error};
 pub use encoding::{decode, decode_next, decode_positional, encode, encode_into, encode_unnamed_into};
 pub use fatal::Fatal;
-/// An experiment's switch.
-pub fn knob(name: &str) -> Option<f64> {
-    std::env::var(name).ok()?.parse().ok()
-}
 pub use io::{Clock, CpuWait, Event, Io, Jobs, Link, NodeId, Role, Service, Storage, Transport};
 pub use job::Job;
 pub use reconnect::ReconnectingLink;

@@ -66,7 +66,7 @@ impl<const COUNT: usize> Reviews<COUNT> {
         if now >= self.next {
             self.next = now + self.period;
             self.wanted.rotate_right(1);
-            self.wanted[0] = contention().div_f64(cutwater_runtime::knob("CW_TARGET").unwrap_or(TARGET_CONTENTION));
+            self.wanted[0] = contention().div_f64(TARGET_CONTENTION);
         }
     }
 
@@ -116,9 +116,6 @@ impl Pace {
 
     /// Adapts the interval to the [contention](super::contention::Contention::on_path) for CPU, if a review is due.
     pub(super) fn review(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
-        if now >= self.reported.next {
-            _ = std::fs::write("/tmp/path/now-pace", format!("{}/{}", self.reported.least().as_millis(), self.own.least().as_millis()));
-        }
         self.reported.review_if_due(now, contention);
     }
 

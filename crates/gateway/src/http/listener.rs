@@ -116,7 +116,7 @@ impl Listener {
 
     /// Few threads are cheaper, as each is then woken for more at once. But a burst from many clients needs more.
     fn threads_in_use(&self, connections: usize) -> usize {
-        connections.div_ceil(cutwater_runtime::knob("CW_CONNS").map_or(CONNECTIONS_PER_THREAD, |it| it as usize)).max(MIN_THREADS_PER_HOST / self.gateways_on_host.max(2))
+        connections.div_ceil(CONNECTIONS_PER_THREAD).max(MIN_THREADS_PER_HOST / self.gateways_on_host.max(2))
     }
 
     /// Serves a connection to its end, or until it has been without a valid token for too long.

@@ -43,7 +43,7 @@ impl Affinity {
     pub(super) fn new(processes: SmallProcesses) -> Option<Affinity> {
         let all = sched_getaffinity(None).ok()?;
         let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)));
-        if processes.crowd(cores.len()) && crate::knob("CW_NOBATCH").is_none() {
+        if processes.crowd(cores.len()) {
             // Or each process would be preempted by the first reader that it wakes, with the others still to be told.
             scheduler::set_self_policy(scheduler::Policy::Batch, 0).ok()?;
         }

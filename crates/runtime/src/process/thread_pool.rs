@@ -52,9 +52,6 @@ impl ThreadPool {
             thread::spawn(move || {
                 // On Linux this concerns the calling thread, and those that it starts.
                 _ = rustix::process::nice(niceness);
-                if niceness > 0 && crate::knob("CW_IDLE").is_some() {
-                    _ = scheduler::set_self_policy(scheduler::Policy::Idle, 0);
-                }
                 work();
                 while let Some(work) = shared.next() {
                     work();
