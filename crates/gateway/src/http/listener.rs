@@ -61,7 +61,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// The gateways of a host always use about this many threads together, and one of them no more than half.
 const MIN_THREADS_PER_HOST: usize = 6;
 /// Beyond those, a gateway uses one more thread for this many connections.
-const CONNECTIONS_PER_THREAD: usize = 1500;
+const CONNECTIONS_PER_THREAD: usize = 400;
 
 /// Listens, on the runtime that the caller has entered.
 pub(crate) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
