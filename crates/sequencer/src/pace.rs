@@ -34,10 +34,10 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// After a lull, so many cuts may come ahead of their turns.
 const BURST: u32 = 4;
 
-/// The share of the interval for which a cut may wait for CPU, over all its hops.
-const TARGET_CONTENTION: f64 = 0.75;
-/// A node that moves rebuilds its state, which delays diffs by more than an interval that has grown by this much.
-const WORTH_MOVES: Duration = Duration::from_millis(30);
+/// A cut may wait for CPU as long as the shortest interval, over all its hops. The interval grows by this many times the rest.
+const SLOWDOWN: u32 = 4;
+/// A node that moves rebuilds its state, which delays diffs by more than a rest of this length does.
+const WORTH_MOVES: Duration = Duration::from_millis(20);
 /// The leader looks at its own waits this often, and at the other nodes' as often as they report.
 const OWN_REVIEW: Duration = Duration::from_millis(100);
 
@@ -50,28 +50,28 @@ pub(super) struct Pace {
     turn: Instant,
 }
 
-/// The intervals that the last so many reviews of some waits have asked for.
+/// How long a cut has waited for CPU, by each of the last so many reviews.
 struct Reviews<const COUNT: usize> {
-    wanted: [Duration; COUNT],
+    waits: [Duration; COUNT],
     period: Duration,
     next: Instant,
 }
 
 impl<const COUNT: usize> Reviews<COUNT> {
     fn every(period: Duration) -> Self {
-        Reviews { wanted: [Duration::ZERO; COUNT], period, next: Instant::START }
+        Reviews { waits: [Duration::ZERO; COUNT], period, next: Instant::START }
     }
 
     fn review_if_due(&mut self, now: Instant, contention: impl FnOnce() -> Duration) {
         if now >= self.next {
             self.next = now + self.period;
-            self.wanted.rotate_right(1);
-            self.wanted[0] = contention().div_f64(TARGET_CONTENTION);
+            self.waits.rotate_right(1);
+            self.waits[0] = contention();
         }
     }
 
     fn least(&self) -> Duration {
-        self.wanted.into_iter().min().unwrap_or_default()
+        self.waits.into_iter().min().unwrap_or_default()
     }
 }
 
@@ -102,7 +102,8 @@ impl Pace {
 
     /// The least time between two cuts in the long run, at present.
     pub(super) fn interval(&self) -> Duration {
-        self.reported.least().max(self.own.least()).clamp(*self.bounds.start(), *self.bounds.end())
+        let (shortest, wait) = (*self.bounds.start(), self.reported.least().max(self.own.least()));
+        (shortest + wait.saturating_sub(shortest) * SLOWDOWN).min(*self.bounds.end())
     }
 
     /// Whether cuts have for seconds been held so far apart, for want of CPU, that nodes should move.
@@ -190,24 +191,24 @@ mod tests {
     #[test]
     fn a_lasting_shortage_slows_the_pace_within_its_bound_and_only_while_it_lasts() {
         let intervals = intervals([[SATURATED; 6], [CALM; 6]].concat());
-        assert_eq!(intervals, [20, 20, 20, 70, 80, 80, 80, 80, 20, 20, 20, 20]);
+        assert_eq!(intervals, [20, 20, 20, 80, 80, 80, 80, 80, 20, 20, 20, 20]);
     }
 
     #[test]
     fn the_leaders_own_waits_slow_the_pace_at_once_and_move_no_node() {
         let (mut pace, mut now) = (Pace::within(Duration::from_millis(3)..=Duration::from_millis(80)), Instant::START);
-        let intervals = [45, 0, 45, 45, 900, 900, 0].map(|waited| {
+        let intervals = [13, 0, 13, 13, 900, 900, 0].map(|waited| {
             now = now + OWN_REVIEW;
             pace.review_own(now, || Duration::from_millis(waited));
             assert!(!pace.is_slowed());
             pace.interval().as_millis()
         });
-        assert_eq!(intervals, [3, 3, 3, 60, 60, 80, 3]);
+        assert_eq!(intervals, [3, 3, 3, 43, 43, 80, 3]);
     }
 
     #[test]
     fn under_a_steady_load_the_pace_settles_from_either_side() {
-        for (load, expected) in [((0.0, 30.0), 40), ((0.15, 36.0), 60), ((0.45, 12.0), 40)] {
+        for (load, expected) in [((0.0, 25.0), 40), ((0.1, 24.0), 60), ((0.15, 19.0), 40)] {
             for before in [CALM, SATURATED] {
                 let intervals = intervals([vec![before; 10], vec![load; 60]].concat());
                 assert!(intervals[50..].iter().all(|interval| interval.abs_diff(expected) <= 1), "{intervals:?}");
