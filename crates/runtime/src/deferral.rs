@@ -6,8 +6,8 @@
 //! random lengths, or hundreds of standbys would find the host idle at the same moment, and fill it together.
 //!
 //! If a first copy has stalled, all that depends on it waits, the host falls idle, and the standby goes on. It also goes
-//! on as soon as somebody reads it, and after `MAX_DEFERRAL` whatever the host does. Only the time of its results
-//! changes, never the results.
+//! on as soon as somebody reads it, and after `MAX_DEFERRAL` whatever the host does, though an evaluator at first on one core.
+//! Only the time of its results changes, never the results.
 
 use std::{ops::Range, time::Duration};
 
@@ -19,6 +19,8 @@ const WINDOW: Range<Duration> = Duration::from_millis(100)..Duration::from_milli
 const IDLE_SHARE: u32 = 3;
 /// This long after a burst of large work began, none of it is deferred any more.
 const MAX_DEFERRAL: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(4);
+/// For this much longer it may be throttled. After that a standby that needs several cores catches up all the same.
+const MAX_THROTTLING: Duration = Duration::from_secs(8);
 /// A burst is over once there has been no large work for this long.
 const BURST_GAP: Duration = Duration::from_secs(1);
 
@@ -66,17 +68,30 @@ impl Deferral {
         if now >= burst.deadline {
             return None;
         }
-        if now >= burst.window.end {
-            let idle_time = io.host_idle_time()?;
-            let enough = (now - burst.window.start) * io.cores() as u32 / IDLE_SHARE;
-            burst.is_host_busy = idle_time < burst.idle_time + enough;
-            (burst.window, burst.idle_time) = (now..after(io, WINDOW), idle_time);
-        }
-        burst.is_host_busy.then_some(burst.window.end.min(burst.deadline))
+        burst.observe_host(io)?.then_some(burst.window.end.min(burst.deadline))
+    }
+
+    /// Whether large work that is no longer deferred should keep to one core, as the host is still busy.
+    pub fn is_throttled(&mut self, io: &mut dyn Io) -> bool {
+        let end = |burst: &Burst| (burst.deadline + MAX_THROTTLING).min(burst.last_seen + BURST_GAP);
+        let burst = self.burst.as_mut().filter(|burst| self.is_unread_standby && io.now() < end(burst));
+        burst.and_then(|burst| burst.observe_host(io)) == Some(true)
     }
 }
 
 impl Burst {
+    /// Begins the next window if that is due, and says whether the host was busy in the last.
+    fn observe_host(&mut self, io: &mut dyn Io) -> Option<bool> {
+        let now = io.now();
+        if now >= self.window.end {
+            let idle_time = io.host_idle_time()?;
+            let enough = (now - self.window.start) * io.cores() as u32 / IDLE_SHARE;
+            self.is_host_busy = idle_time < self.idle_time + enough;
+            (self.window, self.idle_time) = (now..after(io, WINDOW), idle_time);
+        }
+        Some(self.is_host_busy)
+    }
+
     /// `None` if the host does not tell its idle time.
     fn begin(io: &mut dyn Io) -> Option<Burst> {
         let (now, idle_time) = (io.now(), io.host_idle_time()?);
@@ -88,4 +103,47 @@ impl Burst {
 /// A time that is a random one of these durations from now.
 fn after(io: &mut dyn Io, Range { start, end }: Range<Duration>) -> Instant {
     io.now() + start + Duration::from_nanos(io.random() % (end - start).as_nanos() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Event, Fatal, Link, Role, simulated::World};
+
+    impl Role for Deferral {
+        fn handle(&mut self, _: &mut dyn Io, _: Link, _: Event) -> Result<(), Fatal> {
+            Ok(())
+        }
+
+        fn poll(&mut self, _: &mut dyn Io) -> Result<Instant, Fatal> {
+            Ok(Instant::NEVER)
+        }
+    }
+
+    /// What becomes of large work that never ends, in order.
+    fn phases(is_unread_standby: bool, is_host_busy: bool) -> Vec<&'static str> {
+        let (mut world, mut phases) = (World::new(0), Vec::new());
+        let node = world.add("node", |_| Ok(Deferral::default()));
+        world.set_host_busy(node, is_host_busy);
+        while world.now() < MAX_DEFERRAL.end + MAX_THROTTLING + BURST_GAP {
+            phases.push(world.with(node, |deferral: &mut Deferral, io| {
+                deferral.set_unread_standby(io, is_unread_standby);
+                match deferral.defer(io) {
+                    Some(_) => "deferred",
+                    None if deferral.is_throttled(io) => "throttled",
+                    None => "free",
+                }
+            }));
+            world.run_for(WINDOW.start);
+        }
+        phases.dedup();
+        phases
+    }
+
+    #[test]
+    fn only_an_unread_standby_on_a_busy_host_is_throttled_and_not_for_ever() {
+        assert_eq!(phases(true, true), ["deferred", "throttled", "free"]);
+        assert_eq!(phases(true, false), ["deferred", "free"]);
+        assert_eq!(phases(false, true), ["free"]);
+    }
 }

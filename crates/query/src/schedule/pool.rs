@@ -219,17 +219,18 @@ impl WorkerPool {
         if let Some(deadline) = deferred {
             return deadline;
         }
+        let cores = if deferral.is_throttled(io) { 1 } else { self.cores };
         let count = |is_critical, age| {
             self.workers.values().filter(|it| it.is_critical == is_critical && now - it.since < age).count()
         };
-        let critical = (self.cores / 2).saturating_sub(count(true, LONG_RUNNING));
-        let critical = std::iter::from_fn(|| queue.pop_critical(self.cores)).take(critical).map(|task| (true, task));
+        let critical = (cores / 2).saturating_sub(count(true, LONG_RUNNING));
+        let critical = std::iter::from_fn(|| queue.pop_critical(cores)).take(critical).map(|task| (true, task));
         let mut firsts = Vec::from_iter(critical.take(self.threads - self.workers.len()));
 
         let wanted =
             (queue.total_cost.div_ceil(WORKER_COST) as usize).saturating_sub(count(false, COLLECTION_INTERVAL));
         let room =
-            self.cores.saturating_sub(count(false, LONG_RUNNING)).min(self.threads - self.workers.len() - firsts.len());
+            cores.saturating_sub(count(false, LONG_RUNNING)).min(self.threads - self.workers.len() - firsts.len());
         firsts.extend(std::iter::from_fn(|| queue.pop()).take(wanted.min(room)).map(|task| (false, task)));
         drop(queue);
 
