@@ -216,10 +216,7 @@ impl<'a> Delivery<'a> {
     fn how_to_find_out(&self, first: &Encoded) -> String {
         let Header { producer, seq, .. } = self.header(&[first]);
         let (source, producer, seq) = (self.source, producer.unwrap_or_default(), seq.unwrap_or_default());
-        format!(
-            "it went as the producer `{producer}` with `seq` {seq}, and those after it with the next ones; \
-             GET /v1/sources/{source}/producers/{producer} gives the latest that is written"
-        )
+        format!("to find out, GET /v1/sources/{source}/producers/{producer}: it was sent with `seq` {seq}")
     }
 
     /// `None` if something else is to be tried next.

@@ -90,6 +90,20 @@ impl Network {
         changes
     }
 
+    /// The columns that sources' relations have gained since an `earlier` network, each as `source.relation.column`.
+    pub fn added_columns(&self, earlier: &Network) -> Vec<String> {
+        let mut added = Vec::new();
+        for source in self.sources.iter().filter(|source| !source.is_removed) {
+            let before = earlier.source_named(&source.name).into_iter().flat_map(|id| earlier.sources[id.0].schema());
+            let widths = BTreeMap::from_iter(before.map(|(_, relation)| (&relation.name, relation.columns.len())));
+            for (_, relation) in source.schema() {
+                let columns = relation.columns.iter().skip(widths.get(&relation.name).copied().unwrap_or(usize::MAX));
+                added.extend(columns.map(|column| format!("{}.{}.{}", source.name, relation.name, column.name)));
+            }
+        }
+        added
+    }
+
     /// Both kinds of difference.
     pub fn all_differences(&self, earlier: &Network) -> Vec<String> {
         [self.differences(earlier), self.changed_settings(earlier)].concat()

@@ -224,3 +224,12 @@ def test_eval_reads_facts_of_any_width(tmp_path):
     subprocess.run([BINARY, "eval", tmp_path / "network.toml", "-F", tmp_path, "-D", tmp_path], check=True)
     assert (tmp_path / "v.csv").read_text() == "t\ta\t22\teu\t7\nt\ta\t22\tnone\t-1\n"
     assert (tmp_path / "total.csv").read_text() == "1\n"
+
+
+def test_a_preview_names_the_columns_that_could_never_be_removed():
+    with Cluster(files(0)) as cluster:
+        cluster.define(files(1))
+        command = [BINARY, "apply", cluster.folder / "network.toml", "--preview"]
+        said = subprocess.run(command, env=cluster.access(), capture_output=True, text=True, check=True).stderr
+        assert "source `s` has another schema" in said
+        assert "s.open.zone" in said and "s.keyed.zone" in said and "s.open.port" not in said

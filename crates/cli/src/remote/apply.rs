@@ -8,7 +8,7 @@ use std::{path::PathBuf, thread, time::Duration};
 use anyhow::{Context, Result, bail};
 use cutwater_api::{Apply as Request, NetworkText, RolloutState, Subject};
 use cutwater_client::{Client, Error};
-use cutwater_topology::Network;
+use cutwater_topology::{Definition, Network};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
@@ -83,7 +83,9 @@ impl Terms {
     /// The text may be meant only `after` one revision. `advice` is what to do if the cluster is lost meanwhile.
     fn apply(&self, client: &Client, (text, after): (NetworkText, Option<u64>), advice: &str) -> Result<()> {
         if self.preview {
-            return preview::print(&client.preview(&text)?);
+            let preview = client.preview(&text)?;
+            list_changes(&client.networks()?.present, &text)?;
+            return preview::print(&preview);
         }
         let timeout_ms = self.timeout.map(|timeout| timeout.as_millis() as u64);
         let request = Request { text, break_queries: self.break_queries, timeout_ms };
@@ -113,6 +115,20 @@ impl Terms {
             rollout = client.rollout(rollout.id).with_context(|| format!("the change goes on; {advice}"))?;
         }
     }
+}
+
+fn list_changes(present: &NetworkText, next: &NetworkText) -> Result<()> {
+    let check = |NetworkText { network, files }: &NetworkText| {
+        Network::check(&Definition::new(network, files.iter().map(|(path, text)| (&**path, &**text))))
+    };
+    let (present, next) = (check(present)?, check(next)?);
+    if let changes @ [_, ..] = &next.all_differences(&present)[..] {
+        eprintln!("{}", some_of(changes));
+    }
+    if let columns @ [_, ..] = &next.added_columns(&present)[..] {
+        eprintln!("no revision can remove these new columns again: {}", some_of(columns));
+    }
+    Ok(())
 }
 
 fn announce(revision: u64, programs: &[String]) -> ProgressBar {

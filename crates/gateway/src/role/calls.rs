@@ -146,7 +146,7 @@ pub(super) fn unknown_query(name: &str) -> Refusal {
 }
 
 pub(crate) fn unknown_subscription() -> Refusal {
-    Refusal::new(ErrorCode::UnknownSubscription, "there is no subscription of this name, or it has been deleted")
+    Refusal::new(ErrorCode::UnknownSubscription, "the token's subject has no subscription of this name")
 }
 
 pub(crate) fn leased() -> Refusal {
