@@ -24,6 +24,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [A check of seals, the roll call and histories](a-check-of-seals-and-histories.md)
 - [A review of the tests that changed in version 0.6](changed-tests-of-version-0.6.md)
 - [Seven planted bugs that got through](planted-bugs-that-got-through.md)
+- [Trying to break added columns, partial watches and the last fixes](breaking-columns-and-partial-watches.md)
 - [The promises and the changed tests, after the rewrites since d6bc2756](checks-after-the-rewrites.md)
 - [Trying to break founding and recovery with an operator's mistakes](an-operators-mistakes.md)
 - [An audit that can judge 200 million facts, and waits of a few milliseconds](the-audit-at-scale.md)
@@ -486,3 +487,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 285: a stream lost its latest cuts when a second tenant failed](bug-285-a-stream-loses-its-tail.md)
 - [Bug 286: after a rollback of an added column, a replay saw an empty view](bug-286-a-view-is-opened-too-late.md)
 - [Bug 287: a query that failed while a tenant waited took earlier diffs with it](bug-287-a-failure-within-a-tenants-gap.md)
+- [Bug 288: a rebuilt worker has an earlier gap, and its readers restart](bug-288-a-rebuilt-worker-has-an-earlier-gap.md)
