@@ -23,7 +23,7 @@ Not all that left the manual is gone. About 10,000 words moved, unchanged, to [t
 The runbooks were written from a drill on three hosts on loopback addresses: a dead host, its replacement, a drain, a lost quorum, copied folders, two lost disks, a restore,
 a held source, a held diff and a failed program. The test of links had checked only files, and now checks their headings too, and that each alert names its runbook.
 
-A reader who had seen none of it, a model, then followed the README, both examples and eight procedures in a fresh clone. Every answer matched, but it was stuck three times:
+A reader who had seen none of it, a model, then followed the README, both examples and several runbooks in a fresh clone. It was stuck three times:
 `cutwater` was not on its `PATH`, several clusters ran on its machine, and a tenant's subscription needed `--tenant`. Our own drill had taken all three for granted.
 It also took a watch's output for that of `write`, as one block showed both. The pages now say each of these.
 
