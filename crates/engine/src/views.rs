@@ -4,12 +4,13 @@
 //! indexes that it needs. A run then tells a [`Recorder`] each key by which it searches, and is given as [`Hits`] the changed rows
 //! that have such a key. The tables themselves are read directly, so a row costs no call through these traits.
 
+use std::borrow::Cow;
+
 use cutwater_rows::Type;
 use cutwater_store::{
     symbols::Symbols,
-    table::{IndexId, IntervalColumns, Table, hash::RowId},
+    table::{IndexId, IntervalColumns, Table, hash::RowId, words::Column},
 };
-use smallvec::SmallVec;
 
 use crate::{
     budget::{Meter, Metered, Size},
@@ -89,8 +90,8 @@ pub struct SharedReader<'a> {
 pub struct KeySearch<'a> {
     /// Of which table, and by which columns.
     pub path: PathId,
-    /// The words of each key, end to end.
-    pub keys: &'a [u32],
+    /// The words of the keys.
+    pub keys: &'a [Column<'a>],
     /// How many keys those are.
     pub count: usize,
     /// What is to run when a row with such a key changes.
@@ -136,12 +137,13 @@ pub struct Hits<'a> {
     pub rows: &'a [RowId],
 }
 
-impl Hits<'_> {
+impl<'a> Hits<'a> {
     /// The changed rows that a trigger has to see.
     #[inline]
-    pub(crate) fn of(self, trigger: usize) -> SmallVec<[RowId; 16]> {
-        let mut rows = SmallVec::new();
-        self.from(trigger).for_each(|hit| rows.extend_from_slice(&self.rows[hit.rows.0..hit.rows.1]));
+    pub(crate) fn of(self, trigger: usize) -> Cow<'a, [RowId]> {
+        let mut lists = self.from(trigger).map(|hit| &self.rows[hit.rows.0..hit.rows.1]);
+        let mut rows = Cow::Borrowed(lists.next().unwrap_or_default());
+        lists.for_each(|more| rows.to_mut().extend_from_slice(more));
         rows
     }
 

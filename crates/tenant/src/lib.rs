@@ -41,7 +41,7 @@ use cutwater_engine::{
     eval::join::Context,
 };
 use cutwater_rows::{Changes, ChangesBuilder, Type, Value};
-use cutwater_store::{parallel::Parallelism, symbols::collector::SymbolCollector, table::codec};
+use cutwater_store::{parallel::Parallelism, symbols::Symbols, symbols::collector::SymbolCollector, table::codec};
 
 use self::{
     commit::Commit,
@@ -170,6 +170,7 @@ impl Tenant {
     /// The same, dividing its large tasks in this way.
     pub fn with_parallelism(budget: Budget, parallelism: Parallelism) -> Tenant {
         let mut tenant = Tenant { parallelism, highest: budget, ..Tenant::default() };
+        tenant.context.symbols = Symbols::with_digests();
         tenant.set_budget(budget);
         tenant.group_from(MIN_MEMBERS);
         tenant

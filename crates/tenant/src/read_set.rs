@@ -87,10 +87,10 @@ impl ReadSet {
         subscribers.filter(|(it, _)| it.is_live).map(|(it, count)| (it.slot, it.trigger, count))
     }
 
-    /// Asks for the memory of a key that is about to be looked up.
+    /// Asks for the memory of some keys that are about to be looked up.
     #[inline]
-    pub fn prefetch(&self, path: PathId, hash: u32) {
-        self.paths.get(path as usize).into_iter().for_each(|keys| keys.prefetch(hash));
+    pub fn prefetch(&self, path: PathId, hashes: &[u32]) {
+        self.paths.get(path as usize).into_iter().for_each(|keys| keys.prefetch_all(hashes));
     }
 
     /// The hashes of the keys that are read along a path, in order.

@@ -11,17 +11,25 @@ use cutwater_store::{
     table::{
         Table,
         hash::RowId,
-        words::{BATCH_ROWS, borrow, transpose},
+        words::{BATCH_ROWS, borrow, word_at},
     },
 };
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::{
+    read_keys::Count,
     read_set::{QuerySlot, ReadSet},
     views::{AccessPath, Purpose, Views},
 };
 
 /// A key that is read more often than this weighs on how large a run is expected to be.
 const FEW_READS: i32 = 256;
+/// A key's rows are copied for no more readers than this, and all rows of a path no more than so many times.
+const FEW_READERS: usize = 16;
+const COPIES_PER_ROW: usize = 4;
+/// The hash of a key without columns.
+const EMPTY_KEY: u32 = 0;
 /// How many keys of a public view are fetched at once.
 const FETCHED_KEYS: usize = 64;
 
@@ -30,10 +38,18 @@ const FETCHED_KEYS: usize = 64;
 pub(crate) struct Routes {
     /// In order.
     hits: Vec<Hit>,
-    /// The rows of one key are together, and are listed once for all its readers.
     rows: Vec<RowId>,
     /// In order, the queries that read a changed key very often, as a group does for its members, with how often.
     fan_outs: Vec<(QuerySlot, usize)>,
+}
+
+/// The changed rows that are read along one path.
+#[derive(Default)]
+struct PathRoutes {
+    /// Most keys have few readers, and each of those gets a copy. That needs no sorting, and keeps the order of the records.
+    by_reader: HashMap<(QuerySlot, u32), SmallVec<[RowId; 4]>>,
+    /// The other rows, in the order of their keys' hashes.
+    by_key: Vec<(u32, RowId)>,
 }
 
 impl ReadSet {
@@ -48,53 +64,74 @@ impl ReadSet {
         let paths =
             || views.paths().filter(|(_, path)| path.purpose == Purpose::Read && !table(path).touched().is_empty());
         let parallelism = parallelism.for_rows(paths().map(|(_, path)| table(path).touched().len()).sum());
-        let found =
-            parallel_map(parallelism, paths(), |(id, path)| (id, self.read_changes(id, path, table(path), symbols)));
-        let Routes { mut hits, mut rows, mut fan_outs } = Routes::default();
-        for (id, (hashed, work)) in found {
-            meter.spend(work)?;
-            for same_key in hashed.chunk_by(|a, b| a.0 == b.0) {
-                let start = rows.len();
-                rows.extend(same_key.iter().map(|&(_, row)| row));
-                for (slot, trigger, count) in self.counted_readers(id, same_key[0].0) {
-                    fan_outs.extend((count > FEW_READS).then_some((slot, count as usize)));
-                    hits.push(Hit { query: slot, trigger, rows: (start, rows.len()) });
-                    meter.spend(COUNT_WORK)?;
-                }
+        let found = parallel_map(parallelism, paths(), |(id, path)| self.route_along(id, path, table(path), symbols));
+        let mut routes = Routes::default();
+        for ((id, path), PathRoutes { by_reader, by_key }) in paths().zip(found) {
+            let touched = table(path).touched();
+            meter.spend(touched.len())?;
+            if path.offsets.is_empty() && self.has(id, EMPTY_KEY) {
+                routes.share(touched.iter().copied(), self.counted_readers(id, EMPTY_KEY), meter)?;
+            }
+            for same in by_key.chunk_by(|a, b| a.0 == b.0) {
+                routes.share(same.iter().map(|&(_, row)| row), self.counted_readers(id, same[0].0), meter)?;
+            }
+            for ((slot, trigger), rows) in by_reader {
+                routes.share(rows.iter().copied(), [(slot, trigger, 1)].into_iter(), meter)?;
             }
         }
-        hits.sort_unstable();
-        fan_outs.sort_unstable();
-        Ok(Routes { hits, rows, fan_outs })
+        routes.hits.sort_unstable();
+        routes.fan_outs.sort_unstable();
+        Ok(routes)
     }
 
-    /// The touched rows whose key is read along a path, in the order of their hashes, and the work of finding them.
-    fn read_changes(
-        &self,
-        id: PathId,
-        path: &AccessPath,
-        table: &Table,
-        symbols: &Symbols,
-    ) -> (Vec<(u32, RowId)>, usize) {
-        let (mut hashed, mut work) = (Vec::new(), 0);
-        for rows in table.touched().chunks(BATCH_ROWS) {
+    /// The touched rows whose key is read along a path, if that has any columns.
+    fn route_along(&self, id: PathId, path: &AccessPath, table: &Table, symbols: &Symbols) -> PathRoutes {
+        let (mut routes, mut room) = (PathRoutes::default(), COPIES_PER_ROW * table.touched().len() + FEW_READERS);
+        for mut rows in table.touched().chunks(BATCH_ROWS).take_while(|_| !path.offsets.is_empty()) {
             // With the hashes computed first, the cache misses of the searches overlap.
-            let keys = transpose(&borrow(&table.columns(rows, path.offsets.iter().copied())), rows.len());
-            let (hashes, text_work) = path.hashes(&keys, rows.len(), symbols);
-            work += rows.len() + text_work;
-            hashes.iter().for_each(|&hash| self.prefetch(id, hash));
-            for (&row, hash) in rows.iter().zip(hashes) {
-                if hashed.last().is_some_and(|&(last, _)| last == hash) || self.has(id, hash) {
-                    hashed.push((hash, row));
+            let hashes = path.hashes(&borrow(&table.columns(rows, path.offsets.iter().copied())), symbols);
+            self.prefetch(id, &hashes);
+            for same in hashes.chunk_by(|a, b| a == b) {
+                let run = if hashes.len() == 1 { rows } else { rows.split_off(..same.len()).expect("a row for each") };
+                let readers = || self.counted_readers(id, same[0]);
+                // A key that is read very often counts as one of many readers.
+                let weight = |(.., reads): (_, _, Count)| if reads > FEW_READS { FEW_READERS + 1 } else { 1 };
+                match readers().take(FEW_READERS + 1).map(weight).sum() {
+                    0 => {}
+                    few @ ..=FEW_READERS if few * run.len() <= room => {
+                        room -= few * run.len();
+                        for (slot, trigger, _) in readers() {
+                            let list = routes.by_reader.entry((slot, trigger)).or_default();
+                            if let &[row] = run { list.push(row) } else { list.extend_from_slice(run) }
+                        }
+                    }
+                    _ => routes.by_key.extend(run.iter().map(|&row| (same[0], row))),
                 }
             }
         }
-        hashed.sort_unstable();
-        (hashed, work)
+        routes.by_key.sort_unstable();
+        routes
     }
 }
 
 impl Routes {
+    /// Lists some rows once for all their readers. A few readers cost no work, so that does not depend on how their rows were listed.
+    fn share(
+        &mut self,
+        rows: impl Iterator<Item = RowId>,
+        readers: impl Iterator<Item = (QuerySlot, u32, Count)>,
+        meter: &mut Meter,
+    ) -> Metered {
+        let start = self.rows.len();
+        self.rows.extend(rows);
+        for (number, (slot, trigger, count)) in readers.enumerate() {
+            self.fan_outs.extend((count > FEW_READS).then_some((slot, count as usize)));
+            self.hits.push(Hit { query: slot, trigger, rows: (start, self.rows.len()) });
+            meter.spend(if number < FEW_READERS { 0 } else { COUNT_WORK })?;
+        }
+        Ok(())
+    }
+
     /// The queries that have hits, in descending order.
     pub fn slots(&self) -> Vec<QuerySlot> {
         self.hits.chunk_by(|a, b| a.query == b.query).rev().map(|hits| hits[0].query).collect()
@@ -138,10 +175,10 @@ impl AllReads<'_> {
         meter: &mut Meter,
     ) -> Metered<impl Iterator<Item = ReadChange> + use<>> {
         let &KeySearch { path, keys, count, trigger, change } = search;
-        let (hashes, text_work) = self.views.path(path).hashes(keys, count, symbols);
-        meter.spend(COUNT_WORK * count + text_work)?;
-        hashes.iter().for_each(|&hash| self.reads.prefetch(path, hash));
-        Ok(hashes.into_iter().map(move |hash| ReadChange { path, hash, trigger, change }))
+        meter.spend(COUNT_WORK * count)?;
+        let hashes = self.views.path(path).hashes(keys, symbols);
+        self.reads.prefetch(path, &hashes);
+        Ok((0..count).map(move |at| ReadChange { path, hash: word_at(&hashes, at), trigger, change }))
     }
 
     /// Whether a search is the first of a public view for its key.

@@ -3,7 +3,7 @@
 //! Like the shared arrangements of differential dataflow (McSherry et al., 2020), these are built for the first query
 //! that needs them. Each is reached by a reference-counted *access path*, and is freed with the last reference.
 
-use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_engine::{
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, MAX_INDEXES, Meter, Metered, Size},
@@ -12,13 +12,13 @@ use cutwater_engine::{
 };
 use cutwater_rows::{Sign, Type};
 use cutwater_store::{
+    buffer::Buffer,
     parallel::Parallelism,
     reserve,
     symbols::Symbols,
-    table::{IndexId, IntervalColumns, Table, codec, hash::hash_from},
+    table::{IndexId, IntervalColumns, Table, codec, hash::extend_hash, words::Column},
 };
 use foldhash::HashMap;
-use smallvec::SmallVec;
 
 use crate::{
     cache::{Interest, PublicCache, Update},
@@ -70,38 +70,21 @@ pub(crate) struct AccessPath {
 }
 
 impl AccessPath {
-    /// The hashes of so many keys that are end to end, and the work of going over their texts. A key may be a computed symbol that
-    /// no table holds, whose word could change while the read lasts. So it is the text that counts.
-    pub fn hashes(&self, keys: &[u32], count: usize, symbols: &Symbols) -> (Vec<u32>, usize) {
-        if count > 1 && self.is_symbol.contains(&true) {
-            symbols.prefetch(keys);
+    /// The hashes of a batch of keys, as a column. A key may be a computed symbol that no table holds, whose word could change
+    /// while the read lasts. So it is the text that counts.
+    pub fn hashes(&self, keys: &[Column], symbols: &Symbols) -> Buffer {
+        let (mut hashes, digests) = (Buffer::of(0), symbols.digests());
+        for (&column, &is_symbol) in keys.iter().zip(&self.is_symbol) {
+            let (value, first) = (|word: u32| if is_symbol { digests[word as usize] } else { word }, hashes[0]);
+            if let &[word] = column {
+                hashes.iter_mut().for_each(|hash| *hash = extend_hash(*hash, value(word)));
+            } else {
+                hashes.resize(column.len(), first);
+                hashes.iter_mut().zip(column).for_each(|(hash, &word)| *hash = extend_hash(*hash, value(word)));
+            }
         }
-        // Neighbouring keys tend to share symbols. For each word of a key, this has the last one with its hash and its length.
-        let (mut last, mut work) = (SmallVec::<[Option<(u32, u64, usize)>; 8]>::from_elem(None, self.offsets.len()), 0);
-        let hash = |at: usize| {
-            let mut bytes = 0;
-            let values = keys[at * last.len()..].iter().zip(&self.is_symbol).zip(&mut last).map(
-                |((&word, &is_symbol), last)| {
-                    if !is_symbol {
-                        return word.into();
-                    }
-                    let new = || (word, hash_text(symbols.text(word)), symbols.text(word).len());
-                    let (_, hash, length) = *last.insert(last.filter(|&(same, ..)| same == word).unwrap_or_else(new));
-                    bytes += length;
-                    hash
-                },
-            );
-            let hash = hash_from(1, values);
-            work += bytes / BYTES_PER_WORK;
-            hash
-        };
-        ((0..count).map(hash).collect(), work)
+        hashes
     }
-}
-
-#[inline]
-pub(crate) fn hash_text(text: &[u8]) -> u64 {
-    foldhash::fast::FixedState::default().hash_one(text)
 }
 
 /// What one query needs of the views.

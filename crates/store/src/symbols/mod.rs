@@ -21,9 +21,11 @@ use prefetch_index::prefetch_index;
 
 use self::texts::Texts;
 use crate::{
+    array::Array,
     buffer::Buffer,
     id_table::{AHEAD, IdTable, NONE},
     ids::Ids,
+    table::hash::digest,
 };
 
 /// What a symbol costs beyond its text: its entry, and its share of the hash table.
@@ -42,6 +44,8 @@ pub struct Symbols {
     texts: Texts,
     ids: Ids,
     words: IdTable,
+    /// By word, the [`digest`] of its text, if its owner wants those.
+    digests: Option<Array<u32>>,
     temporary: HashSet<u32>,
     hasher: RandomState,
     text_bytes: usize,
@@ -49,6 +53,17 @@ pub struct Symbols {
 }
 
 impl Symbols {
+    /// An interner that has [`Symbols::digests`].
+    pub fn with_digests() -> Symbols {
+        Symbols { digests: Some(Array::default()), ..Symbols::default() }
+    }
+
+    /// By word, the [`digest`] of its text. To fetch a text would take two cache misses, one after the other.
+    #[inline]
+    pub fn digests(&self) -> &[u32] {
+        self.digests.as_deref().expect("an interner with digests")
+    }
+
     /// The word for a text, which is new if the text is.
     #[inline]
     pub fn intern(&mut self, text: &[u8]) -> u32 {
@@ -198,6 +213,10 @@ impl Symbols {
             self.words.make_room(1, |words: &[u32]| hashes(&self.texts, &self.hasher, words));
             let word = self.ids.take();
             self.texts.set(word, text);
+            if let Some(digests) = &mut self.digests {
+                digests.grow(word as usize + 1);
+                digests[word as usize] = digest(text);
+            }
             self.words.writer().insert(hash, word);
             (self.text_bytes, self.longest) = (self.text_bytes + text.len(), self.longest.max(text.len()));
             word
@@ -219,6 +238,7 @@ impl Symbols {
     /// Gives memory back, after these words have been freed.
     fn shrink(&mut self, freed: &[u32]) {
         self.texts.truncate(self.ids.bound());
+        self.digests.iter_mut().for_each(|digests| digests.truncate(self.ids.bound() as usize));
         freed.iter().for_each(|&word| self.texts.compact(word));
         self.words.shrink(freed.len(), |words: &[u32]| hashes(&self.texts, &self.hasher, words));
     }

@@ -39,8 +39,20 @@ impl Hasher {
 
 /// A hash that depends on its arguments alone.
 #[inline]
-pub fn hash_from(seed: u64, key: impl Iterator<Item = u64>) -> u32 {
+pub(super) fn hash_from(seed: u64, key: impl Iterator<Item = u64>) -> u32 {
     (key.fold(seed, |state, word| mix(state ^ word, ODD)).wrapping_mul(ODD) >> 32) as u32
+}
+
+/// The same a word at a time, from the hash of those before it.
+#[inline(always)]
+pub fn extend_hash(hash: u32, word: u32) -> u32 {
+    hash_from(u64::from(!hash) << 32, std::iter::once(word.into()))
+}
+
+/// What stands for a text in such a hash.
+#[inline]
+pub fn digest(text: &[u8]) -> u32 {
+    foldhash::quality::FixedState::default().hash_one(text) as u32
 }
 
 #[inline(always)]

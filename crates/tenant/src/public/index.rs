@@ -11,7 +11,7 @@ use std::{
 
 use cutwater_rows::{Row, Value};
 use cutwater_store::table::{
-    hash::{RowId, hash_from},
+    hash::{RowId, digest, extend_hash},
     words::split_words,
 };
 use foldhash::HashMap;
@@ -19,7 +19,6 @@ use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 
 use super::{PublicView, SharedRow, Turn, Versions};
-use crate::views::hash_text;
 
 /// So many keys of a search take each step together, so that their cache misses overlap.
 const BATCH_KEYS: usize = 64;
@@ -198,8 +197,8 @@ fn is_unused(columns: &Columns) -> bool {
 pub(crate) fn hash_key(row: &[u8], columns: &[usize]) -> u32 {
     let values: SmallVec<[Value; 8]> = Row::from_bytes(row).values().collect();
     let parts = columns.iter().flat_map(|&column| match values[column] {
-        Value::Symbol(text) => [Some(hash_text(text)), None],
-        Value::Number(number) => split_words(number).map(|word| Some(word.into())),
+        Value::Symbol(text) => [Some(digest(text)), None],
+        Value::Number(number) => split_words(number).map(Some),
     });
-    hash_from(1, parts.flatten())
+    parts.flatten().fold(0, extend_hash)
 }

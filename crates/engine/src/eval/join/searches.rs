@@ -5,7 +5,7 @@ use cutwater_store::{
     table::{
         Group, IndexId, NEW, NONE, OLD, Table, change_of,
         hash::RowId,
-        words::{filter, gather, transpose, word_at},
+        words::{filter, gather, word_at},
     },
 };
 
@@ -290,8 +290,8 @@ impl Join<'_, '_> {
     pub(super) fn read(&mut self, path: PathId, key: Span, trigger: u32) -> Metered<bool> {
         let Scratch { frame, reads, is_dry_run, unfetched, .. } = self.scratch;
         let (count, change) = (frame.bindings(), self.pass.change as i32);
-        let keys = &transpose(&frame.read(self.code.numbers(key)), count);
-        let search = &KeySearch { path, keys, count, trigger, change };
+        let keys = frame.read(self.code.numbers(key));
+        let search = &KeySearch { path, keys: &keys, count, trigger, change };
         if let Some(reader) = &mut self.reader {
             return reader
                 .recorder
@@ -303,6 +303,7 @@ impl Join<'_, '_> {
             return Ok(true);
         }
         let prepared = shared.reader.reads.prepare(search, shared.symbols, self.meter)?;
+        drop(keys);
         for &(read, needs_fetch) in prepared.iter().filter(|(_, needs_fetch)| *needs_fetch || !*is_dry_run) {
             self.meter.grow(read.size())?;
             if needs_fetch { &mut *unfetched } else { &mut *reads }.push(read);
