@@ -9,7 +9,10 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use memmap2::{Advice, MmapMut, RemapOptions};
 
-use crate::ulimit::ulimit;
+use crate::{
+    parallel::{Parallelism, has_idle_cores, parallel_map},
+    ulimit::ulimit,
+};
 
 /// From this size on, a list of one step grows by this factor.
 const LEAP_BYTES: usize = 256 << 10;
@@ -50,6 +53,21 @@ impl<T: Pod> Array<T> {
     pub fn grow(&mut self, length: usize) {
         if length > self.len() {
             self.lengthen(length);
+        }
+    }
+
+    /// The same, if all new items are about to be written. Idle cores then take their page faults, which can cost more than filling
+    /// them: a virtual machine may first have to get the memory from its host.
+    pub fn grow_eagerly(&mut self, length: usize) {
+        let new = self.len() * size_of::<T>() / HUGE_PAGE_BYTES..length * size_of::<T>() / HUGE_PAGE_BYTES;
+        self.grow(length);
+        if let Array::Large(mapping, _) = self
+            && new.len() * HUGE_PAGE_BYTES >= HUGE_BYTES
+            && has_idle_cores()
+        {
+            let populate =
+                |page| _ = mapping.advise_range(Advice::PopulateWrite, page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
+            parallel_map(Parallelism::default(), new, populate);
         }
     }
 

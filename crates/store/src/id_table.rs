@@ -169,7 +169,9 @@ impl IdTable {
     pub fn reserve(&mut self, more: usize, rehash: impl Rehash) {
         let buckets = (self.len() + more).div_ceil(MOST_LOAD - 1);
         if buckets > self.buckets.len() {
-            self.successor = None;
+            let mut successor = Successor { buckets: Array::default(), copied: 0, paid: 0 };
+            successor.buckets.grow_eagerly(buckets);
+            self.successor = Some(Box::new(successor));
             self.resize(buckets, self.buckets.len(), &rehash);
         }
     }

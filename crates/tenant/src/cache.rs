@@ -148,32 +148,29 @@ impl PublicCache {
         for (place, columns) in self.indexes.iter().enumerate() {
             self.view.index(columns, version, self.max_rows(place, budget));
         }
-        let changed = self.view.between(self.version, version, self.held.len() + reads.len());
-        let doubtful = match changed {
-            Some(mut changed) => {
-                changed.retain(|row| self.held.contains(row) || is_read(row, paths, reads));
-                changed
-            }
-            None => {
-                let mut stays = vec![false; self.held.len()];
-                for (path, columns) in paths {
-                    for row in self.view.find(version, columns, &reads.hashes(*path)).flatten() {
-                        match self.held.get_index_of(&row) {
-                            Some(at) => stays[at] = true,
-                            None => _ = update.gained.insert(row),
-                        }
-                    }
+        if let Some(changed) = self.view.between(self.version, version, self.held.len() + reads.len()) {
+            for (row, is_present) in changed {
+                match (self.held.contains(&row), is_present) {
+                    (false, true) if is_read(&row, paths, reads) => _ = update.gained.insert(row),
+                    (true, false) => update.lost.push(row),
+                    _ => {}
                 }
-                self.held.iter().zip(stays).filter(|(_, stays)| !stays).map(|(row, _)| row.clone()).collect()
             }
-        };
-        for (is_present, row) in self.view.has_each(version, &doubtful).into_iter().zip(doubtful) {
-            match (self.held.contains(&row), is_present) {
-                (false, true) => _ = update.gained.insert(row),
-                (true, false) => update.lost.push(row),
-                _ => {}
+            return update;
+        }
+        let mut stays = vec![false; self.held.len()];
+        for (path, columns) in paths {
+            for row in self.view.find(version, columns, &reads.hashes(*path)).flatten() {
+                match self.held.get_index_of(&row) {
+                    Some(at) => stays[at] = true,
+                    None => _ = update.gained.insert(row),
+                }
             }
         }
+        // A row that is no longer read was not searched for, and is left for eviction.
+        let has_gone = |row: &&SharedRow| is_read(row, paths, reads) || !self.view.has(version, row);
+        let missing = self.held.iter().zip(stays).filter(|(_, stays)| !stays).map(|(row, _)| row);
+        update.lost.extend(missing.filter(has_gone).cloned());
         update
     }
 

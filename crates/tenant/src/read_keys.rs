@@ -6,7 +6,6 @@
 use std::{hash::BuildHasher, sync::LazyLock};
 
 use cutwater_store::reserve;
-use cutwater_store::{buffer::Buffer, table::words::FEW_ROWS};
 use prefetch_index::prefetch_index;
 
 /// A trigger of a query.
@@ -40,20 +39,13 @@ struct Several {
 }
 
 impl Keys {
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
     #[inline]
     pub fn prefetch(&self, hash: u32) {
         prefetch_index(&self.entries, self.home(hash));
-    }
-
-    /// The same for several keys. If they are many, it also asks for their lists.
-    pub fn prefetch_all(&self, hashes: &[u32]) {
-        hashes.iter().for_each(|&hash| self.prefetch(hash));
-        if hashes.len().min(self.lists.len()) > FEW_ROWS {
-            let reads = hashes.iter().filter_map(|&hash| self.entries.get(self.place(hash)));
-            let lists = Buffer::from_iter(reads.filter(|(_, read)| read.0 == SEVERAL).map(|(_, read)| read.1 as u32));
-            lists.iter().for_each(|&list| prefetch_index(&self.lists, list as usize));
-            lists.iter().for_each(|&list| prefetch_index(&self.lists[list as usize], 0));
-        }
     }
 
     /// In the order of their subscribers.

@@ -81,7 +81,7 @@ impl ReadSet {
 
     /// The same, with how often each reads it.
     #[inline]
-    pub fn counted_readers(&self, path: PathId, hash: u32) -> impl Iterator<Item = (QuerySlot, u32, Count)> {
+    pub fn counted_readers(&self, path: PathId, hash: u32) -> impl Iterator<Item = (QuerySlot, u32, Count)> + Clone {
         let reads = self.paths.get(path as usize).map_or(&[][..], |keys| keys.reads(hash));
         let subscribers = reads.iter().map(|&(id, count)| (&self.subscribers[id as usize], count));
         subscribers.filter(|(it, _)| it.is_live).map(|(it, count)| (it.slot, it.trigger, count))
@@ -90,7 +90,14 @@ impl ReadSet {
     /// Asks for the memory of some keys that are about to be looked up.
     #[inline]
     pub fn prefetch(&self, path: PathId, hashes: &[u32]) {
-        self.paths.get(path as usize).into_iter().for_each(|keys| keys.prefetch_all(hashes));
+        if let Some(keys) = self.paths.get(path as usize) {
+            hashes.iter().for_each(|&hash| keys.prefetch(hash));
+        }
+    }
+
+    /// Whether it is sure that no key is read along a path.
+    pub fn is_unread(&self, path: PathId) -> bool {
+        self.paths.get(path as usize).is_none_or(Keys::is_empty)
     }
 
     /// The hashes of the keys that are read along a path, in order.

@@ -87,20 +87,23 @@ impl ReadSet {
     /// The touched rows whose key is read along a path, if that has any columns.
     fn route_along(&self, id: PathId, path: &AccessPath, table: &Table, symbols: &Symbols) -> PathRoutes {
         let (mut routes, mut room) = (PathRoutes::default(), COPIES_PER_ROW * table.touched().len() + FEW_READERS);
-        for mut rows in table.touched().chunks(BATCH_ROWS).take_while(|_| !path.offsets.is_empty()) {
+        if path.offsets.is_empty() || self.is_unread(id) {
+            return routes;
+        }
+        for mut rows in table.touched().chunks(BATCH_ROWS) {
             // With the hashes computed first, the cache misses of the searches overlap.
             let hashes = path.hashes(&borrow(&table.columns(rows, path.offsets.iter().copied())), symbols);
             self.prefetch(id, &hashes);
             for same in hashes.chunk_by(|a, b| a == b) {
                 let run = if hashes.len() == 1 { rows } else { rows.split_off(..same.len()).expect("a row for each") };
-                let readers = || self.counted_readers(id, same[0]);
+                let readers = self.counted_readers(id, same[0]);
                 // A key that is read very often counts as one of many readers.
                 let weight = |(.., reads): (_, _, Count)| if reads > FEW_READS { FEW_READERS + 1 } else { 1 };
-                match readers().take(FEW_READERS + 1).map(weight).sum() {
+                match readers.clone().take(FEW_READERS + 1).map(weight).sum() {
                     0 => {}
                     few @ ..=FEW_READERS if few * run.len() <= room => {
                         room -= few * run.len();
-                        for (slot, trigger, _) in readers() {
+                        for (slot, trigger, _) in readers {
                             let list = routes.by_reader.entry((slot, trigger)).or_default();
                             if let &[row] = run { list.push(row) } else { list.extend_from_slice(run) }
                         }

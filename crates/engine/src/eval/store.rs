@@ -13,6 +13,7 @@ use std::{
 use cutwater_datalog::plan::Fold;
 use cutwater_rows::Type;
 use cutwater_store::{
+    buffer::Buffer,
     parallel::{BULK_MORSELS, Parallelism, parallel_map},
     reserve,
     symbols::Symbols,
@@ -180,7 +181,7 @@ impl Store {
             let keys = few(summary.offsets.iter().map(|&offset| columns[offset as usize]));
             let batch = Batch { keys: &keys, values: &columns[folded.start as usize..folded.end as usize], rows };
             let table = &mut self.tables[summary.table as usize];
-            summary.count_batch((batch, |_| change), table, symbols, meter, Accumulator::add)?;
+            summary.count_batch((batch, &[change]), table, symbols, meter, Accumulator::add)?;
         }
         Ok(())
     }
@@ -388,19 +389,24 @@ impl Summary {
         let folded = self.folded_offsets(source);
         for rows in rows.chunks(BATCH_ROWS) {
             let flags = source.flags_of(rows);
-            let changed = filter(rows.len(), |at| uncounted.change(flags[at]) != 0);
-            if changed.is_empty() {
+            let (first, mut changed) = (uncounted.change(flags[0]), (Buffer::default(), Buffer::default()));
+            let (mut rows, mut changes) = (rows, std::slice::from_ref(&first));
+            if flags.iter().fold(0, |differ, it| differ | it ^ flags[0]) & (OLD | NEW) != 0 {
+                let places = filter(rows.len(), |at| uncounted.change(flags[at]) != 0);
+                changed.0 = gather(rows, &places).collect();
+                changed.1 = gather(&flags, &places).map(|flags| uncounted.change(flags)).collect();
+                (rows, changes) = (&changed.0, &changed.1);
+            }
+            if matches!(changes, [] | [0]) {
                 continue;
             }
-            let (rows, change) =
-                (Vec::from_iter(gather(rows, &changed)), |at: usize| uncounted.change(flags[changed[at] as usize]));
-            let values = source.columns(&rows, folded.clone());
+            let values = source.columns(rows, folded.clone());
             let texts =
                 if let [words] = &values[..] { words.iter().map(|&word| symbols.text(word).len()).sum() } else { 0 };
             meter.spend(COUNT_WORK * rows.len() + texts / BYTES_PER_WORK)?;
-            let keys = source.columns(&rows, self.offsets.iter().copied());
+            let keys = source.columns(rows, self.offsets.iter().copied());
             let batch = Batch { keys: &borrow(&keys), values: &borrow(&values), rows: rows.len() };
-            self.count_batch((batch, change), table, symbols, meter, &add)?;
+            self.count_batch((batch, changes), table, symbols, meter, &add)?;
         }
         Ok(())
     }
@@ -436,10 +442,11 @@ impl Summary {
         meter.grow(self.size(table) - before)
     }
 
+    /// There is a change for each row, or one for all.
     #[inline]
     fn count_batch(
         &mut self,
-        (Batch { keys, values, rows }, change): (Batch, impl Fn(usize) -> i64),
+        (Batch { keys, values, rows }, changes): (Batch, &[i64]),
         table: &mut Table,
         symbols: &Symbols,
         meter: &mut Meter,
@@ -447,9 +454,14 @@ impl Summary {
     ) -> Metered {
         let (before, groups) = (self.size(table), table.insert_all(keys, rows));
         let value = |at| join_words(&[0, 1].map(|word| values.get(word).map_or(0, |column| word_at(column, at))));
-        match &mut self.accumulator {
-            None => table.update_all(&groups, |at, row| row.add(change(at))),
-            Some(accumulator) => {
+        let change = |at: usize| changes[at.min(changes.len() - 1)];
+        match (&mut self.accumulator, changes) {
+            (None, &[change]) => table.add_to_each(&groups, change),
+            (None, _) => table.update_all(&groups, |at, row| row.add(changes[at])),
+            (Some(count), &[change]) if values.is_empty() => {
+                table.update_runs(&groups, |row, times| add(count, row, 0, change * times, symbols))
+            }
+            (Some(accumulator), _) => {
                 table.update_all(&groups, |at, row| add(accumulator, row, value(at), change(at), symbols))
             }
         }

@@ -159,7 +159,7 @@ impl Loaders {
 fn count_all(table: &mut Table, ids: &[RowId], (change, ranked): (i64, bool), pending: &mut Vec<RowId>) {
     match ranked {
         true => table.update_all(ids, |_, row| _ = count(row, change, true).then(|| pending.push(row.id))),
-        false => table.update_all(ids, |_, row| row.add(change)),
+        false => table.add_to_each(ids, change),
     }
 }
 

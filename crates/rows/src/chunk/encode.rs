@@ -52,15 +52,14 @@ struct ChunkBuilder<'v> {
     rows: usize,
     /// As plain rows.
     size: usize,
-    /// Those of the rows of a batch.
-    lengths: Vec<usize>,
 }
 
 #[derive(Clone, Default)]
 struct ColumnBuilder<'v> {
     values: Vec<Value<'v>>,
-    /// That of each value.
+    /// That of each value, and the least and the greatest of those.
     sizes: Vec<u32>,
+    extremes: [u32; 2],
     codes: Vec<u16>,
     accepted: Counts,
     proposed: Counts,
@@ -93,7 +92,7 @@ fn stored_size(columns: impl Iterator<Item = Counts>) -> usize {
 
 impl<'v> ChunkBuilder<'v> {
     fn new(width: usize) -> Self {
-        ChunkBuilder { columns: vec![ColumnBuilder::default(); width], rows: 0, size: 0, lengths: Vec::new() }
+        ChunkBuilder { columns: vec![ColumnBuilder::default(); width], rows: 0, size: 0 }
     }
 
     /// With as many of the first rows as fit, which may be none.
@@ -105,14 +104,15 @@ impl<'v> ChunkBuilder<'v> {
         value: impl Fn(usize, K) -> Value<'v>,
     ) -> Self {
         let (mut chunk, mut batch) = (ChunkBuilder::new(width), rows.start..rows.start + FIRST_BATCH_ROWS);
-        let (mut dictionaries, mut keys, mut new) = (vec![HashMap::default(); width], Vec::new(), Vec::new());
+        let (mut dictionaries, mut keys) =
+            (vec![Dictionary { keys: Vec::new(), codes: HashMap::default() }; width], Vec::new());
         loop {
             for (index, (column, dictionary)) in chunk.columns.iter_mut().zip(&mut dictionaries).enumerate() {
                 // Keys and values are fetched in loops of their own, so that their cache misses overlap.
                 keys.clear();
                 keys.extend(batch.clone().map(|row| key(row, index)));
-                assign_codes(&keys, dictionary, &mut column.codes, &mut new);
-                column.values.extend(new.drain(..).map(|key| value(index, key)));
+                dictionary.encode(&keys, &mut column.codes);
+                column.values.extend(dictionary.keys[column.values.len()..].iter().map(|&key| value(index, key)));
             }
             if !chunk.accept(max_bytes) {
                 return chunk;
@@ -130,19 +130,35 @@ impl<'v> ChunkBuilder<'v> {
 
     /// Accepts the rows that its columns have been given since, unless one is long or they do not fit.
     fn accept(&mut self, max_bytes: usize) -> bool {
-        self.lengths.clear();
-        self.lengths.resize(self.columns[0].codes.len() - self.rows, 0);
-        self.columns.iter_mut().for_each(|column| column.propose(&mut self.lengths));
-        let entry = |&length: &usize| length + if length < 64 { 1 } else { 2 };
-        let size = self.size + self.lengths.iter().map(entry).sum::<usize>();
-        let fits = self.lengths.iter().all(|&length| length <= MAX_ROW_BYTES)
-            && size <= max_bytes.saturating_mul(MAX_EXPANSION)
+        let rows = self.columns[0].codes.len();
+        let values = self.columns.iter_mut().map(ColumnBuilder::propose).sum::<usize>();
+        let Some(size) = self.headers(self.rows..rows).map(|headers| self.size + headers + values) else {
+            return false;
+        };
+        let fits = size <= max_bytes.saturating_mul(MAX_EXPANSION)
             && stored_size(self.columns.iter().map(|column| column.proposed)) <= max_bytes;
         if fits {
-            (self.rows, self.size) = (self.rows + self.lengths.len(), size);
+            (self.rows, self.size) = (rows, size);
             self.columns.iter_mut().for_each(|column| column.accepted = column.proposed);
         }
         fits
+    }
+
+    /// The size of the headers that some rows would have if they were plain, unless one is long.
+    fn headers(&self, rows: Range<usize>) -> Option<usize> {
+        let header = |length: usize| (length <= MAX_ROW_BYTES).then_some(if length < 64 { 1 } else { 2 });
+        let [least, most] = [0, 1].map(|end| header(self.columns.iter().map(|it| it.extremes[end] as usize).sum()));
+        if least == most {
+            return Some(least? * rows.len());
+        }
+        let mut lengths = vec![0; rows.len()];
+        for ColumnBuilder { sizes, codes, .. } in &self.columns {
+            lengths
+                .iter_mut()
+                .zip(&codes[rows.clone()])
+                .for_each(|(sum, &code)| *sum += sizes[usize::from(code)] as usize);
+        }
+        lengths.into_iter().map(header).sum()
     }
 
     /// Adds it to a list, unless it saves less than a quarter, which would not pay for dividing it. Returns whether it did.
@@ -164,35 +180,49 @@ impl<'v> ChunkBuilder<'v> {
     }
 }
 
-/// Appends the code of each key, and to `new` the keys that had none.
-#[inline]
-fn assign_codes<K: Copy + Eq + Hash>(keys: &[K], known: &mut HashMap<K, u16>, codes: &mut Vec<u16>, new: &mut Vec<K>) {
-    let mut last = None;
-    known.reserve(keys.len().min(FIRST_BATCH_ROWS.max(7 * known.len())));
-    codes.extend(keys.iter().map(|&key| match last {
-        Some((same, code)) if same == key => code,
-        _ => {
-            let next = known.len() as u16;
-            let code = *known.entry(key).or_insert_with(|| {
-                new.push(key);
-                next
+/// The distinct keys of a column, by code, and the code of each.
+#[derive(Clone)]
+struct Dictionary<K> {
+    keys: Vec<K>,
+    codes: HashMap<K, u16>,
+}
+
+impl<K: Copy + Eq + Hash> Dictionary<K> {
+    /// Appends the code of each key. Keys often repeat the last, or come again in their first order, and those need no hashing.
+    #[inline]
+    fn encode(&mut self, mut keys: &[K], codes: &mut Vec<u16>) {
+        self.codes.reserve(keys.len().min(FIRST_BATCH_ROWS.max(7 * self.keys.len())));
+        codes.reserve(keys.len());
+        while let Some((&key, rest)) = keys.split_first() {
+            let code = *self.codes.entry(key).or_insert_with(|| {
+                self.keys.push(key);
+                (self.keys.len() - 1) as u16
             });
-            last = Some((key, code));
-            code
+            codes.push(code);
+            let (later, mut more) = (&self.keys[usize::from(code) + 1..], 0);
+            if rest.first() == Some(&key) {
+                more = rest.iter().take_while(|&&next| next == key).count();
+                codes.resize(codes.len() + more, code);
+            } else if rest.first() == later.first() {
+                more = rest.iter().zip(later).take_while(|(next, known)| next == known).count();
+                codes.extend((0..more as u16).map(|step| code + 1 + step));
+            }
+            keys = &rest[more..];
         }
-    }));
+    }
 }
 
 impl ColumnBuilder<'_> {
-    /// Counts the rows beyond those that are accepted, and adds the size of its value to the length of each.
-    fn propose(&mut self, lengths: &mut [usize]) {
-        let Counts { rows, runs, values, dictionary_bytes, mut direct_bytes } = self.accepted;
+    /// Counts the rows beyond those that are accepted. Returns the size of their values.
+    fn propose(&mut self) -> usize {
+        let Counts { rows, runs, values, dictionary_bytes, direct_bytes } = self.accepted;
         self.sizes.extend(self.values[values..].iter().map(|value| value.size().min(MAX_ROW_BYTES + 1) as u32));
-        for (length, &code) in lengths.iter_mut().zip(&self.codes[rows..]) {
-            let size = self.sizes[usize::from(code)] as usize;
-            *length += size;
-            direct_bytes += size;
-        }
+        let known = if values == 0 { [u32::MAX, 0] } else { self.extremes };
+        self.extremes = self.sizes[values..].iter().fold(known, |[least, most], &it| [least.min(it), most.max(it)]);
+        let added = match self.extremes {
+            [least, most] if least == most => least as usize * (self.codes.len() - rows),
+            _ => self.codes[rows..].iter().map(|&code| self.sizes[usize::from(code)] as usize).sum(),
+        };
         let codes = &self.codes[rows.saturating_sub(1)..];
         let changes: u32 = codes.iter().zip(&codes[1..]).map(|(code, next)| u32::from(code != next)).sum();
         self.proposed = Counts {
@@ -200,8 +230,9 @@ impl ColumnBuilder<'_> {
             runs: runs.max(1) + changes as usize,
             values: self.values.len(),
             dictionary_bytes: dictionary_bytes + self.sizes[values..].iter().sum::<u32>() as usize,
-            direct_bytes,
+            direct_bytes: direct_bytes + added,
         };
+        added
     }
 
     fn write(&self, out: &mut Vec<u8>) {

@@ -7,7 +7,7 @@ use super::{
     hash::{Hasher, RowId},
     record::{OMITTED, Records, Rows},
     search::{Key, Keys, find_all, is_zero, with_key},
-    words::{BATCH_ROWS, Column, FEW_ROWS, OwnedColumns, few, filter},
+    words::{Column, FEW_ROWS, OwnedColumns, few, filter},
 };
 use crate::{
     array::reserve_ahead,
@@ -51,9 +51,11 @@ impl Table {
 
     /// Makes room at once for so many more rows, if they would double it.
     pub fn reserve(&mut self, rows: usize) {
-        if rows > self.held().max(BATCH_ROWS) {
+        if rows > self.held().max(FEW_ROWS) {
             let (places, records) = (self.records.key_places(), self.records.rows());
             self.rows.reserve(rows, |ids: &[RowId]| with_key!(places, ids.len(), key => key.hashes(records, ids)));
+            self.records.words.grow_eagerly(self.ids.bound_after(rows) * self.records.stride as usize);
+            self.touched.reserve(rows);
             self.measure();
         }
     }
@@ -91,8 +93,25 @@ impl Table {
     /// Adds to the count of each of so many rows. Returns their ids.
     pub fn add_all(&mut self, columns: &[Column], rows: usize, change: i64) -> Buffer {
         let ids = self.insert_all(columns, rows);
-        self.update_all(&ids, |_, row| row.add(change));
+        self.add_to_each(&ids, change);
         ids
+    }
+
+    /// The same by their ids.
+    #[inline]
+    pub fn add_to_each(&mut self, ids: &[RowId], change: i64) {
+        self.update_runs(ids, |row, times| row.add(change * times));
+    }
+
+    /// As [`Table::update_all`], if all rows change alike. One that is listed many times in a row is given once, with that number.
+    #[inline(always)]
+    pub fn update_runs(&mut self, ids: &[RowId], mut change: impl FnMut(&mut Record, i64)) {
+        if ids.get(ids.len() / 2 + FEW_ROWS).is_none_or(|&later| later != ids[ids.len() / 2]) {
+            return self.update_all(ids, |_, row| change(row, 1));
+        }
+        for run in ids.chunk_by(|a, b| a == b) {
+            self.update_all(&run[..1], |_, row| change(row, run.len() as i64));
+        }
     }
 
     /// Changes the count, flags or payload of each of some rows, which it is given with its place among them.

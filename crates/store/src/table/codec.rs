@@ -18,6 +18,9 @@ use crate::{
 /// A piece of a result ends with the row or the chunk that takes it to this size, as plain rows.
 pub const PIECE_BYTES: usize = 24 << 10;
 
+/// Less is not worth counting beforehand, to make room for it.
+const RESERVED_BYTES: usize = 1 << 10;
+
 /// Fewer rows are encoded one by one, and would wait for each text in turn.
 const PLAIN_ROWS: usize = 32;
 
@@ -162,6 +165,9 @@ impl Gathered {
 /// Counts changes in a table that has all their columns. `counted` is shown their ids, a batch at a time.
 pub fn load(table: &mut Table, lists: &[Changes], symbols: &mut Symbols, mut counted: impl FnMut(&[RowId])) {
     let all = few(0..table.kinds().len());
+    if lists.iter().map(Changes::size).sum::<usize>() >= RESERVED_BYTES {
+        table.reserve(lists.iter().map(Changes::growth).sum::<i64>().max(0) as usize);
+    }
     for chunk in lists.iter().flat_map(Changes::chunks) {
         for (columns, rows) in Gathered::decode(&chunk, &all, symbols).batches(0..table.width()) {
             counted(&table.add_all(&columns, rows, chunk.sign().count()));

@@ -11,6 +11,7 @@ use super::{
     hash::{Hasher, RowId},
     record::Rows,
     search::{Key, Listed, find_all},
+    words::BATCH_ROWS,
 };
 use crate::{
     array::{Array, reserve, shrink},
@@ -34,6 +35,12 @@ pub struct Group(u32);
 impl Group {
     /// That of a key which no row has.
     pub const EMPTY: Group = Group(NONE);
+
+    /// Its row, if it has exactly one.
+    #[inline(always)]
+    pub fn only(self) -> Option<RowId> {
+        (self.0 < HEAD).then_some(self.0)
+    }
 }
 
 /// The groups of a table by one key.
@@ -75,6 +82,9 @@ impl Groups {
 
     /// The size of each of some groups. It asks for the memory of their members.
     pub fn sizes(&self, groups: &[Group]) -> Buffer {
+        if !groups.iter().fold(false, |any, group| any | (HEAD..NONE).contains(&group.0)) {
+            return groups.iter().map(|&group| u32::from(group != Group::EMPTY)).collect();
+        }
         let ahead = |at: usize| {
             if let Some(&Group(link)) = groups.get(at).filter(|group| (HEAD..NONE).contains(&group.0)) {
                 prefetch_index(std::slice::from_ref(self.list(link)), 0);
@@ -146,8 +156,29 @@ impl Groups {
             if at < end {
                 self.append(head, &ids[at..end]);
             }
-            at = end;
+            at = end + self.append_while_there_is_room(&heads[end..], &ids[end..]);
         }
+    }
+
+    /// Appends rows to the lists of their heads, until one has no list or that is full. Returns how many it has taken.
+    #[inline]
+    fn append_while_there_is_room(&mut self, heads: &[RowId], ids: &[RowId]) -> usize {
+        let (links, pages) = (&mut *self.links, &mut self.pages[..]);
+        let append = |&(&head, &id): &(&RowId, &RowId)| {
+            let Some(&link) = links.get(head as usize).filter(|link| (HEAD..ALONE).contains(link)) else {
+                return false;
+            };
+            let list = list_mut(pages, link);
+            let has_room = (list.inline_size() + 1..list.capacity()).contains(&list.len());
+            if has_room {
+                links[id as usize] = list.len() as u32;
+                list.push(id);
+            }
+            has_room
+        };
+        let taken = heads.iter().zip(ids).take_while(append).count();
+        self.spilled += taken as u32;
+        taken
     }
 
     /// Removes rows, whose records still have their words.
@@ -195,7 +226,8 @@ impl Groups {
     }
 
     fn prefetch_lists(&self, heads: &[RowId]) {
-        if heads.len() > 1 && self.lists as usize > AHEAD * AHEAD {
+        // Whole batches tend to follow one another, and so find a few thousand lists in the cache.
+        if heads.len() > 1 && self.lists as usize > if heads.len() < BATCH_ROWS { AHEAD * AHEAD } else { PAGE_LISTS } {
             let mut heads = Buffer::from_iter(heads.iter().copied());
             heads.dedup();
             let groups = self.of_heads(&heads);

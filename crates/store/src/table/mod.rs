@@ -350,8 +350,10 @@ fn typical_slot_bytes(keys: usize) -> usize {
 
 /// Sorts ids that are below a bound. Repetitions may be dropped.
 pub fn sort(rows: &mut Vec<RowId>, bound: RowId) {
-    if !is_dense(rows, bound) || rows.is_sorted() {
+    if !is_dense(rows, bound) {
         return rows.sort_unstable();
+    } else if rows.is_sorted() {
+        return;
     }
     let mut listed = vec![0u64; bound.div_ceil(u64::BITS) as usize];
     rows.drain(..).for_each(|id| listed[(id / u64::BITS) as usize] |= 1 << (id % u64::BITS));

@@ -144,25 +144,19 @@ impl PublicView {
         self.read().size(version)
     }
 
-    /// For each of some rows, whether a version has it.
-    pub(crate) fn has_each(&self, version: u64, rows: &[SharedRow]) -> Vec<bool> {
-        let mut found = Vec::with_capacity(rows.len());
-        while found.len() < rows.len() {
-            let (versions, mut turn) = (self.read(), Turn::default());
-            while let Some(row) = rows.get(found.len()).filter(|_| !turn.is_over()) {
-                turn.count(row, 0);
-                found.push(versions.has(version, row));
-            }
-        }
-        found
+    /// Whether a version has a row.
+    pub(crate) fn has(&self, version: u64, row: &[u8]) -> bool {
+        self.read().has(version, row)
     }
 
-    /// The rows that may differ between two versions, unless the first is no longer readable or they are more than `most`.
-    pub(crate) fn between(&self, from: u64, to: u64, most: usize) -> Option<Vec<SharedRow>> {
+    /// The rows that may differ between two versions, each with whether the second has it. `None` if the first is no longer
+    /// readable, or they are more than `most`.
+    pub(crate) fn between(&self, from: u64, to: u64, most: usize) -> Option<Vec<(SharedRow, bool)>> {
         let versions = self.read();
         let lists = versions.changed.range((Excluded(from), Included(to))).map(|(_, rows)| rows);
         let is_listed = self.readable().contains(from) && lists.clone().map(IndexSet::len).sum::<usize>() <= most;
-        is_listed.then(|| lists.flatten().map(|&id| versions.records[id].row.clone()).collect())
+        let records = lists.flatten().map(|&id| &versions.records[id]);
+        is_listed.then(|| records.map(|record| (record.row.clone(), record.is_in(to))).collect())
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Versions> {

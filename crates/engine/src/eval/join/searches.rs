@@ -20,9 +20,14 @@ use crate::{
         aggregate::{self, Reading},
         code::{Op, Pattern, RANK, Register, Search, Seed, Source, Span, Trigger},
         dred,
+        store::size_of_table,
     },
     views::{KeySearch, PathId},
 };
+
+/// A join's sample is its changed rows divided by this. What it reserves is at most the memory that is left divided by that.
+const SAMPLE_SHARE: usize = 16;
+const RESERVED_SHARE: usize = 4;
 
 /// What a `Scan` step would read, for each binding or for all alike.
 #[derive(Clone)]
@@ -84,6 +89,14 @@ impl Scan {
     fn take(&mut self, table: &Table, index: Option<IndexId>, most: usize) -> (Buffer, Buffer) {
         let [mut ids, mut parents] = [(); 2].map(|()| Buffer::new());
         let (Opened { groups, bound, .. }, index) = (&self.opened, index.map(|index| table.groups(index)));
+        // Often each binding has one row.
+        let rest = &self.bindings[self.next..];
+        let only = |&binding: &u32| groups[(binding as usize).min(groups.len() - 1)].only();
+        if index.is_some() && (2..=most).contains(&rest.len()) && rest.iter().all(|it| only(it).is_some()) {
+            ids.extend(rest.iter().map(|binding| only(binding).unwrap_or(NONE)));
+            parents.extend_from_slice(rest);
+            self.next = self.bindings.len();
+        }
         while let Some(&binding) = self.bindings.get(self.next).filter(|_| ids.len() < most) {
             let members = index.map(|index| index.members(&groups[(binding as usize).min(groups.len() - 1)]));
             let length = members.map_or(*bound as usize, <[_]>::len).min(self.end);
@@ -103,7 +116,21 @@ impl Scan {
 impl Join<'_, '_> {
     /// Finds the derivations that some rows gain or lose through one atom.
     pub fn seed(&mut self, trigger: &Trigger, rows: &[RowId]) -> Metered {
-        self.finish(Task { ops: trigger.ops, seeds: Some((trigger, rows)) })
+        let task = |rows| Task { ops: trigger.ops, seeds: Some((trigger, rows)) };
+        if rows.len() < SAMPLE_SHARE * self.batch_rows() || self.pass.change < 0 || self.context.threading.is_some() {
+            return self.finish(task(rows));
+        }
+        // XXs one to the head, the others are taken to do so too.
+        let ((sample, rest), head) = (rows.split_at(rows.len() / SAMPLE_SHARE), self.head as usize);
+        let before = self.store.tables[head].held();
+        self.finish(task(sample))?;
+        let table = &mut self.store.tables[head];
+        let (expected, size) = (rest.len().min((table.held() - before) * (SAMPLE_SHARE - 1)), size_of_table(table));
+        if (RESERVED_SHARE * expected * table.row_bytes()) as i64 <= self.meter.headroom.bytes {
+            table.reserve(expected);
+            self.meter.grow(size_of_table(table) - size)?;
+        }
+        self.finish(task(rest))
     }
 
     /// Binds the variables of the rows that have the kind of change that this pass handles, and match. Returns whether any do.
