@@ -41,11 +41,13 @@ fn threads_change_neither_the_order_of_rows_nor_the_work() {
     }
 }
 
-/// One row of `on` derives 90,000, each twice. Some have a number that needs two words.
-fn square() -> (Plan, [Transaction; 3]) {
-    let text = ".decl on, side(n: number) .decl answer(a: number, b: number) .input on .output answer
+/// One row of `on` derives 90,000, each as often as a condition holds. Some have a number that needs two words.
+fn square(condition: &str) -> (Plan, [Transaction; 3]) {
+    let text = format!(
+        ".decl on, side(n: number) .decl answer(a: number, b: number) .input on .output answer
         side(n) :- n = range(0, 300).
-        answer(a * 20000000, b) :- on(_), side(a), side(b), twice = range(0, 2).";
+        answer(a * 20000000, b) :- on(_), side(a), side(b), {condition}."
+    );
     let plan = compile(&[File::new("p.dl", text)]).unwrap();
     let on = |row| vec![(plan.inputs().next().unwrap().0, changes([row]))];
     (plan.clone(), [Vec::new(), on("+1"), on("-1")])
@@ -54,19 +56,19 @@ fn square() -> (Plan, [Transaction; 3]) {
 #[test]
 fn the_join_from_one_row_is_shared_among_threads() {
     let cpu = |clock| rustix::time::clock_gettime(clock).try_into().unwrap();
-    let (plan, steps) = square();
+    let (plan, steps) = square("i = range(0, 24), a bxor b != i");
     let [one, several]: [std::time::Duration; 2] = evaluators(&plan, 8 << 10).map(|mut evaluator| {
         let before: std::time::Duration = cpu(rustix::time::ClockId::ThreadCPUTime);
         let rows = evaluator.step(steps.to_vec()).concat().iter().map(|(_, rows)| rows.len()).sum::<usize>();
         assert_eq!(rows, 180_000);
         cpu(rustix::time::ClockId::ThreadCPUTime) - before
     });
-    assert!(several < one * 3 / 4, "the calling thread took {several:?}, and {one:?} alone");
+    assert!(several < one / 2, "the calling thread took {several:?}, and {one:?} alone");
 }
 
 #[test]
 fn no_verdict_depends_on_the_threads() {
-    let ((plan, steps), mut verdicts) = (square(), BTreeSet::new());
+    let ((plan, steps), mut verdicts) = (square("twice = range(0, 2)"), BTreeSet::new());
     for (memory, base) in (1..12).flat_map(|n| [(n << 18, u64::MAX), (u64::MAX, n << 10)]) {
         let limit = |it: DeltaRules| it.with_memory(memory).with_work(WorkLimit { base, patience: Patience::new(64) });
         let mut both = evaluators(&plan, 512).map(limit);
