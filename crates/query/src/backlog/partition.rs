@@ -4,12 +4,18 @@
 //! rows in memory.
 
 use cutwater_rows::{Changes, Divider, Value};
+use cutwater_runtime::{IS_CRAMPED, kib};
+use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::Delta;
 use cutwater_topology::Shard;
 use foldhash::fast::RandomState;
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 
 use crate::spool::ENTRY_BYTES;
+
+/// No tenant can begin before a delta has been divided. So a large one is cut into slices, of at least this size as stored, for threads.
+const SLICE_BYTES: usize = if IS_CRAMPED { 16 } else { kib(256) };
+const MAX_SLICES: usize = 8;
 
 /// To whom the rows of a view belong, at this evaluator.
 #[derive(Clone, Copy)]
@@ -41,6 +47,26 @@ pub(crate) fn partition_by_tenant(delta: Delta, owner: Owner) -> Vec<Partition> 
         }
         Owner::Everyone => unreachable!("a public view is not divided"),
     };
+    let lists = Vec::from_iter(lists);
+    let slices = (lists.iter().map(|list| list.bytes().len()).sum::<usize>() / SLICE_BYTES).min(MAX_SLICES);
+    if slices < 2 {
+        return divide(&lists, column);
+    }
+    let mut merged = IndexMap::<_, Partition, RandomState>::default();
+    let divided =
+        parallel_map(Parallelism::default(), lists.chunks(lists.len().div_ceil(slices)), |lists| divide(lists, column));
+    for mut partition in divided.into_iter().flatten() {
+        if let Some(earlier) = merged.get_mut(&partition.tenant) {
+            earlier.changes.append(&mut partition.changes);
+            earlier.growth += partition.growth;
+        } else {
+            merged.insert(partition.tenant.clone(), partition);
+        }
+    }
+    merged.into_values().collect()
+}
+
+fn divide(lists: &[&Changes], column: usize) -> Vec<Partition> {
     let (mut divider, mut tenants) = (Divider::new(column, ENTRY_BYTES), IndexSet::<_, RandomState>::default());
     for changes in lists {
         divider.add(changes, |value| match value {
