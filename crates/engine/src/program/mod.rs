@@ -279,7 +279,8 @@ impl DeltaRules {
             Part::Rows(same, changes) if *same == input => Some(changes),
             _ => None,
         });
-        let rows = queued.chain([first]).map(Changes::growth).sum::<i64>().min(self.headroom() / RESERVED_SHARE);
+        let row_bytes = RESERVED_SHARE.max(self.loaders.row_bytes(input, &self.derived.store) as i64);
+        let rows = queued.chain([first]).map(Changes::growth).sum::<i64>().min(self.headroom() / row_bytes);
         self.growth += self.loaders.reserve(input, rows.max(0) as usize, &mut self.derived.store);
     }
 
