@@ -211,7 +211,7 @@ impl DeltaRules {
         self
     }
 
-    /// The same evaluator, which keeps to one thread while its host is busy.
+    /// The same evaluator, which counts rows on one thread unless a step is long and its host has idle cores.
     pub fn on_idle_cores(mut self) -> DeltaRules {
         self.context.threading = Some(Threading::WhileCoresAreIdle);
         self
@@ -378,7 +378,7 @@ impl DeltaRules {
             match &mut sections[..] {
                 [only] => encode(&mut output.last, only),
                 several => {
-                    let threads = self.context.threads().unwrap_or(self.context.parallelism.with_at_most(1));
+                    let threads = self.context.encoding_threads();
                     output.pieces.extend(parallel_map(threads.for_bulk(rows.len()), several, |section| {
                         let mut piece = ChangesBuilder::default();
                         encode(&mut piece, section);
@@ -425,7 +425,7 @@ impl DeltaRules {
         self.collector.before_commit(&self.derived.store.tables);
         self.derived.store.commit();
         self.sweep();
-        (self.earlier_work, self.context.is_step_large) = (Some(self.work), false);
+        (self.earlier_work, self.context.turns, self.context.has_loaded) = (Some(self.work), 0, true);
     }
 
     /// Between steps: frees some unused symbols if that is due.

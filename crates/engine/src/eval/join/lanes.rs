@@ -126,7 +126,8 @@ impl Join<'_, '_> {
         let mut lane = Lane { frame: self.scratch.frame.clone(), choice_points: Vec::new(), made: Vec::new(), seeds };
         lane.swap_with(self.scratch);
         self.abandon();
-        (self.scratch.has_had_lanes, self.context.is_step_large) = (true, true);
+        self.scratch.has_had_lanes = true;
+        self.context.turns += 1;
         self.flush().map(|()| vec![lane])
     }
 
@@ -146,7 +147,12 @@ impl Join<'_, '_> {
         let fits = (most_rows * head.row_bytes()) as i64 <= self.meter.headroom.bytes;
         let may_share = fits && lanes.len() > 1 && head.index_count() <= COUNTED_INDEXES;
         let checkpoint = self.meter.suspend_watchdog();
-        match may_share.then(|| self.context.threads()).flatten() {
+        self.context.turns += 1;
+        let threads = || match self.maintenance {
+            Maintenance::Stateless => Some(self.context.encoding_threads()).filter(|it| it.threads > 1),
+            _ => self.context.threads(),
+        };
+        match may_share.then(threads).flatten() {
             Some(parallelism) => self.run_on_threads(task, lanes, parallelism)?,
             None => lanes.iter_mut().try_for_each(|lane| self.run_lane(task, lane).and_then(|()| self.flush()))?,
         }

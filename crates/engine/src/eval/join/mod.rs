@@ -47,8 +47,12 @@ pub(crate) use self::{
     pass::Pass,
 };
 
-/// Threads take up to twice the CPU of one, so fewer than this gain too little.
+/// Threads that count rows take up to three times the CPU of one, so fewer than this gain too little.
 const LEAST_THREADS: usize = 4;
+/// Beside other nodes they gain nothing in a step's first third of a second, which is about so many turns.
+const SHORT_TURNS: usize = 32;
+/// Those that only read and encode take little more CPU than one, and so are used on any host. A node has no more than this.
+const ENCODING_THREADS: usize = 8;
 /// To wake them, and to move rows into their caches, is worthwhile from so many morsels of work on.
 const WAKING_MORSELS: usize = 8;
 
@@ -65,8 +69,10 @@ pub struct Context {
     pub parallelism: Parallelism,
     /// When those of a program go to threads. A query's joins are not divided.
     pub threading: Option<Threading>,
-    /// Whether a join of the present step has been large.
-    pub is_step_large: bool,
+    /// How many turns the large joins of the present step have taken.
+    pub turns: usize,
+    /// Whether a program's first step is over.
+    pub has_loaded: bool,
     /// Where a program's time goes.
     pub stopwatch: Stopwatch,
     /// Whose it is.
@@ -75,7 +81,7 @@ pub struct Context {
     pub eager: BTreeSet<usize>,
 }
 
-/// When a program's large tasks go to threads, which take more CPU than one. It changes nothing but the time.
+/// When threads count a program's rows, which takes more CPU than one would. It changes nothing but the time.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Threading {
@@ -87,14 +93,21 @@ impl Context {
     /// From how much work on a task is large.
     #[inline]
     pub(crate) fn large_work(&self) -> usize {
-        self.parallelism.work * if self.is_step_large { 1 } else { WAKING_MORSELS }
+        self.parallelism.work * if self.turns > 0 { 1 } else { WAKING_MORSELS }
     }
 
-    /// The threads for a large task that is about to begin, if it is to have several.
+    /// The threads for a large task that counts rows in a table, if it is to have several.
     pub(crate) fn threads(&self) -> Option<Parallelism> {
-        let are_wanted =
-            self.parallelism.threads >= LEAST_THREADS && (self.threading? == Threading::Always || has_idle_cores());
+        let is_long = !self.has_loaded || self.turns > SHORT_TURNS;
+        let are_wanted = self.parallelism.threads >= LEAST_THREADS
+            && (self.threading? == Threading::Always || is_long && has_idle_cores());
         are_wanted.then_some(self.parallelism)
+    }
+
+    /// The threads for one that only reads tables, and encodes its rows.
+    pub(crate) fn encoding_threads(&self) -> Parallelism {
+        let most = if self.threading == Some(Threading::Always) { usize::MAX } else { ENCODING_THREADS };
+        self.parallelism.with_at_most(most)
     }
 
     /// The symbols, unless a join borrows others.
