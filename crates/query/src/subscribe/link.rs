@@ -27,6 +27,8 @@ const MESSAGE_REPLIES: usize = 256;
 const WATERMARKS_PER_INTERVAL: u32 = 8;
 /// The next watermark waits this long for each exception that was considered, and each link. That is about twenty times its cost.
 const PAUSE_PER_EXCEPTION: Duration = Duration::from_micros(2);
+/// And this long for each tenant, up to a heartbeat. To find its cut takes a cache miss for each of its views.
+const PAUSE_PER_TENANT: Duration = Duration::from_micros(20);
 
 pub(super) struct GatewayLink {
     pub(super) link: Link,
@@ -171,8 +173,9 @@ impl GatewayLink {
         if io.now() < self.next_watermark {
             return self.next_watermark;
         }
-        let (watermark, considered) = self.measure(watches, tenants);
-        let mut pause = PAUSE_PER_EXCEPTION * (considered * links) as u32;
+        let (watermark, [considered, doubtful]) = self.measure(watches, tenants);
+        let for_tenants = HEARTBEAT.min(PAUSE_PER_TENANT * (doubtful * links) as u32);
+        let mut pause = for_tenants.max(PAUSE_PER_EXCEPTION * (considered * links) as u32);
         if self.watermark.as_ref() != Some(&watermark) {
             self.send(io, Reply::Watermark(watermark.clone()));
             self.watermark = Some(watermark);
@@ -182,8 +185,12 @@ impl GatewayLink {
         Instant::NEVER
     }
 
-    /// The watermark, and how many tenants and watches were considered for it.
-    fn measure(&mut self, watches: &mut HashMap<WatchKey, Box<Watch>>, tenants: &mut Tenants) -> (Watermark, usize) {
+    /// The watermark, how many tenants and watches were considered for it, and how many of those were tenants.
+    fn measure(
+        &mut self,
+        watches: &mut HashMap<WatchKey, Box<Watch>>,
+        tenants: &mut Tenants,
+    ) -> (Watermark, [usize; 2]) {
         let link = self.link.serial;
         let at = |tenants: &Tenants, cut: Cut| Reached { cut, revision: tenants.revisions.id_at(cut) };
         let mut considered = self.unsettled.len();
@@ -198,7 +205,7 @@ impl GatewayLink {
         let are_in_step = tenants.are_in_step(common);
         let doubtful: Vec<_> =
             if are_in_step { tenants.active().collect() } else { self.tenants.keys().copied().collect() };
-        considered += doubtful.len();
+        let of_tenants = doubtful.len();
         let mut watermark = Watermark { rest: at(tenants, common), tenants: Vec::new(), watches: Vec::new() };
         for (id, own) in doubtful.into_iter().filter_map(|id| Some((id, self.tenants.get(&id)?))) {
             match tenants.cut_of_all_queries(id) {
@@ -214,6 +221,6 @@ impl GatewayLink {
         }
         watermark.tenants.sort_unstable_by_key(|&(key, _)| key);
         watermark.watches.sort_unstable_by_key(|&(id, _)| id);
-        (watermark, considered)
+        (watermark, [considered + of_tenants, of_tenants])
     }
 }
