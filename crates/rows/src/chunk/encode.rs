@@ -263,6 +263,8 @@ pub(crate) struct Selector<'a> {
     sign: Sign,
     columns: Columns<'a>,
     cells: Vec<u32>,
+    /// A little more than the mean size of its rows.
+    row_bytes: usize,
     /// For each value, its code in the subset at hand plus one, or else 0.
     new_codes: Vec<u32>,
     subset: ChunkBuilder<'a>,
@@ -272,7 +274,8 @@ impl<'a> Selector<'a> {
     pub(crate) fn new(chunk: Chunk<'a>) -> Self {
         let (columns, subset) = (chunk.decode_all(), ChunkBuilder::new(chunk.width()));
         let (cells, new_codes) = (columns.cells(0..chunk.len()), vec![0; columns.values().len()]);
-        Selector { sign: chunk.sign(), columns, cells, new_codes, subset }
+        let row_bytes = chunk.size() / chunk.len() * 17 / 16 + 1;
+        Selector { sign: chunk.sign(), columns, cells, row_bytes, new_codes, subset }
     }
 
     /// Adds the rows with these indexes to a list.
@@ -281,6 +284,7 @@ impl<'a> Selector<'a> {
             return;
         }
         let (values, width) = (self.columns.values(), self.subset.columns.len());
+        out.push_entries(0, |bytes| bytes.reserve(rows.len() * self.row_bytes));
         for &row in rows {
             let row = &self.cells[usize::from(row) * width..][..width];
             out.push_values(self.sign, row.iter().map(|&cell| values[cell as usize]));
@@ -288,7 +292,7 @@ impl<'a> Selector<'a> {
     }
 
     fn copy_coded(&mut self, rows: &[u16], out: &mut ChangesBuilder) -> bool {
-        let Selector { sign, columns, cells, new_codes, subset } = self;
+        let Selector { sign, columns, cells, new_codes, subset, .. } = self;
         let (values, width) = (columns.values(), subset.columns.len());
         (subset.rows, subset.size) = (0, 0);
         for (index, column) in subset.columns.iter_mut().enumerate() {
