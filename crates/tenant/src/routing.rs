@@ -11,7 +11,7 @@ use cutwater_store::{
     table::{
         Table,
         hash::RowId,
-        words::{BATCH_ROWS, borrow, word_at},
+        words::{BATCH_ROWS, borrow, few, word_at},
     },
 };
 use foldhash::HashMap;
@@ -62,11 +62,12 @@ impl ReadSet {
     ) -> Metered<Routes> {
         let table = |path: &AccessPath| &views.tables()[path.table as usize];
         let paths =
-            || views.paths().filter(|(_, path)| path.purpose == Purpose::Read && !table(path).touched().is_empty());
-        let parallelism = parallelism.for_rows(paths().map(|(_, path)| table(path).touched().len()).sum());
-        let found = parallel_map(parallelism, paths(), |(id, path)| self.route_along(id, path, table(path), symbols));
+            views.paths().filter(|(_, path)| path.purpose == Purpose::Read && !table(path).touched().is_empty());
+        let paths = few(paths);
+        let parallelism = parallelism.for_rows(paths.iter().map(|(_, path)| table(path).touched().len()).sum());
+        let found = parallel_map(parallelism, &paths, |&(id, path)| self.route_along(id, path, table(path), symbols));
         let mut routes = Routes::default();
-        for ((id, path), PathRoutes { by_reader, by_key }) in paths().zip(found) {
+        for ((id, path), PathRoutes { by_reader, by_key }) in paths.into_iter().zip(found) {
             let touched = table(path).touched();
             meter.spend(touched.len())?;
             if path.offsets.is_empty() && self.has(id, EMPTY_KEY) {
