@@ -22,6 +22,7 @@ from unittest.mock import ANY
 
 from harness import events, wait_for
 from harness.recovery import launch, recover, restore
+from harness.waiting import HarnessError
 from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, problems, verdict
 from script import BINARY, PORT, Cluster
 
@@ -83,6 +84,17 @@ def revise(dice):
         else apply(cluster, shape, "--timeout", dice.choice(["300ms", "8s", "8s"]))
     )
     counts["revisions" if ran.returncode == 0 else "refusals"] += 1
+
+
+def recover_the_latest_network():
+    """`recover` refuses a network that shows tenants more than the last that the folders know."""
+    for network in sorted(cluster.folder.glob("n*.toml"), key=os.path.getmtime, reverse=True):
+        try:
+            return recover(cluster, network.name)
+        except HarnessError as refusal:
+            if "could show tenants more" not in str(refusal):
+                raise
+    raise HarnessError("recover takes none of the networks")
 
 
 def back_up(dice):
@@ -326,7 +338,7 @@ with Hosts(FIRST, *FLAGS) as cluster:
                 shutil.rmtree(node["dir"])
                 shutil.copytree(copy / node["name"], node["dir"])
             launch(cluster)
-            recover(cluster)
+            recover_the_latest_network()
             restore(cluster, *cluster.flags, hosts=3)
         for host in dice.sample([1, 2, 3], 3) if not cluster.ups else []:
             cluster.launch(host)
