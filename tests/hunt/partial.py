@@ -17,7 +17,8 @@ from harness import events, wait_for
 from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, verdict
 
 SECONDS, RETENTION = float(sys.argv[4]), 6 if SEED % 2 else 600
-TENANTS, RUNAWAYS, HUGE = "abuvw", "uvw", 2**63 - 1
+STEADY, RUNAWAYS, HUGE = "ab", "uvw", 2**63 - 1
+TENANTS = STEADY + RUNAWAYS
 RELATIONS = {"ports": "port", "rules": "open"}
 
 
@@ -60,7 +61,7 @@ QUERIES = {
     "ports": "port(t, n)",
 }
 states = {source: [frozenset()] for source in RELATIONS}
-racks, vectors = [0], {}
+racks, vectors, cuts = [0], {}, {}
 
 
 def model(tenant, positions):
@@ -120,6 +121,13 @@ def restart(dice):
         for host in hosts:
             cluster.launch(host)
     counts["faults"] += 1
+
+
+def list_cuts(_):
+    time.sleep(0.3)
+    status, listed = cluster.once("operator", "GET", f"/v1/cuts?after={max(cuts, default=0)}", timeout=2)
+    for cut in listed if status == 200 else ():
+        cuts[cut["cut"]] = cut["positions"]
 
 
 def is_old(event):
@@ -192,13 +200,12 @@ class Reader:
                 expect("Q7", vectors.setdefault((at["cut"], source), position) == position, where)
             if last:
                 expect("I3a", last.get("behind", {}).get(tenant, last)["cut"] <= at["cut"] <= event["cut"], where)
-        if last and expect("Q5", last["cut"] < event["cut"], where) and not event.get("merged"):
+        if last and not (event.get("merged") and is_old(last)):
             self.spans.add((last["cut"], event["cut"]))
             self.diffs.update([event["cut"]] * bool(event["changes"]))
-        elif last:
-            returned = {tenant for tenant in RUNAWAYS if has_returned(tenant, last, event)}
-            changed = {t for query in held for t, _ in held[query] ^ last["held"][query]}
-            expect("Q32", (returned and changed <= returned) or is_old(last), ("merged", where))
+            if event.get("merged"):
+                expect("Q32", any(has_returned(tenant, last, event) for tenant in RUNAWAYS), ("merged", where))
+        expect("Q5", not last or last["cut"] < event["cut"], where)
         return event | {"held": held}
 
     def acknowledge(self, event):
@@ -206,6 +213,17 @@ class Reader:
         expect("Q15", status == 204 or (status == 410 and is_old(event)), (status, reply))
         if status == 204 and (not self.acked or self.acked["cut"] < event["cut"]):
             self.acked = event
+
+    def check_spans(self):
+        """Between two events, no replay had a diff, and no cut changed the rows of a tenant that never waits."""
+
+        def rows(cut):
+            return [model(tenant, cuts[cut])[query] for tenant in STEADY for query in self.queries]
+
+        for after, cut in self.spans:
+            listed = [rows(each) for each in range(after, cut) if each in cuts]
+            expect("Q6", all(each == listed[0] for each in listed), (self.target, after, cut))
+            expect("I3b", self.diffs.isdisjoint(range(after + 1, cut)), (self.target, after, cut))
 
     def has_all(self, behind):
         return any(
@@ -232,7 +250,7 @@ with Hosts(FILES, "--retention", f"{RETENTION}s") as cluster:
     # Watches of one query would share its acknowledged cursor.
     readers = [Reader(["only"]), Reader(["ends", "sizes", "ports"])]
     readers += [Reader(list(QUERIES), "all"), Reader(["ends", "ports"], "some"), Reader(["sizes"], "one")]
-    with Loops(*(reader.read for reader in readers)):
+    with Loops(list_cuts, *(reader.read for reader in readers)):
         with Loops(*map(writer, RELATIONS)):
             with Loops(lambda dice: time.sleep(dice.uniform(0, 4)) or cluster.fault(dice), restart, revise):
                 time.sleep(SECONDS)
@@ -241,9 +259,9 @@ with Hosts(FILES, "--retention", f"{RETENTION}s") as cluster:
         end_with({random.Random(SEED).choice(RUNAWAYS)})
         end_with(set())
     for reader in readers:
-        for after, cut in reader.spans:
-            expect("I3b", reader.diffs.isdisjoint(range(after + 1, cut)), (reader.target, after, cut))
+        reader.check_spans()
     expect("I6d", not any("panicked" in cluster.log(host) for host in (1, 2, 3)), "a node has panicked")
     expect("evidence", counts["Q31"], "no tenant was behind")
+    expect("evidence", len(cuts) > max(vectors)[0] / 2, "most cuts were not listed")
     cluster.crash()
 verdict()
