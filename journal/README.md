@@ -488,3 +488,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 286: after a rollback of an added column, a replay saw an empty view](bug-286-a-view-is-opened-too-late.md)
 - [Bug 287: a query that failed while a tenant waited took earlier diffs with it](bug-287-a-failure-within-a-tenants-gap.md)
 - [Bug 288: a rebuilt worker has an earlier gap, and its readers restart](bug-288-a-rebuilt-worker-has-an-earlier-gap.md)
+- [Bug 290: a mended tenant waits again at a revision](bug-290-a-mended-tenant-waits-again.md)

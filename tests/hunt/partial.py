@@ -134,15 +134,10 @@ def is_old(event):
     return time.time() - datetime.fromisoformat(event["time"]).timestamp() > RETENTION
 
 
-def has_returned(tenant, last, event):
-    """Whether a gap of the tenant can have ended between two events, even one that no event has shown.
-
-    A gap outlasts its row until a trial, so a revision's new program may have one that the old program has ended.
-    """
-    before, after = (each.get("behind", {}).get(tenant, each) for each in (last, event))
-    passed = (rows for s, end in after["positions"].items() for rows in states[s][before["positions"][s] : end])
-    has_waited = before is not last or any((tenant, HUGE, 0) in rows for rows in passed)
-    return before["cut"] < after["cut"] and (has_waited or last["revision"] != event["revision"])
+def has_returned(tenant, *events):
+    """Whether a tenant's rows have passed a failure of its own between two events, even if neither has it behind."""
+    before, after = (event.get("behind", {}).get(tenant, event)["positions"] for event in events)
+    return any((tenant, HUGE, 0) in rows for s in after for rows in states[s][before[s] : after[s]])
 
 
 class Reader:
