@@ -26,7 +26,7 @@ And a program that preserves only the tenant would still run one tenant's storm 
 | decoding and encoding | A chunk for each thread. Only new symbols are interned by one. |
 
 **No verdict depends on the cores,** because one thread runs the same lanes in the same turns, and only skips the buffers. Ids, the order of rows and the work come out equal, which a test checks.
-So the choice can be made anew for each turn: a node uses threads only if it has four cores, and while its host has no more runnable threads than cores.
+So the choice can be made anew for each turn: a node uses threads only if it has four cores, and while its host has no more runnable threads than cores. Since [a later trace](the-timeline-of-a-storm.md#threads), that holds only for counting in loads and long steps, and encoding always has threads.
 
 ## What it gains
 A quiet virtual machine of 32 cores, one build (03f18667) with the threads switched off and on, in turn, three runs each. `cutwater eval`: wall seconds, and CPU seconds in brackets.
