@@ -43,11 +43,7 @@ impl Tenant {
             self.fail_query(query, at.map_or(self.cut, |cut| cut.previous().max(self.cut)), failure, history, events);
         }
         events.extend(task.output.read_results.drain(..).map(TenantEvent::ReadCompleted));
-        for (id, answer) in task.output.answers.extract_if(.., |_, _| task.input.reads.is_empty()) {
-            if let Some(query) = self.queries.get_mut(&id) {
-                query.answer = Arc::downgrade(&answer);
-            }
-        }
+        self.cache_answers(&mut task);
         let room = self.quotas.memory.saturating_add(self.quotas.history);
         self.suspect = task.engine.long_unjudged_rebuild().map(|query| (query, room));
         if task.is_paused {
@@ -94,9 +90,19 @@ impl Tenant {
         // In any other mode a diff may stand for many cuts, which the watches must hear together with it.
         let has_more = task.output.diffs.len() > count && !task.is_paused && matches!(task.input.mode, Mode::Advance);
         if has_more {
+            self.cache_answers(task);
             self.record(count, &mut task.output.diffs, history, events);
         }
         has_more
+    }
+
+    /// Lets later reads share the answers that a task has built. They precede its diffs, so this must precede any [`Tenant::record`].
+    fn cache_answers(&mut self, task: &mut Task) {
+        for (id, answer) in task.output.answers.extract_if(.., |_, _| task.input.reads.is_empty()) {
+            if let Some(query) = self.queries.get_mut(&id) {
+                query.answer = Arc::downgrade(&answer);
+            }
+        }
     }
 
     /// Moves so many diffs to the history, except those beyond the ends of their queries.
@@ -237,5 +243,36 @@ impl Tenant {
 fn free_if_empty<K, V>(map: &mut BTreeMap<K, V>) {
     if map.is_empty() {
         map.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_rows::{Changes, ChangesBuilder, Sign};
+    use cutwater_runtime::simulated::SimulatedDisk;
+
+    use super::*;
+    use crate::tenant_id::TenantId;
+
+    #[test]
+    fn an_answer_from_before_a_diff_is_not_shared_however_many_diffs_are_published_ahead() {
+        for slice in 1..=3 {
+            let (disk, limits, events) = (Arc::new(SimulatedDisk::new(0)), Default::default(), &mut Vec::new());
+            let (mut backlog, mut history) = (Backlog::new(disk.clone(), limits), History::new(disk, limits));
+            let mut tenant = Tenant::new(TenantId(0), "t".into(), Default::default(), Default::default());
+            let (ids, held, mut output) = ([1, 2, 3, 4].map(QueryId), Arc::<Changes>::default(), TaskOutput::default());
+            tenant.queries.extend(ids.map(|id| (id, Box::default())));
+            output.answers.extend(ids.map(|id| (id, held.clone())));
+            for &id in &ids[..3] {
+                let mut rows = ChangesBuilder::default();
+                rows.push_values(Sign::Insert, [7.into()]);
+                output.diffs.push_back(Diff::new(id, Cut(1), vec![rows.finish()]));
+            }
+            let mut task =
+                Task::new(tenant.id, tenant.state.start(), backlog.interests.clone(), Default::default(), output);
+            while tenant.publish_ahead(slice, &mut task, &mut history, events) {}
+            tenant.finish(task, &mut backlog, &mut history, events).unwrap();
+            assert_eq!(ids.map(|id| tenant.queries[&id].answer.upgrade().is_some()), [false, false, false, true]);
+        }
     }
 }
