@@ -29,3 +29,7 @@ The likely reason is the branch predictor, which goes by virtual addresses. With
 - **Huge pages for the servers' heaps** saved them about a tenth of their CPU in the second table's run, and took 1,870 MiB for 1,350.
 
 Both were tried by preloading a library that calls `madvise`, so no commit has them.
+
+## At full size
+On a quiet machine of 32 cores the gain is far smaller. The reference's first copies took 4.2 cores and their standbys 1.6, where [another such machine](the-floor-and-the-tail.md) had 4.5 and 1.6.
+There a turn has ten times the rows, whose cache misses stay. The guess had been a third here too.
