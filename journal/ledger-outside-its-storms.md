@@ -39,7 +39,7 @@ So a machine with spare cores wants more cuts than it got, and a full one far fe
 [The old rule](adaptive-pace.md) added up the shares of time for which the stages waited, and grew the interval while the sum was over 0.75. But a server that is woken 12,000 times a second waits a third of the time on an idle machine, whatever the pace.
 The quiet reference had a sum of about 0.74, and on 15 hosts that were 40% idle the interval ran away to 287 ms.
 
-The rule now goes by **the wait for each wake-up,** summed over the hops of a write. That is a time, so the interval follows from it with no feedback: the shortest, plus four times what the wait exceeds that by.
+The rule now goes by **the wait for each wake-up,** summed over the hops of a write. That is a time, so the interval follows from it directly: the shortest, plus four times what the wait exceeds that by.
 The leader also measures its own wait ten times a second. The shortest interval on one host falls from 2 to 1.3 µs an input, which costs the reference about 0.7 cores.
 
 ## Each change
