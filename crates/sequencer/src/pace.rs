@@ -23,8 +23,8 @@ const IDLE: Duration = Duration::from_millis(800);
 /// more than shared memory.
 const PER_INPUT: Duration = Duration::from_nanos(1300);
 const PER_INPUT_BETWEEN_HOSTS: Duration = Duration::from_micros(4);
-/// And what it adds at most while CPU is short. By then nearly all the work is that of the rows.
-const MOST_PER_INPUT: Duration = Duration::from_micros(40);
+/// While CPU is short it adds at most this many times as much. By then nearly all the work is that of the rows.
+const MAX_SLOWDOWN: u32 = 16;
 /// The range of that longest interval, whatever the network.
 const SLOWEST: RangeInclusive<Duration> = Duration::from_millis(16)..=Duration::from_millis(400);
 /// The shortest interval of the largest networks.
@@ -84,7 +84,7 @@ impl Pace {
         let (per_input, least) =
             if on_one_host { (PER_INPUT, RESOLUTION) } else { (PER_INPUT_BETWEEN_HOSTS, 2 * RESOLUTION) };
         let shortest = (per_input * inputs as u32).clamp(least, MAX_SHORTEST);
-        let longest = (MOST_PER_INPUT * inputs as u32).clamp(*SLOWEST.start(), *SLOWEST.end());
+        let longest = (per_input * MAX_SLOWDOWN * inputs as u32).clamp(*SLOWEST.start(), *SLOWEST.end());
         Pace::within(chosen.map_or(shortest..=longest, |chosen| chosen..=chosen))
     }
 
