@@ -74,6 +74,19 @@ Changed within one run, as the pace was.
 | no program pinned: `ledger` | the same | 81, 165 | |
 | relays pinned with their programs: reference | 14.0, 23 | 13.3, 24 | |
 
+## The result
+One run of c374fc20, with a new seed and 10 CPU seconds withheld, had **a median of 196 and a p99 of 445** outside the storms, which took 1,920 and 1,770. That build also has a faster engine.
+The run of 0.5.0 after it was ended for want of time, so this is not in turn. Against that version's earlier 145 and 686, the p99 is better and the median is still worse.
+
+Four clusters shared one machine, on eight cores each, with 14 s of the reference workload:
+
+| | median | p99 | writes' median | cuts a second |
+|---|---|---|---|---|
+| 0.5.0 | 355; 360 | 778; 1,060 | 101; 106 | 21; 22 |
+| c374fc20 | **551; 500** | 883; 795 | 170; 148 | 14; 14 |
+
+So there the new build was worse at the median. Its interval was probably at its bound of 92 ms, beyond the best of the fixed paces above. The bound is now 16 times the shortest, or 48 ms. **That was not timed.**
+
 ## Wrong guesses
 - **That one thread of the evaluators was the limit.** Theirs were 60% busy, and eight shards were no better.
 - **That servers should preempt.** On a full machine every step towards less preemption gained, and every step towards more lost.
