@@ -21,4 +21,13 @@ All three bugs needed two or three of those words at once. Each feature had held
 | added columns | Bad defaults, a relation without columns, a view whose audience changes with its width, folders of formats 5 and 9, and 15 files that lack a column. A header that misspells the added column gets only a warning. |
 | `partial=ok` | 35 queries that do or do not keep tenants apart; held diffs; a source that is added during the wait; small quotas. After a restore within the gap the stream waits, and says why. |
 | large changes | Writes of up to 160,000 rows of mixed widths, through 255 queries with shared keys and a public view, under kills: 6.6 million rows of diffs. |
+| pairs, after the fix of bug 278 | 47 cases of thirds that return, pause or flap, partitions, moves and old disks |
 | the hunts | `hunt.py --pipelines --relays` 410021, and `record.py --changes --big --failures --workers 2` 410022: 832 faults and 291,000 events |
+
+## Not explained
+
+On 039b1428, at a load above 200, one run stood still for over three minutes: writes timed out, and an answer `at_least` the last positions got `503`. Queries were still registered, and a revision came into force.
+The driver lets producers that hold their sources follow one another's held positions, and gave each attempt 5 s, so it could never have seen the `409` that ends such a deadlock after 30 s. That fits, but its logs are gone, so it was not shown.
+The same seed, with longer attempts, did not stall, which shows nothing either way.
+
+In another run there, with a retention of 4 s and hosts that restarted, an evaluator exited once with "the floor has passed the start of a view". Every event was right.

@@ -577,3 +577,9 @@ A model that had written none of these changes read each as it landed.
 | The simulated operator drains such a host also while it waits for the nodes to catch up | As the first: the move can come half a second after the loss. |
 | It replaces, and does not drain, a host that is lost while a sibling replica moves | The old form demanded what the known limits exclude. As strict: the excuse is that window alone, the dice are drawn as before, and new stories demand the replacement within it and the drain at both its ends. |
 | `--tenants` has partial watches, and a planted bug matches less of its line | Stricter, and the same bug. |
+| The test of sharing a join has a heavier join, and allows the caller half the time, not three quarters | The old form timed mostly what no thread shares. As strict: an unshared join fails it, and the test of verdicts keeps the old rule. |
+| The simulation's tests of failover join an event's pieces before they decode it | The old form was wrong, as a piece may end within a row. A little stricter: a wait now lasts until the last piece. The limits and seeds are the same. |
+| `strains.py` demands that an empty host with another network file serves the cluster's answers | The old form contradicted the founding by `init`. As strict: those answers must be exact, and a host with another secret or placement must still serve nothing. |
+| The unit tests of the pace | They follow its new rule. No promise rests on them. |
+| `sources.py` recovers with the latest network that `recover` takes | The old form was wrong, and never got beyond its first put-back. It passes over only that one refusal, and its checks are the same. |
+| `partial.py` allows another tenant's change in a merged diff, if no earlier cut had one | The old form was wrong, as that cut may have such a change. Stricter for the two steady tenants, whose missing diffs now show in any event. A little wider for the three that run away: only a replay would show that one's diff went into another's merged one. |
