@@ -13,6 +13,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What the fixes cost](cost-of-the-fixes.md)
 - [The new engine, storage and path, in turn with 0.5.0](in-turn-with-0.5.md)
 - [Both storms, in turn with 0.5.0 again](the-storms-in-turn-with-0.5.md)
+- [The release, in turn with 0.5.0](the-release-in-turn.md)
 - [Many machines](many-machines.md)
 - [The wait on 102 small hosts, again](small-hosts-again.md)
 - [The checks, their runs and the gaps that they found, up to 0eeeddd](checks-and-their-runs.md)
