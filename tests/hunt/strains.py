@@ -348,8 +348,8 @@ def absences():
 
 
 def strangers():
-    """A host comes back with another secret, or empty with another network or placement. It serves nothing, and the
-    others go on. Then the local links are looked at.
+    """A host comes back with another secret, or empty with another placement. It serves nothing, and the others go on.
+    Empty with another network, it serves the cluster's. Then the local links are looked at.
     """
     with Hosts(files := numbers("item(x) :- n(x).")) as cluster:
         cluster.register("t", "q", ITEMS)
@@ -367,7 +367,11 @@ def strangers():
                 began, before = time.time(), writer.position
                 while time.time() < began + SECONDS:
                     status, answer = cluster.once("tenant:t", "GET", "/v1/queries/q/answer", url=stranger, timeout=2)
-                    expect("H20", status != 200, (kind, answer)), time.sleep(0.2)
+                    if status == 200 and expect("H20", kind == "network", (kind, answer)):
+                        end = answer["positions"]["s"]
+                        expect("H20", sorted(answer["rows"]) == [[n] for n in range(end - 9, end + 1)], answer)
+                    time.sleep(0.2)
+                expect("H20", (status == 200) == (kind == "network"), (kind, status, answer))
                 expect("H20", writer.position > before, f"writes have stopped beside another {kind}")
                 cluster.crash(3), cluster.define(files | {"secret": own.decode()})
                 shutil.rmtree(cluster.data(3)), shutil.move(kept, cluster.data(3)), cluster.launch(3)
