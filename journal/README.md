@@ -218,6 +218,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [Bursts of diffs](bursts-of-diffs.md)
 - [What the wide storm costs the queries](fetching-public-rows.md)
 - [The promises after subscriptions, causes, parts and pairs](checks-of-subscriptions-and-parts.md)
+- [The promises after added columns, partial watches and forked programs](checks-of-columns-and-partial-watches.md)
 
 ## Bugs
 
@@ -490,3 +491,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 287: a query that failed while a tenant waited took earlier diffs with it](bug-287-a-failure-within-a-tenants-gap.md)
 - [Bug 288: a rebuilt worker has an earlier gap, and its readers restart](bug-288-a-rebuilt-worker-has-an-earlier-gap.md)
 - [Bug 290: a mended tenant waits again at a revision](bug-290-a-mended-tenant-waits-again.md)
+- [Bug 291: a preview spares another query than the revision does](checks-of-columns-and-partial-watches.md#what-is-open)
