@@ -8,3 +8,5 @@ At scale 0.1 a replica stores 61 bytes for a fact as a row, 21 as an entry, 22 i
 So scale 5 needs 150 GB or more for the logs, and not the 60 that were estimated.
 
 The machines to be had have 24 GiB of disk each. The first three log servers of a larger cluster hold no sources, so the smallest cluster with room to spare has 15 hosts, of four cores each, in three zones.
+
+A second cluster of the same size then asked it of the release: are the answers still exact through those faults, and what are the figures with the new pace, clients that keep up, and clocks that agree?
