@@ -9,4 +9,44 @@ So scale 5 needs 150 GB or more for the logs, and not the 60 that were estimated
 
 The machines to be had have 24 GiB of disk each. The first three log servers of a larger cluster hold no sources, so the smallest cluster with room to spare has 15 hosts, of four cores each, in three zones.
 
+## The first run: exact, and slow
+7f2135f5 with `--log-servers 15 --shards 15 --gateways 15 --retention 120s`, seed 84005, for 480 s with the storm and eleven faults, and four machines of clients. The defaults would have put every source on the same three disks.
+
+Every check held, over 3.5 million writes and 48 million events. The oracle judged 7,335 final answers of 112 tenants, who own 5 million facts.
+The load took 90 s at the slowest client, and the million queries 60 s. The hosts used 36 cores, and the nodes 88 GiB at their peak. But outside storms and faults the median was 458 ms, and the p99 1.7 s.
+
+- **The pace had run away to 287 ms, on hosts that were 40% idle.** It summed the shares of their time that the nodes waited for CPU. A server that is woken 2,500 times a second waited a quarter of the time, though only 0.1 ms each time, and no slower pace lowers that.
+  The pace now goes by the wait for each wake-up.
+- **That made the balancer move 107 nodes at once,** and nine more later, as a slowed pace was its sign of a shortage. An evaluator took 3.5 GiB while it rebuilt. The sign is now a wait of 20 ms more on a cut's way. The balancer still does not weigh memory.
+- **The audit was at its limit too.** Its clients stood still for up to 12 s, for full collections or for want of CPU, and each process that checked a tape parsed all queries again, until the machines had no memory. Its parts could not judge a run beyond the retention at all.
+
+## The second run
+The same with the new pace and smaller tables, for 150 s without faults or the oracle. It had six machines of clients, and a second stream for one watch in a hundred, not in ten. So the pace's gain was not measured by itself.
+The pace was 9 ms when it was read, and no node had moved by then. The peak was 75 GiB. The median was 296 ms and the p99 1.2 s; in the first 45 s, about 190 and 300 ms. The storm took 5.8 s, and its restore 4.7.
+
+## Where the milliseconds go
+Not into the size. Scale 1 has the same graph, and at five times its speed it had medians of 138 to 193 ms on these hosts, where one machine has 14 at the usual speed. A pace of 30 ms made that 30 ms worse (one run each).
+
+A build that noted when each node had each cut gave these times, in ms from the first log server that had it. The clocks had been up to 120 ms apart, and were set first.
+
+| | median | the last of a cut, at the median |
+|---|---|---|
+| log servers in the zone of the cut log's leader | 0 to 2 | |
+| those in the other zones, which read their own zone's replica | 5 to 12 | 20 |
+| the first level of programs | 14 to 22 | 38 |
+| the fourth, `triage` | 36 | 64 |
+| the sixth, `totals` | 80 | 80 |
+| an evaluator has a view of 50 programs | 50 | 87 |
+
+The audit also times a cut from its oldest write, which is about the slowest of 65. Writes took 25 ms at the median and 115 at the p99.
+
+A round trip between these machines takes 2 ms when idle, and under load 3.6 ms at the median and 12 at the 90th percentile. A diff has about 25 messages in series, and at each level waits for the slowest of 15 hosts.
+So this network's roofline is about 25 ms idle, and near 150 ms at that 90th percentile. No node is the bottleneck, though the one relay that `estate` gets runs or waits 85% of the time.
+
+Not tried:
+- Log servers could read the cuts at the leader, and not in their zone. That should gain 10 ms, but makes them all fail over when it stalls.
+- A relay for each area of a connected graph.
+- Fewer packets. 110,000 `progress` events a second, and 7,200 transactions, leave the tunnels a third of each host's work.
+
+## The release
 A second cluster of the same size then asked it of the release: are the answers still exact through those faults, and what are the figures with the new pace, clients that keep up, and clocks that agree?
