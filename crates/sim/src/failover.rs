@@ -67,10 +67,14 @@ fn longest_wait(cluster: &Cluster, gateway: NodeId, fault: impl FnOnce(&mut Worl
             cluster.wait(cluster.now() + 5 * SECOND, all_seen).await.expect("every write has its diff");
         };
         let read = async {
+            let mut pieces = Vec::new();
             loop {
                 let Some(Reply::Piece(_, piece)) = stream.next(Duration::MAX).await else { continue };
                 stream.credit(piece.weight());
-                for (_, seen) in rows(vec![piece]) {
+                if !pieces.push_mut(piece).last {
+                    continue;
+                }
+                for (_, seen) in rows(std::mem::take(&mut pieces)) {
                     for (_, sent) in unseen.borrow_mut().extract_if(.., |(row, _)| *row == seen) {
                         longest = longest.max(cluster.now() - sent);
                     }
