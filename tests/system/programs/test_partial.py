@@ -126,7 +126,8 @@ def test_the_others_go_on_and_each_waiting_tenant_catches_up_in_one_diff():
             log.toggle(waiting[-1], MAX)
             for tenant in "big", ODD, "small":
                 log.toggle(tenant, 5, 10 * len(waiting))
-            middle = reader.reach(*waiting)
+                # Or two of these writes could share a cut, and so a diff.
+                middle = reader.reach(*waiting)
         assert eventually(lambda: whole.notices) and not whole.diffs()
         latecomer = Reader(log)
         assert latecomer.reach("big", ODD)["behind"] == middle["behind"]
