@@ -219,6 +219,16 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [What the wide storm costs the queries](fetching-public-rows.md)
 - [The promises after subscriptions, causes, parts and pairs](checks-of-subscriptions-and-parts.md)
 - [The promises after added columns, partial watches and forked programs](checks-of-columns-and-partial-watches.md)
+- [Half the bare acknowledgements](bare-acknowledgements.md)
+- [The benchmarks before the release](figures-before-the-release.md)
+- [Programs are forked, so that they share their addresses](forked-programs.md)
+- [Why `ledger` is slow outside its storms](ledger-outside-its-storms.md)
+- [Memory, restarts and loads at forty million facts](many-facts.md)
+- [The operator goes on while a tenant waits](partial-watches.md)
+- [102 small hosts, with clocks that agree](small-hosts-with-one-clock.md)
+- [`estate` at scale 5](the-target-at-full-size.md)
+- [The timeline of a storm](the-timeline-of-a-storm.md)
+- [No thread cache in front of mimalloc](thread-cache.md)
 
 ## Bugs
 
@@ -492,3 +502,4 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 288: a rebuilt worker has an earlier gap, and its readers restart](bug-288-a-rebuilt-worker-has-an-earlier-gap.md)
 - [Bug 290: a mended tenant waits again at a revision](bug-290-a-mended-tenant-waits-again.md)
 - [Bug 291: a preview spares another query than the revision does](checks-of-columns-and-partial-watches.md#what-is-open)
+- [Bug 289: an answer from before a burst of diffs was shared as the present one](bug-289-a-stale-answer-is-shared.md)

@@ -50,3 +50,25 @@ Not tried:
 
 ## The release
 A second cluster of the same size then asked it of the release: are the answers still exact through those faults, and what are the figures with the new pace, clients that keep up, and clocks that agree?
+
+a0e9fe46, seed 84007, 440 s, six machines of clients, and a second stream for one watch in a hundred. It lacks only the fix of bug 289 and a constant for one host.
+Every check held, over 3.3 million writes and 44 million events. The oracle judged 9,777 final answers of 119 tenants, with 8 million facts.
+
+| | 7f2135f5 | a0e9fe46 |
+|---|---|---|
+| outside storms and faults: median; p99 | 458; 1,700 ms | 215; 617 ms |
+| the storm; its restore | 7.2; 4.3 s | 4.5; 3.0 s |
+| peak memory: all; logs, programs, evaluators, gateways | 88 GiB; 13, 40, 36, 5 | 77 GiB; 13, 34, 30, 5 |
+| the longest diff: `log-0` paused; a log server of sources killed | 1.4; 1.0 s | 0.5; 0.4 s |
+| a program paused; killed | 1.5; 0.6 | 0.7; 0.4 |
+| an evaluator paused; killed | 1.3; 1.7 | 0.6; 0.4 |
+| a gateway paused; killed | 6.5; 6.0, with the restore | 4.7; 1.3 |
+| an arm stopped for 30 s | 32.1 | 33.5 |
+| a zone cut off for 15 s | mixed with the next | 15.8 |
+| all hosts killed | 117 | 50 |
+
+These are single runs on different machines, and the first had more second streams and clients that fell behind. So they do not measure a gain. In the second, three hosts lost a core or more to neighbours at first, and the pace was then 44 ms.
+The nodes were among the busiest of their roles in the second run only. The data did not fit the volume on which these machines can drop unsynced writes, so **a loss of power was not tested at this size.**
+After the zone's return, some diffs took over 2 s for another 49 s, which included the rush of new queries. That was not traced.
+
+Branch `hop-trace` has the tracing, and `pace-lead` the pace of the second run.
