@@ -140,7 +140,8 @@ def test_keys_rotate_and_a_provider_that_is_down_stops_no_token_whose_key_is_kno
         assert cluster.metric("identity_provider_up") == 0
         assert [outcome(cluster, token) for token in (first, unseen)] == ["200", "200"]
         cluster.restart("gateway-0")
-        assert wait_for(lambda: outcome(cluster, first)) == "200"
+        wait_for(lambda: outcome(cluster, cluster.token("tenant:acme")) == "200")
+        assert outcome(cluster, first) == "200"
 
         with provider.running("ES256-second", "RS256-first"):
             second = provider.sign_in("ann")

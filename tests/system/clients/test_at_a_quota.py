@@ -53,8 +53,9 @@ def test_watches_resume_though_that_takes_their_tenants_beyond_a_quota():
         client = cutwater.Client(cluster.urls(), cluster.token("tenant:many"))
         for number in range(100):
             threading.Thread(target=watch, args=(number,), daemon=True).start()
+            # Otherwise a stall could bunch their first requests beyond the quota.
+            assert wait_for(lambda number=number: number in begun, 20), errors
             time.sleep(0.15)
-        eventually(lambda: len(begun) == 100, 20)
         cluster.signal("gateway-0")
         assert not wait_for(lambda: errors or command.has_ended(), 12), (errors, command.said())
 
