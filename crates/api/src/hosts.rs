@@ -11,6 +11,14 @@ pub struct Join {
     pub zone: Option<String>,
     /// The first of its nodes' ports. Without one it keeps what it has, or gets that of the cluster's first host.
     pub port: Option<u16>,
+    /// Whether its gateways would serve HTTPS. If the cluster's differ, it is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<bool>,
+}
+
+impl Join {
+    /// What a host is told whose `tls` is not the cluster's.
+    pub const TLS_DIFFERS: &str = "give --tls-cert and --tls-key if, and only if, the cluster's other hosts have them";
 }
 
 /// What a host needs to run its nodes.

@@ -101,7 +101,7 @@ pub enum StepKind {
         #[schema(format = DateTime)]
         time: Option<String>,
         /// That transaction's `meta`, if it has any.
-        #[serde(skip_serializing_if = "Option::is_none")]
+        #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
         #[schema(value_type = Option<Object>)]
         meta: Option<crate::Meta>,
     },

@@ -8,6 +8,7 @@ mod error;
 pub mod history;
 mod hosts;
 mod inside;
+mod meta;
 pub mod programs;
 mod queries;
 mod revisions;
@@ -21,6 +22,7 @@ pub use ask::{Ask, Asked, QueryChange, Supposed};
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
+pub use meta::{Meta, parse_meta};
 pub use queries::{
     Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
     Waiting,
@@ -28,7 +30,6 @@ pub use queries::{
 pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
 pub use row::{Positions, Row};
 pub use sources::{
-    Batch, BatchWritten, Changes, EarlierWrite, Logged, Meta, Pipelined, ProducerState, Transaction, WriteHeader,
-    Written,
+    Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
 };
-pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription};
+pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription, mint_own};

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 
-use crate::{Positions, Row, row::schema};
-
-/// What a writer says of a transaction.
-pub type Meta = serde_json::Map<String, serde_json::Value>;
+use crate::{Meta, Positions, Row, row::schema};
 
 /// Changes to one source, which take effect together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -53,7 +50,7 @@ pub struct Transaction {
     #[schema(value_type = BTreeMap<String, u64>)]
     pub if_positions: Positions,
     /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub meta: Option<Meta>,
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
@@ -133,7 +130,7 @@ pub struct WriteHeader {
 #[serde(default)]
 pub struct Changes {
     /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub meta: Option<Meta>,
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.

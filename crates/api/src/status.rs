@@ -23,12 +23,16 @@ pub struct Gateway {
 }
 
 /// The cluster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// Why the log servers change nothing, and the ways on, if history has gone back or may have. Otherwise this is left out.
     /// If no cuts are taken meanwhile, the cut and the floor are 0, and every node is `silent`.
+    /// If the gateway cannot tell whether the token has been revoked, all other members are empty.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting: Vec<String>,
+    /// The running hosts that know of a history which the cluster has lost, as it has gone on from older folders. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_history_on: Vec<String>,
     /// The number of the revision that is in force.
     pub revision: u64,
     /// The revision that is being built, if any.

@@ -99,6 +99,22 @@ struct Claims {
     iat: serde_json::Value,
     #[serde(skip_serializing_if = "Option::is_none")]
     subscription: Option<String>,
+    #[serde(rename = "cutwater_own", default, skip_serializing_if = "std::ops::Not::not")]
+    is_own: bool,
+}
+
+impl Claims {
+    fn new(subject: &Subject, expires: SystemTime) -> Claims {
+        let exp = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().into();
+        // To the millisecond, so that a token which replaces a revoked one within the same second is good.
+        let iat = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as f64 / 1e3).into();
+        Claims { sub: subject.to_string(), iat, exp, subscription: None, is_own: false }
+    }
+
+    fn sign(&self, secret: &[u8]) -> Result<String, TokenError> {
+        let key = EncodingKey::from_secret(secret).map_err(|_| TokenError::EmptySecret)?;
+        Ok(jsonwebtoken::encode(&Header::new(Algorithm::HS256), self, &key).expect("a secret can sign any claims"))
+    }
 }
 
 /// Makes a token that is valid until `expires`, rounded down to a second.
@@ -113,12 +129,12 @@ pub fn mint_for_subscription(
     subscription: Option<String>,
     expires: SystemTime,
 ) -> Result<String, TokenError> {
-    let key = EncodingKey::from_secret(secret).map_err(|_| TokenError::EmptySecret)?;
-    let exp = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().into();
-    // To the millisecond, so that a token which replaces a revoked one within the same second is good.
-    let iat = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as f64 / 1e3).into();
-    let claims = Claims { sub: subject.to_string(), iat, exp, subscription };
-    Ok(jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key).expect("a secret can sign any claims"))
+    Claims { subscription, ..Claims::new(subject, expires) }.sign(secret)
+}
+
+/// Makes a token for a request of the caller's own. It must not be given to anyone: see [`Grant::is_own`].
+pub fn mint_own(secret: &[u8], subject: &Subject, expires: SystemTime) -> Result<String, TokenError> {
+    Claims { is_own: true, ..Claims::new(subject, expires) }.sign(secret)
 }
 
 /// What a token with a valid signature says.
@@ -134,6 +150,8 @@ pub struct Grant {
     pub user: Option<Arc<str>>,
     /// If it may only read and acknowledge one subscription, its name.
     pub subscription: Option<Arc<str>>,
+    /// Whether its sender has signed it for this request. That one has the secret, so no revocation could keep it out.
+    pub is_own: bool,
 }
 
 impl Grant {
@@ -143,10 +161,12 @@ impl Grant {
         let latest = now + MAX_LIFETIME;
         Grant {
             subject,
-            issued: iat.and_then(time),
+            // One in milliseconds would be later than any revocation.
+            issued: iat.and_then(time).filter(|&issued| issued < latest),
             expires: time(exp).map_or(latest, |stated| stated.min(latest)),
             user: None,
             subscription: None,
+            is_own: false,
         }
     }
 }
@@ -185,7 +205,7 @@ impl Verifier {
         let claims: Claims = decoded.ok_or(TokenError::Invalid)?.claims;
         let grant =
             Grant::new(claims.sub.parse()?, claims.iat.as_f64(), claims.exp.as_f64().ok_or(TokenError::Invalid)?, now);
-        let grant = Grant { subscription: claims.subscription.map(Into::into), ..grant };
+        let grant = Grant { subscription: claims.subscription.map(Into::into), is_own: claims.is_own, ..grant };
         if self.cache.len() == CACHED_TOKENS {
             self.cache.clear();
         }

@@ -9,6 +9,8 @@
 //! restoring      a mark and a backup, from `restore`, until the first `up` has made the logs from it
 //! restored       before 0.6.0, the catalog with which that `up` began the cluster
 //! secret         unless --secret-file names another
+//! seen-by-NAME   the latest cut that `up` or a gateway has heard of, and the latest writes that it has confirmed;
+//!                that of `up.undone` has what the cluster has lost
 //! nodes.json     this host's nodes, and their processes
 //! nodes/NAME/    all that one node stores; a log server's has a `label`, with copies of cluster.json and the catalog
 //! up.sockets/    the nodes' Unix sockets, while `up` runs
@@ -35,7 +37,7 @@ use cutwater_topology::{Catalog, Definition, FORMAT, Layout, NodeKind, OLDEST_FO
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-use crate::{Listing, private};
+use crate::{Listing, private, seen_cuts};
 
 const LOCK: &str = "up.lock";
 const RECORD: &str = "cluster.json";
@@ -125,7 +127,8 @@ impl DataDir {
         let path = made.with_context(|| format!("cannot use {} as a data folder", path.display()))?;
         ensure!(path.to_str().is_some(), "the path {} is not UTF-8; choose another --data", path.display());
         let names = [LOCK, RECORD, CATALOG, PACKED, RESTORING, RESTORED, SIGHTINGS, NODES, SECRET, LISTINGS];
-        private::close_folder(&path, names.into_iter().flat_map(|name| [name.to_owned(), draft_of(name)]));
+        let names = names.into_iter().flat_map(|name| [name.to_owned(), draft_of(name)]);
+        private::close_folder(&path, names.chain(seen_cuts::files(&path).unwrap_or_default()));
         Ok(DataDir(path))
     }
 
@@ -221,9 +224,14 @@ impl DataDir {
 
     /// The record with the layout by which `up` went last, in which gateways may have moved.
     pub fn with_latest_layout(&self, record: ClusterRecord) -> ClusterRecord {
+        let layout = self.latest_catalog().map_or(record.layout, |catalog| Layout::clone(&catalog.layout));
+        ClusterRecord { layout, ..record }
+    }
+
+    /// The catalog by which `up` went last, if that can be read.
+    pub fn latest_catalog(&self) -> Option<Catalog> {
         let decode = || Catalog::decode(&self.catalog().ok()?.bytes, None).ok();
-        let changed = self.has_catalog().then(|| self.unpack().or_else(decode)).flatten();
-        ClusterRecord { layout: changed.map_or(record.layout, |catalog| Layout::clone(&catalog.layout)), ..record }
+        self.has_catalog().then(|| self.unpack().or_else(decode)).flatten()
     }
 
     /// Records that nodes may write in a format, unless that is known.

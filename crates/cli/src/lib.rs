@@ -7,6 +7,7 @@ mod allocator;
 mod check;
 mod data_dir;
 mod demo;
+mod do_without;
 mod eval;
 mod gateway;
 mod init;
@@ -21,6 +22,7 @@ mod remote;
 mod reseal;
 mod restore;
 mod saver;
+mod seen_cuts;
 mod shared_catalog;
 mod test;
 mod up;
@@ -72,6 +74,7 @@ enum Command {
     Backup(remote::TakeBackup),
     Restore(restore::Restore),
     Reseal(reseal::Reseal),
+    DoWithout(do_without::DoWithout),
     Recover(recover::Recover),
     /// Print completions for a shell, as in `source <(cutwater completions bash)`
     Completions {
@@ -144,6 +147,7 @@ impl Command {
             Command::Backup(backup) => backup.run(),
             Command::Restore(restore) => restore.run(),
             Command::Reseal(reseal) => reseal.run(),
+            Command::DoWithout(do_without) => do_without.run(),
             Command::Recover(recover) => recover.run(),
             Command::Completions { shell } => {
                 let mut script = Vec::new();

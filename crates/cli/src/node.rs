@@ -42,6 +42,7 @@ use crate::{
     logging::Logging,
     recover::{ServingFiles, Stopped},
     saver::Saver,
+    seen_cuts,
     shared_catalog::SharedCatalog,
     zygote,
 };
@@ -109,13 +110,7 @@ impl Settings {
 
     fn for_logs(&self, may_found: bool) -> cutwater_log::Settings {
         let retention = self.retention.unwrap_or(cutwater_log::Settings::default().retention);
-        cutwater_log::Settings {
-            retention,
-            pace: self.pace,
-            move_after: self.move_after,
-            may_found,
-            ..Default::default()
-        }
+        cutwater_log::Settings { retention, pace: self.pace, move_after: self.move_after, may_found, hears_hosts: true }
     }
 }
 
@@ -223,6 +218,7 @@ impl RunNode {
                     identity_provider: flags.identity_provider(),
                     retention: settings.for_logs(false).retention,
                     audit_file: flags.audit_file(),
+                    on_seen: Arc::new(seen_cuts::recorder(&data, &self.name)?),
                     dir: data.node_dir(&self.name),
                 };
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)

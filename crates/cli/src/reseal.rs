@@ -9,8 +9,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use cutwater_log::Seal;
 use cutwater_runtime::process::FileDisk;
+use cutwater_topology::NodeKind;
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{ClusterRecord, DataDir};
 
 /// Vouch that a copied data folder is the latest, as after moving it to a new disk
 ///
@@ -27,7 +28,14 @@ pub struct Reseal {
 impl Reseal {
     pub fn run(self) -> Result<()> {
         let (data, mut has_logs) = (DataDir(self.data), false);
-        for name in data.log_server_names()? {
+        let names = data.log_server_names()?;
+        if names.is_empty()
+            && let Some(ClusterRecord { layout, host, .. }) = data.record()?.map(|it| data.with_latest_layout(it))
+            && !layout.nodes_on(&host).any(|(_, node)| matches!(node.kind, NodeKind::Log { .. }))
+        {
+            return Ok(writeln!(io::stdout(), "{host} has no log server, so its folder needs no seal")?);
+        }
+        for name in names {
             let folder = data.node_dir(&name);
             sync_file_system(&folder).with_context(|| format!("cannot write {} to its disk", folder.display()))?;
             let found = FileDisk::open(&folder).and_then(|disk| cutwater_log::reseal(&disk));

@@ -19,6 +19,12 @@ use cutwater_topology::{Catalog, Network, NodeKind};
 
 use crate::{Listing, data_dir::DataDir, init::PERMIT, plan::PlacementFlags, remote::print_json};
 
+/// What a restore undoes that no client would notice.
+const NOTICE: &str = "\
+tokens that were revoked after this backup are valid again: repeat each later `cutwater revoke`
+networks that came into force after it are undone: repeat the latest `cutwater apply`
+the hosts, the retention and the numbers of shards and gateways will be those of the flags of `up`";
+
 /// Put a backup into an empty folder, from which `up` then starts a new cluster
 ///
 /// For several hosts, restore the same backup on each. They need not be the hosts that the backup was taken on.
@@ -46,6 +52,7 @@ impl Restore {
         let data = DataDir::make(&self.data)?;
         let _lock = data.lock()?;
         data.save_backup(file)?;
+        eprintln!("{NOTICE}");
         print_json(&summary)
     }
 }

@@ -52,6 +52,12 @@ impl<T: Send + Sync + 'static> Saver<T> {
         }
     }
 
+    /// Has a value written, and does not wait.
+    pub fn save_later(&self, value: T) {
+        self.lock().unsaved = Some(Arc::new(value));
+        self.changed.notify_all();
+    }
+
     /// Whether the latest value has been written.
     pub fn is_saved(&self) -> bool {
         self.lock().unsaved.is_none()

@@ -4,6 +4,7 @@
 //! of reach. While one waits, a health check asks that gateway for `/readyz`. If the answer is late, it asks some other
 //! gateways of each zone, all at once. The client moves only if one of those answers well before its own does, and what
 //! waited is then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
+//! A stream waits only while its caller does. One that has yet to be read stays, as no other gateway may still have its events.
 //!
 //! A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy. It asks
 //! again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks too, less
@@ -92,7 +93,11 @@ struct Gateway {
     left: watch::Sender<()>,
 }
 
-/// One request's or stream's use of one gateway, which is checked for as long as this lasts.
+/// A gateway's place in the list.
+#[derive(Clone, Copy)]
+pub(crate) struct GatewayIndex(usize);
+
+/// A request's, or one read's, use of one gateway, which is checked for as long as this lasts.
 pub(crate) struct Attempt {
     pub(crate) url: Url,
     index: usize,
@@ -100,6 +105,10 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
+    pub(crate) fn gateway(&self) -> GatewayIndex {
+        GatewayIndex(self.index)
+    }
+
     /// Waits for something from the gateway, unless that is left first.
     pub(crate) async fn wait<T>(&self, within: Duration, answer: impl Future<Output = T>) -> Result<T, Error> {
         let mut left = self.left.clone();
@@ -139,9 +148,14 @@ impl Gateways {
 
     /// Begins to use the current gateway.
     pub(crate) fn attempt(&self) -> Attempt {
-        let list = self.lock();
-        let gateway = &list.gateways[list.current];
-        Attempt { url: gateway.url.clone(), index: list.current, left: gateway.left.subscribe() }
+        let current = GatewayIndex(self.lock().current);
+        self.attempt_at(current)
+    }
+
+    /// Begins to wait for a gateway again.
+    pub(crate) fn attempt_at(&self, GatewayIndex(index): GatewayIndex) -> Attempt {
+        let gateway = &self.lock().gateways[index];
+        Attempt { url: gateway.url.clone(), index, left: gateway.left.subscribe() }
     }
 
     pub(crate) fn note_success(&self) {

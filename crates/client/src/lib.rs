@@ -28,7 +28,7 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::{
-    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Revocation, Scale, Shards, mint,
+    Acknowledgement, EXPECTED_SUBJECT, Join, Membership, ProducerState, Revocation, Scale, Shards, mint_own,
     programs::Profile, status::Relation,
 };
 pub use cutwater_api::{
@@ -124,7 +124,7 @@ impl Credential {
         match self {
             Credential::Token(token) => Ok(token.clone()),
             Credential::Secret(secret, subject) => {
-                mint(secret, subject, SystemTime::now() + ttl).map_err(|error| Error::Unusable(error.to_string()))
+                mint_own(secret, subject, SystemTime::now() + ttl).map_err(|error| Error::Unusable(error.to_string()))
             }
         }
     }
@@ -133,6 +133,8 @@ impl Credential {
 /// What the attempts at one request have left behind.
 #[derive(Clone, Default)]
 struct Trail {
+    /// Whether the latest attempt has failed for the gateway's certificate.
+    is_untrusted: bool,
     /// Where the last was redirected to.
     location: Option<Url>,
     /// How many may have taken effect, or may yet.
@@ -159,9 +161,11 @@ pub struct Client {
     sightings: Arc<Sightings>,
     http: reqwest::Client,
     /// Its one thread drives the connections and the health checks.
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
     producer: String,
     seq: Cell<u64>,
+    /// Whether a certificate has been accepted, or none was needed.
+    was_served: Cell<bool>,
     /// By source.
     writes: RefCell<BTreeMap<String, Writes>>,
     /// The `seq` and `history` of a named producer's latest write, as last read or written, by source and producer.
@@ -191,7 +195,7 @@ impl Client {
         runtime.spawn(gateways.clone().monitor());
         Ok(Client {
             http,
-            runtime,
+            runtime: runtime.into(),
             gateways,
             credential,
             timeout: TIMEOUT,
@@ -202,9 +206,30 @@ impl Client {
             sightings,
             producer: format!("client-{random:016x}"),
             seq: Cell::new(0),
+            was_served: Cell::new(false),
             writes: RefCell::default(),
             latest_writes: RefCell::default(),
         })
+    }
+
+    /// Another client with the same settings and connections, for another thread. It writes as a producer of its own.
+    pub fn sibling(&self) -> Client {
+        let random = getrandom::u64().expect("the system has given a random number before");
+        Client {
+            http: self.http.clone(),
+            runtime: self.runtime.clone(),
+            gateways: self.gateways.clone(),
+            credential: self.credential.clone(),
+            expected_subject: self.expected_subject.clone(),
+            given_history: self.given_history.clone(),
+            sightings: self.sightings.clone(),
+            producer: format!("client-{random:016x}"),
+            seq: Cell::new(0),
+            was_served: self.was_served.clone(),
+            writes: RefCell::default(),
+            latest_writes: RefCell::default(),
+            ..*self
+        }
     }
 
     /// Sets how long a request is repeated before it fails as [`Error::Unavailable`].
@@ -441,7 +466,11 @@ impl Client {
             while let Some(chunk) = attempt.wait(within, response.chunk()).await?.map_err(broken)? {
                 body.extend_from_slice(&chunk);
             }
-            Ok(Bytes::from(body))
+            if is_cut_off(&response, &body) {
+                Err(attempt.unavailable("its answer was cut off".to_owned()))
+            } else {
+                Ok(Bytes::from(body))
+            }
         };
         self.retry(path, within, trail, request, read).map(|(_, body)| body)
     }
@@ -456,6 +485,7 @@ impl Client {
         read: impl AsyncFn(&Attempt, Response) -> Result<T, Error>,
     ) -> Result<(Attempt, T), Error> {
         let (began, mut attempts, mut uploading) = (Instant::now(), 0, Duration::ZERO);
+        let mut trusts_none = !self.was_served.get();
         loop {
             let attempt = self.gateways.attempt();
             let redirected = trail.location.take().filter(|location| location.origin() == attempt.url.origin());
@@ -466,8 +496,12 @@ impl Client {
             let head = attempt.wait(within + uploading, execute(&self.http, &self.gateways, &attempt, request, trail));
             let error = match self.runtime.block_on(async { read(&attempt, head.await??).await }) {
                 Err(error @ Error::Unavailable { .. }) => error,
-                outcome => return outcome.map(|answer| (attempt, answer)),
+                outcome => {
+                    self.was_served.set(true);
+                    return outcome.map(|answer| (attempt, answer));
+                }
             };
+            trusts_none &= std::mem::take(&mut trail.is_untrusted);
             let has_better = self.gateways.turn_from(&attempt, trail.location.as_ref()) || attempt.is_left();
             // A silent connection cannot be told from a slow one. So a large body gets its time only at the second attempt.
             if sent.elapsed() >= within && uploading < upload_time {
@@ -478,6 +512,10 @@ impl Client {
             // The only one that was named may have used up the timeout by a rightful wait.
             let has_another = self.gateways.attempt().url != attempt.url;
             if attempts >= (self.gateways.named + usize::from(has_better)).max(1 + usize::from(has_another)) {
+                // Otherwise a bad certificate is one gateway's fault, and not the caller's.
+                if trusts_none && let Error::Unavailable { reason, .. } = error {
+                    return Err(Error::Unusable(reason));
+                }
                 if began.elapsed() >= self.timeout {
                     return Err(trail
                         .excuse
@@ -529,6 +567,7 @@ async fn execute(
     let failed = |error| explain(attempt, &error);
     trail.in_doubt += 1;
     let response = http.execute(request).await;
+    trail.is_untrusted = response.as_ref().is_err_and(|error| root_cause(error).contains("certificate"));
     let response = response.inspect_err(|error| trail.in_doubt -= usize::from(error.is_connect())).map_err(failed)?;
     let status = response.status();
     if status.is_success() {
@@ -541,7 +580,8 @@ async fn execute(
         return Err(attempt.unavailable("it is slow, or far from here".to_owned()));
     }
     let problem = parse::<Problem>(response.bytes().await.map_err(failed)?);
-    let is_crowded = trail.is_resuming && status == StatusCode::TOO_MANY_REQUESTS;
+    // A proxy's `429` has no problem in it, and passes like its `503`.
+    let is_crowded = (trail.is_resuming || problem.is_err()) && status == StatusCode::TOO_MANY_REQUESTS;
     if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
         let reason = problem.map_or(status.to_string(), |problem| problem.detail);
         trail.excuse = Some((attempt.url.clone(), reason.clone()));
@@ -560,12 +600,21 @@ fn explain(attempt: &Attempt, error: &reqwest::Error) -> Error {
     } else if reason.contains("CaUsedAsEndEntity") {
         // This is what `openssl req -x509` makes, unless it is told otherwise.
         let remedy = "make it with `-addext basicConstraints=CA:FALSE`";
-        Error::Unusable(format!("the gateways' certificate is marked as an authority's; {remedy}"))
+        attempt.unavailable(format!("the gateways' certificate is marked as an authority's; {remedy}"))
     } else if reason.contains("certificate") {
-        Error::Unusable(format!("{reason}; name the gateways' certificate, or its issuer's, with --ca-cert"))
+        attempt.unavailable(format!("{reason}; name the gateways' certificate, or its issuer's, with --ca-cert"))
     } else {
         attempt.unavailable(reason)
     }
+}
+
+/// A proxy of HTTP/1.0 ends a body by closing the connection. Only the JSON then shows whether it is whole.
+fn is_cut_off(response: &Response, body: &[u8]) -> bool {
+    let headers = response.headers();
+    let is_framed = headers.contains_key("content-length") || headers.contains_key("transfer-encoding");
+    !is_framed
+        && headers.get("content-type").is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"))
+        && parse::<serde::de::IgnoredAny>(body).is_err()
 }
 
 fn parse<T: DeserializeOwned>(body: impl AsRef<[u8]>) -> Result<T, Error> {

@@ -23,6 +23,8 @@ use crate::{
 
 /// A batch is no larger, unless it is one transaction.
 const BATCH_BYTES: usize = 4 << 20;
+/// Nor has it more transactions, so that it fits `alone_backlog` with room to spare.
+const BATCH_TRANSACTIONS: usize = 1 << 14;
 /// By default, callers block while so much has yet to be acknowledged.
 const BUFFER_BYTES: usize = 32 << 20;
 /// What a waiting transaction counts for, beyond its JSON.
@@ -204,7 +206,7 @@ impl Queue {
             size += next.transaction.bytes();
             size <= BATCH_BYTES && first.can_share_a_batch(&next.transaction)
         };
-        let count = 1 + self.waiting.iter().skip(1).take_while(joins).count();
+        let count = 1 + self.waiting.iter().take(BATCH_TRANSACTIONS).skip(1).take_while(joins).count();
         self.waiting.drain(..count).inspect(|pending| self.waiting_bytes -= pending.weight()).collect()
     }
 }

@@ -27,6 +27,8 @@ use crate::{
 const ACK_INTERVAL: Duration = Duration::from_secs(1);
 /// A lease is renewed at least so many times within its duration.
 const RENEWALS: u32 = 4;
+/// The most that an acknowledgement is given on account of a slow link.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(5);
 
 /// What a reader of a subscription is to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +75,12 @@ impl Client {
         self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(&body)).map(drop)
     }
 
+    /// Sets a subscription's [`SubscriptionState::resnapshot`], unless a later lease than this has been taken.
+    pub fn note_resnapshot(&self, subscription: &str, lease: u64, order: Option<u32>) -> Result<(), Error> {
+        let body = SubscriptionAck { lease: Some(lease), resnapshot: order.or(Some(0)), ..SubscriptionAck::default() };
+        self.call(Method::POST, &["subscriptions", subscription, "acks"], |request| request.json(&body)).map(drop)
+    }
+
     /// Reads a subscription. With [`Start::Acked`], one that has never been acknowledged begins with a snapshot.
     pub fn subscribe(&self, name: &str, start: Start, consumer: Consumer) -> Watch<'_> {
         let acknowledger = Arc::new(Acknowledger {
@@ -82,7 +90,7 @@ impl Client {
             http: self.http.clone(),
             credential: self.credential.clone(),
             runtime: self.runtime.handle().clone(),
-            state: Mutex::new(State { ack: SubscriptionAck::default(), renewed: Instant::now() }),
+            state: Mutex::new(State { ack: SubscriptionAck::default(), renewed: Instant::now(), unanswered: 0 }),
         });
         let task = self.runtime.spawn(acknowledger.clone().run()).abort_handle();
         Watch::new(self, Vec::new(), Some(Subscriber { acknowledger, task }), start)
@@ -117,6 +125,8 @@ struct State {
     ack: SubscriptionAck,
     /// When the last request was sent that has renewed the lease.
     renewed: Instant,
+    /// How many attempts in a row have had no answer.
+    unanswered: u32,
 }
 
 impl Acknowledger {
@@ -129,6 +139,11 @@ impl Acknowledger {
                 drop(self.send(Method::DELETE, &["leases", &number.to_string()], |request| request).await);
             }
         });
+    }
+
+    /// The number of its lease, once it has had one.
+    pub fn lease_number(&self) -> Option<u64> {
+        self.state().ack.lease
     }
 
     /// Whether it wants a lease, and has had none yet.
@@ -156,9 +171,18 @@ impl Acknowledger {
     }
 
     /// After a pause, the events that have been waiting may have gone to another reader.
-    pub(crate) fn check_lease(&self) -> Result<(), Error> {
+    pub(crate) fn check_lease(&self, client: &Client) -> Result<(), Error> {
         let has_lapsed = self.lease().is_some_and(|lasts| self.state().renewed.elapsed() >= lasts);
-        if has_lapsed { self.runtime.block_on(self.acknowledge()) } else { Ok(()) }
+        let Some((ack, sent)) = has_lapsed.then(|| self.due()).flatten() else { return Ok(()) };
+        let (path, trail) = (["subscriptions", &self.name, "acks"], &mut Trail::default());
+        let outcome = client.call_within(self.attempt_timeout(), Method::POST, &path, trail, |it| it.json(&ack));
+        self.on_answered(&ack, sent, outcome.map(drop))
+    }
+
+    /// It grows, as on a slow link a connection takes seconds to open.
+    fn attempt_timeout(&self) -> Duration {
+        let least = (ACK_INTERVAL * (1 + self.state().unanswered)).min(LONGEST_ATTEMPT);
+        least.max(self.lease().unwrap_or_default() / RENEWALS)
     }
 
     fn lease(&self) -> Option<Duration> {
@@ -178,18 +202,28 @@ impl Acknowledger {
     }
 
     async fn acknowledge(&self) -> Result<(), Error> {
-        let (sent, ack) = (Instant::now(), self.state().ack.clone());
-        if ack == SubscriptionAck::default() {
-            return Ok(());
+        let Some((ack, sent)) = self.due() else { return Ok(()) };
+        self.on_answered(&ack, sent, self.send(Method::POST, &["acks"], |request| request.json(&ack)).await)
+    }
+
+    /// What there is to acknowledge or renew, if anything, and the time.
+    fn due(&self) -> Option<(SubscriptionAck, Instant)> {
+        let ack = self.state().ack.clone();
+        (ack != SubscriptionAck::default()).then(|| (ack, Instant::now()))
+    }
+
+    fn on_answered(&self, ack: &SubscriptionAck, sent: Instant, outcome: Result<(), Error>) -> Result<(), Error> {
+        match outcome {
+            // An event from beyond the retention cannot be acknowledged. Later ones can, and the lease is renewed all the same.
+            Err(Error::Refused(why)) if why.code == ErrorCode::CursorGone => {}
+            outcome => outcome?,
         }
-        let outcome = self.send(Method::POST, &["acks"], |request| request.json(&ack)).await;
         let mut state = self.state();
-        // An event from beyond the retention cannot be acknowledged. Later ones can.
-        let is_gone = matches!(&outcome, Err(Error::Refused(why)) if why.code == ErrorCode::CursorGone);
-        if (outcome.is_ok() || is_gone) && state.ack.cursor == ack.cursor {
+        if state.ack.cursor == ack.cursor {
             (state.ack.cursor, state.ack.unchanged_since) = (None, None);
         }
-        outcome.map(|()| state.renewed = state.renewed.max(sent))
+        state.renewed = state.renewed.max(sent);
+        Ok(())
     }
 
     async fn send(
@@ -203,7 +237,14 @@ impl Acknowledger {
             self.http.request(method, below(&below(&attempt.url, &["v1", "subscriptions", &self.name]), path));
         let request = complete(request).bearer_auth(self.credential.token(TOKEN_TTL)?).build();
         let (request, trail) = (request.map_err(|error| Error::Unusable(error.to_string()))?, &mut Trail::default());
-        let within = self.lease().map_or(ACK_INTERVAL, |lasts| ACK_INTERVAL.max(lasts / RENEWALS));
-        attempt.wait(within, execute(&self.http, &self.gateways, &attempt, request, trail)).await?.map(drop)
+        let answer = execute(&self.http, &self.gateways, &attempt, request, trail);
+        let outcome = attempt.wait(self.attempt_timeout(), answer).await.and_then(|answer| answer.map(drop));
+        if let Err(Error::Unavailable { .. }) = outcome {
+            self.state().unanswered += 1;
+            self.gateways.turn_from(&attempt, trail.location.as_ref());
+        } else {
+            self.state().unanswered = 0;
+        }
+        outcome
     }
 }

@@ -19,8 +19,9 @@ use cutwater_api::{ErrorCode, StreamError, Waiting};
 use reqwest::Response;
 
 use crate::{
-    Attempt, Client, Error, Event, EventKind, Positions, Problem, RESPONSE_TIMEOUT, RETRY_INTERVAL,
-    STREAM_IDLE_TIMEOUT, Trail, parse, sse,
+    Client, Error, Event, EventKind, Positions, Problem, RESPONSE_TIMEOUT, RETRY_INTERVAL, STREAM_IDLE_TIMEOUT, Trail,
+    gateways::GatewayIndex,
+    parse, sse,
     subscriptions::{Acknowledger, Subscriber},
 };
 
@@ -65,7 +66,7 @@ pub struct Watch<'a> {
 /// A stream's bytes, as they come.
 struct Body<'a> {
     client: &'a Client,
-    attempt: Attempt,
+    gateway: GatewayIndex,
     response: Response,
     unread: Bytes,
     opened: Instant,
@@ -99,7 +100,12 @@ impl<'a> Watch<'a> {
 
     /// Waits for the next event. After [`Error::Unavailable`] it may be called again, and goes on where it was.
     pub fn next_event(&mut self) -> Result<Event, Error> {
-        let event = self.next_with(parse_event)?;
+        let (client, acknowledger) = (self.client, self.acknowledger().cloned());
+        let event = self.next_with(|kind, cursor, data| {
+            let event = parse_event(kind, cursor, data)?;
+            // Its end may have come long after its beginning.
+            acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(client)).map(|()| event)
+        })?;
         self.client.sightings.note(&event.cut_info.history, 1);
         Ok(event)
     }
@@ -111,13 +117,13 @@ impl<'a> Watch<'a> {
         mut take: impl FnMut(EventKind, &str, &mut dyn Read) -> Result<T, E>,
     ) -> Result<T, E> {
         let acknowledger = self.acknowledger().cloned();
-        if let (Some(acknowledger), Start::After(cursor), true) = (&acknowledger, &self.start, self.has_delivered) {
-            acknowledger.on_applied(cursor, Some(&*self.last_change).filter(|&since| since != ACKED));
+        if self.has_delivered {
+            self.mark_applied();
         }
         loop {
             let mut stream = self.take_stream()?;
             let taken = read_event(&mut stream, &mut self.on_waiting, |kind, cursor, data| {
-                acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease())?;
+                acknowledger.iter().try_for_each(|acknowledger| acknowledger.check_lease(self.client))?;
                 take(kind, cursor, data).map(|taken| (kind, cursor.to_owned(), taken))
             });
             if let Some((kind, cursor, taken)) = taken? {
@@ -128,12 +134,19 @@ impl<'a> Watch<'a> {
                 self.client.gateways.note_arrival();
                 return Ok(taken);
             }
-            let Body { attempt, opened, .. } = stream.into_inner();
-            self.client.gateways.note_failure(&attempt);
+            let Body { gateway, opened, .. } = stream.into_inner();
+            self.client.gateways.note_failure(&self.client.gateways.attempt_at(gateway));
             self.has_lost_stream = true;
             if opened.elapsed() < STEADY_STREAM {
                 thread::sleep(RETRY_INTERVAL);
             }
+        }
+    }
+
+    /// Has the cursor that it stands at acknowledged. For an event's, asking for the next event does that too.
+    pub fn mark_applied(&self) {
+        if let (Some(acknowledger), Start::After(cursor)) = (self.acknowledger(), &self.start) {
+            acknowledger.on_applied(cursor, Some(&*self.last_change).filter(|&since| since != ACKED));
         }
     }
 
@@ -208,14 +221,15 @@ impl<'a> Watch<'a> {
         }
         let (attempt, response) = opened?;
         self.acknowledger().inspect(|acknowledger| acknowledger.on_opened(&response, asked));
-        Ok(Body { client, attempt, response, unread: Bytes::new(), opened: Instant::now() })
+        Ok(Body { client, gateway: attempt.gateway(), response, unread: Bytes::new(), opened: Instant::now() })
     }
 }
 
 impl Read for Body<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.unread.is_empty() {
-            let chunk = self.client.runtime.block_on(self.attempt.wait(STREAM_IDLE_TIMEOUT, self.response.chunk()));
+            let attempt = self.client.gateways.attempt_at(self.gateway);
+            let chunk = self.client.runtime.block_on(attempt.wait(STREAM_IDLE_TIMEOUT, self.response.chunk()));
             let Some(chunk) = chunk.map_err(io::Error::other)?.map_err(io::Error::other)? else { return Ok(0) };
             self.unread = chunk;
         }

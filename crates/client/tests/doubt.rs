@@ -55,6 +55,16 @@ fn what_is_queued_is_tried_through_an_outage_and_closing_says_what_it_gives_up()
     assert!(matches!(receipt.wait(), Err(Error::InDoubt(_))));
 }
 
+/// Bug 362.
+#[test]
+fn a_proxys_429_passes_like_an_outage() {
+    let (client, response) = connect((429, "<html>Too Many Requests</html>"));
+    assert!(matches!(client.subscription("s"), Err(Error::Unavailable { .. })));
+    assert!(matches!(client.write("cloud", Transaction::default()), Err(Error::Unavailable { .. })));
+    *response.lock().unwrap() = WRITTEN;
+    assert_eq!(client.flush("cloud").unwrap(), Some(1));
+}
+
 #[test]
 fn after_a_write_without_an_outcome_none_is_sent_until_flush_has_given_that() {
     let (client, response) = connect(UNAVAILABLE);

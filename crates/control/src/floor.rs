@@ -103,7 +103,12 @@ impl Floor {
 
     /// At the leader: holds the floor where it is due, or where it has been sealed already, and returns that cut.
     pub(super) fn hold_where_due(&mut self, now: Instant, current: Cut) -> Cut {
-        let cut = self.due(now).unwrap_or_default().max(self.sealed).max(current);
+        self.hold_from(now, self.due(now).unwrap_or_default().max(current))
+    }
+
+    /// The same at a cut from the floor on.
+    pub(super) fn hold_from(&mut self, now: Instant, cut: Cut) -> Cut {
+        let cut = cut.max(self.sealed);
         self.hold(now, cut, self.retention);
         cut
     }

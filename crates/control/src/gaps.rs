@@ -18,6 +18,10 @@
 //!
 //! All of that holds for a failure that names a tenant too, and the gap is then that tenant's alone. A tenant's *delay* is no reason to stop
 //! a copy for good. The others are asked to stop at that cut as well, and if one has finished it, the first replays it.
+//!
+//! A delay has no margin, as it is a matter of time. But no copy finishes a *heavy* cut before the log has its *permit*. So a silent copy
+//! that has none has not served the cut of a delay, nor that of a runaway which has added the whole memory in one step.
+//! A copy that loads or replays does not stop for a delay. So one that has not stopped after a while counts as silent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +39,7 @@ use cutwater_topology::{Catalog, Layout, NodeKind, ProgramId, Publisher};
 
 use super::{
     health::{FRESH, Health},
+    predecessors::Predecessors,
     ulimits::{Ulimits, fence},
 };
 
@@ -55,13 +60,19 @@ pub(super) struct GapKeeper {
     told_cut: Cut,
     /// What the latest reports call for.
     verdicts: BTreeMap<Subject, Verdict>,
+    /// The heavy cut for which each worker has asked for a permit, and the permits of which the copies have been told.
+    heavy_cuts: BTreeMap<(ProgramId, u32), (Epoch, Cut)>,
+    told_permits: BTreeMap<ProgramId, BTreeMap<u32, Cut>>,
     /// The delay of which each copy is to hear with its next notice.
     delays: BTreeMap<NodeId, Failure>,
+    /// Since when each link has reported a heavy delay.
+    delayed_since: BTreeMap<Link, Instant>,
     /// The links of the copies that are to replay the cut at which they have failed.
     doubted: BTreeSet<Link>,
     /// When each program has its whole burst of fences again.
     refilled: BTreeMap<ProgramId, Instant>,
     pub(super) ulimits: Ulimits,
+    pub(super) predecessors: Predecessors,
 }
 
 /// Whose gap it is: a program's, for one tenant or for all.
@@ -69,6 +80,8 @@ type Subject = (ProgramId, Option<Arc<str>>);
 
 enum Verdict {
     Failed(Failure),
+    /// The worker with this index has failed at a heavy cut, and a copy is silent. That counts unless the worker has a permit.
+    FailedIfUnpermitted(Failure, u32),
     /// It has failed at a cut that may have been served.
     Fenced {
         failure: Failure,
@@ -88,10 +101,14 @@ impl GapKeeper {
             told,
             told_cut,
             verdicts,
+            heavy_cuts: BTreeMap::new(),
+            told_permits: BTreeMap::new(),
             delays,
+            delayed_since: BTreeMap::new(),
             doubted,
             refilled,
             ulimits,
+            predecessors: Predecessors::default(),
         }
     }
 
@@ -103,11 +120,21 @@ impl GapKeeper {
             self.owed.insert((program, link));
         }
         let last = health.last_report(now, link.peer);
+        let worker = (program, layout.node(link.peer).kind.partition().index);
         if let Some((&Report { progress: Some(progress), process_memory, .. }, _)) = last {
-            let worker = (program, layout.node(link.peer).kind.partition().index);
             self.ulimits.on_progress(worker, process_memory.unwrap_or(u64::MAX), progress);
         }
         let Some((report, _)) = last else { return };
+        if report.is_failure_heavy && report.failure.as_ref().is_some_and(|it| it.cause == Cause::Delay) {
+            self.delayed_since.entry(link).or_insert(now);
+        } else {
+            self.delayed_since.remove(&link);
+        }
+        if let Some(heavy_cut) = report.heavy_cut {
+            let latest = self.heavy_cuts.entry(worker).or_insert(heavy_cut);
+            *latest = heavy_cut.max(*latest);
+            self.owed.insert((program, link));
+        }
         let tenants = report.evaluable_tenants.keys().cloned().map(Some);
         for tenant in tenants.chain(report.evaluable.map(|_| None)) {
             let evaluable = |copy| {
@@ -164,13 +191,21 @@ impl GapKeeper {
         if now < self.has_heard_all && copies.iter().any(|&copy| health.last_report(now, copy).is_none()) {
             return None;
         }
-        let failure = failure_of_all(now, &copies, health)?;
+        let is_overdue = self.delayed_since.get(&link).is_some_and(|&since| now - since >= FRESH);
+        let failure = failure_of_all(now, &copies, health, is_overdue)?;
         let worker = (program, catalog.layout.node(link.peer).kind.partition().index);
         // A revision waits for the version that it replaces, or for its gap. That is the way on if a `ulimit` cannot be raised.
         let is_superseded = catalog.is_superseded(program);
         let is_starved = !is_superseded && self.ulimits.is_starved(now, (worker, &failure), catalog, health)?;
-        if catalog.span(program).is_staged || !is_starved && is_unserved(now, &copies, &failure, health) {
+        let has_predecessor =
+            |copy| self.predecessors.may_have_had(now, (copy, (failure.epoch, failure.cut)), catalog, health);
+        if catalog.span(program).is_staged
+            || !is_starved && is_unserved(now, &copies, &failure, health, has_predecessor)
+        {
             return Some(Verdict::Failed(failure));
+        }
+        if !is_starved && report.is_failure_heavy && report.failure.as_ref().is_some_and(|it| it.cut == failure.cut) {
+            return Some(Verdict::FailedIfUnpermitted(failure, worker.1));
         }
         self.doubted.extend((!report.is_failure_final).then_some(link));
         let may_fence =
@@ -182,12 +217,15 @@ impl GapKeeper {
     pub(super) fn on_closed(&mut self, link: Link) {
         self.links.retain(|&(_, open)| open != link);
         self.owed.retain(|&(_, open)| open != link);
+        self.delayed_since.remove(&link);
     }
 
     /// At any replica but the leader. Reports come again, so it need not keep what follows from them.
     pub(super) fn follow(&mut self) {
         self.verdicts.clear();
+        self.heavy_cuts.clear();
         self.doubted.clear();
+        self.predecessors = Predecessors::default();
     }
 
     /// At the leader: tells each copy once, and at every cut while its program has gaps.
@@ -202,6 +240,7 @@ impl GapKeeper {
         (cuts, catalog): (&Cuts, &Catalog),
         is_proposed: bool,
     ) {
+        self.review_permits(epoch, cuts, &catalog.layout);
         for link in std::mem::take(&mut self.doubted) {
             io.close(link);
             self.on_closed(link);
@@ -242,7 +281,7 @@ impl GapKeeper {
             }
             match *verdict {
                 // A copy that has failed below the floor starts again from the floor.
-                Verdict::Failed(ref failure) => {
+                Verdict::Failed(ref failure) | Verdict::FailedIfUnpermitted(ref failure, _) => {
                     failure.epoch == epoch && failure.cut >= cuts.floor && !gaps.contains(failure.cut)
                 }
                 Verdict::Fenced { ref failure, .. } => {
@@ -259,6 +298,29 @@ impl GapKeeper {
         });
     }
 
+    /// Tells the copies of new permits, and has them replay a cut that a silent copy may have finished in spite of their delay.
+    fn review_permits(&mut self, epoch: Epoch, cuts: &Cuts, layout: &Layout) {
+        self.heavy_cuts.retain(|&(program, worker), &mut (of, cut)| {
+            of == epoch && cut <= cuts.cut && !cuts.is_permitted(program, worker, cut)
+        });
+        if self.told_permits != cuts.permits {
+            let is_news = |program| self.told_permits.get(program) != cuts.permits.get(program);
+            self.owed.extend(self.links.iter().filter(|(program, _)| is_news(program)));
+            self.told_permits.clone_from(&cuts.permits);
+        }
+        self.verdicts.retain(|&(program, _), verdict| match *verdict {
+            Verdict::FailedIfUnpermitted(ref failure, worker) if cuts.is_permitted(program, worker, failure.cut) => {
+                let is_copy = |link: &Link| {
+                    program_of(layout, *link) == Some(program)
+                        && layout.node(link.peer).kind.partition().index == worker
+                };
+                self.doubted.extend(self.links.iter().map(|&(_, link)| link).filter(is_copy));
+                false
+            }
+            _ => true,
+        });
+    }
+
     /// At the leader: ends the open gaps of versions that are gone, which have no copies to do so.
     pub(super) fn forget_removed(&mut self, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) {
         let removed = cuts.failures().filter(|&(program, _)| catalog.has_dropped(program));
@@ -271,19 +333,35 @@ impl GapKeeper {
         }
     }
 
+    /// At the leader: takes no tenant back into a version that is being replaced, while one that stays lacks it. It would wait again at once.
+    pub(super) fn keep_tenants_out(&mut self, cuts: &Cuts, is_being_replaced: impl Fn(ProgramId) -> bool) {
+        let waits_after = |tenant: &Arc<str>| {
+            let mut staying = cuts.failed_tenants.iter().filter(|&(&program, _)| !is_being_replaced(program));
+            staying.any(|(_, tenants)| tenants.get(tenant).is_some_and(|it| it.gaps.is_open()))
+        };
+        self.verdicts.retain(|(program, tenant), verdict| {
+            verdict.failure().is_some() || !is_being_replaced(*program) || !tenant.as_ref().is_some_and(waits_after)
+        });
+    }
+
     pub(super) fn owes_notices(&self) -> bool {
         !self.owed.is_empty()
     }
 
-    /// Whether a gap is to begin or to end.
+    /// Whether a gap is to begin or to end, or a permit to be logged.
     pub(super) fn has_verdict(&self) -> bool {
-        !self.verdicts.is_empty()
+        !(self.verdicts.is_empty() && self.heavy_cuts.is_empty())
     }
 
     /// What the next cut is to say of that.
     pub(super) fn take_verdict(&mut self, io: &mut dyn Io) -> Begins {
+        if let Some(((program, worker), (_, cut))) = self.heavy_cuts.pop_first() {
+            return Begins::Permit(program, worker, cut);
+        }
         match self.verdicts.pop_first() {
-            Some(((program, _), Verdict::Failed(failure))) => Begins::Failure(program, failure),
+            Some(((program, _), Verdict::Failed(failure) | Verdict::FailedIfUnpermitted(failure, _))) => {
+                Begins::Failure(program, failure)
+            }
             Some(((program, _), Verdict::Fenced { failure, is_starved })) => {
                 self.refilled.retain(|_, at| *at > io.now());
                 let at = self.refilled.entry(program).or_insert(io.now());
@@ -301,7 +379,13 @@ impl GapKeeper {
 
 impl Verdict {
     fn failure(&self) -> Option<&Failure> {
-        if let Verdict::Failed(failure) | Verdict::Fenced { failure, .. } = self { Some(failure) } else { None }
+        if let Verdict::Failed(failure) | Verdict::FailedIfUnpermitted(failure, _) | Verdict::Fenced { failure, .. } =
+            self
+        {
+            Some(failure)
+        } else {
+            None
+        }
     }
 }
 
@@ -315,6 +399,7 @@ fn notice(program: ProgramId, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) -> G
         gaps: cuts.stream_gaps(program),
         attempts: elsewhere.map(|tenant| (tenant.clone(), Attempt::default())).chain(own).collect(),
         delay: None,
+        permits: cuts.permits.get(&program).cloned().unwrap_or_default(),
         lineage: cuts.lineage.clone(),
     }
 }
@@ -330,26 +415,34 @@ fn copies_of(layout: &Layout, node: NodeId) -> Vec<NodeId> {
     all.filter(|&other| layout.node(other).kind.partition() == partition).collect()
 }
 
-/// The latest failure among some copies, unless one of them has finished its cut, or may yet.
-fn failure_of_all(now: Instant, copies: &[NodeId], health: &Health) -> Option<Failure> {
+/// The latest failure among some copies, unless one of them has finished its cut, or may yet. Once it `is_overdue`, none is waited for.
+fn failure_of_all(now: Instant, copies: &[NodeId], health: &Health, is_overdue: bool) -> Option<Failure> {
     let reports = || copies.iter().filter_map(|&node| health.last_report(now, node));
     let failures = reports().filter_map(|(report, _)| report.failure.clone());
     let latest = failures.max_by_key(|it| (it.epoch, it.cut, it.memory))?;
     let has_finished = |report: &Report| {
         report.progress.is_some_and(|progress| (progress.epoch, progress.cut) >= (latest.epoch, latest.cut))
     };
-    reports().all(|(report, is_fresh)| report.failure.is_some() || !is_fresh && !has_finished(report)).then_some(latest)
+    let is_awaited = |report: &Report, is_fresh| is_fresh && !is_overdue || has_finished(report);
+    reports().all(|(report, is_fresh)| report.failure.is_some() || !is_awaited(report, is_fresh)).then_some(latest)
 }
 
 /// Whether nobody can have served the cut of a failure that has stopped all copies: each is heard to say so, or for one it is final.
-fn is_unserved(now: Instant, copies: &[NodeId], failure: &Failure, health: &Health) -> bool {
+/// A [predecessor](super::predecessors) that may have had the cut counts as a silent copy.
+fn is_unserved(
+    now: Instant,
+    copies: &[NodeId],
+    failure: &Failure,
+    health: &Health,
+    has_predecessor: impl Fn(NodeId) -> bool,
+) -> bool {
     let failed = |node| {
         let (report, is_fresh) = health.last_report(now, node)?;
         Some((report, report.failure.as_ref().filter(|own| is_fresh && own.epoch == failure.epoch)?))
     };
     let is_beyond_margin =
         |&node: &_| failed(node).is_some_and(|(report, own)| report.is_failure_final && own.cut == failure.cut);
-    copies.iter().all(|&node| failed(node).is_some()) || copies.iter().any(is_beyond_margin)
+    copies.iter().all(|&node| failed(node).is_some() && !has_predecessor(node)) || copies.iter().any(is_beyond_margin)
 }
 
 #[cfg(test)]
@@ -371,6 +464,7 @@ mod tests {
     fn failed_at(cut: u64) -> Report {
         let failure = Failure {
             tenant: None,
+            others: [].into(),
             epoch: EPOCH,
             cut: Cut(cut),
             relation: String::new(),
@@ -388,7 +482,7 @@ mod tests {
         let copies = layout.copies(Publisher::Program(ProgramId(0)));
         health.on_report(Instant::START, copies[0], other, Duration::ZERO);
         health.on_report(now, copies[1], failed_at(10), Duration::ZERO);
-        failure_of_all(now, &copies, &health).map(|failure| failure.cut.0)
+        failure_of_all(now, &copies, &health, false).map(|failure| failure.cut.0)
     }
 
     #[test]
@@ -431,7 +525,7 @@ mod tests {
         health.on_report(Instant::START, copies[0], at(9), Duration::ZERO);
         let is_sure = [false, true].map(|is_failure_final| {
             health.on_report(now, copies[1], Report { is_failure_final, ..failed_at(10) }, Duration::ZERO);
-            is_unserved(now, &copies, &failed_at(10).failure.unwrap(), &health)
+            is_unserved(now, &copies, &failed_at(10).failure.unwrap(), &health, |_| false)
         });
         assert_eq!(is_sure, [false, true]);
     }
@@ -447,9 +541,60 @@ mod tests {
             let now = Instant::START + Duration::from_secs(seconds);
             health.on_report(now, copies[0], failed_at(5), Duration::ZERO);
             health.on_report(now, copies[1], failed_at(10), Duration::ZERO);
-            failure_of_all(now, &copies, &health).map(|failure| failure.cut.0)
+            failure_of_all(now, &copies, &health, false).map(|failure| failure.cut.0)
         });
         assert_eq!(begins, [None, Some(10)]);
+    }
+
+    /// Bug 398.
+    #[test]
+    fn a_copy_that_runs_on_after_its_move_may_have_served_the_cut_at_which_all_others_have_failed() {
+        let definition = Definition::new("programs.p.rules = 'p.dl'", [("p.dl", ".decl r(x: number) .output r")]);
+        let network = Network::check(&definition).unwrap();
+        let mut layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let (copies, logs) = (layout.copies(Publisher::Program(ProgramId(0))), layout.copies(Publisher::Cuts));
+        layout.nodes.get_mut(&copies[0]).unwrap().incarnation = Incarnation(1);
+        let (mut keeper, mut health) = (GapKeeper::new(Instant::START), Health::new(&layout));
+        let catalog = Catalog::first(network, layout).next();
+        // There is a cut in each second. One log server hears of the move only at cut 600.
+        let is_sure = [(1, 1), (500, 490), (600, 590), (700, 600), (800, 601)].map(|(latest, failed)| {
+            let now = Instant::START + Duration::from_secs(latest);
+            for (id, node) in catalog.layout.iter() {
+                let report = if copies.contains(&id) { failed_at(failed) } else { Report::default() };
+                let catalog = u64::from(id != logs[0] || latest >= 600);
+                health.on_report(now, id, Report { catalog, incarnation: node.incarnation, ..report }, Duration::ZERO);
+            }
+            keeper.predecessors.review(now, (EPOCH, Cut(latest)), &catalog, &health);
+            let link = Link { serial: 0, peer: copies[1], service: Service::Report, dialed: false };
+            let verdict = keeper.judge(now, (ProgramId(0), link), &failed_at(failed), &catalog, &health);
+            matches!(verdict.expect("a gap begins, there or at a fence"), Verdict::Failed(_))
+        });
+        assert_eq!(is_sure, [false, false, false, false, true]);
+    }
+
+    /// Bug 448.
+    #[test]
+    fn a_copy_that_does_not_stop_for_a_heavy_delay_comes_to_count_as_silent() {
+        let begins = |other: Report, is_failure_heavy| {
+            let definition = Definition::new("programs.p.rules = 'p.dl'", [("p.dl", ".decl r(x: number) .output r")]);
+            let network = Network::check(&definition).unwrap();
+            let layout = Layout::plan(&network, &Placement::default()).unwrap();
+            let (mut health, copies) = (Health::new(&layout), layout.copies(Publisher::Program(ProgramId(0))));
+            let (mut keeper, catalog) = (GapKeeper::new(Instant::START), Catalog::first(network, layout));
+            let failure =
+                failed_at(10).failure.map(|it| Failure { tenant: Some("t".into()), cause: Cause::Delay, ..it });
+            let link = Link { serial: 0, peer: copies[1], service: Service::Report, dialed: false };
+            [Instant::START, Instant::START + FRESH].map(|now| {
+                health.on_report(now, copies[0], other.clone(), Duration::ZERO);
+                let delayed = Report { failure: failure.clone(), is_failure_heavy, ..at(9) };
+                health.on_report(now, copies[1], delayed, Duration::ZERO);
+                keeper.on_report(now, link, &catalog, &health);
+                keeper.verdicts.values().next().map(|it| matches!(it, Verdict::FailedIfUnpermitted(..)))
+            })
+        };
+        assert_eq!(begins(Report::default(), true), [None, Some(true)]);
+        assert_eq!(begins(Report::default(), false), [None, None]);
+        assert_eq!(begins(at(10), true), [None, None]);
     }
 
     #[test]

@@ -57,7 +57,8 @@ struct LagTrend {
 
 impl Health {
     pub(super) fn new(layout: &Layout) -> Self {
-        let mut health = Health { units: Vec::new(), others: Vec::new(), nodes: BTreeMap::new(), overloaded: None };
+        let (units, others, nodes, overloaded) = Default::default();
+        let mut health = Health { units, others, nodes, overloaded };
         health.reconfigure(layout, |_| false);
         health
     }
@@ -86,13 +87,13 @@ impl Health {
         self.nodes = layout.iter().map(|(id, node)| (id, kept(id, node.incarnation))).collect();
     }
 
-    /// Takes a report from a node that lags by so much.
     pub(super) fn forget_progress(&mut self, node: NodeId) {
         if let Some(Some(last)) = self.nodes.get_mut(&node) {
             last.report.progress = None;
         }
     }
 
+    /// Takes a report from a node that lags by so much.
     pub(super) fn on_report(&mut self, now: Instant, node: NodeId, report: Report, lag: Duration) {
         let Some(last) = self.nodes.get_mut(&node) else { return };
         let later = last.as_ref().map(|last| last.latest);

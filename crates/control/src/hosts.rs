@@ -60,6 +60,8 @@ pub(super) struct Seen {
     pub(super) catalog: u64,
     /// Of the cut that it needs. `None` while it loads or recovers.
     pub(super) lag: Option<Duration>,
+    /// Whether it is an evaluator that has yet to build some tenant's queries. A slower tenant's lag hides that.
+    pub(super) lacks_tenants: bool,
     /// Whether it is a log server that has yet to take over from one which that catalog marks as leaving.
     pub(super) is_taking_over: bool,
     pub(super) disk: LogDisk,
@@ -106,6 +108,13 @@ impl Hosts {
     }
 
     pub(super) fn on_supervisor(&mut self, now: Instant, host: &str, processes: usize, report: HostReport) {
+        let is_news = |witness: &&String| !self.hosts.values().any(|it| it.report.lost_history_on.contains(*witness));
+        for witness in report.lost_history_on.iter().filter(is_news) {
+            tracing::error!(
+                "confirmed writes may have been lost: the log servers have gone on from older folders than the host {witness} \
+                 knows of. Keep that host's folder, and run `cutwater status`"
+            );
+        }
         let record = self.record(now, host);
         (record.supervisor, record.report) = (Some((now, processes)), report);
     }
@@ -129,6 +138,12 @@ impl Hosts {
         copy.iter().try_fold(Duration::ZERO, |worst, &node| Some(worst.max(self.seen(now, layout, node)?.lag?)))
     }
 
+    /// The same, if the copy could do another's work for every tenant.
+    pub(super) fn lag_as_substitute(&self, now: Instant, layout: &Layout, copy: &[NodeId]) -> Option<Duration> {
+        let lacks_tenants = |&node: &NodeId| self.seen(now, layout, node).is_some_and(|seen| seen.lacks_tenants);
+        self.lag(now, layout, copy).filter(|_| !copy.iter().any(lacks_tenants))
+    }
+
     /// Whether a host's programs and evaluators are to leave it.
     pub(super) fn is_avoided(&self, now: Instant, host: &str) -> bool {
         self.hosts.get(host).is_some_and(|record| record.penalty.is_in_force(now))
@@ -143,8 +158,13 @@ impl Hosts {
 
     /// Whether a host could start a node now, and would run it well.
     pub(super) fn can_take_nodes(&self, now: Instant, host: &str) -> bool {
-        let is_well = |record: &HostRecord| record.state.0 == HostState::Healthy && record.processes(now).is_some();
-        self.hosts.get(host).filter(|record| !record.report.is_disk_failing).is_some_and(is_well)
+        self.can_start_nodes(now, host) && self.hosts[host].state.0 == HostState::Healthy
+    }
+
+    /// Whether it could start one, though it may be slow.
+    pub(super) fn can_start_nodes(&self, now: Instant, host: &str) -> bool {
+        let is_up = |record: &HostRecord| record.processes(now).is_some();
+        self.hosts.get(host).filter(|record| !record.report.is_disk_failing).is_some_and(is_up)
             && !self.is_avoided(now, host)
     }
 
@@ -172,8 +192,16 @@ impl Hosts {
             state: record.state.0,
             is_avoided: record.penalty.is_in_force(now),
             processes: record.processes(now),
+            has_lost_history: false,
         };
-        self.hosts.iter().map(|(name, record)| (name.clone(), status(record))).collect()
+        let mut statuses = BTreeMap::from_iter(self.hosts.iter().map(|(name, record)| (name.clone(), status(record))));
+        let unheard =
+            HostStatus { state: HostState::Silent, is_avoided: false, processes: None, has_lost_history: true };
+        let heard = self.hosts.values().filter(|record| record.processes(now).is_some());
+        for host in heard.flat_map(|record| &record.report.lost_history_on) {
+            statuses.entry(host.clone()).or_insert(unheard).has_lost_history = true;
+        }
+        statuses
     }
 
     /// Judges every host, and returns how many nodes each has. It is called about once a second.
@@ -329,7 +357,10 @@ mod tests {
         let mut layout = Layout::plan(&Network::check(&definition).unwrap(), &Placement::default()).unwrap();
         let (mut hosts, node, at) = (Hosts::new(FRESH), NodeId(0), Instant::START);
         let (incarnation, disk) = (Incarnation(0), LogDisk::default());
-        hosts.on_report(node, Seen { at, incarnation, catalog: 0, lag: None, is_taking_over: false, disk });
+        hosts.on_report(
+            node,
+            Seen { at, incarnation, catalog: 0, lag: None, lacks_tenants: false, is_taking_over: false, disk },
+        );
         assert!(hosts.seen(at, &layout, node).is_some());
         layout.nodes.get_mut(&node).unwrap().incarnation = Incarnation(1);
         assert!(hosts.seen(at, &layout, node).is_none());

@@ -4,9 +4,9 @@
 //! |---|---|---|
 //! | `floor`, `ages` | when history may be dropped | in a cut |
 //! | `health` | when writes are refused for overload | in a cut |
-//! | `gaps`, `ulimits` | where a failed program's gap begins and ends | in a cut |
+//! | `gaps`, `ulimits`, `predecessors` | where a failed program's gap begins and ends | in a cut |
 //! | `hosts`, `moves` | which nodes move, and where to | in a catalog |
-//! | `rollout`, `declarations` | when a staged revision comes into force | in a catalog |
+//! | `rollout`, `declarations`, `fences` | when a staged revision comes into force | in a catalog |
 //! | `upgrade` | when the next format does | in a catalog |
 //! | `probes` | whether a host is ready, and may stop | in the answer to its probe |
 //!
@@ -14,11 +14,13 @@
 
 mod ages;
 mod declarations;
+mod fences;
 mod floor;
 mod gaps;
 mod health;
 mod hosts;
 mod moves;
+mod predecessors;
 mod probes;
 mod retention;
 mod rollout;
@@ -116,7 +118,17 @@ impl Controller {
         let (is_taking_over, saved) = (log.taking_over > 0, if log.is_catalog_unsaved { 0 } else { report.catalog });
         let available = report.log.map(|log| log.available_bytes);
         let disk = LogDisk { is_hung: log.is_disk_hung, needed: log.needed_bytes, available };
-        let seen = Seen { at: now, incarnation: *incarnation, catalog: saved, lag: lag_of_need, is_taking_over, disk };
+        let is_evaluator = catalog.layout.nodes.get(&node).is_some_and(|it| matches!(it.kind, NodeKind::Query { .. }));
+        let lacks_tenants = is_evaluator && report.is_rebuilding;
+        let seen = Seen {
+            at: now,
+            incarnation: *incarnation,
+            catalog: saved,
+            lag: lag_of_need,
+            lacks_tenants,
+            is_taking_over,
+            disk,
+        };
         self.mover.hosts.on_report(node, seen);
         if let Some(Node { host, .. }) = catalog.layout.nodes.get(&node).filter(|it| it.incarnation == *incarnation) {
             self.rollout.builds.on_node(now, host, &report.build);
@@ -144,6 +156,7 @@ impl Controller {
 
     /// A host's supervisor has said how many processes it has, and how it is.
     pub fn on_heartbeat(&mut self, now: Instant, host: &str, processes: usize, report: HostReport) {
+        self.rollout.on_heartbeat(host);
         self.rollout.retentions.on_supervisor(now, host, report.retention);
         self.rollout.builds.on_supervisor(now, host, &report);
         self.mover.hosts.on_supervisor(now, host, processes, report);
@@ -174,11 +187,15 @@ impl Controller {
         self.floor.as_ref()?.held()
     }
 
-    /// The reply to [`Request::HoldFloor`](cutwater_protocol::log::Request::HoldFloor).
-    pub fn hold_floor(&mut self, now: Instant, cuts: &Cuts) -> Reply {
+    /// The reply to [`Request::HoldFloor`](cutwater_protocol::log::Request::HoldFloor), or to a request to hold it `at` a cut.
+    pub fn hold_floor(&mut self, now: Instant, cuts: &Cuts, at: Option<Cut>) -> Reply {
         match &mut self.floor {
             Some(floor) if cuts.epoch == Some(floor.epoch()) => {
-                Reply::FloorHeld { cut: floor.hold_where_due(now, cuts.floor), lasts: self.retention }
+                let cut = match at {
+                    Some(cut) => floor.hold_from(now, cut.max(cuts.floor)),
+                    None => floor.hold_where_due(now, cuts.floor),
+                };
+                Reply::FloorHeld { cut, lasts: self.retention }
             }
             _ => Reply::Unknown,
         }
@@ -240,7 +257,9 @@ impl Controller {
         }
         match (cuts.epoch, phase) {
             (Some(epoch), Phase::Leading(term) | Phase::Proposing(term)) => {
+                self.gaps.predecessors.review(io.now(), (epoch, cuts.cut), &self.rollout.catalog, &self.health);
                 self.gaps.forget_removed(epoch, cuts, &self.rollout.catalog);
+                self.gaps.keep_tenants_out(cuts, |program| self.rollout.is_replacing(program));
                 self.gaps.lead(io, term, epoch, (cuts, &self.rollout.catalog), phase == Phase::Proposing(term));
             }
             _ => {

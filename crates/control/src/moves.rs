@@ -25,7 +25,9 @@ mod separation;
 use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_runtime::{Incarnation, Instant, NodeId};
-use cutwater_topology::{Balancer, Catalog, Cut, Family, Host, Layout, Node, NodeKind, Placed, PlacementError, Shard};
+use cutwater_topology::{
+    Balancer, Catalog, Cut, Family, Host, Layout, Member, Node, NodeKind, Placed, PlacementError, Shard,
+};
 
 use super::hosts::{FRESH, Hosts, LogDisk};
 
@@ -185,7 +187,7 @@ impl<'a> Plan<'a> {
         let indexes = std::collections::BTreeMap::from_iter(machines.iter().map(|host| &host.name).zip(0..));
         let (mut nodes, mut placed, mut rebuilding) = (Vec::new(), Vec::new(), 0);
         for (family, Family { copies }) in families.iter().enumerate() {
-            let all_serve = copies.iter().all(|copy| hosts.lag(now, layout, copy).is_some());
+            let all_serve = copies.iter().all(|copy| hosts.lag_as_substitute(now, layout, copy).is_some());
             for (copy, workers) in copies.iter().enumerate() {
                 for &id in workers {
                     let Node { host, kind, incarnation, .. } = layout.node(id);
@@ -194,7 +196,8 @@ impl<'a> Plan<'a> {
                     let cost = weigh(kind, cost(id));
                     placed.push(Placed { host: *indexes.get(host)?, cost, family: Some(family), copy, movable });
                     nodes.push(id);
-                    let is_behind = |seen: super::hosts::Seen| seen.lag.is_none() || hosts.is_trailing(id);
+                    let is_behind =
+                        |seen: super::hosts::Seen| seen.lag.is_none() || seen.lacks_tenants || hosts.is_trailing(id);
                     let is_rebuilding = hosts.seen(now, layout, id).map_or(*incarnation > Incarnation(0), is_behind);
                     rebuilding += usize::from(is_rebuilding && catalog.is_in_use(kind));
                 }
@@ -262,9 +265,10 @@ impl<'a> Plan<'a> {
 
     /// Whether a copy, or this one of its workers, can start afresh without a loss.
     fn can_spare(&self, copies: &[Vec<NodeId>], copy: usize, worker: usize) -> bool {
-        let lag = |copy: usize| self.hosts.lag(self.now, self.layout, &[copies[copy][worker]]);
+        let lag = |copy: usize| self.hosts.lag_as_substitute(self.now, self.layout, &[copies[copy][worker]]);
         let mut others = (0..copies.len()).filter(|&other| other != copy).map(lag);
-        match (&self.layout.node(copies[copy][0]).kind, lag(copy)) {
+        let own = self.hosts.lag(self.now, self.layout, &[copies[copy][worker]]);
+        match (&self.layout.node(copies[copy][0]).kind, own) {
             (NodeKind::Log { .. }, _) => {
                 let is_hung = |other: usize| other != copy && self.disk_of(copies[other][0]).is_hung;
                 others.all(|lag| lag.is_some()) && !(0..copies.len()).any(is_hung)
@@ -298,7 +302,7 @@ impl<'a> Plan<'a> {
     /// Only those know their reserves, which the supervisor counts as free.
     fn fits(&self, server: NodeId, host: usize) -> bool {
         let name = &self.layout.hosts[host].host.name;
-        let Some(free) = self.hosts.free_bytes(name) else { return true };
+        let Some(free) = self.hosts.free_bytes(name) else { return false };
         let present = || self.layout.nodes_on(name).map(|(id, _)| id);
         let available = present().filter_map(|id| self.disk_of(id).available).fold(free, u64::min);
         let planned = self.moves.iter().filter(|&&(_, to)| to == host).map(|&(id, _)| id);
@@ -378,7 +382,8 @@ impl<'a> Plan<'a> {
         if wanted != layout.shards {
             // A tenant that waits for something does so in either division.
             let present = evaluators(layout.shards).filter_map(|node| seen(node)?.lag).max().unwrap_or_default();
-            let is_ready = |node| seen(node).and_then(|seen| seen.lag).is_some_and(|lag| lag <= present + CAUGHT_UP);
+            let lag = |node| self.hosts.lag_as_substitute(self.now, layout, &[node]);
+            let is_ready = |node| lag(node).is_some_and(|lag| lag <= present + CAUGHT_UP);
             return evaluators(wanted).all(is_ready).then(|| Ok(catalog.use_evaluators(wanted)));
         }
         let gateways = layout.iter().filter(|(_, node)| node.kind == NodeKind::Gateway);
@@ -386,16 +391,24 @@ impl<'a> Plan<'a> {
         catalog.drop_evaluators().filter(|_| all_know && unchanged_for >= OLD_EVALUATORS_KEPT).map(Ok)
     }
 
+    /// Finds a host for a new node. It would rather be on one that is slow, as any is just after its start, than beside a sibling.
+    fn place(&mut self, cost: u64, family: Option<usize>, copy: usize) -> Option<usize> {
+        let can_start = |host: usize| {
+            let Member { host, is_draining, .. } = &self.layout.hosts[host];
+            !is_draining && self.hosts.can_start_nodes(self.now, &host.name)
+        };
+        let node = Placed { host: 0, cost, family, copy, movable: false };
+        self.balancer.add(node, can_start, |host| self.is_open[host])
+    }
+
     /// For each shard, the hosts of its copies.
     fn place_evaluators(&mut self, shards: u32) -> Option<Vec<Vec<usize>>> {
         let replicas = self.layout.evaluators(Shard::Operator).len();
-        let mut place = |family, copy| {
-            let node = Placed { host: 0, cost: EVALUATOR_COST, family: Some(family), copy, movable: false };
-            self.balancer.add(node, |host| self.is_open[host])
-        };
         // There are no more families than nodes.
         let families = (self.layout.nodes.len()..).take(shards as usize);
-        families.map(|family| (0..replicas).map(|copy| place(family, copy)).collect()).collect()
+        families
+            .map(|family| (0..replicas).map(|copy| self.place(EVALUATOR_COST, Some(family), copy)).collect())
+            .collect()
     }
 }
 
@@ -441,10 +454,52 @@ mod tests {
             for (&mate, needed) in replicas[1..].iter().zip(reported) {
                 let (incarnation, disk) = (Incarnation(0), LogDisk { needed, ..LogDisk::default() });
                 let lag = Some(Duration::ZERO);
-                hosts.on_report(mate, Seen { at: now, incarnation, catalog: 0, lag, is_taking_over: false, disk });
+                hosts.on_report(
+                    mate,
+                    Seen { at: now, incarnation, catalog: 0, lag, lacks_tenants: false, is_taking_over: false, disk },
+                );
             }
             let plan = Plan::new(now, &catalog, &hosts, &machines, &catalog.layout.families(), |_| 0).unwrap();
             assert_eq!(plan.bytes_needed_by(replicas[0]), expected, "{reported:?}");
+        }
+    }
+
+    #[test]
+    fn an_evaluator_that_lacks_tenants_stands_in_for_no_other() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let network = Network::check(&definition).unwrap();
+        let mut layout = Layout::plan(&network, &Placement::default()).unwrap();
+        let (wanted, now) = (layout.shards + 1, Instant::START);
+        layout.wanted_shards = Some(wanted);
+        let catalog = Catalog::first(network, layout).add_evaluators(&vec![vec![0, 0]; wanted as usize]).unwrap();
+        let machines = Vec::from_iter(catalog.layout.hosts.iter().map(|member| member.host.clone()));
+        let copies = Vec::from_iter(catalog.layout.evaluators(Shard::Operator).iter().map(|&id| vec![id]));
+        for lacks_tenants in [false, true] {
+            let mut hosts = Hosts::new(FRESH);
+            let (incarnation, disk, lag) = (Incarnation(0), LogDisk::default(), Some(Duration::from_secs(30)));
+            let seen = Seen { at: now, incarnation, catalog: 0, lag, lacks_tenants, is_taking_over: false, disk };
+            catalog.layout.iter().for_each(|(id, _)| hosts.on_report(id, seen));
+            let mut plan = Plan::new(now, &catalog, &hosts, &machines, &catalog.layout.families(), |_| 0).unwrap();
+            plan.rebuilding = 0;
+            assert_eq!([plan.can_spare(&copies, 0, 0), plan.reshard(FRESH).is_some()], [!lacks_tenants; 2]);
+        }
+    }
+
+    #[test]
+    fn new_evaluators_take_a_slow_host_only_to_be_apart() {
+        let definition = Definition::new("[sources.s]\nschema = 's.dl'", [("s.dl", ".decl r(x: number)")]);
+        let network = Network::check(&definition).unwrap();
+        let machines: Vec<Host> = (0..3).map(|host| format!("h{host}").parse().unwrap()).collect();
+        let layout = Layout::plan(&network, &Placement { hosts: machines.clone(), ..Placement::default() }).unwrap();
+        let (catalog, mut hosts, now) = (Catalog::first(network, layout), Hosts::new(FRESH), Instant::START);
+        machines.iter().for_each(|host| hosts.on_supervisor(now, &host.name, 1, Default::default()));
+        for well in [1, 2] {
+            let mut plan = Plan::new(now, &catalog, &hosts, &machines, &catalog.layout.families(), |_| 0).unwrap();
+            plan.is_open = (0..3).map(|host| host < well).collect();
+            for copies in plan.place_evaluators(4).unwrap() {
+                assert_ne!(copies[0], copies[1]);
+                assert_eq!(copies.iter().filter(|&&host| host < well).count(), well);
+            }
         }
     }
 

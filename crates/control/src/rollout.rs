@@ -4,21 +4,22 @@
 //! compare-and-swap in the registry, so a deposed leader, or one whose catalog is stale, does no harm. No answer depends on when
 //! a step is taken. A commit that comes too early only makes tenants wait.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_log_client::Client;
 use cutwater_protocol::{
-    Cut, Epoch,
+    Cut, Epoch, Gaps,
     catalog::CatalogChange,
     log::{Command, Reply, Request},
     report::{Cause, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
 use cutwater_sequencer::Cuts;
-use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, Publisher, RevisionId, SourceId, Staged};
+use cutwater_topology::{ByteSize, Catalog, Node, NodeKind, ProgramId, Publisher, RevisionId, SourceId, Staged};
 
 use super::{
     declarations::{Declarations, Verdict},
+    fences::Fences,
     health::{FRESH, Health, LastReport},
     retention::Retentions,
     upgrade::{self, Builds},
@@ -34,14 +35,19 @@ const CAUGHT_UP: Duration = Duration::from_millis(500);
 pub(super) struct Rollout {
     client: Client<RevisionId>,
     declarations: Declarations,
+    fences: Fences,
     pub(super) catalog: Arc<Catalog>,
     pub(super) builds: Builds,
     pub(super) retentions: Retentions,
+    /// The hosts that have sent a heartbeat while the catalog has had them as joining.
+    joined: BTreeSet<String>,
     /// When this node first heard of the staged revision.
     staged_since: Option<(RevisionId, Instant)>,
     /// A staged revision whose commit the registry has refused, and why.
     refused: Option<(RevisionId, String)>,
     next_look: Instant,
+    /// The version of the catalog from which it or another leader may have asked for a commit. Only a later version rules that out.
+    may_commit_from: Option<u64>,
     /// The digest of the ids of its catalog, and of that in this server's replica of the registry. The registry compares only
     /// versions, and would take a step from an undone catalog that has the same.
     ids_digest: u64,
@@ -54,11 +60,14 @@ impl Rollout {
         Rollout {
             client,
             declarations: Declarations::new(io, &catalog),
+            fences: Fences::new(io, &catalog),
             ids_digest: catalog.ids_digest(),
             registry_digest: None,
+            may_commit_from: Some(catalog.version),
             catalog,
             builds: Builds::default(),
             retentions: Retentions::default(),
+            joined: BTreeSet::new(),
             staged_since: None,
             refused: None,
             next_look: Instant::START,
@@ -68,12 +77,31 @@ impl Rollout {
     pub(super) fn reconfigure(&mut self, catalog: Arc<Catalog>) {
         self.ids_digest = catalog.ids_digest();
         self.declarations.reconfigure(&catalog);
+        self.fences.reconfigure(&catalog);
+        self.joined.retain(|host| catalog.is_joining(host));
         (self.catalog, self.next_look) = (catalog, Instant::START);
+    }
+
+    pub(super) fn on_heartbeat(&mut self, host: &str) {
+        self.joined.extend(self.catalog.is_joining(host).then(|| host.to_owned()));
+    }
+
+    /// Whether a version of a program is replaced or removed by a revision whose commit may have been asked for.
+    pub(super) fn is_replacing(&self, program: ProgramId) -> bool {
+        let is_replaced = !self.catalog.network().programs.contains_key(&program);
+        (is_replaced || self.may_be_committing())
+            && self.catalog.is_superseded(program)
+            && !self.catalog.has_dropped(program)
+    }
+
+    fn may_be_committing(&self) -> bool {
+        self.may_commit_from == Some(self.catalog.version)
     }
 
     /// Takes an event on a link of `Service::Log` that this node dialed.
     pub(super) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         self.declarations.client.handle(io, link, event.clone())?;
+        self.fences.client.handle(io, link, event.clone())?;
         self.client.handle(io, link, event)
     }
 
@@ -96,29 +124,45 @@ impl Rollout {
         if staged != self.staged_since.map(|(revision, _)| revision) {
             self.staged_since = staged.map(|revision| (revision, now));
         }
+        if led.is_none() {
+            self.may_commit_from = Some(self.catalog.version);
+        }
         let led = led.filter(|_| self.registry_digest == Some(self.ids_digest));
         self.declarations.poll(io, led.is_some());
+        // A gateway that lives is about to get the catalog, and its writes should not be refused meanwhile.
+        let has = |gateway, version| health.fresh(now, gateway).is_none_or(|last| last.report.catalog >= version);
+        self.fences
+            .poll(io, |version| led.is_some() && self.catalog.layout.gateways().iter().all(|&id| has(id, version)));
         // The server's ticks poll it often enough.
         if let Some(led) = led.filter(|_| now >= self.next_look) {
             self.next_look = now + INTERVAL;
             let other = || other(&self.catalog).as_ref().map(CatalogChange::to);
-            if let Some(change) = self.next_step(now, health, led).or_else(other) {
+            let step = self.next_step(now, health, led);
+            if step.as_ref().is_some_and(|change| Some(change.revision) == staged) {
+                self.may_commit_from = Some(self.catalog.version);
+            }
+            if let Some(change) = step.or_else(other) {
                 self.next_look = now + RETRY;
                 self.client.submit(io, staged.unwrap_or_default(), Request::Change(Command::SetCatalog(change)), RETRY);
             }
         }
-        self.client.poll(io).min(self.declarations.client.poll(io))
+        self.client.poll(io).min(self.declarations.client.poll(io)).min(self.fences.client.poll(io))
     }
 
     fn next_step(&self, now: Instant, health: &Health, (epoch, cuts): (Epoch, &Cuts)) -> Option<CatalogChange> {
+        if let Some(next) = self.catalog.finish_joins(&self.joined) {
+            self.joined.iter().for_each(|host| tracing::info!(host, "a host has joined"));
+            return Some(CatalogChange::to(&next));
+        }
         let floor = (epoch, cuts.floor);
         let (catalog, reports) = (&*self.catalog, Reports { catalog: &self.catalog, health, cuts, now, epoch });
         if let Some((staged, (id, since))) = catalog.staged.as_ref().zip(self.staged_since) {
             let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
             let refused = refused.or_else(|| self.builds.refusal(now, catalog, staged));
             let refused = refused.or_else(|| reports.failure(staged)).or_else(|| reports.untried(staged));
+            let refused = refused.or_else(|| reports.failed_trial(staged));
             let (refused, undeclared) = match self.declarations.verdict(catalog.network(), &staged.revision.network) {
-                Verdict::Declared => (refused, None),
+                Verdict::Declared => (refused, self.fences.awaited().and_then(|source| catalog.source_name(source))),
                 Verdict::Awaited(source) => (refused, catalog.source_name(source)),
                 Verdict::Refused(why) => (Some(why), None),
             };
@@ -131,8 +175,12 @@ impl Rollout {
                 return Some(CatalogChange::guarded(&next, &next));
             }
             let straggler = reports.straggler(staged).map(|node| format!("`{}`", catalog.layout.node(node).name));
+            let straggler = straggler.or_else(|| reports.tenant_behind(staged));
             let reason = match (refused, straggler.or(undeclared.map(|source| format!("the log of `{source}`")))) {
-                (None, None) => return Some(CatalogChange::guarded(&catalog.commit(), catalog)),
+                (None, None) => {
+                    let next = catalog.begin_alone().unwrap_or_else(|| catalog.commit());
+                    return Some(CatalogChange::guarded(&next, catalog));
+                }
                 (None, Some(late)) => (now - since >= staged.options.timeout)
                     .then(|| format!("{late} did not catch up within {:?}", staged.options.timeout)),
                 (reason, _) => reason,
@@ -141,10 +189,16 @@ impl Rollout {
                 tracing::warn!(revision = staged.revision.number, reason, "a staged revision is discarded");
                 return Some(CatalogChange::to(&catalog.discard(reason)));
             }
+            // Tenants are kept out of the replaced programs while a commit may arrive. A new version makes the registry refuse it.
+            if self.may_be_committing() && !cuts.failed_tenants.is_empty() {
+                return Some(CatalogChange::to(&catalog.next()));
+            }
         }
-        let next = reports.first_cut().map(|cut| catalog.record_cut((floor.0, cut))).or_else(|| catalog.collect(floor));
+        let first_cut = reports.first_cut().filter(|_| self.fences.have_been_tried());
+        let next = first_cut.map(|cut| catalog.record_cut((floor.0, cut))).or_else(|| catalog.collect(floor));
         let next =
             next.or_else(|| upgrade::next_step(now, catalog, &self.builds, |node| Some(&reports.of(node)?.report)));
+        let next = next.or_else(|| self.fences.next_step(catalog));
         next.or_else(|| self.retentions.next_step(now, catalog)).as_ref().map(CatalogChange::to)
     }
 }
@@ -262,6 +316,90 @@ impl Reports<'_> {
         units.into_values().find_map(|(node, lives)| (!lives).then_some(node))
     }
 
+    /// Names a tenant that a staged program has yet to take back, and that would only begin to wait with the commit.
+    fn tenant_behind(&self, staged: &Staged) -> Option<String> {
+        self.catalog.layout.iter().find_map(|(id, node)| {
+            let NodeKind::Program { program, .. } = node.kind else { return None };
+            let new = staged.revision.network.programs.get(&program)?;
+            let report = &self.of(id).filter(|_| self.is_staged(Publisher::Program(program)))?.report;
+            // A tenant may fail again at the cut at which it returns.
+            let is_behind =
+                |gaps: &Gaps| gaps.is_open() || report.progress.is_none_or(|it| gaps.next_bound(it.cut).is_some());
+            let absent = self.cuts.tenants_of(program).filter(|(_, it)| is_behind(&it.gaps)).map(|(tenant, _)| tenant);
+            let tenant = absent
+                .chain(report.failure.iter().flat_map(|it| it.tenants()))
+                .find(|it| !self.waits_anyway(it, (staged, program)))?;
+            Some(format!("the tenant `{tenant}` of the program `{}`", new.name))
+        })
+    }
+
+    /// Names a tenant whose trial in a staged program has failed, of rows that the programs in force have served.
+    fn failed_trial(&self, staged: &Staged) -> Option<String> {
+        self.catalog.layout.iter().find_map(|(id, node)| {
+            let NodeKind::Program { program, .. } = node.kind else { return None };
+            let new = staged.revision.network.programs.get(&program)?;
+            let report = &self.of(id).filter(|_| self.is_staged(Publisher::Program(program)))?.report;
+            let (tenant, _) = report.failed_trials.iter().find(|&(tenant, &(epoch, cut))| {
+                let cut = cut.max(self.cuts.floor);
+                let has_finished = |it: &Report| it.progress.is_some_and(|it| it.epoch == epoch && it.cut >= cut);
+                let has_waited = |id| {
+                    self.gaps_of(id, tenant)
+                        .into_iter()
+                        .chain([&self.cuts.gaps(id)])
+                        .any(|it| it.first_within(cut).is_some())
+                };
+                let mut replaced = self.catalog.network().programs.keys().filter(|&&id| self.catalog.is_superseded(id));
+                epoch == self.epoch
+                    && replaced.all(|&id| self.holds_for_each_worker(id, has_finished))
+                    && !self.is_held_up(tenant, (staged, program), has_waited)
+            })?;
+            Some(format!(
+                "the tenant `{tenant}` of the program `{}` did not catch up, as its rows fail the new rules",
+                new.name
+            ))
+        })
+    }
+
+    /// Whether a tenant loses nothing by its gap in a staged program.
+    fn waits_anyway(&self, tenant: &str, staged: (&Staged, ProgramId)) -> bool {
+        // The cut that ends its gap may have been proposed already.
+        let is_returning = |id| self.holds_for_each_worker(id, |report| report.evaluable_tenants.contains_key(tenant));
+        self.is_held_up(tenant, staged, |id| {
+            self.cuts.gaps(id).is_open() || self.gaps_of(id, tenant).is_some_and(Gaps::is_open) && !is_returning(id)
+        })
+    }
+
+    /// Whether the programs in force that a tenant `waits` for hold up every view in force that a staged one would.
+    /// If it has had a gap in any that the revision replaces, it must wait for one of those.
+    fn is_held_up(
+        &self,
+        tenant: &str,
+        (staged, program): (&Staged, ProgramId),
+        waits: impl Fn(ProgramId) -> bool,
+    ) -> bool {
+        let in_force = || self.catalog.network().programs.keys().copied();
+        let only_replaced = in_force().any(|id| self.catalog.is_superseded(id) && self.gaps_of(id, tenant).is_some());
+        let waiting = self.catalog.network().views_behind_a_tenant(&waits);
+        let would_wait = staged.revision.network.views_behind_a_tenant(|id| id == program);
+        let mut views = self.catalog.network().views.values().map(|view| &*view.name);
+        views.all(|view| waiting.contains(view) || !would_wait.contains(view))
+            && in_force().filter(|&id| !only_replaced || self.catalog.is_superseded(id)).any(waits)
+    }
+
+    fn gaps_of(&self, program: ProgramId, tenant: &str) -> Option<&Gaps> {
+        Some(&self.cuts.failed_tenants.get(&program)?.get(tenant)?.gaps)
+    }
+
+    /// Whether each partition of a program has a copy with such a report.
+    fn holds_for_each_worker(&self, program: ProgramId, holds: impl Fn(&Report) -> bool) -> bool {
+        let mut partitions = BTreeMap::<_, bool>::new();
+        for copy in self.catalog.layout.copies(Publisher::Program(program)) {
+            *partitions.entry(self.catalog.layout.node(copy).kind.partition().index).or_default() |=
+                self.of(copy).is_some_and(|last| holds(&last.report));
+        }
+        partitions.into_values().all(|holds| holds)
+    }
+
     /// One that only waits for an input that is in force is as prompt as it can be.
     fn has_caught_up(&self, LastReport { report, lag, .. }: &LastReport) -> bool {
         let is_prompt = *lag <= CAUGHT_UP || report.waiting_for.is_some_and(|input| !self.is_staged(input));
@@ -295,3 +433,6 @@ impl Reports<'_> {
         first
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 
-use crate::plan::Column;
+use crate::{plan::Column, syntax};
 
 /// The input's name. No text can declare it.
 pub const NAME: &str = "now()";
@@ -51,10 +51,23 @@ pub fn changes(before: Option<u64>, after: u64) -> Changes {
 
 /// True of every text that has `now()`, and of few others.
 pub fn may_be_read_by(text: &str) -> bool {
-    text.split("now").skip(1).any(|rest| rest.trim_start().starts_with(['(', '/']))
+    syntax::calls(text, "now")
 }
 
 /// Whether a relation only lists the deadlines that are looked up. More rows in it change no output, so it needs no tenant's column.
 pub fn is_of_deadlines(name: &str) -> bool {
     name.rsplit_once('#').is_some_and(|(_, purpose)| purpose.starts_with(DUE))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::may_be_read_by;
+
+    #[test]
+    fn the_time_is_found_as_the_parser_finds_it() {
+        for gap in ["", " ", "\u{feff}", "/* now */", "// then\n"] {
+            assert!(may_be_read_by(&format!("a(x) :- v(x), now{gap}() < x.")), "{gap:?}");
+        }
+        assert!(!may_be_read_by(r#"a(x) :- know(x, "now()"). // now()"#));
+    }
 }

@@ -19,14 +19,14 @@ pub fn compile(files: &[File]) -> Result<Plan, Diagnostics> {
 
 /// Refuses a program that would only compile to one that fails.
 pub fn check_program(files: &[File]) -> Result<(), Diagnostics> {
-    if !files.iter().any(|file| may_negate_range(&file.text)) {
+    if !files.iter().any(|file| may_have_range(&file.text)) {
         return Ok(());
     }
     crate::compile(files).err().filter(|errors| failing(files, errors).is_some()).map_or(Ok(()), Err)
 }
 
-/// False of most texts that do not, and far cheaper than compiling.
-pub fn may_negate_range(text: &str) -> bool {
+/// False of most texts that have none, and far cheaper than compiling.
+pub fn may_have_range(text: &str) -> bool {
     text.contains("range")
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::plan::{Aggregate, Atom, Expression, Length, Literal, Plan, Range, Rule, Term, Variable};
+use crate::plan::{Aggregate, Atom, Constant, Expression, Length, Literal, Plan, Range, Rule, Term, Variable};
 
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -54,8 +54,17 @@ impl fmt::Display for Term {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Term::Variable(variable) => variable.fmt(f),
-            Term::Constant(constant) => write!(f, "{:?}", constant.value()),
+            Term::Constant(constant) => constant.fmt(f),
             Term::Any => f.write_str("_"),
+        }
+    }
+}
+
+impl fmt::Display for Constant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.hole() {
+            Some(hole) => write!(f, "${hole}"),
+            None => write!(f, "{:?}", self.value()),
         }
     }
 }
@@ -70,7 +79,7 @@ impl fmt::Display for Expression {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Expression::Variable(variable) => variable.fmt(f),
-            Expression::Constant(constant) => write!(f, "{:?}", constant.value()),
+            Expression::Constant(constant) => constant.fmt(f),
             Expression::Apply(functor, arguments) => write!(f, "{functor:?}({})", list(arguments)),
         }
     }

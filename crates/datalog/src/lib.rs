@@ -66,6 +66,16 @@ pub fn compile_query<'v>(text: &str, views: &dyn Fn(&str) -> Option<&'v [plan::C
     compile_as(Role::Query(&views), &[File::new("query", text)]).map(|(plan, _)| plan)
 }
 
+/// The columns of the answer of a query that once compiled. They are as it declares them, whatever has become of its views.
+pub fn query_columns(text: &str) -> Vec<plan::Column> {
+    let report = &mut Report::default();
+    let files = [File::new("query", text)];
+    let mut text = syntax::parse(&files, &limits::QUERY, report);
+    text.rules.clear();
+    let relations = check::check(&text, Role::Query(&|_| None), Ranges::Whole, report).relations;
+    relations.into_iter().filter(|relation| relation.output).flat_map(|output| output.columns).collect()
+}
+
 /// With how many columns a query reads each relation. It only parses the text.
 pub fn query_arities(text: &str) -> std::collections::BTreeMap<String, usize> {
     lints::arities(&syntax::parse(&[File::new("query", text)], &limits::QUERY, &mut Report::default()))
@@ -93,8 +103,12 @@ fn with_lints(files: &[File], limits: &'static limits::Limits, mut report: Repor
 }
 
 fn checked(role: Role<'_>, files: &[File]) -> Result<check::Program, Diagnostics> {
+    checked_with_holes(role, files, &[])
+}
+
+fn checked_with_holes(role: Role<'_>, files: &[File], holes: &[u32]) -> Result<check::Program, Diagnostics> {
     let mut report = Report::default();
-    let text = syntax::parse(files, role.limits(), &mut report);
+    let text = syntax::parse_with_holes(files, holes, role.limits(), &mut report);
     let program = check::check(&text, role, Ranges::Whole, &mut report);
     if report.is_empty() { Ok(program) } else { Err(report.diagnostics(files)) }
 }

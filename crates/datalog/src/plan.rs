@@ -32,6 +32,8 @@ pub struct Plan {
     pub errors: Option<RelationId>,
     /// Whether its text does, and so had [another meaning](crate::earlier).
     pub negates_range: bool,
+    /// Whether a `count` or `sum` in its text has a literal that several numbers of a range may satisfy. Before 0.7.0, each of them counted.
+    pub counts_range: bool,
 }
 
 impl Plan {
@@ -102,7 +104,7 @@ impl Relation {
     }
 
     /// Whether planning has added it, to have a row while some rule may overflow.
-    pub(crate) fn is_suspicion(&self) -> bool {
+    pub fn is_suspicion(&self) -> bool {
         self.name.contains("#suspicion")
     }
 }
@@ -223,6 +225,14 @@ pub enum Constant {
     Symbol(Arc<str>),
     /// A number.
     Number(i64),
+    /// What a [`Template`](crate::shape::Template) has in place of a literal. No text can spell one, and no plan that runs has one.
+    #[serde(skip)]
+    Placeholder {
+        /// The literal's index among the holes.
+        hole: usize,
+        /// Its type.
+        kind: Type,
+    },
 }
 
 impl Constant {
@@ -231,7 +241,13 @@ impl Constant {
         match self {
             Constant::Symbol(_) => Type::Symbol,
             Constant::Number(_) => Type::Number,
+            Constant::Placeholder { kind, .. } => *kind,
         }
+    }
+
+    /// If it is a placeholder, its hole.
+    pub(crate) fn hole(&self) -> Option<usize> {
+        if let Constant::Placeholder { hole, .. } = self { Some(*hole) } else { None }
     }
 
     /// The constant as a column of a row.
@@ -239,6 +255,7 @@ impl Constant {
         match self {
             Constant::Symbol(text) => Value::Symbol(text.as_bytes()),
             Constant::Number(number) => Value::Number(*number),
+            Constant::Placeholder { .. } => unreachable!("a placeholder has no value"),
         }
     }
 }

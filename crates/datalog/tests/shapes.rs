@@ -36,3 +36,10 @@ fn numbers_that_are_computed_with_are_part_of_it() {
         assert!(!is_one_shape(body, ["0", "5"]), "{body}");
     }
 }
+
+#[test]
+fn a_number_that_shows_a_recursion_to_be_monotone_is_part_of_it() {
+    let body = "d(_, n). .decl d(s: symbol, n: number) d(s, n) <= d(s, m) :- m <= n.
+        d(s, n) :- v(s, n). d(s, n * w) :- d(s, n), v(s, w), $ <= w";
+    assert!(!is_one_shape(body, ["0", "5"]));
+}

@@ -156,6 +156,8 @@ pub struct Meter {
     pub work: i64,
     /// What is left of the rows and the memory.
     pub headroom: Size,
+    /// The least that has been left of the memory.
+    pub(crate) least_bytes: i64,
     /// Once less work than this is left, the `watchdog` is asked.
     checkpoint: i64,
     watchdog: Option<Watchdog>,
@@ -176,7 +178,7 @@ impl Meter {
 
     /// One that allows so much.
     pub fn new(work: i64, headroom: Size) -> Meter {
-        Meter { work, headroom, checkpoint: 0, watchdog: None }
+        Meter { work, headroom, least_bytes: headroom.bytes, checkpoint: 0, watchdog: None }
     }
 
     /// The same meter, which also stops when the watchdog says so. It must not be [`weighted`](Meter::weighted).
@@ -252,6 +254,7 @@ impl Meter {
     #[inline]
     pub fn grow(&mut self, growth: Size) -> Metered {
         self.headroom = self.headroom - growth;
+        self.least_bytes = self.least_bytes.min(self.headroom.bytes);
         match self.headroom {
             Size { rows: ..0, .. } => Err(Limit::Rows),
             Size { bytes: ..0, .. } => Err(Limit::Bytes),

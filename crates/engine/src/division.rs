@@ -54,7 +54,9 @@ impl<'a> Division<'a> {
         loop {
             let mut division = Division { plan, keys: vec![Vec::new(); plan.relations.len()] };
             choices.iter().for_each(|first| division.add(first, &choices, &recursive));
-            let undivided = division.downstream(recursive.iter().copied().filter(|&id| !division.is_divided(id)));
+            let mut undivided = division.downstream(recursive.iter().copied().filter(|&id| !division.is_divided(id)));
+            let errors = division.rules().filter(|rule| Some(rule.head.relation) == plan.errors);
+            undivided.extend(errors.flat_map(|error| division.hidden_from(error)));
             if !undivided.iter().any(|&id| division.is_divided(id)) {
                 return division;
             }
@@ -140,6 +142,29 @@ impl<'a> Division<'a> {
         for id in first.keys() {
             self.keys[id.0] = Option::from_iter(key.iter().map(|choice| choice.get(id).copied())).unwrap_or_default();
         }
+    }
+
+    /// The divided relations whose rows may raise the suspicion of an overflow at another worker than the one that finds the error.
+    ///
+    /// All divided atoms of a rule of the text have the same variables in their keys. So the two are at one worker if the error follows from
+    /// any such atom. Otherwise only parts of the rule are divided, and the error, which has parts of its own, may have another key or none.
+    fn hidden_from(&self, error: &Rule) -> Relations {
+        let inputs_of = |id: RelationId| self.rules().filter(move |rule| rule.head.relation == id).flat_map(read_by);
+        let (mut unvisited, mut parts, mut suspects) =
+            (Vec::from_iter(read_by(error)), Relations::new(), Relations::new());
+        while let Some(id) = unvisited.pop() {
+            let relation = &self.plan.relations[id.0];
+            if relation.is_suspicion() {
+                suspects.extend(inputs_of(id).filter(|&input| self.is_divided(input)));
+            } else if declared_name(&relation.name) == relation.name {
+                if self.is_divided(id) {
+                    return Relations::new();
+                }
+            } else if parts.insert(id) {
+                unvisited.extend(inputs_of(id));
+            }
+        }
+        if suspects.is_disjoint(&parts) { suspects } else { Relations::new() }
     }
 
     /// These relations, and all that follow from them.

@@ -51,6 +51,15 @@ pub enum Part {
     End,
 }
 
+/// What one transaction has taken of a program.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StepCost {
+    /// The most work of any one tenant, as a [`Turn`] counts it.
+    pub longest_turn: u64,
+    /// The most bytes that it has at any time added to what the program held.
+    pub growth: u64,
+}
+
 /// Why an evaluator has stopped for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{cause}")]
@@ -59,8 +68,8 @@ pub struct Exhausted {
     pub relation: String,
     /// Which of those.
     pub cause: Cause,
-    /// The tenant whose rows are the cause, in a program that keeps tenants apart.
-    pub tenant: Option<Arc<str>>,
+    /// The tenants whose rows are the cause, in a program that keeps tenants apart.
+    pub tenants: std::collections::BTreeSet<Arc<str>>,
 }
 
 /// What an evaluator has run into.
@@ -88,7 +97,7 @@ pub enum Cause {
 
 impl From<RuleError> for Exhausted {
     fn from(RuleError { relation, message }: RuleError) -> Exhausted {
-        Exhausted { relation, cause: Cause::Error { message }, tenant: None }
+        Exhausted { relation, cause: Cause::Error { message }, tenants: [].into() }
     }
 }
 
@@ -100,7 +109,7 @@ impl Exhausted {
 
     /// One that has met that while it was busy with a relation.
     pub fn of_work(relation: &str) -> Exhausted {
-        Exhausted { relation: declared_name(relation).to_owned(), cause: Cause::Work, tenant: None }
+        Exhausted { relation: declared_name(relation).to_owned(), cause: Cause::Work, tenants: [].into() }
     }
 
     /// One that has outgrown its memory, given the size of each relation. One that planning has added goes by the name of the one that it serves.
@@ -109,7 +118,7 @@ impl Exhausted {
         Exhausted {
             relation: declared_name(name).to_owned(),
             cause: Cause::Memory { bytes: bytes as u64 },
-            tenant: None,
+            tenants: [].into(),
         }
     }
 }

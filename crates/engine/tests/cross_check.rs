@@ -14,7 +14,7 @@ use std::{
 };
 
 use cutwater_datalog::{
-    Plan, QueryId, RuleError, compile, compile_query,
+    File, Plan, QueryId, RuleError, compile, compile_query,
     plan::Constant,
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
@@ -78,7 +78,7 @@ fn a_tenants_queries_agree_with_the_reference() {
             let fuel = if rng.usize(..4) == 0 { rng.u64(..400) } else { u64::MAX };
             for (QueryId(query), outcome) in tenant.commit(fuel).or_else(|| tenant.commit(u64::MAX)).unwrap() {
                 let Outcome::Changed(lists) = outcome else {
-                    let error = story.reference.error(expected, Some(&derived[query as usize].name));
+                    let error = reference_of_query(&story.case, &derived[query as usize].name).error(expected, None);
                     assert_eq!(Some(outcome), error.map(OverBudget::Rule).map(Outcome::Failed));
                     answers.remove(&query).expect("a registered query");
                     continue;
@@ -315,8 +315,7 @@ static STORIES: LazyLock<Vec<Story>> = LazyLock::new(|| {
         let (first, end) = seeds.split_once("..").expect("a range of seeds");
         first.parse().unwrap()..end.parse().unwrap()
     });
-    let story = |seed| {
-        let mut case = Case::new(seed);
+    let story = |seed, mut case: Case| {
         let reference = Reference::new(&[case.program()]).unwrap();
         let batch = |_| {
             let (changes, rows) = (case.batch(), reference.evaluate_all(&case.rows));
@@ -325,7 +324,8 @@ static STORIES: LazyLock<Vec<Story>> = LazyLock::new(|| {
         let batches = (0..BATCHES).map(batch).collect();
         Story { case, reference, batches, seed }
     };
-    seeds.map(story).collect()
+    let lookalikes = seeds.clone().filter(|seed| seed % 4 == 0).map(|seed| story(seed, Case::with_lookalikes(seed)));
+    seeds.map(|seed| story(seed, Case::new(seed))).chain(lookalikes).collect()
 });
 
 fn for_each_story(check: impl Fn(&Story, &mut Rng)) {
@@ -333,6 +333,13 @@ fn for_each_story(check: impl Fn(&Story, &mut Rng)) {
         let checked = catch_unwind(AssertUnwindSafe(|| check(story, &mut Rng::with_seed(*seed))));
         assert!(checked.is_ok(), "with seed {seed}:\n{}", case.program().text);
     }
+}
+
+/// A query's text as a program. Its inputs are declared last, as a query's views are: of two independent rules that overflow,
+/// the order of declarations decides which is named.
+fn reference_of_query(case: &Case, answer: &str) -> Reference {
+    let inputs = Vec::from_iter(case.program().text.lines().take(case.inputs.len())).join("\n");
+    Reference::new(&[File::new("query", case.query(answer)), File::new("inputs", inputs)]).unwrap()
 }
 
 fn encode(batch: &[Change]) -> impl Iterator<Item = (&str, Changes)> {

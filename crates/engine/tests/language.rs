@@ -102,9 +102,34 @@ fn a_negated_range_holds_of_none_of_its_numbers() {
     check_test("(p = range(0, 2) ; p = range(7, 9))", &[0, 1, 7, 8]);
     check_test("(p = range(0, 6), p != range(2, 4))", &[0, 1, 4, 5]);
     check_test("p = range(0, count : { s(_, _) })", &[0, 1, 2]);
-    check_test("p + count : { s(range(0, 3), _) } = 2 * range(1, 3)", &[0, 2]);
+    check_test("p + count : { s(i, _), i = range(0, 3) } = 2 * range(1, 3)", &[0, 2]);
     check_test("2 = count : { s(x, _), !(x = range(p, p + 2)) }", &[0, 2, 6, 7]);
     check_test("1 = count : { s(x, _), x != p + range(0, 2) }", &[1]);
+}
+
+#[test]
+fn a_way_counts_once_however_many_numbers_of_a_range_fit() {
+    for (aggregate, expected) in [
+        ("count : { r(vm, _), s(vm, range(20, 24)) }", 2),
+        ("sum load : { r(vm, load), s(vm, range(20, 24)) }", 10),
+        ("sum load + 1 : { r(vm, load), s(vm, 20 + range(0, 4)) }", 12),
+        ("sum load : { r(_, load), load < range(5, 9) }", 17),
+        ("sum 4611686018427387904 : { r(1, _), s(1, range(20, 24)) }", 1 << 62),
+        ("count : { s(_, range(20, 24)) }", 2),
+        ("count : { s(1, range(20, 24)) }", 1),
+        ("count : { s(3, range(20, 24)) }", 0),
+        ("count : { x = range(0, 6) / 2 }", 3),
+        ("count : { x = range(range(0, 3), 4) }", 4),
+        ("count : { r(_, _), range(0, 5) = range(2, 9) }", 3),
+        ("count : { r(vm, _), count : { s(vm, _) } > range(0, 2) }", 3),
+        ("count : { r(vm, _), s(vm, port), port = range(20, 24) }", 3),
+        ("count : { _ = range(0, 4) }", 4),
+        ("sum range(1, 4) : { s(1, range(20, 24)) }", 6),
+    ] {
+        let (r, s) = ([[1, 5], [2, 5], [3, 7]], [[1, 21], [1, 22], [2, 22], [3, 80]]);
+        assert_eq!(evaluate(&format!("answer(n) :- n = {aggregate}."), &r, &s), Ok([expected].into()), "{aggregate}");
+    }
+    check_test("1 = count : { s(range(p, p + 2), _) }", &[0, 1, 2, 6, 7]);
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //! - `ask`, `why`, `show` and `preview` are the examinations, and `scope` evaluates a query or a program for the first three.
 
 mod ask;
+mod document;
 mod preview;
 mod role;
 mod scope;

@@ -12,12 +12,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use cutwater_engine::Patience;
 use cutwater_log_client::{Client, Reporter};
 use cutwater_protocol::{
     Cut,
-    examine::{Examination, ExaminedCut, Failure, HEARTBEAT, PART_BYTES, Reply, Request},
+    examine::{Examination, ExaminedCut, Failure, HEARTBEAT, Reply, Request},
     report::{Progress, Report},
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Job, Link, NodeId, Role, Service, decode};
@@ -25,6 +24,7 @@ use cutwater_stream::{Inlet, Input};
 use cutwater_topology::{Catalog, Publisher, Reconfigure, Shard};
 
 use crate::{
+    document::Document,
     task::{Supply, Task, Yield},
     wait::{CallTag, Wait},
 };
@@ -68,7 +68,7 @@ enum Stage {
     Queued { turn: u64, task: Task },
     Computing(Job<Yield>),
     Waiting(Task, Wait),
-    Answering { rest: Bytes, deadline: Instant },
+    Answering { rest: Document, deadline: Instant },
 }
 
 impl Examiner {
@@ -98,8 +98,8 @@ impl Examiner {
                 }
             }
             Request::More => {
-                if let Some(Entry { stage: Stage::Answering { rest, .. }, .. }) = self.examinations.get(&link) {
-                    let stage = send_part(io, link, rest.clone());
+                if let Some(Entry { stage: Stage::Answering { rest, .. }, .. }) = self.examinations.get_mut(&link) {
+                    let stage = send_part(io, link, std::mem::take(rest));
                     self.move_on(link, stage);
                 }
             }
@@ -257,8 +257,8 @@ impl Examiner {
 }
 
 /// Sends the front of a document. Returns the stage that follows, if there is more.
-fn send_part(io: &mut dyn Io, link: Link, mut rest: Bytes) -> Option<Stage> {
-    let bytes = rest.split_to(rest.len().min(PART_BYTES));
+fn send_part(io: &mut dyn Io, link: Link, mut rest: Document) -> Option<Stage> {
+    let bytes = rest.take_part();
     io.send(link, &Reply::Part { bytes, is_last: rest.is_empty() });
     (!rest.is_empty()).then(|| Stage::Answering { rest, deadline: io.now() + READER_TIMEOUT })
 }

@@ -10,7 +10,6 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use bytes::Bytes;
 use cutwater_api::{
     CutInfo,
     history::{self, Claim},
@@ -18,7 +17,7 @@ use cutwater_api::{
 use cutwater_datalog::clock;
 use cutwater_engine::Patience;
 use cutwater_protocol::{
-    Cut,
+    Cut, QueryId,
     examine::{Examination, ExaminedCut, Failure, Question},
     log,
 };
@@ -28,6 +27,7 @@ use cutwater_topology::{Catalog, Network, Output, Publisher, Shard, SourceId};
 
 use crate::{
     ask::ask,
+    document::Document,
     preview::{preview, preview_write},
     show::show,
     why::why,
@@ -57,11 +57,11 @@ pub(crate) enum Supply {
 /// Where an examination has stopped.
 pub(crate) enum Yield {
     Needs(Task, Need),
-    Ended(Result<Bytes, Failure>),
+    Ended(Result<Document, Failure>),
 }
 
 pub(crate) struct Task {
-    future: Pin<Box<dyn Future<Output = Result<Vec<u8>, Failure>> + Send>>,
+    future: Pin<Box<dyn Future<Output = Result<Document, Failure>> + Send>>,
     exchange: Arc<Mutex<Exchange>>,
 }
 
@@ -83,9 +83,9 @@ impl Task {
         let cluster = Cluster { network, at, patience, exchange: exchange.clone() };
         let future = async move {
             match question {
-                Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await,
+                Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await.map(Document::from),
                 Question::Show { node, relation } => show(&cluster, &node, &relation).await,
-                Question::Preview(definition) => preview(&cluster, &catalog, &definition).await,
+                Question::Preview(definition) => preview(&cluster, &catalog, &definition).await.map(Document::from),
                 Question::Ask(text) => ask(&cluster, &asker, &text).await,
                 Question::Suppose(transactions) => preview_write(&cluster, &catalog, &transactions).await,
             }
@@ -97,7 +97,7 @@ impl Task {
     pub fn resume(mut self, supply: Option<Supply>) -> Yield {
         lock(&self.exchange).supply = supply;
         match self.future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(outcome) => Yield::Ended(outcome.map(Bytes::from)),
+            Poll::Ready(outcome) => Yield::Ended(outcome),
             Poll::Pending => {
                 let need = lock(&self.exchange).need.take().expect("an examination waits only for the cluster");
                 Yield::Needs(self, need)
@@ -197,6 +197,17 @@ impl Cluster {
             unreachable!("replies were asked for")
         };
         replies
+    }
+
+    /// Whether a query counts at the cut. At the latest all do, as a registration is answered before any cut has it.
+    pub fn includes(&self, query: QueryId) -> bool {
+        !self.at.is_chosen || query.0 <= self.at.registry.0
+    }
+
+    /// Whether a query has yet to fail at the cut.
+    pub fn is_live(&self, query: &log::Query) -> bool {
+        let is_later = |(position, last)| self.at.is_chosen && self.at.registry < position && self.at.cut <= last;
+        query.failure.is_none() || query.ended.is_some_and(is_later)
     }
 
     /// The cut, with the positions of these sources.

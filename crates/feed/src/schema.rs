@@ -1,5 +1,7 @@
 //! A source's relations, as a feed needs them to convert rows.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use cutwater_api::{Row, status};
 use cutwater_client::Client;
@@ -55,6 +57,15 @@ impl Relation {
             let names = Vec::from_iter(relations.iter().map(|relation| &*relation.name));
             format!("the source has no relation `{name}`, only {}", names.join(", "))
         })
+    }
+
+    /// The relations, less the columns that they have gained since they were first seen. `widths` remembers that, by name.
+    pub(crate) fn narrow(relations: &[Relation], widths: &mut BTreeMap<String, usize>) -> Vec<Relation> {
+        let mut relations = relations.to_vec();
+        for Relation { name, columns, .. } in &mut relations {
+            columns.truncate(*widths.entry(name.clone()).or_insert(columns.len()));
+        }
+        relations
     }
 
     fn new(status::Relation { name, columns, key, defaults }: status::Relation) -> Relation {

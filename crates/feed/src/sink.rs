@@ -135,16 +135,22 @@ impl Sink {
     /// Takes a producer over from whoever had it, with an empty transaction.
     pub fn open(client: Client, source: &str, producer: &str) -> Result<Sink, SinkError> {
         let mut writer = Writer::new(client, source, producer);
-        let state = writer.take_over()?;
+        let state = writer.take_over(|| true)?;
         let relations = Relation::list(&writer.client, source)?;
         Ok(Sink::start(writer, state, relations))
     }
 
     /// The same for a feed of these relations. It fails if the last feed has left part of a transaction in another.
-    pub(crate) fn open_for_feed(client: Client, source: &str, fed: &[&str]) -> Result<Sink, SinkError> {
+    /// It fences no sink that is opened after `is_wanted` has turned false.
+    pub(crate) fn open_for_feed(
+        client: Client,
+        source: &str,
+        fed: &[&str],
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Sink, SinkError> {
         let mut writer = Writer::new(client, source, PRODUCER);
         writer.is_feed = true;
-        let state = writer.take_over()?;
+        let state = writer.take_over(is_wanted)?;
         if state.continued {
             // That includes a relation that has been removed, as it has its rows again if it is added again.
             let partial = hold::partial_relations(&writer.client, source, state.position)?;
@@ -212,6 +218,11 @@ impl Sink {
         self.is_held
     }
 
+    /// Whether the source is `alone`, as of the last answer. The caller should then commit wherever it may.
+    pub fn is_alone(&self) -> Result<bool, SinkError> {
+        Ok(self.wait_until(|_| true)?.is_alone)
+    }
+
     /// Says that the upstream system has just answered. A sink that has long written nothing then sends a heartbeat.
     pub(crate) fn note_connected(&self) {
         self.shared.update(|queue| queue.is_connected = true);
@@ -257,6 +268,11 @@ impl Sink {
         Ok(self.wait_for(time, |queue| queue.waiting.len() < QUEUED_WRITES)?.is_some())
     }
 
+    /// The same until every commit is durable.
+    pub(crate) fn await_flush(&self, time: Duration) -> Result<bool, SinkError> {
+        Ok(self.wait_for(time, Queue::is_flushed)?.is_some())
+    }
+
     /// Forgets the checkpoint and the open transaction, to begin a snapshot. Its parts will carry no checkpoint.
     pub fn restart(&mut self) {
         self.open = Changeset::default();
@@ -265,7 +281,7 @@ impl Sink {
 
     /// Waits until every commit is durable, and gives the position of the latest.
     pub fn flush(&self) -> Result<u64, SinkError> {
-        Ok(self.wait_until(|queue| queue.waiting.is_empty() && !queue.is_writing)?.position)
+        Ok(self.wait_until(Queue::is_flushed)?.position)
     }
 
     fn send_part_if_full(&mut self) -> Result<(), SinkError> {
@@ -276,7 +292,7 @@ impl Sink {
         self.is_held = continued;
         let write = Write { changes: std::mem::take(&mut self.open), checkpoint: self.checkpoint.clone(), continued };
         // A part joins no whole transaction, which it would keep out of the cuts.
-        let is_alone = self.wait_until(|_| true)?.is_alone;
+        let is_alone = self.is_alone()?;
         let joins =
             |last: &Write| !continued && !is_alone && last.changes.bytes() < WRITE_BYTES && last.changes.can_append();
         let mut queue =
@@ -319,6 +335,12 @@ impl Sink {
 impl Drop for Sink {
     fn drop(&mut self) {
         self.shared.update(|queue| queue.is_closed = true);
+    }
+}
+
+impl Queue {
+    fn is_flushed(&self) -> bool {
+        self.waiting.is_empty() && !self.is_writing
     }
 }
 

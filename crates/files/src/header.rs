@@ -2,6 +2,8 @@
 
 use std::io::Read;
 
+use cutwater_rows::Type;
+
 use crate::{
     Column, Header, Remark,
     lines::Lines,
@@ -13,9 +15,12 @@ const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// How files begin that hold no table, and would pass for one with a single column.
 const OTHER_FORMS: [(&str, &[&str]); 3] = [
     ("JSON", &["{\"", "{}", "[{", "[[", "[\"", "[]"]),
-    ("HTML or XML", &["<!", "<?", "<html"]),
+    (MARKUP, &["<!", "<?", "<html"]),
     ("a block of Markdown", &["```"]),
 ];
+const MARKUP: &str = "HTML or XML";
+/// A misspelt name has at most one wrong letter in about so many.
+const LETTERS_PER_SLIP: usize = 4;
 
 /// Where each column of the relation is among a record's fields.
 pub(crate) struct Layout {
@@ -83,9 +88,35 @@ fn place_of(column: &Column, record: &Record, columns: &[Column]) -> Result<Opti
     }
 }
 
+fn letters(text: &str) -> impl Iterator<Item = char> {
+    text.chars().filter(|it| !" -_".contains(*it)).flat_map(char::to_lowercase)
+}
+
 fn is_alike(field: &str, name: &str) -> bool {
-    let letters = |text| str::chars(text).filter(|it| !" -_".contains(*it)).flat_map(char::to_lowercase);
     letters(field).next().is_some() && letters(field).eq(letters(name))
+}
+
+/// Refuses a header in which a field that would be ignored is nearly the name of a column that would get its default.
+pub(crate) fn check_spelling(
+    header: &Record,
+    layout: &Layout,
+    absent: &[Column],
+    others: &[String],
+) -> Result<(), Remark> {
+    for index in (0..header.len()).filter(|index| !layout.places.contains(index)) {
+        let field = header.field(index);
+        let is_near = |column: &&Column| {
+            let [field, name] = [field, column.name].map(|text| String::from_iter(letters(text)));
+            strsim::osa_distance(&field, &name) <= (name.len() + 1) / LETTERS_PER_SLIP
+        };
+        if let Some(Column { name, .. }) = absent.iter().find(is_near)
+            && !others.iter().any(|other| is_alike(field, other))
+        {
+            let advice = "Correct it; or, if it is another column, give --header and name it with --other-column";
+            return Err(header.remark(index, format!("this header has {field:.60?}, and no column `{name}`. {advice}")));
+        }
+    }
+    Ok(())
 }
 
 fn names(record: &Record, column: &Column) -> bool {
@@ -96,16 +127,16 @@ pub(crate) fn names_every_column(record: &Record, columns: &[Column]) -> bool {
     !columns.is_empty() && columns.iter().all(|column| names(record, column))
 }
 
-/// Refuses a first line that is not CSV at all.
-pub(crate) fn check_form(lines: &Lines) -> Result<(), Remark> {
-    let begins = String::from_iter(lines.text.chars().filter(|it| !it.is_whitespace()).take(5)).to_lowercase();
-    let is_opening = begins == "{" || begins == "[";
-    match OTHER_FORMS.iter().find(|(_, starts)| is_opening || starts.iter().any(|it| begins.starts_with(it))) {
-        Some((form, _)) => {
-            Err(lines.remark(0, format!("this looks like {form}, and not CSV. If it is a row, give --no-header")))
-        }
-        None => Ok(()),
+/// What a line looks like, if that is not CSV at all.
+pub(crate) fn other_form(line: &str) -> Option<&'static str> {
+    let line = Some(line.trim_start()).filter(|line| line.starts_with(['{', '[', '<', '`']))?;
+    if line.starts_with('<') && line.contains("</") {
+        return Some(MARKUP);
     }
+    let begins = String::from_iter(line.chars().filter(|it| !it.is_whitespace()).take(5)).to_lowercase();
+    let is_opening = begins == "{" || begins == "[";
+    let found = OTHER_FORMS.iter().find(|(_, starts)| is_opening || starts.iter().any(|it| begins.starts_with(it)));
+    found.map(|&(form, _)| form)
 }
 
 /// The delimiter that Excel's line `sep=;` names.
@@ -117,15 +148,19 @@ pub(crate) fn announced_delimiter(line: &str) -> Option<u8> {
 }
 
 /// The delimiter with which the first line names the most columns, or else has as many as the relation.
-pub(crate) fn find_delimiter(lines: &Lines, columns: &[Column], usual: u8) -> Result<u8, Remark> {
-    let reading = |delimiter| {
+///
+/// It refuses a line that names none and fits a second one too. Values often have a bar, so that only raises a doubt.
+pub(crate) fn find_delimiter(lines: &Lines, columns: &[Column], usual: u8) -> Result<(u8, Option<Remark>), Remark> {
+    let split = |delimiter| {
         let (mut line, mut record) = (Lines::new(lines.text.as_bytes().chain(&b"\n"[..])), Record::default());
         // A quoted value may go on in the next line, so what comes before a fault counts.
         let _ = line.advance().and_then(|_| Csv::new(delimiter).read(&mut line, &mut record));
-        let named = columns.iter().filter(|column| names(&record, column)).count();
-        (delimiter, named, record.len())
+        record
     };
-    let readings = DELIMITERS.map(reading);
+    let readings = DELIMITERS.map(|delimiter| {
+        let record = split(delimiter);
+        (delimiter, columns.iter().filter(|column| names(&record, column)).count(), record.len())
+    });
     let merit = |&&(delimiter, named, width): &&_| {
         (
             named,
@@ -135,18 +170,15 @@ pub(crate) fn find_delimiter(lines: &Lines, columns: &[Column], usual: u8) -> Re
             delimiter == usual,
         )
     };
-    let &(best, named, _) = readings.iter().max_by_key(merit).expect("some delimiters");
-    let fits =
-        |&&(delimiter, _, width): &&(u8, _, _)| ![best, b'|'].contains(&delimiter) && width >= required(columns).max(2);
-    match readings.iter().find(fits) {
-        Some(&(other, ..)) if named == 0 => Err(lines.remark(
-            0,
-            format!(
-                "its columns may be separated by {:?} or by {:?}; say which with --delimiter",
-                char::from(best),
-                char::from(other)
-            ),
-        )),
-        _ => Ok(best),
-    }
+    let &(best, named, best_width) = readings.iter().max_by_key(merit).expect("some delimiters");
+    let takes = |(field, column): (&str, &Column)| column.kind == Type::Symbol || field.parse::<i64>().is_ok();
+    let may_be_bar = best_width > 1 && split(best).has_unquoted('|') && split(b'|').fields().zip(columns).all(takes);
+    let fits = |&&(delimiter, _, width): &&(u8, _, _)| {
+        delimiter != best && width >= required(columns).max(2) && (delimiter != b'|' || may_be_bar)
+    };
+    let Some(&(other, ..)) = readings.iter().find(fits).filter(|_| named == 0) else { return Ok((best, None)) };
+    let [one, another] = [best, other].map(char::from);
+    let doubt = lines
+        .remark(0, format!("its columns may be separated by {one:?} or by {another:?}; say which with --delimiter"));
+    if other == b'|' { Ok((best, Some(doubt))) } else { Err(doubt) }
 }

@@ -16,11 +16,14 @@ mod tests;
 use std::io;
 
 use cutwater_rows::{Type, Value};
-pub use lines::decoded;
+pub use lines::{NOT_TEXT, decoded};
 pub use reader::{RowReader, Values};
 
 /// How Soufflé writes the one row of a relation without columns.
 pub const EMPTY_ROW: &str = "()";
+
+/// What no symbol in a file of facts can have.
+pub const NOT_IN_FACTS: [char; 5] = ['\t', '\n', '\r', '\0', '\x1a'];
 
 /// A column of the relation that a file is read for.
 #[derive(Clone, Copy, Debug)]

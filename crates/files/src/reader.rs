@@ -23,6 +23,8 @@ pub struct RowReader<'a> {
     columns: &'a [Column<'a>],
     syntax: Syntax<'a>,
     header: Header,
+    /// Names in the header that are known to misspell no column.
+    others: &'a [String],
     /// Made at the first line of CSV.
     csv: Option<Csv>,
     record: Record,
@@ -30,9 +32,13 @@ pub struct RowReader<'a> {
     layout: Option<Layout>,
     /// How many fields the first record had.
     first_width: usize,
-    /// Whether the latest record was the header.
-    follows_header: bool,
+    /// The first record, if that was a header.
+    header_record: Option<Record>,
+    /// How many records there have been, less that.
+    rows: u64,
     warning: Option<Remark>,
+    /// What is to be said of the latest record, if it proves to be the last.
+    warning_at_end: Option<Remark>,
 }
 
 impl<'a> RowReader<'a> {
@@ -45,13 +51,22 @@ impl<'a> RowReader<'a> {
             columns,
             syntax,
             header,
+            others: &[],
             csv: None,
             record,
             layout: None,
             first_width: 0,
-            follows_header: false,
+            header_record: None,
+            rows: 0,
             warning: None,
+            warning_at_end: None,
         }
+    }
+
+    /// Takes these names in a header for other columns, however like one of the relation's they are.
+    #[must_use]
+    pub fn with_other_columns(self, others: &'a [String]) -> Self {
+        RowReader { others, ..self }
     }
 
     /// The next row, or none at the end of the file.
@@ -78,6 +93,7 @@ impl<'a> RowReader<'a> {
                 fault.into()
             });
         }
+        self.warning = self.warning.take().or(self.warning_at_end.take());
         Ok(None)
     }
 
@@ -99,6 +115,11 @@ impl<'a> RowReader<'a> {
     /// Moves to the next record that is not blank.
     fn next_record(&mut self) -> Result<bool, Error> {
         while self.lines.advance()? {
+            match self.syntax {
+                Syntax::Csv(_) => self.check_form()?,
+                Syntax::Facts(delimiter) if self.layout.is_none() => self.check_form_of_facts(delimiter),
+                Syntax::Facts(_) => {}
+            }
             match (self.syntax, &mut self.csv) {
                 (Syntax::Facts(delimiter), _) => self.record.split(&self.lines, delimiter),
                 (_, Some(csv)) => csv.read(&mut self.lines, &mut self.record)?,
@@ -106,12 +127,13 @@ impl<'a> RowReader<'a> {
                 (Syntax::Csv(delimiter), None) => {
                     let announced =
                         header::announced_delimiter(&self.lines.text).filter(|_| self.header != Header::Absent);
-                    if self.header == Header::Unknown {
-                        header::check_form(&self.lines)?;
-                    }
                     let csv = self.csv.insert(Csv::new(match (delimiter, announced) {
                         (Delimiter::Given(byte), _) | (_, Some(byte)) => byte,
-                        (Delimiter::Usually(usual), None) => header::find_delimiter(&self.lines, self.columns, usual)?,
+                        (Delimiter::Usually(usual), None) => {
+                            let (byte, doubt) = header::find_delimiter(&self.lines, self.columns, usual)?;
+                            self.warning = self.warning.take().or(doubt);
+                            byte
+                        }
                     }));
                     if announced.is_some() {
                         continue;
@@ -126,6 +148,32 @@ impl<'a> RowReader<'a> {
         Ok(false)
     }
 
+    /// Refuses a file that does not begin as CSV. Where a row is expected, such a line only raises a doubt.
+    fn check_form(&mut self) -> Result<(), Remark> {
+        let Some(form) = header::other_form(&self.lines.text) else { return Ok(()) };
+        let remark = self
+            .lines
+            .remark(0, format!("this looks like {form}, and not CSV. If it is CSV, put its first value in quotes"));
+        if self.csv.is_none() && self.header != Header::Absent {
+            return Err(remark);
+        }
+        // An export puts no quotes around an empty array or object.
+        if self.csv.is_none() || !["{}", "[]"].iter().any(|empty| self.lines.text.starts_with(empty)) {
+            self.warning.get_or_insert(remark);
+        }
+        Ok(())
+    }
+
+    /// Raises a doubt if facts begin like an error page. They have no quotes, so it is a flag that settles it.
+    fn check_form_of_facts(&mut self, delimiter: &str) {
+        let is_in_doubt =
+            matches!(self.header, Header::Unknown | Header::Present) && !self.lines.text.contains(delimiter);
+        if let Some(form) = header::other_form(&self.lines.text).filter(|_| is_in_doubt) {
+            let doubt = format!("this looks like {form}, and not facts. If it is a row, give --no-header");
+            self.warning.get_or_insert(self.lines.remark(0, doubt));
+        }
+    }
+
     /// Facts have no quotes, so an empty symbol can be written in no other way.
     fn is_row_of_empty_symbols(&self) -> bool {
         let given = &self.all_columns[..header::given(&self.record, self.all_columns, Header::Absent)];
@@ -137,24 +185,42 @@ impl<'a> RowReader<'a> {
         let header = if self.header == Header::Unknown && self.csv.is_none() { Header::Absent } else { self.header };
         self.columns = &self.all_columns[..header::given(&self.record, self.all_columns, header)];
         let named = Layout::of(&self.record, self.columns, header)?;
-        if let Some(Column { name, .. }) = self.all_columns.get(self.columns.len())
+        let absent = &self.all_columns[self.columns.len()..];
+        if header != Header::Ignored {
+            named.iter().try_for_each(|layout| header::check_spelling(&self.record, layout, absent, self.others))?;
+        }
+        if let Some(Column { name, .. }) = absent.first()
             && self.record.len() > self.columns.len()
+            && header == Header::Unknown
         {
-            let doubt = format!("this header has no column `{name}`, so every row gets its default");
+            let doubt = format!(
+                "this header has no column `{name}`, so every row gets its default. Give --header if that is meant"
+            );
             self.warning = Some(self.record.remark(0, doubt));
         }
-        (self.first_width, self.follows_header) = (self.record.len(), named.is_some());
+        (self.first_width, self.header_record) = (self.record.len(), named.is_some().then(|| self.record.clone()));
         self.layout = Some(named.unwrap_or_else(|| Layout::in_order(self.columns)));
-        Ok(self.follows_header)
+        Ok(self.header_record.is_some())
     }
 
     /// Refuses what joining files or printing a table leaves among the rows.
     fn check_that_it_is_no_markup(&mut self) -> Result<(), Remark> {
+        let (header, earlier_rows) = (self.header_record.as_ref(), self.rows);
+        self.rows += 1;
         let fault = if self.record.field(0).starts_with('\u{feff}') {
             "this begins with a byte order mark, as where two files were joined. Give each file by itself"
-        } else if std::mem::take(&mut self.follows_header) && self.csv.is_some() && self.record.is_underline() {
+        } else if self.header == Header::Present && header.is_some_and(|header| self.record.repeats(header)) {
+            "this repeats the header. Remove it; if it is a row, quote it otherwise than the header, in CSV"
+        } else if header.is_some() && earlier_rows == 0 && self.csv.is_some() && self.record.is_underline() {
             "this only underlines the header. Remove it, or export CSV; if it is a row, put its values in quotes"
+        } else if self.record.is_footer() {
+            "this only counts the rows of a printed table. Remove it, or export CSV; if it is a row, put it in quotes, in CSV"
         } else {
+            let doubt =
+                "this may only count the rows above it, and is read as a row. Remove it; or put it in quotes, in CSV";
+            // Facts without a header are no printed table, and have no quotes that could settle this.
+            let may_count = (self.csv.is_some() || header.is_some()) && self.record.may_count(earlier_rows);
+            self.warning_at_end = may_count.then(|| self.record.remark(0, doubt));
             return Ok(());
         };
         Err(self.record.remark(0, fault))
@@ -177,16 +243,30 @@ impl<'a> RowReader<'a> {
                 let advice = "Remove what is above it; or, if it is a row, give --header or --no-header";
                 return Err(record.remark(0, format!("this looks like a header, but is not the first line. {advice}")));
             }
-            "this looks like a header, and is read as a row, since facts have none"
+            "this looks like a header, and is read as a row, since facts have none. Remove it, or give --header or --no-header"
         } else if is_in_doubt && is_csv && is_first && !self.columns.is_empty() && has_only_symbols(self.columns) {
             "this names no column, and is read as a row. Give --header if it is a header, or else --no-header"
+        } else if self.header == Header::Present && self.is_header_below_a_title() {
+            "this looks like the header, and is read as a row. Remove what is above it, or name the columns in the first line"
+        } else if self.header == Header::Present && self.is_second_header() {
+            "this looks like a second header, and is read as a row. Give each page by itself; or, if it is a row, quote it otherwise than the header, in CSV"
         } else if record.is_blank() {
-            "this is blank, and is read as a row of empty symbols"
+            "this is blank, and is read as a row of empty symbols. Remove it; or, if it is a row, write it as \"\" in CSV"
         } else {
             return Ok(());
         };
         self.warning.get_or_insert_with(|| record.remark(0, doubt));
         Ok(())
+    }
+
+    fn is_header_below_a_title(&self) -> bool {
+        let names_all = |record| header::names_every_column(record, self.columns);
+        names_all(&self.record) && !self.header_record.as_ref().is_some_and(names_all)
+    }
+
+    fn is_second_header(&self) -> bool {
+        self.header_record.as_ref().is_some_and(|header| header.quoted_fields() == self.record.quoted_fields())
+            && header::names_every_column(&self.record, self.columns)
     }
 
     fn values(&self) -> Result<Values<'_>, Remark> {
@@ -205,6 +285,11 @@ impl<'a> RowReader<'a> {
         let mut values = Values::new();
         for (Column { name, kind, .. }, &place) in self.columns.iter().zip(places) {
             let text = record.field(place);
+            if self.csv.is_some() && record.is_null(place) {
+                let advice = "Export a value in its place; or, if it is a symbol, put it in quotes";
+                return Err(record
+                    .remark(place, format!("column `{name}`: \\N stands for a null, and rows have none. {advice}")));
+            }
             values.push(match kind {
                 Type::Symbol => text.into(),
                 Type::Number => Value::Number(text.parse().or_else(|_| text.trim().parse()).map_err(|_| {

@@ -6,14 +6,38 @@ use csv_core::ReadFieldResult;
 
 use crate::{Error, Remark, lines::Lines};
 
-#[derive(Default)]
+/// What the footer of a printed table calls rows, in common languages.
+const ROWS: [&str; 19] = [
+    "row",
+    "rows",
+    "Zeile",
+    "Zeilen",
+    "ligne",
+    "lignes",
+    "fila",
+    "filas",
+    "riga",
+    "righe",
+    "linha",
+    "linhas",
+    "rad",
+    "rader",
+    "строка",
+    "строки",
+    "строк",
+    "行",
+    "行记录",
+];
+
+#[derive(Clone, Default)]
 pub(crate) struct Record {
     /// The line that it begins on.
     line: u64,
     /// Holds its values.
     text: String,
     fields: Vec<Range<usize>>,
-    has_quotes: bool,
+    /// The indexes of the fields that are in quotes.
+    quoted: Vec<usize>,
 }
 
 impl Record {
@@ -31,12 +55,47 @@ impl Record {
 
     /// Whether it has nothing but delimiters and spaces, as a spreadsheet's empty row.
     pub fn is_blank(&self) -> bool {
-        !self.has_quotes && self.fields().all(|field| field.trim_start().is_empty())
+        self.quoted.is_empty() && self.fields().all(|field| field.trim_start().is_empty())
     }
 
     /// Whether it is like the line under the header of a table from Markdown, `psql` or `sqlcmd`.
     pub fn is_underline(&self) -> bool {
-        !self.has_quotes && self.text.contains("--") && self.text.chars().all(|it| "-:+".contains(it))
+        self.quoted.is_empty() && self.text.contains("--") && self.text.chars().all(|it| "-:+".contains(it))
+    }
+
+    /// Whether it is like `(2 rows)`, which `psql` and `sqlcmd` print under a table.
+    pub fn is_footer(&self) -> bool {
+        let inner = self.text.strip_prefix('(').and_then(|text| text.strip_suffix(')'));
+        let parts = inner.filter(|_| self.len() == 1 && self.quoted.is_empty()).and_then(|text| text.split_once(' '));
+        let names_rows = |words: &str| words.split([' ', '(']).any(|it| ROWS.contains(&it));
+        parts.is_some_and(|(count, words)| count.parse::<u64>().is_ok() && names_rows(words))
+    }
+
+    /// Whether it is one phrase that begins with this number, as a count of rows does in most tools and languages.
+    pub fn may_count(&self, rows: u64) -> bool {
+        let phrase = self.text.trim_start_matches(['(', '[', ' ']);
+        let (count, words) = phrase.split_at(phrase.find(|it: char| !it.is_ascii_digit()).unwrap_or(0));
+        let has_words =
+            || words.starts_with(|it: char| it == ' ' || !it.is_ascii()) && words.contains(char::is_alphabetic);
+        self.len() == 1 && self.quoted.is_empty() && count.parse() == Ok(rows) && has_words()
+    }
+
+    /// Whether it has the same values as another, and the same of them in quotes.
+    pub fn repeats(&self, other: &Record) -> bool {
+        self.fields().eq(other.fields()) && self.quoted == other.quoted
+    }
+
+    pub fn quoted_fields(&self) -> usize {
+        self.quoted.len()
+    }
+
+    pub fn has_unquoted(&self, character: char) -> bool {
+        self.fields().enumerate().any(|(index, field)| field.contains(character) && !self.quoted.contains(&index))
+    }
+
+    /// Whether a field is how the text exports of Postgres and MySQL write a null.
+    pub fn is_null(&self, index: usize) -> bool {
+        self.field(index) == r"\N" && !self.quoted.contains(&index)
     }
 
     /// A remark on one of its fields.
@@ -45,7 +104,8 @@ impl Record {
     }
 
     fn begin(&mut self, lines: &Lines) {
-        (self.line, self.has_quotes) = (lines.number, false);
+        self.line = lines.number;
+        self.quoted.clear();
         self.text.clear();
         self.fields.clear();
     }
@@ -94,7 +154,7 @@ impl Csv {
             let start = record.text.len();
             if lines.text[at..].starts_with('"') {
                 at = self.read_quoted(lines, at, &mut record.text)?;
-                record.has_quotes = true;
+                record.quoted.push(record.fields.len());
             } else {
                 let field = lines.text[at..].split(char::from(self.delimiter)).next().unwrap_or_default();
                 record.text.push_str(field.trim_end());

@@ -1,6 +1,8 @@
+use std::io::{self, Read};
+
 use cutwater_rows::Type::{self, Number, Symbol};
 
-use crate::{Column, Delimiter, Header, RowReader, Syntax};
+use crate::{Column, Delimiter, Header, RowReader, Syntax, decoded};
 
 const CSV: Syntax = Syntax::Csv(Delimiter::Usually(b','));
 const FACTS: Syntax = Syntax::Facts("\t");
@@ -45,9 +47,15 @@ fn a_file_may_lack_a_last_column_that_has_a_default() {
         assert_eq!(read(zoned, CSV, file), "a|1|none", "{file}");
     }
     assert_begins(
-        read(zoned, CSV, "vm,port,zoen\na,1,eu\n"),
+        read(zoned, CSV, "vm,port,note\na,1,old\n"),
         "a|1|none warning: line 1: this header has no column `zone`",
     );
+    assert_eq!(read_as(zoned, CSV, Header::Present, "vm,port,note\na,1,old\n"), "a|1|none");
+    assert_begins(read_as(zoned, CSV, Header::Present, "vm,port,zoen\na,1,eu\n"), "error: line 1: this header has");
+    for name in ["zoen", "Zones"] {
+        let said = read(zoned, CSV, format!("vm,port,{name}\na,1,eu\n"));
+        assert_begins(said, &format!("error: line 1: this header has {name:?}, and no column `zone`"));
+    }
     assert_begins(read(zoned, CSV, "a,1,eu\nb,2\n"), "error: line 2: expected 3 columns, found 2");
     assert_begins(read(zoned, CSV, "a,1\nb,2,eu\n"), "error: line 2: expected 2 columns, found 3");
     assert_begins(read(zoned, FACTS, "a\n"), "error: line 1: expected 2 columns, found 1");
@@ -148,7 +156,8 @@ fn a_title_or_a_second_header_is_refused() {
         assert_begins(read(OWNER, CSV, file), "error: line 3: this looks like a header, but is not the first line");
     }
     assert!(read(OWNER, CSV, "Report\n\nname,team_id\n").contains("If this line is a title, remove it"));
-    assert_eq!(read_as(BLOCKED, CSV, Header::Present, "vm\nVM\n"), "VM");
+    assert_begins(read_as(BLOCKED, CSV, Header::Present, "vm\nVM\n"), "VM warning: line 2: this looks like a second");
+    assert_eq!(read_as(BLOCKED, CSV, Header::Present, "vm\n\"VM\"\n"), "VM");
 }
 
 #[test]
@@ -191,9 +200,89 @@ fn a_file_of_another_form_is_refused() {
 }
 
 #[test]
+fn no_flag_lets_what_is_no_row_pass_in_silence() {
+    for header in [Header::Unknown, Header::Present, Header::Absent] {
+        for other in ["<html>\nsorry\n", "<h1>Sorry</h1>\nlater\n", "{\n\"error\"\n}\n", "{\"error\": 5}\n"] {
+            for before in ["", "vm\na\n"] {
+                let said = read_as(BLOCKED, CSV, header, format!("{before}{other}"));
+                assert!(said.contains("and not CSV"), "{header:?}: {said}");
+            }
+        }
+    }
+    for (syntax, page) in [(CSV, "vm\na\n"), (CSV, "\"host\"\n\"a\"\n"), (FACTS, "host\na\n")] {
+        assert_begins(read_as(BLOCKED, syntax, Header::Present, page.repeat(2)), "error: line 3: this repeats");
+    }
+    assert_begins(read_as(BLOCKED, CSV, Header::Present, "Report\nvm\na\n"), "vm a warning: line 2");
+    let rows = "vm\n\"vm\"\n\"<html>\"\n<none>\n{}\n[::1]\n";
+    assert_eq!(read_as(BLOCKED, CSV, Header::Present, rows), "vm <html> <none> {} [::1]");
+}
+
+#[test]
+fn a_last_line_that_counts_the_others_is_in_doubt_in_any_language() {
+    for footer in ["2 rows selected.", "(2개 행)", "  2 record(s) selected.", "(2 wiersze)"] {
+        assert!(read(BLOCKED, CSV, format!("vm\na\nb\n\n{footer}\n\n")).contains("warning: line 5"), "{footer}");
+    }
+    for rows in ["2", "2nd floor", "3 cores", "2 cores\nc", "\"2 cores\""] {
+        assert!(!read(BLOCKED, CSV, format!("vm\na\nb\n{rows}\n")).contains("line"), "{rows}");
+    }
+}
+
+#[test]
+fn a_bar_is_in_doubt_where_it_could_separate_the_columns() {
+    let read = |columns, file| read_as(columns, CSV, Header::Absent, file);
+    assert_begins(read(OWNER, "a|Doe, Jo\n"), "a|Doe|Jo warning: line 1: its columns may be separated");
+    assert_eq!(read(OWNER, "a,\"id|7\"\n"), "a|id|7");
+    assert_eq!(read(OPEN, "id|7,22\n"), "id|7|22");
+    assert_eq!(read(BLOCKED, "id|7\n"), "id|7");
+}
+
+#[test]
 fn a_blank_line_of_facts_is_a_row_only_where_it_can_be_one() {
     assert_begins(read(BLOCKED, FACTS, "a\n\n"), "a  warning: line 2: this is blank");
     assert_eq!(read(OWNER, FACTS, "a\tb\n\n"), "a|b");
     assert_eq!(read(OPEN, FACTS, "a\t1\n\t\n"), "a|1");
     assert_eq!(read(&[], FACTS, "()\n\n()\n"), " ");
+}
+
+#[test]
+fn a_malformed_character_is_refused_on_its_own_line() {
+    let lone_surrogate = [0x00, 0xd8];
+    for (before, after) in [("a\nb", "c\nd\n"), ("a\r", "\nd\n"), ("a\n", "")] {
+        let file =
+            [&utf_16(before, u16::to_le_bytes), &lone_surrogate[..], &utf_16(after, u16::to_le_bytes)[2..]].concat();
+        let columns = [Column { name: "vm", kind: Symbol, default: None }];
+        let mut reader = RowReader::new(&file[..], &columns, FACTS, Header::Unknown);
+        assert_eq!(reader.next_row().unwrap().unwrap()[0], "a".into());
+        assert_begins(reader.next_row().unwrap_err().to_string(), "line 2: this is not UTF-8, or UTF-16");
+        assert_eq!(reader.next_row().unwrap().is_some(), !after.is_empty());
+    }
+    assert_begins(read(BLOCKED, FACTS, &utf_16("a\nb", u16::to_be_bytes)[..7]), "error: line 2: this is not UTF-8");
+    assert_eq!(read(BLOCKED, FACTS, utf_16("\u{fffd}\u{1f600}", u16::to_le_bytes)), "\u{fffd}\u{1f600}");
+}
+
+#[test]
+fn a_pipe_may_give_a_character_in_pieces() {
+    for file in ["\u{feff}wëb\n\u{1f600}\n".into(), utf_16("wëb\n\u{1f600}\n", u16::to_le_bytes)] {
+        let trickle =
+            file.chunks(1).fold(Box::new(io::empty()) as Box<dyn Read>, |all, byte| Box::new(all.chain(byte)));
+        assert_eq!(io::read_to_string(decoded(trickle)).unwrap(), "wëb\n\u{1f600}\n");
+    }
+}
+
+#[test]
+fn what_tools_leave_around_the_values_gets_into_no_row() {
+    for syntax in [CSV, FACTS] {
+        for bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+            assert_begins(read(BLOCKED, syntax, &utf_16("a\nb\n", bytes)[2..]), "error: line 1: this has a NUL");
+        }
+        assert_begins(read(BLOCKED, syntax, "a\n\0\0\0"), "error: line 2: this has a NUL");
+        assert_begins(read(BLOCKED, syntax, "a\r\nb\x1a"), "error: line 2: this has a Ctrl-Z");
+        for footer in ["(2 rows)", "(3 rows affected)", "(2 Zeilen)"] {
+            assert_begins(read(BLOCKED, syntax, format!("vm\na\nb\n{footer}\n")), "error: line 4: this only counts");
+        }
+    }
+    assert_eq!(read(BLOCKED, CSV, "vm\n(0 cores)\n\"(1 row)\"\n"), "(0 cores) (1 row)");
+    assert_begins(read(OWNER, CSV, "name\tteam_id\n\"a\"\t\\N\n"), r"error: line 2: column `team_id`: \N stands for");
+    assert_eq!(read(OWNER, CSV, "name,team_id,note\na,\"\\N\",\\N\n"), r"a|\N");
+    assert_eq!(read(OWNER, FACTS, "a\t\\N\n"), r"a|\N");
 }

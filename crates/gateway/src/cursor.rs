@@ -9,7 +9,10 @@
 use std::{fmt, str::FromStr};
 
 use cutwater_api::ErrorCode;
-use cutwater_protocol::{BehindDigest, Cut, Epoch, Lineage, log::Tip};
+use cutwater_protocol::{
+    BehindDigest, Cut, Epoch, Lineage,
+    log::{Tip, subscriptions::Summary},
+};
 use cutwater_runtime::Secrets;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
@@ -21,6 +24,9 @@ const PURPOSE: &[u8] = b"cutwater cursor";
 /// The length of a MAC in hexadecimal.
 const MAC_DIGITS: usize = 16;
 
+/// In an event's id, this comes between its cursor and any `unchanged_since` that goes with that.
+pub(crate) const SINCE_SEPARATOR: char = '~';
+
 /// The name of a cut. To clients it is an opaque string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
@@ -30,9 +36,30 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// The cut that it claims to name.
+    pub(crate) fn unchecked_cut(self) -> Cut {
+        self.cut
+    }
+
     /// Who is behind at it. That means nothing until it has been checked.
     pub fn behind(self) -> BehindDigest {
         self.behind
+    }
+
+    /// The cut that it claims to name.
+    pub(crate) fn cut(self) -> Cut {
+        self.cut
+    }
+
+    pub(crate) fn mac(self) -> u64 {
+        self.mac
+    }
+
+    /// A subscription's `unchanged_since` and its acknowledged cursor, as its reader has sent them.
+    pub(crate) fn kept_by(subscription: &Summary) -> Option<[Cursor; 2]> {
+        let (acked, macs) = subscription.acked.zip(subscription.macs)?;
+        let cuts = [acked.unchanged_since, acked.cursor.1];
+        Some([0, 1].map(|index| Cursor { cut: cuts[index], mac: macs[index], behind: acked.behind[index] }))
     }
 }
 
@@ -52,6 +79,7 @@ impl FromStr for Cursor {
             let (mac, behind) = rest.split_once('-').map_or((rest, Some(0)), |(mac, behind)| (mac, word(behind)));
             Some(Cursor { cut: Cut(cut.parse().ok()?), mac: word(mac)?, behind: BehindDigest(behind?) })
         };
+        let text = text.split_once(SINCE_SEPARATOR).map_or(text, |(cursor, _)| cursor);
         text.split_once('-').and_then(parse).ok_or_else(|| {
             Refusal::new(ErrorCode::BadCursor, "that is no cursor; send an event's id, or an answer's `cursor`")
         })
@@ -75,8 +103,13 @@ impl CursorKey {
         sign(&self.current, epoch, lineage, cut, behind)
     }
 
-    /// As [`CursorKey::check`], with the refusal.
-    pub(crate) fn resolve(&self, tip: &Tip, cursor: Cursor) -> Result<Cut, Refusal> {
+    /// As [`CursorKey::check`], with the refusal. The cursors that a subscription keeps were checked when they were acknowledged, and stay
+    /// good for that subscription when their secret is retired.
+    pub(crate) fn resolve(&self, tip: &Tip, cursor: Cursor, of: Option<&Summary>) -> Result<Cut, Refusal> {
+        let is_present = |it: &&Summary| it.acked.is_some_and(|it| it.cursor.0 == tip.epoch && it.cursor.1 <= tip.cut);
+        if of.filter(is_present).and_then(Cursor::kept_by).is_some_and(|kept| kept.contains(&cursor)) {
+            return Ok(cursor.cut);
+        }
         let why = "the cursor is of another cluster, or of a history that was undone; start from a snapshot";
         self.check(tip, cursor).ok_or_else(|| Refusal::new(ErrorCode::CursorGone, why))
     }
@@ -114,7 +147,7 @@ mod tests {
     fn tip(first: u64, id: u64) -> Tip {
         let mut lineage = Lineage::default();
         lineage.push(Cut(first), BranchId(id));
-        Tip { epoch: EPOCH, cut: Cut(50), lineage, last_earlier: None }
+        Tip { epoch: EPOCH, cut: Cut(50), lineage, last_earlier: None, last_before_11: None }
     }
 
     #[test]

@@ -13,11 +13,13 @@
 
 mod cursor;
 mod http;
+mod quota_counter;
 mod refusal;
 mod role;
 
 pub use cursor::Cursor;
 pub use http::{AuditFile, IdentityProvider, Options, Tls, openapi, serve};
+pub use quota_counter::QuotaShare;
 pub use refusal::Refusal;
 pub use role::{
     EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Reply, Request, RequestId, TenantBehind,

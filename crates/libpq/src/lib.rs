@@ -2,6 +2,7 @@
 #![expect(unsafe_code, reason = "libpq is a C library; see journal/libpq.md")]
 
 mod conninfo;
+mod refusal;
 
 use std::{
     collections::BTreeMap,
@@ -18,15 +19,6 @@ pub use self::conninfo::Conninfo;
 
 /// How the SQLSTATEs begin of what another session has caused, and of a server that goes down or has too many.
 const TRANSIENT_SQLSTATES: [&str; 6] = ["40P01", "55P03", "57014", "08", "57P", "53300"];
-/// libpq gives no SQLSTATE for a login. These refusals would come again.
-const LASTING_REFUSALS: [&str; 6] = [
-    "authentication failed",
-    "pg_hba.conf",
-    "does not exist",
-    "permission denied",
-    "not permitted to log in",
-    "must be superuser or replication role",
-];
 
 /// The keywords of a connection string, with their values.
 type Parameters = BTreeMap<String, String>;
@@ -49,7 +41,7 @@ impl Error {
 
     /// For a failure to connect: whether it would come again.
     pub fn refuses_login(&self) -> bool {
-        LASTING_REFUSALS.iter().any(|refusal| self.message.contains(refusal))
+        refusal::is_lasting(&self.message)
     }
 }
 

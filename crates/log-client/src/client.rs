@@ -12,9 +12,12 @@ use std::{
     time::Duration,
 };
 
-use cutwater_protocol::log::{
-    Command, Overload, Reply, Request,
-    envelope::{Call, Notice},
+use cutwater_protocol::{
+    Ancestry, ConfirmedWrite,
+    log::{
+        Command, Overload, Reply, Request,
+        envelope::{Call, Notice},
+    },
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
 use cutwater_topology::{Layout, Publisher};
@@ -38,12 +41,15 @@ pub struct Client<T> {
     deadlines: BTreeSet<(Instant, u64)>,
     next_id: u64,
     replies: VecDeque<(T, Reply)>,
+    confirmed: BTreeMap<Publisher, ConfirmedWrite>,
 }
 
 struct Server {
     dialer: ReconnectingLink,
     /// The logs that it has said, on its present link, that it leads.
     leading: BTreeMap<Publisher, u64>,
+    /// The last that it has named.
+    ancestry: Option<Arc<Ancestry>>,
 }
 
 struct Route {
@@ -83,6 +89,7 @@ impl<T> Client<T> {
             deadlines: BTreeSet::new(),
             next_id: 0,
             replies: VecDeque::new(),
+            confirmed: BTreeMap::new(),
         }
     }
 
@@ -125,6 +132,11 @@ impl<T> Client<T> {
         self.replies.pop_front()
     }
 
+    /// The furthest write of each log that has been confirmed since the last call.
+    pub fn take_confirmed(&mut self) -> BTreeMap<Publisher, ConfirmedWrite> {
+        std::mem::take(&mut self.confirmed)
+    }
+
     /// Takes an event on a link of `Service::Log` that this node dialed.
     pub fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         let Some(server) = self.servers.get_mut(&link.peer).filter(|server| server.dialer.link() == Some(link)) else {
@@ -143,7 +155,21 @@ impl<T> Client<T> {
                 self.reroute(io);
             }
             Notice::Reply { id, reply } => self.finish(id, reply),
-            Notice::Cluster(..) | Notice::Probed(..) => {
+            Notice::Ancestry(ancestry) => server.ancestry = Some(Arc::new(ancestry)),
+            Notice::Written { id, entry, position, mark } => {
+                let ancestry = server.ancestry.clone().ok_or_else(|| Fatal::protocol("a write of no history"))?;
+                if let Some(log) = self.pending.get(&id).map(|pending| pending.request.log())
+                    && self.confirmed.get(&log).is_none_or(|had| had.entry < entry)
+                {
+                    self.confirmed.insert(log, ConfirmedWrite { log, entry, position, ancestry });
+                }
+                self.finish(id, Reply::Written(position, mark));
+            }
+            Notice::Cluster(..)
+            | Notice::Probed(..)
+            | Notice::LatestCut(_)
+            | Notice::Undone(_)
+            | Notice::WriteUndone(_) => {
                 return Err(Fatal::protocol("a notice that is for supervisors"));
             }
             Notice::Deposed { id } => {
@@ -182,8 +208,11 @@ impl<T> Client<T> {
         let route = self.routes.entry(log).or_insert_with(|| {
             let replicas = self.layout.copies(log);
             for &replica in &replicas {
-                let server =
-                    || Server { dialer: ReconnectingLink::new(replica, Service::Log), leading: BTreeMap::new() };
+                let server = || Server {
+                    dialer: ReconnectingLink::new(replica, Service::Log),
+                    leading: BTreeMap::new(),
+                    ancestry: None,
+                };
                 self.servers.entry(replica).or_insert_with(server);
             }
             Route { leader: latest_leader(&self.servers, &replicas, log), replicas }
@@ -236,10 +265,7 @@ fn leaves_doubt(request: &Request, reply: &Reply) -> bool {
     matches!(
         (request, reply),
         (Request::Write { .. } | Request::Change(Command::SetCatalog(_)), Reply::Conflict)
-            | (
-                Request::Change(Command::Acknowledge { .. } | Command::AcknowledgePartial { .. }),
-                Reply::NoSuchQuery(_) | Reply::Gone
-            )
+            | (Request::Change(Command::AcknowledgeCursor { .. }), Reply::NoSuchQuery(_) | Reply::Gone)
     )
 }
 

@@ -9,7 +9,7 @@
 
 use std::{cell::Cell, io, sync::Arc};
 
-use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position, SourcePositions};
+use cutwater_protocol::{Cause, Cut, Epoch, Lineage, Mark, Position, SeenCut, SourcePositions};
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_runtime::{
     Disk, Event, Fatal, Instant, Io, Link, NodeId,
@@ -144,6 +144,12 @@ impl CutFollower {
     /// The latest cut that it knows.
     pub fn latest(&self) -> Option<Cut> {
         self.vectors.back().map(|&(cut, _)| cut)
+    }
+
+    /// The same, as a witness names it.
+    pub fn seen(&self) -> Option<SeenCut> {
+        let (cut, time) = (self.latest()?, self.latest_vector()?.time);
+        Some(SeenCut { epoch: self.epoch()?, time, cut, branch: self.lineage().branch_at(cut) })
     }
 
     /// When it last heard of a new cut.

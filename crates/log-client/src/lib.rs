@@ -5,11 +5,13 @@
 
 mod client;
 pub mod cut_follower;
+mod download;
 mod pinger;
 pub mod registry;
 mod reporter;
 
 pub use client::Client;
 pub use cut_follower::{CutFollower, CutVector};
+pub use download::Download;
 pub use pinger::Pinger;
 pub use reporter::Reporter;

@@ -20,8 +20,6 @@ pub struct Pinger {
     due: Instant,
     /// The latest answer, and when it came.
     latest: Option<(Pong, Instant)>,
-    /// The highest [`Pong::revoked_in`] of any answer.
-    pub revoked_in: u64,
 }
 
 impl Pinger {
@@ -29,7 +27,7 @@ impl Pinger {
     pub fn new(layout: &Layout) -> Self {
         let replica = |node| (ReconnectingLink::new(node, Service::Ping), Pings::new(layout.slack));
         let replicas = layout.copies(Publisher::Cuts).into_iter().map(replica).collect();
-        Pinger { slack: layout.slack, replicas, due: Instant::START, latest: None, revoked_in: 0 }
+        Pinger { slack: layout.slack, replicas, due: Instant::START, latest: None }
     }
 
     /// Takes an event on a link of `Service::Ping`.
@@ -40,8 +38,7 @@ impl Pinger {
         match event {
             Event::Received(message) => {
                 pings.hear_answer(now);
-                let (pong, _) = self.latest.insert((decode(&message)?, now));
-                self.revoked_in = self.revoked_in.max(pong.revoked_in);
+                self.latest = Some((decode(&message)?, now));
             }
             Event::Closed => {
                 dialer.on_closed();

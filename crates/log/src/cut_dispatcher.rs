@@ -10,7 +10,7 @@ use cutwater_log_client::{
     CutFollower, CutVector,
     cut_follower::{HEAD, LAGGING, TIME, numbers, slot},
 };
-use cutwater_protocol::{Cut, report::Progress};
+use cutwater_protocol::{Cut, SeenCut, report::Progress};
 use cutwater_rows::Sign;
 use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Layout, Publisher};
@@ -60,6 +60,15 @@ impl CutDispatcher {
     pub(crate) fn progress(&self) -> Option<Progress> {
         let cut = self.cut_follower.latest()?;
         Some(Progress { epoch: self.cut_follower.epoch()?, cut, needs: cut })
+    }
+
+    pub(crate) fn seen(&self) -> Option<SeenCut> {
+        self.cut_follower.seen()
+    }
+
+    /// Whether its cuts have gone on without one that a host has seen.
+    pub(crate) fn has_undone(&self, seen: SeenCut) -> bool {
+        self.seen().is_some_and(|latest| seen.is_undone_by(latest, self.cut_follower.lineage()))
     }
 
     /// Whether the latest cut says to refuse writes.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cutwater_control::Controller;
-use cutwater_protocol::{log::Reply, report::Report};
+use cutwater_protocol::{Cut, log::Reply, report::Report};
 use cutwater_runtime::{Instant, Io, Link};
 use cutwater_sequencer::{CutEntry, Cuts, Phase, Sequencer};
 use cutwater_topology::Catalog;
@@ -39,8 +39,8 @@ impl Cutter {
         }
     }
 
-    pub(crate) fn hold_floor(&mut self, now: Instant, replica: &Replica) -> Reply {
-        cuts_of(replica).map_or(Reply::Unknown, |cuts| self.controller.hold_floor(now, cuts))
+    pub(crate) fn hold_floor(&mut self, now: Instant, replica: &Replica, at: Option<Cut>) -> Reply {
+        cuts_of(replica).map_or(Reply::Unknown, |cuts| self.controller.hold_floor(now, cuts, at))
     }
 
     pub(crate) fn status(&self, now: Instant, replica: &Replica, dispatcher: &CutDispatcher) -> Reply {

@@ -18,8 +18,8 @@ impl GatewayList {
         GatewayList { fresh: FRESH + layout.slack, pings: BTreeMap::new() }
     }
 
-    /// Takes an event on a link of `Service::Ping`. The latest revocation came with the catalog `revoked_in`.
-    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event, revoked_in: u64) -> Result<(), Fatal> {
+    /// Takes an event on a link of `Service::Ping`.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             self.pings.remove(&link.peer);
             return Ok(());
@@ -28,7 +28,7 @@ impl GatewayList {
         self.pings.insert(link.peer, (decode(&message)?, now));
         self.pings.retain(|_, (ping, came)| ping.is_well && now - *came < self.fresh);
         let calm = self.pings.values().filter(|(ping, _)| ping.is_calm).count();
-        io.send(link, &Pong { well: self.pings.keys().copied().collect(), calm, revoked_in });
+        io.send(link, &Pong { well: self.pings.keys().copied().collect(), calm });
         Ok(())
     }
 }

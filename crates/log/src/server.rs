@@ -13,7 +13,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
-    Succession,
+    Ancestry, ConfirmedWrite, Succession,
+    catalog::FromSupervisor,
     log::envelope::Notice,
     report::{FloorHold, LogReport, Report},
 };
@@ -21,19 +22,25 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, d
 use cutwater_stream::{Outlet, RelayClient};
 use cutwater_topology::{Catalog, Layout, Publisher, Reconfigure};
 
-use self::waiting::{Announcer, LatestCut};
+use self::waiting::Announcer;
 use crate::{
     admission::{DiskAdmission, Reserve},
-    consensus::{Conditions, Envelope, Gossip, Identity, PeerMessage, Peers, SlowPeers, TICK, check_not_retired},
+    consensus::{
+        Conditions, ConfirmedWrites, Envelope, Gossip, HostWitnesses, Identity, PeerMessage, Peers, SlowPeers, TICK,
+        Witness, check_not_retired,
+    },
     cut_dispatcher::CutDispatcher,
     cutter::Cutter,
     gateways::GatewayList,
     head_notifier::HeadNotifier,
+    latest_cut::LatestCut,
+    noted_writes::NotedWrites,
     replica::Replica,
     salvage::Doubts,
     startup,
     storage::{Wal, survey},
     supervisors::Supervisors,
+    testimonies::Testimonies,
 };
 
 /// How many logs may replay their history at once, each on a thread.
@@ -57,10 +64,10 @@ pub struct Settings {
     pub pace: Option<Duration>,
     /// For how long a host may be silent before its programs and evaluators move.
     pub move_after: Duration,
-    /// For how long one server of a set may be silent before the other two pair. They can then restart without it, but it cannot stand in for either.
-    pub pair_after: Duration,
     /// Whether it may found a cluster of blank servers. `up` lets it only while its host has a permit.
     pub may_found: bool,
+    /// Whether each host has a supervisor, which a roll call is then to hear. Under `up` that is always so.
+    pub hears_hosts: bool,
 }
 
 impl Default for Settings {
@@ -69,8 +76,8 @@ impl Default for Settings {
             retention: Duration::from_secs(600),
             pace: None,
             move_after: Duration::from_secs(30),
-            pair_after: Duration::from_secs(40),
             may_found: true,
+            hears_hosts: false,
         }
     }
 }
@@ -94,11 +101,13 @@ pub struct LogServer {
     slow_peers: SlowPeers,
     gateways: GatewayList,
     supervisors: Supervisors,
+    testimonies: Testimonies,
     outlet: Outlet,
     relays: RelayClient,
     cut_dispatcher: CutDispatcher,
     announcer: Announcer,
     latest_cut: LatestCut,
+    noted_writes: NotedWrites,
     /// The moves that its host had heard of at the start, and that its catalog lacked.
     successions: Vec<Succession>,
     /// Whether its folder has the files of a source that its catalog lacks.
@@ -107,6 +116,8 @@ pub struct LogServer {
     reporter: Reporter,
     /// Each client's link, with its nonce.
     clients: BTreeMap<Link, u64>,
+    /// As those have been told.
+    ancestry: Option<Arc<Ancestry>>,
     /// The replica that is being compacted, or was last.
     compacting: usize,
     /// The next replica to archive its entries ahead of a checkpoint.
@@ -122,7 +133,7 @@ pub struct LogServer {
 }
 
 impl LogServer {
-    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas, or its partner, have been heard.
+    /// Reads back whatever its disk holds. Each of its logs takes part once both other replicas have been heard.
     pub fn new(io: &mut dyn Io, catalog: Arc<Catalog>, me: NodeId, settings: Settings) -> Result<Self, Fatal> {
         let settings = Settings { retention: catalog.retention.unwrap_or(settings.retention), ..settings };
         let (layout, mut outlet) = (catalog.layout.clone(), Outlet::default());
@@ -131,14 +142,22 @@ impl LogServer {
         let (replicas, wal) = startup::recover(io, &catalog, me, &mut outlet)?;
         let has_entries = replicas.iter().any(|replica| replica.group.store().end().index > 0);
         let Doubts(damaged) = Doubts::of_files(&catalog, me, survey::refilling(&*io.disk())?.iter());
-        let peers = Peers::new(io, &layout, me, identity, has_entries, damaged, settings.may_found)?;
+        let mut peers = Peers::new(io, &layout, me, identity, has_entries, damaged, settings.may_found)?;
         let has_cut_log =
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
+        if has_cut_log && settings.hears_hosts {
+            peers.hosts.insert(HostWitnesses::new(&*io.disk(), &layout)?).follow(&catalog);
+        } else if settings.hears_hosts {
+            peers.confirmed = ConfirmedWrites::listening(&layout);
+        }
+        let (noted_writes, writes) = NotedWrites::recover(&*io.disk());
+        writes.iter().for_each(|write| peers.hear_confirmed(&Witness::Server(me), write));
         let mut server = LogServer {
             settings,
             slow_peers: SlowPeers::new(me, replicas.iter().map(|replica| replica.group.members), layout.slack),
             gateways: GatewayList::new(&layout),
             supervisors: Supervisors::default(),
+            testimonies: Testimonies::default(),
             has_parked_logs: startup::has_parked_logs(&*io.disk(), &replicas)?,
             replicas,
             wal,
@@ -152,6 +171,7 @@ impl LogServer {
             cutter: has_cut_log.then(|| Cutter::new(io, &catalog, &settings)),
             announcer: Announcer::default(),
             latest_cut: LatestCut::recover(&*io.disk()),
+            noted_writes,
             successions: Vec::new(),
             reporter: Reporter::new(&catalog),
             cut_dispatcher: CutDispatcher::new(layout.clone(), me),
@@ -159,6 +179,7 @@ impl LogServer {
             catalog,
             me,
             clients: BTreeMap::new(),
+            ancestry: None,
             compacting: 0,
             archiving: 0,
             bytes_needed: 0,
@@ -190,6 +211,26 @@ impl LogServer {
         !self.peers.has_caught_up() || self.replicas.iter().any(|replica| replica.group.is_recovering())
     }
 
+    fn handle_supervisor(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
+        let mut message = if let Event::Received(message) = event { Some(decode(&message)?) } else { None };
+        if let (Some(FromSupervisor::Testimony { host, seen, histories }), Some(hosts)) =
+            (&message, &mut self.peers.hosts)
+        {
+            hosts.hear(host.clone(), seen.clone(), histories.clone());
+        }
+        if let Some(FromSupervisor::Confirmed { host, writes }) = &mut message {
+            writes.retain(|write| Some(write.ancestry.cluster) == self.peers.cluster());
+            writes.iter().for_each(|write| self.peers.hear_confirmed(&Witness::Host(host.clone()), write));
+        }
+        self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, self.peers.history());
+        let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
+        let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
+        let controller = self.cutter.as_mut().map(|it| &mut it.controller);
+        let leads = self.replicas[0].serving_term().is_some() && !self.announcer.is_halted();
+        self.supervisors.handle(io, link, message, catalogs, controller, leads);
+        Ok(())
+    }
+
     /// `None` for a log that another node has heard of first. Whatever is sent for it is sent again.
     fn find(&self, log: Publisher) -> Option<usize> {
         self.replicas.binary_search_by_key(&log, |replica| replica.log).ok()
@@ -204,11 +245,11 @@ impl LogServer {
         }
         self.take_stock()?;
         self.peers.tick(io)?;
-        self.tick_pair(io)?;
         self.announce_waiting(io);
         self.follow_peers()?;
+        self.compare_rows(io)?;
         let server_is_caught_up =
-            !self.replicas.iter().any(|replica| replica.group.is_catching_up() || replica.is_replaying());
+            !self.replicas.iter().any(|it| it.group.is_catching_up() || it.is_replaying() || it.is_in_doubt());
         let disk_is_slow = self.wal.is_slow(io.now());
         let is_outrun = self.replicas.iter().any(|replica| replica.group.is_outrun());
         let disk_has_stalled = self.wal.has_stalled(io.now(), is_outrun);
@@ -249,9 +290,6 @@ impl LogServer {
 
     fn check_disk(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         self.next_disk_check = io.now() + DISK_CHECK_INTERVAL;
-        if self.cutter.is_none() {
-            self.latest_cut.save(io, &self.cut_dispatcher)?;
-        }
         let reserve: Reserve = self.replicas.iter_mut().map(Replica::reserve).sum();
         self.bytes_needed = reserve.total + self.replicas.iter().map(Replica::bytes_stored).sum::<u64>();
         let in_flight = self.replicas.iter().map(Replica::bytes_in_flight).sum::<usize>();
@@ -305,6 +343,13 @@ impl LogServer {
             let mut more = true;
             for _ in 0..TASKS_PER_TURN {
                 more = replica.advance(io, &mut self.outlet, may_replay)?;
+                let log = replica.log;
+                replica.confirm_writes(io, |io, entry, position| {
+                    // Otherwise the cut log's servers are the source's own.
+                    if let Some(ancestry) = self.ancestry.clone().filter(|_| self.cutter.is_none()) {
+                        self.peers.tell_confirmed(io, ConfirmedWrite { log, entry, position, ancestry });
+                    }
+                });
                 if !more {
                     break;
                 }
@@ -378,7 +423,9 @@ impl LogServer {
         let in_use = || self.replicas.iter().filter(|replica| replica.is_in_use(&self.catalog));
         let now = io.now();
         self.reporter.poll(io, || {
-            let is_behind = |replica: &Replica| replica.group.is_recovering() || replica.is_replaying();
+            let is_behind = |it: &Replica| {
+                it.group.is_recovering() || it.group.needs_snapshot() || it.is_replaying() || it.is_in_doubt()
+            };
             // What is taken over by a mark that is unsaved would not outlast a restart.
             let unsaved = usize::from(self.catalog.is_unsaved);
             let taking_over = in_use()
@@ -386,7 +433,6 @@ impl LogServer {
                 .count()
                 .max(unsaved.min(self.catalog.leaving.len()));
             let counters = [
-                ("log_server_paired", usize::from(self.peers.partner().is_some())),
                 ("logs_led", count(|replica| replica.serving_term().is_some())),
                 ("request_bytes_in_flight", self.replicas.iter().map(Replica::bytes_in_flight).sum()),
             ];
@@ -414,7 +460,17 @@ impl LogServer {
             let sources = self.replicas.iter().filter_map(Replica::report).collect();
             let is_ready = self.peers.has_caught_up() && !in_use().any(is_behind);
             let progress = self.cut_dispatcher.progress().filter(|_| is_ready);
-            Report { progress, floor_hold, log, counters, sources, is_stopping: self.is_stopping, ..Report::default() }
+            let unheard = self.peers.unheard_mates(now);
+            Report {
+                progress,
+                floor_hold,
+                log,
+                unheard,
+                counters,
+                sources,
+                is_stopping: self.is_stopping,
+                ..Report::default()
+            }
         })
     }
 }
@@ -422,6 +478,7 @@ impl LogServer {
 impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.follow(io, &catalog.layout)?;
+        self.peers.hosts.iter_mut().for_each(|hosts| hosts.follow(catalog));
         let logs = self.replicas.len();
         startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
         if self.replicas.len() > logs {
@@ -478,14 +535,8 @@ impl Role for LogServer {
                 io.send(link, &doubts);
             }
             (Service::Waiting, false, _) => self.announcer.handle(io, link, &event),
-            (Service::Ping, ..) => self.gateways.handle(io, link, event, self.catalog.revocations.version)?,
-            (Service::Catalog, _, cutter) => {
-                let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
-                let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
-                let controller = cutter.as_mut().map(|it| &mut it.controller);
-                let leads = self.replicas[0].serving_term().is_some() && !self.announcer.is_halted();
-                self.supervisors.handle(io, link, event, catalogs, controller, leads)?;
-            }
+            (Service::Ping, ..) => self.gateways.handle(io, link, event)?,
+            (Service::Catalog, ..) => self.handle_supervisor(io, link, event)?,
             _ => io.close(link),
         }
         Ok(())
@@ -512,6 +563,12 @@ impl Role for LogServer {
         }
         self.outlet.end_batch_at(self.cut_dispatcher.batch_end);
         let has_new_cut = self.cut_dispatcher.progress() != known;
+        if let Some(seen) = self.cut_dispatcher.seen().filter(|_| has_new_cut && self.cutter.is_none()) {
+            self.latest_cut.note(&*io.disk(), seen.cut, seen.epoch);
+        }
+        self.latest_cut.sync(io);
+        self.note_writes(io, ticked);
+        self.name_ancestry(io);
         self.replicate(io)?;
         if self.apply(io, has_new_cut)? {
             deadline = Instant::START;

@@ -12,7 +12,10 @@ use crate::{
     machine::{Effects, State, StateMachine},
     recorded_relations::RecordedRelations,
     replica::Replica,
-    storage::{LogFiles, LogStore, Parking, Snapshot, SourceNames, Wal, read_source_names, survey, write_source_names},
+    storage::{
+        LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, read_source_names, survey,
+        write_source_names,
+    },
 };
 
 /// What the files of each kind of log begin with. A source's name follows.
@@ -62,6 +65,10 @@ pub(crate) fn recover(
     }
     let (mut replicas, mut archives, mut unparked) = (Vec::new(), Vec::new(), Vec::new());
     for (log, (members, mut store, state)) in found {
+        if let Some(last) = store.skipped().map(|last| last.index) {
+            let log = &store.files.log;
+            tracing::warn!("{log}: entries up to {last} follow one that is lost, and must come from other replicas");
+        }
         store.remove_leftovers(is_wal_damaged)?;
         let mut group = Group::new(log, members, me, store, catalog.layout.slack)?;
         // While its id stands for another source, a log is left out of the write-ahead log. Its records stay parked.
@@ -69,7 +76,7 @@ pub(crate) fn recover(
             archives.extend(group.checkpoint(&mut wal)?);
             unparked.extend(parked_under(log, &group.store().files));
         }
-        replicas.push(Replica::new(log, group, state));
+        replicas.push(Replica::new(log, group, state)?);
     }
     wal.finish_first_checkpoint(&archives)?;
     // The old files must be gone for good before anything new is written.
@@ -84,8 +91,8 @@ pub(crate) fn recover(
 pub(crate) fn has_parked_logs(disk: &dyn Disk, replicas: &[Replica]) -> io::Result<bool> {
     let is_parked = |log: &str| replicas.iter().all(|replica| replica.group.store().files.log != log);
     let names = disk.list()?;
-    let mut logs = names.iter().filter_map(|name| Some(name.split_once('.')?.0));
-    Ok(logs.any(|log| log.starts_with("source-") && log != "source-names" && is_parked(log)))
+    let mut logs = names.iter().filter(|name| *name != NAMES_DRAFT).filter_map(|name| Some(name.split_once('.')?.0));
+    Ok(logs.any(|log| log.starts_with(SOURCE) && is_parked(log)))
 }
 
 /// Gives each record of the write-ahead log to its log's store. The first checkpoint
@@ -191,7 +198,7 @@ pub(crate) fn add_logs(
         let (mut store, state) =
             open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
         store.remove_leftovers(false)?;
-        replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state));
+        replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state)?);
     }
     if replicas.len() > before {
         save_source_names(&*io.disk(), replicas)?;
@@ -252,5 +259,23 @@ pub(crate) fn name(catalog: &Catalog, log: Publisher) -> String {
             format!("{SOURCE}{}", catalog.source_name(source).expect("a source that has a log"))
         }
         Publisher::Program(_) => panic!("a program has no log"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::simulated::SimulatedDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_source_is_parked_whatever_it_is_called() {
+        let files = ["source-s.parked", "source-names.parked", "source-names", NAMES_DRAFT, "source-relations"];
+        let is_parked = files.map(|file| {
+            let disk = SimulatedDisk::new(0);
+            disk.create(file).unwrap();
+            has_parked_logs(&disk, &[]).unwrap()
+        });
+        assert_eq!(is_parked, [true, true, false, false, false]);
     }
 }

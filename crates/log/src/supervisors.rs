@@ -11,7 +11,7 @@ use cutwater_protocol::{
     catalog::{CatalogTag, Follow, FromSupervisor, StoredCatalog},
     log::{Reply, Request, envelope::Notice},
 };
-use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_runtime::{Instant, Io, Link};
 use cutwater_topology::Catalog;
 
 use crate::{
@@ -45,24 +45,24 @@ pub(crate) struct Supervisors {
 }
 
 impl Supervisors {
-    /// Takes an event on a link of `Service::Catalog`. Heartbeats are for the controller, and probes too if it `leads`. `own` is this host's catalog, and `logged` are
+    /// Takes a message on a link of `Service::Catalog`, or with `None` its end. Heartbeats are for the controller, and probes too if it `leads`. `own` is this host's catalog, and `logged` are
     /// those in the registry's latest entries.
     pub(crate) fn handle(
         &mut self,
         io: &mut dyn Io,
         link: Link,
-        event: Event,
+        message: Option<FromSupervisor>,
         (own, logged): (&Catalog, &[CatalogTag]),
         controller: Option<&mut Controller>,
         leads: bool,
-    ) -> Result<(), Fatal> {
-        let Event::Received(message) = event else {
+    ) {
+        let Some(message) = message else {
             self.waiting.remove(&link);
             self.told.0.remove(&link);
             self.foreign.remove(&link);
-            return Ok(());
+            return;
         };
-        match (decode(&message)?, controller) {
+        match (message, controller) {
             (FromSupervisor::Follow(follow), _) => {
                 self.waiting.insert(link, follow);
                 self.compared = None;
@@ -84,9 +84,8 @@ impl Supervisors {
                     self.foreign.insert(link);
                 }
             }
-            (FromSupervisor::Heartbeat { .. } | FromSupervisor::Probe { .. } | FromSupervisor::Catalog(_), _) => {}
+            _ => {}
         }
-        Ok(())
     }
 
     /// Tells the supervisors this server's cluster, once it has one. Call it before each [`Supervisors::poll`].

@@ -3,10 +3,15 @@
 mod founding;
 mod search;
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use cutwater_protocol::{ClusterId, Succession, catalog::FromSupervisor, report};
-use cutwater_runtime::{Address, AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, NodeId, Role};
+use cutwater_protocol::{
+    ClusterId, ConfirmedWrite, Succession, catalog::FromSupervisor, log::envelope::Notice, report,
+};
+use cutwater_runtime::{Address, AddressBook, Event, Fatal, Incarnation, Instant, Io, Link, NodeId, Role, decode};
 use cutwater_topology::NodeKind;
 
 use self::search::Search;
@@ -31,6 +36,10 @@ pub struct Host<E> {
     /// As of the last look.
     logs: HostLogs,
     registry: Registry,
+    /// The links on which it has yet to say which cuts it has seen.
+    owed_testimony: Vec<Link>,
+    /// The confirmed writes that it has told of on each link.
+    told_writes: BTreeMap<Link, BTreeSet<ConfirmedWrite>>,
     calls: Calls,
     search: Search,
     started: Instant,
@@ -49,6 +58,8 @@ impl<E: Environment> Host<E> {
         let mut host = Host {
             logs: world.logs(state.catalog()),
             registry: Registry::default(),
+            owed_testimony: Vec::new(),
+            told_writes: BTreeMap::new(),
             calls: Calls::new(name.clone(), io.random()),
             search: Search::default(),
             started: io.now(),
@@ -129,7 +140,35 @@ impl<E: Environment> Host<E> {
         Ok(())
     }
 
+    /// Testifies on a `new` link and on those that still wait, as soon as the disk has answered. To say less would count as having seen less.
+    /// On all links it tells of the writes that have been confirmed since.
+    fn testify(&mut self, io: &mut dyn Io, new: Option<Link>) {
+        self.owed_testimony.retain(|&link| self.registry.cluster_on(link).is_some());
+        self.told_writes.retain(|&link, _| self.registry.cluster_on(link).is_some());
+        if let Some(link) = new {
+            self.told_writes.insert(link, BTreeSet::new());
+            self.owed_testimony.push(link);
+            self.world.read_cuts();
+        }
+        let (seen, confirmed) = (self.world.seen_cuts(), self.world.confirmed_writes());
+        for (&link, told) in &mut self.told_writes {
+            if *told != confirmed && (io.unsent(link) == 0 || self.owed_testimony.contains(&link)) {
+                let writes = confirmed.difference(told).cloned().collect();
+                io.send(link, &FromSupervisor::Confirmed { host: self.name.clone(), writes });
+                told.clone_from(&confirmed);
+            }
+        }
+        if let Some(seen) = seen {
+            for link in self.owed_testimony.drain(..) {
+                let is_of_its_logs = self.registry.cluster_on(link) == self.logs.cluster;
+                let histories = if is_of_its_logs { self.logs.histories.clone() } else { Vec::new() };
+                io.send(link, &FromSupervisor::Testimony { host: self.name.clone(), seen: seen.clone(), histories });
+            }
+        }
+    }
+
     fn tick(&mut self, io: &mut dyn Io) {
+        self.testify(io, None);
         let announcement = self.announcement();
         let awaits_newcomer = self.successions().len() < self.newcomers().count();
         if awaits_newcomer || announcement.as_ref().is_none_or(|own| !own.has_majority) {
@@ -205,6 +244,14 @@ impl<E: Environment> Host<E> {
         }
     }
 
+    /// The hosts that tell of a move which most of the registry's replicas have gone on without. Those may dial none of them.
+    fn callers_with_lost_history(&self) -> BTreeSet<String> {
+        let cluster = self.state.cluster();
+        let replicas = || self.registry.replicas.iter().filter(|it| it.cluster == cluster);
+        let is_undone = |moved: &Succession| replicas().filter(|it| moved.is_undone_by(&it.history)).count() > 1;
+        self.calls.successions(cluster).into_iter().filter(is_undone).map(|it| it.address.host).collect()
+    }
+
     /// Where its catalog has the registry.
     fn home(&self) -> AddressBook {
         places_of(&self.state.catalog().layout)
@@ -213,10 +260,45 @@ impl<E: Environment> Host<E> {
 
 impl<E: Environment> Role for Host<E> {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        if let Event::Received(_) = event {
-            self.logs = self.world.logs(self.state.catalog());
+        let notice = if let Event::Received(message) = event { Some(decode(&message)?) } else { None };
+        match notice {
+            Some(Notice::LatestCut(seen)) => {
+                if self.registry.cluster_on(link).is_some_and(|named| Some(named) == self.state.cluster()) {
+                    self.world.note_cut(seen);
+                }
+                return Ok(());
+            }
+            // On a visit it may be the replica that is left over.
+            Some(Notice::Undone(seen)) => {
+                if self.search.is_at_home() {
+                    tracing::error!(
+                        "confirmed writes may have been lost: this host has seen cut {}, and the log servers have gone on \
+                         without it, from older folders. Keep this host's folder, and run `cutwater status`",
+                        seen.cut.0
+                    );
+                    self.world.note_undone(seen);
+                }
+                return Ok(());
+            }
+            Some(Notice::WriteUndone(write)) => {
+                if self.search.is_at_home() {
+                    tracing::error!(
+                        "confirmed writes may have been lost: this host has confirmed position {} of a source, and the log servers \
+                         have gone on without it, from older folders. Keep this host's folder, and run `cutwater status`",
+                        write.position.0
+                    );
+                    self.world.note_undone_write(write);
+                }
+                return Ok(());
+            }
+            Some(_) => self.logs = self.world.logs(self.state.catalog()),
+            None => {}
         }
-        self.registry.handle(io, link, event, &self.state)?;
+        let is_new = matches!(notice, Some(Notice::Cluster(..))) && self.registry.cluster_on(link).is_none();
+        self.registry.handle(io, link, notice, &self.state);
+        if is_new {
+            self.testify(io, Some(link));
+        }
         self.note_witnesses();
         if let Some((id, result)) = self.registry.probed.take() {
             self.world.on_probed(id, result);
@@ -232,7 +314,8 @@ impl<E: Environment> Role for Host<E> {
         self.judge_offers(io)?;
         let deadline = self.registry.poll(io, &self.state).min(self.next_tick);
         if io.now() >= self.next_heartbeat {
-            let Some((processes, report)) = self.world.heartbeat() else { return Ok(deadline) };
+            let Some((processes, mut report)) = self.world.heartbeat() else { return Ok(deadline) };
+            report.lost_history_on = self.callers_with_lost_history();
             self.next_heartbeat = io.now() + report::INTERVAL;
             self.registry.broadcast(io, &FromSupervisor::Heartbeat { host: self.name.clone(), processes, report });
         }

@@ -21,8 +21,10 @@ mod registry;
 mod state;
 mod verdict;
 
+use std::collections::BTreeSet;
+
 use cutwater_protocol::{
-    ClusterId, History, Succession,
+    ClusterId, ConfirmedWrite, History, SeenCut, Succession,
     catalog::{HostReport, ProbeResult},
 };
 use cutwater_runtime::{CatalogCheck, NodeId};
@@ -80,6 +82,28 @@ pub trait Environment {
 
     /// The cut log's leader has answered the probe of this number.
     fn on_probed(&mut self, _id: u64, _result: ProbeResult) {}
+
+    /// Begins to read the latest cuts that the host has seen.
+    fn read_cuts(&mut self) {}
+
+    /// Those cuts, once the last read that was begun has succeeded.
+    fn seen_cuts(&mut self) -> Option<Vec<SeenCut>> {
+        Some(Vec::new())
+    }
+
+    /// The latest writes that its gateways had confirmed at the last read that has succeeded. It begins the next, if that has ended.
+    fn confirmed_writes(&mut self) -> BTreeSet<ConfirmedWrite> {
+        BTreeSet::new()
+    }
+
+    /// Has the host remember a cut, for [`Environment::seen_cuts`].
+    fn note_cut(&mut self, _seen: SeenCut) {}
+
+    /// The same for a cut that the cluster has gone on without, which no later one is to replace.
+    fn note_undone(&mut self, _seen: SeenCut) {}
+
+    /// And for such a write.
+    fn note_undone_write(&mut self, _write: ConfirmedWrite) {}
 
     /// Says which log servers of its cluster other hosts have taken over. Its own name them in their roll calls, once they start.
     fn note_successions(&mut self, successions: Vec<Succession>);

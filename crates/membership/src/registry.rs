@@ -7,10 +7,13 @@ use cutwater_protocol::{
     catalog::{CatalogTag, Follow, FromSupervisor, ProbeResult, StoredCatalog},
     log::{Reply, envelope::Notice},
 };
-use cutwater_runtime::{AddressBook, Event, Fatal, Instant, Io, Link, ReconnectingLink, Service, decode};
+use cutwater_runtime::{AddressBook, Instant, Io, Link, ReconnectingLink, Service};
 use cutwater_topology::{Catalog, Layout, Publisher};
 
 use crate::State;
+
+/// A link with so much to send is backed up. Less may have been put on it just now.
+const UNSENT_BYTES: usize = 64 << 10;
 
 /// Where a layout has the replicas of the registry.
 pub fn places_of(layout: &Layout) -> AddressBook {
@@ -90,21 +93,27 @@ impl Registry {
     /// Sends a heartbeat or a probe on each link that is not backed up.
     pub(crate) fn broadcast(&self, io: &mut dyn Io, message: &FromSupervisor) {
         for link in self.replicas.iter().filter_map(|replica| replica.link.link()) {
-            if io.unsent(link) == 0 {
+            if io.unsent(link) < UNSENT_BYTES {
                 io.send(link, message);
             }
         }
     }
 
-    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event, state: &State) -> Result<(), Fatal> {
-        let Some(replica) = self.replicas.iter_mut().find(|it| it.link.link() == Some(link)) else { return Ok(()) };
-        let Event::Received(message) = event else {
+    /// The cluster that has been named on a link.
+    pub(crate) fn cluster_on(&self, link: Link) -> Option<ClusterId> {
+        self.replicas.iter().find(|it| it.link.link() == Some(link))?.cluster
+    }
+
+    /// Takes what has come on a link, or with `None` its end.
+    pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, notice: Option<Notice>, state: &State) {
+        let Some(replica) = self.replicas.iter_mut().find(|it| it.link.link() == Some(link)) else { return };
+        let Some(notice) = notice else {
             replica.link.on_closed();
             (replica.cluster, replica.offer, replica.is_reported) = (None, None, false);
-            return Ok(());
+            return;
         };
         let has = replica.follow.has;
-        match decode(&message)? {
+        match notice {
             Notice::Cluster(cluster, history) => {
                 replica.history = history;
                 if replica.cluster.replace(cluster).is_none() && replica.cluster != state.cluster() {
@@ -125,7 +134,6 @@ impl Registry {
             }
             _ => replica.ask(io, has, state),
         }
-        Ok(())
     }
 
     /// Dials, and says when that is next due.

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use cutwater_datalog::plan::RelationId;
-use cutwater_engine::Part;
+use cutwater_engine::StepCost;
 use cutwater_rows::Changes;
 use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Payload, Sharding};
@@ -15,16 +15,16 @@ use cutwater_stream::{Payload, Sharding};
 const COMPRESSED_SHARE: usize = 16;
 
 /// A part of a result.
-pub(crate) enum Output {
-    Rows(RelationId, Payload),
-    End,
+pub(crate) enum Output<Rows = Payload> {
+    Rows(RelationId, Rows),
+    End(StepCost),
 }
 
-impl From<Part> for Output {
-    fn from(part: Part) -> Output {
+impl From<Output<Changes>> for Output {
+    fn from(part: Output<Changes>) -> Output {
         match part {
-            Part::Rows(relation, changes) => Output::Rows(relation, changes.into()),
-            Part::End => Output::End,
+            Output::Rows(relation, changes) => Output::Rows(relation, changes.into()),
+            Output::End(cost) => Output::End(cost),
         }
     }
 }
@@ -43,25 +43,30 @@ pub(crate) struct Steps {
 
 impl Steps {
     /// Compresses the rows of each relation a step's worth at a time, with a thread for each. Much less is left plain.
-    pub(crate) fn compress(&self, parts: Vec<Part>) -> Vec<Output> {
+    pub(crate) fn compress(&self, parts: Vec<Output<Changes>>) -> Vec<Output> {
         let &Steps { bytes: step_bytes, parallelism, ref tenant_columns, .. } = self;
         let shards = self.shards.load(Relaxed);
         let size = |lists: &[Changes]| lists.iter().map(Changes::size).sum::<usize>();
-        // An end is `None`.
-        let (mut groups, mut bytes) = (Vec::<Option<(RelationId, Vec<Changes>)>>::new(), 0);
+        let (mut groups, mut bytes) = (Vec::<Output<Vec<Changes>>>::new(), 0);
         for part in parts {
-            let Part::Rows(relation, changes) = part else {
-                groups.push(None);
-                continue;
+            let (relation, changes) = match part {
+                Output::Rows(relation, changes) => (relation, changes),
+                Output::End(cost) => {
+                    groups.push(Output::End(cost));
+                    continue;
+                }
             };
             bytes += changes.size();
             match groups.last_mut() {
-                Some(Some((same, lists))) if *same == relation && size(lists) < step_bytes => lists.push(changes),
-                _ => groups.push(Some((relation, vec![changes]))),
+                Some(Output::Rows(same, lists)) if *same == relation && size(lists) < step_bytes => lists.push(changes),
+                _ => groups.push(Output::Rows(relation, vec![changes])),
             }
         }
         let outputs = parallel_map(parallelism.with_at_most(bytes / step_bytes / 2), groups, |group| {
-            let Some((relation, lists)) = group else { return vec![Output::End] };
+            let (relation, lists) = match group {
+                Output::Rows(relation, lists) => (relation, lists),
+                Output::End(cost) => return vec![Output::End(cost)],
+            };
             let payloads = match size(&lists) < step_bytes / COMPRESSED_SHARE {
                 true => lists.into_iter().map(Payload::from).collect(),
                 false => {

@@ -15,12 +15,15 @@ use std::sync::Arc;
 
 use cutwater_datalog::{plan::RelationId, preserved::Preserved};
 use cutwater_protocol::{Epoch, Tenants};
-use cutwater_rows::{Changes, Value};
+use cutwater_rows::{Changes, Owner, Value};
 use cutwater_runtime::{Fatal, Io};
 use cutwater_stream::{Arrival, Delta, Inlet, Input, Payload, Selection};
 use cutwater_topology::Shard;
 
 use crate::Setup;
+
+/// A publisher goes through its rows once for each tenant that is asked for. For more than so many, it sends them all.
+const MOST_SELECTED: usize = 16;
 
 /// Which rows an evaluator is given.
 #[derive(Clone)]
@@ -69,8 +72,17 @@ impl Filter {
 pub(crate) fn rows_of(rows: &Changes, column: usize, mut passes: impl FnMut(&str) -> bool) -> Changes {
     rows.filter_by(column, |value| {
         let Value::Symbol(tenant) = value else { panic!("a row names no tenant") };
-        passes(str::from_utf8(tenant).unwrap_or_default())
+        passes(Owner::of(tenant).name())
     })
+}
+
+/// Adds those whose rows an arrival changes.
+pub(crate) fn note_writers(columns: &Preserved, arrival: &mut Arrival, writers: &mut Tenants) {
+    for (input, rows) in lists_of(arrival) {
+        if let Some(&column) = columns.get(&RelationId(input)) {
+            rows_of(&rows.clone().into_changes(), column, |it| !writers.contains(it) && writers.insert(it.into()));
+        }
+    }
 }
 
 fn lists_of(arrival: &mut Arrival) -> Vec<(usize, &mut Payload)> {
@@ -82,10 +94,12 @@ fn lists_of(arrival: &mut Arrival) -> Vec<(usize, &mut Payload)> {
 }
 
 impl Setup {
-    /// Its inputs, with hardly any rows of other tenants than these.
+    /// Its inputs, as a rule with hardly any rows of other tenants than these.
     pub(crate) fn inputs_for(&self, tenants: &Tenants, with_common_rows: bool) -> Vec<Input> {
         let shards = std::collections::BTreeSet::from_iter(tenants.iter().map(|it| Shard::of(it.as_bytes(), u32::MAX)));
+        let wants_all = tenants.len() > MOST_SELECTED || tenants.contains(Owner::Operator.name());
         let narrow = |all: &Selection| match self.program.tenant_column(all.label) {
+            Some(_) if wants_all => vec![all.clone()],
             Some(column) => {
                 shards.iter().map(|&shard| Selection { tenants: Some((column, shard)), ..all.clone() }).collect()
             }
@@ -145,8 +159,11 @@ impl Fetch {
         };
         assert_eq!(snapshot.cut, cut, "a pinned inlet begins at its cut");
         self.inlet.close(io);
-        self.inlet.check_gaps_against(main, cut)?;
         self.inlet.check_against(main.epoch().expect("it has released a cut"), main.lineage())?;
+        // Two streams of one worker may enter a gap at different cuts.
+        if self.inlet.check_gaps_against(main, cut).is_err() {
+            return Ok(Fetched::Spoilt);
+        }
         changes.splice(..0, std::mem::take(&mut self.rest.changes));
         Ok(Fetched::Arrival(Arrival::Cut(Delta { cut, changes })))
     }

@@ -14,7 +14,7 @@
 //!
 //! A silent copy may have served the cut at which this one has failed. The cut log's leader then closes the link of the reports,
 //! and the copy replays that cut, so that it either gets past it or its failure is [final](super::limits). Its gap then begins at a later
-//! cut, which is a *fence*: no copy takes that in before it has been told of it.
+//! cut, which is a *fence*: no copy takes that in before it has been told of it. A cut that needs a [permit](super::permits) is spared all that.
 //!
 //! A gap is of all workers. Those that have not failed may hear of it late, and enter it at the first cut that they have yet to write.
 //! Their readers are in it from its beginning all the same, as they also read the worker that has failed.
@@ -34,9 +34,10 @@ use cutwater_stream::{Inlet, Stream};
 
 use crate::{
     Pending, ProgramNode, Setup,
+    blame::{MOST_OPEN, MOST_ROUNDS},
     filter::Filter,
     limits::Standing,
-    tenants::{Absences, MOST_AT_ONE_CUT, MOST_OPEN},
+    tenants::Absences,
     trial::{Outcome, Trial},
 };
 
@@ -51,10 +52,17 @@ const GAP_END_MARGIN: u64 = 2;
 const AGAIN: Pending = Pending { is_behind: true, deadline: Instant::START };
 
 pub(crate) enum State {
-    /// `after_gap` is the end of the gap in which the stream stands, if the copy is loading for that cut.
-    Evaluating { after_gap: Option<(Epoch, Cut)> },
+    /// `resumes_at` is the cut after the stream's last, if the copy is loading that: at the end of a gap, or for a tenant's return.
+    Evaluating { resumes_at: Option<(Epoch, Cut)> },
     /// It has failed at the cut `tried`, and waits for a gap. From scratch that cut may still succeed, unless it `is_sure`.
-    Failed { after_gap: Option<(Epoch, Cut)>, failure: Failure, tried: Cut, is_sure: bool, is_final: bool },
+    Failed {
+        resumes_at: Option<(Epoch, Cut)>,
+        failure: Failure,
+        tried: Cut,
+        is_sure: bool,
+        is_final: bool,
+        is_heavy: bool,
+    },
     /// The gap is an input's, or else its own, in which it makes trials.
     InGap(Option<Trials>),
 }
@@ -71,6 +79,9 @@ pub(crate) struct Trials {
     patience: u64,
     /// The tenants that trials have failed for. Later ones leave them out, as they can have gaps of their own once this one has ended.
     blamed: Tenants,
+    /// How many trials that has taken, and whether the inputs have changed since the first.
+    rounds: usize,
+    may_be_mended: bool,
     succeeded: Option<(Epoch, Cut)>,
 }
 
@@ -197,14 +208,15 @@ impl ProgramNode {
     }
 
     pub(crate) fn fail(&mut self, io: &mut dyn Io, cut: Cut, exhausted: Exhausted) -> Result<Pending, Fatal> {
-        let State::Evaluating { after_gap } = self.state else { unreachable!("only an evaluation fails") };
+        let State::Evaluating { resumes_at } = self.state else { unreachable!("only an evaluation fails") };
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
         // To delete a tenant's rows may take as much as to derive them.
         if self.absences.departures.contains(&cut) {
             return self.reload(io, self.absences.by_cut.tenants_at(cut));
         }
-        let (is_of_work, Exhausted { relation, cause, tenant }) = (exhausted.is_of_work(), exhausted);
-        let tenant = tenant.filter(|_| cause == Cause::Delay || self.may_leave_out_another(cut));
+        let is_final = self.standing() != Standing::New && exhausted.cause != Cause::Delay;
+        let Exhausted { relation, cause, tenants: mut others } = self.blame(cut, exhausted);
+        let (is_of_work, tenant) = (cause == Cause::Work, others.pop_first());
         if tenant.is_some() {
             self.take_back(io)?;
         }
@@ -220,13 +232,11 @@ impl ProgramNode {
                 tracing::warn!(%cut, tenant = tenant.as_deref(), relation, error = message, "meets an error")
             }
         }
-        let is_final = self.standing() != Standing::New && cause != Cause::Delay;
+        let is_heavy = self.is_heavy(cut, &cause);
         // A step also holds what the cut has deleted.
         let is_sure = self.cut.is_none() && !is_of_work;
-        // The cuts in between have changed nothing. A reader that starts at one of them must not wait until the gap begins.
-        if self.cut.is_some_and(|written| written.next() < cut) && !self.is_mid_cut {
-            self.publish(io, cut.previous(), Some(Vec::new()))?;
-        }
+        // A reader that starts at an earlier cut must not wait until the gap begins.
+        self.publish_unchanged_before(io, cut)?;
         // If an earlier process has finished the cut at which this one loads, it stands.
         let is_finished = self.has_finished(cut);
         if is_finished {
@@ -240,9 +250,9 @@ impl ProgramNode {
             Cause::Error { message } => report::Cause::Error { message },
         };
         let failure =
-            Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory, tenant };
+            Failure { epoch, cut: if is_finished { cut.next() } else { cut }, relation, cause, memory, tenant, others };
         self.drop_evaluator(io);
-        self.state = State::Failed { after_gap, failure, tried: cut, is_sure, is_final };
+        self.state = State::Failed { resumes_at, failure, tried: cut, is_sure, is_final, is_heavy };
         self.reporter.expedite();
         Ok(AGAIN)
     }
@@ -252,6 +262,7 @@ impl ProgramNode {
     pub(crate) fn await_gap(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let State::Failed { ref failure, is_final, .. } = self.state else { unreachable!() };
         let (failed, is_of_work) = (failure.cut, failure.is_of_work());
+        let is_delay = failure.cause == report::Cause::Delay;
         let left_out = self.own_gaps.tenants_at(failed);
         let may_succeed = !left_out.is_subset(&self.absences.by_cut.tenants_at(failed));
         while self.release(self.last_cut()).is_some() {}
@@ -271,7 +282,13 @@ impl ProgramNode {
             {
                 // The replay would send those rows twice. Only a restart takes them back, from the stream and from its readers.
                 true => Err(Fatal::FellBehind("this copy is to replay a cut of which it has sent a part".to_owned())),
-                false => Ok(self.start_again(io)),
+                false => {
+                    // The margin is no reason to let a tenant keep the others waiting.
+                    let turns_after = self.turns_after.or(self.replays_through()).filter(|_| !is_delay);
+                    let pending = self.start_again(io);
+                    self.turns_after = turns_after;
+                    Ok(pending)
+                }
             },
             None => Ok(Pending { is_behind: false, deadline: Instant::NEVER }),
         }
@@ -299,6 +316,8 @@ impl ProgramNode {
             is_repeat: false,
             patience: 1,
             blamed: Tenants::new(),
+            rounds: 0,
+            may_be_mended: false,
             succeeded: None,
         };
         self.state = State::InGap(is_own.then_some(trials));
@@ -353,7 +372,7 @@ impl ProgramNode {
     pub(crate) fn start_again(&mut self, io: &mut dyn Io) -> Pending {
         let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
         let start = kept.max(self.inlet.epoch().map(|epoch| (epoch, self.floor()))).max(self.span.since);
-        self.published = self.published.max(kept);
+        (self.published, self.turns_after) = (self.published.max(kept), None);
         // It may now get past a cut at which it has reported a failure. So it waits for a notice that follows its next report.
         if matches!(self.state, State::Failed { .. }) {
             self.reporter.reconnect(io);
@@ -362,24 +381,38 @@ impl ProgramNode {
         self.load(io, start, None)
     }
 
+    /// No input has its next cut. It starts again, and as after a restart, replays the cuts that have been taken meanwhile.
+    pub(crate) fn fall_behind(&mut self, io: &mut dyn Io, reason: &str) -> Result<Pending, Fatal> {
+        tracing::warn!(reason, "has fallen behind its inputs, and loads again");
+        self.fell_behind = Some(reason.to_owned());
+        self.take_back(io)?;
+        self.tenant_trials.end(io);
+        let pending = self.start_again(io);
+        self.reporter.reconnect(io);
+        // The inputs may be of a new epoch, in which its cuts mean nothing.
+        (self.own_gaps, self.rounds, self.last_change, self.light_return) = Default::default();
+        self.load_patience = self.load_patience.max(Patience::LOAD);
+        Ok(pending)
+    }
+
     /// Loads again where it has come to, without these tenants, whether the stream has their rows there or not.
     pub(crate) fn reload(&mut self, io: &mut dyn Io, without: Tenants) -> Result<Pending, Fatal> {
-        let (State::Evaluating { after_gap } | State::Failed { after_gap, .. }) = self.state else {
+        let (State::Evaluating { resumes_at } | State::Failed { resumes_at, .. }) = self.state else {
             unreachable!("it has no evaluator within a gap")
         };
         self.take_back(io)?;
         let epoch = self.inlet.epoch().expect("an inlet that has released a cut");
         let kept = self.outlet.stream(self.publisher).extent().map(|kept| (kept.epoch, kept.upper));
-        let (start, after_gap, guess) = match self.cut {
+        let (start, resumes_at, guess) = match self.cut {
             Some(_) => (kept, None, self.absent_from_stream()),
-            None => (self.absences.load.map(|cut| (epoch, cut)), after_gap, Tenants::new()),
+            None => (self.absences.load.map(|cut| (epoch, cut)), resumes_at, Tenants::new()),
         };
         // As in `start_again`. But the cuts that it has not written are still new, as no earlier evaluation of its own has.
         if matches!(self.state, State::Failed { .. }) {
             self.reporter.reconnect(io);
             self.own_gaps = OwnGaps { first_cut: self.own_gaps.first_cut, ..OwnGaps::default() };
         }
-        self.load(io, start, after_gap);
+        self.load(io, start, resumes_at);
         self.absences = Absences::without(without, &guess);
         Ok(AGAIN)
     }
@@ -395,13 +428,15 @@ impl ProgramNode {
         let is_next = |delay: &mut Failure| {
             is_new && delay.cause == report::Cause::Delay && Some((delay.epoch, delay.cut)) == next
         };
-        let Failure { cut, relation, tenant, .. } = self.own_gaps.notice.as_mut()?.delay.take_if(is_next)?;
-        let is_present = tenant.as_ref().is_some_and(|tenant| !self.absences.by_cut.at(cut).include(tenant));
-        is_present.then_some((cut, Exhausted { relation, cause: Cause::Delay, tenant }))
+        let delay = self.own_gaps.notice.as_mut()?.delay.take_if(is_next)?;
+        let absent = self.absences.by_cut.at(delay.cut);
+        let tenants = Tenants::from_iter(delay.tenants().filter(|tenant| !absent.include(tenant)).cloned());
+        (!tenants.is_empty())
+            .then_some((delay.cut, Exhausted { relation: delay.relation, cause: Cause::Delay, tenants }))
     }
 
     /// Drops what the stream and its readers have of an unfinished cut.
-    fn take_back(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
+    pub(crate) fn take_back(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
         if std::mem::take(&mut self.is_mid_cut) { self.outlet.take_back(io, self.publisher) } else { Ok(()) }
     }
 
@@ -413,9 +448,14 @@ impl ProgramNode {
     }
 
     /// Begins to evaluate from scratch, at a cut or as soon after it as the inputs allow.
-    fn load(&mut self, io: &mut dyn Io, start: Option<(Epoch, Cut)>, after_gap: Option<(Epoch, Cut)>) -> Pending {
+    pub(crate) fn load(
+        &mut self,
+        io: &mut dyn Io,
+        start: Option<(Epoch, Cut)>,
+        resumes_at: Option<(Epoch, Cut)>,
+    ) -> Pending {
         self.state.end_trial(io);
-        let guess = match after_gap {
+        let guess = match resumes_at {
             Some((_, end)) => &self.own_gaps.tenants_at(end) | self.inlet.marks().tenants(),
             None => self.absent_from_stream(),
         };
@@ -424,7 +464,7 @@ impl ProgramNode {
         self.absences = Absences::without(Tenants::new(), &guess);
         self.tenant_trials.note_change(None);
         (self.cut, self.is_finished, self.has_skipped) = (None, false, false);
-        self.state = State::Evaluating { after_gap };
+        self.state = State::Evaluating { resumes_at };
         AGAIN
     }
 }
@@ -448,6 +488,7 @@ impl Trials {
                 return Ok(self.due);
             }
             self.is_repeat = !has_changed;
+            self.may_be_mended |= has_changed && self.rounds > 0;
             self.tried = cut;
             self.running =
                 Some(Trial::new(io.now(), setup, start, Filter::Without(&absent | &self.blamed), self.patience));
@@ -456,15 +497,19 @@ impl Trials {
         }
         let trial = self.running.as_mut().expect("one has been started");
         let outcome = trial.poll(io, setup)?;
-        let has_room = self.blamed.len() < MOST_AT_ONE_CUT && absent.len() + self.blamed.len() < MOST_OPEN;
-        let blamed = trial.runner.exhausted().and_then(|(_, exhausted)| exhausted.tenant.clone()).filter(|_| has_room);
+        let blamed = trial.runner.exhausted().map(|(_, it)| &it.tenants - &self.blamed).unwrap_or_default();
+        let has_room = self.rounds < MOST_ROUNDS && absent.len() + self.blamed.len() + blamed.len() <= MOST_OPEN;
         match outcome {
             Outcome::Pending(deadline) => return Ok(deadline),
             Outcome::Evaluated(cut) => self.succeeded = Some((trial.epoch, cut)),
             Outcome::OutOfWork if trial.runner.patience().times() == 0 => {}
-            Outcome::Failed | Outcome::OutOfWork if blamed.as_ref().is_some_and(|it| !self.blamed.contains(it)) => {
+            Outcome::Failed | Outcome::OutOfWork if !blamed.is_empty() && has_room => {
                 self.blamed.extend(blamed);
-                self.is_sure = false;
+                (self.rounds, self.is_sure) = (self.rounds + 1, false);
+            }
+            // Tenants that have been mended since must not keep the room from others.
+            Outcome::Failed | Outcome::OutOfWork if !blamed.is_empty() && self.may_be_mended => {
+                (self.blamed, self.rounds, self.may_be_mended, self.is_sure) = Default::default();
             }
             Outcome::Failed => self.is_sure = true,
             Outcome::OutOfWork => {

@@ -12,12 +12,15 @@
 //! A copy may be several workers. Each is a node like this, with its own [`Share`] of the program, and knows nothing of the others.
 //!
 //! [`gap`] has what a copy does when it outgrows its [`limits`] of memory or work, or an input has, [`tenants`] how that can stop one tenant alone,
-//! and [`span`] where a version begins and ends.
+//! [`blame`] which, [`returns`] how that tenant comes back, and [`span`] where a version begins and ends.
 
+mod blame;
 mod evaluation;
 mod filter;
 mod gap;
 mod limits;
+mod permits;
+mod returns;
 mod runner;
 mod span;
 mod staging;
@@ -40,6 +43,7 @@ use cutwater_stream::{Arrival, Delta, Inlet, Input, Outlet, Payload, Policy, Rel
 use cutwater_topology::{Audience, Catalog, Network, NodeKind, Program, Publisher, Span};
 
 use self::{
+    blame::Rounds,
     evaluation::{Output, Steps},
     gap::{OwnGaps, State},
     limits::Standing,
@@ -80,6 +84,9 @@ pub struct ProgramNode {
     reporter: Reporter,
     own_gaps: OwnGaps,
     absences: Absences,
+    rounds: Rounds,
+    /// While it replays a cut that was too much for the program's limits: the last cut before those that were new until then.
+    turns_after: Option<Cut>,
     tenant_trials: TenantTrials,
     state: State,
     /// The rows of the next result that have not been written to the stream.
@@ -95,6 +102,11 @@ pub struct ProgramNode {
     has_early_rows: bool,
     /// Whether the inlet has released a cut that the evaluator was not given, as it is within a gap.
     has_skipped: bool,
+    /// The cut for which it has asked for a permit.
+    heavy_cut: Option<(Epoch, Cut)>,
+    /// The cut of the last return whose step has failed, unless that was heavy.
+    light_return: Option<Cut>,
+    fell_behind: Option<String>,
 }
 
 /// What it takes to begin evaluating at some cut. The layout is not kept, as it would be a good part of a small program.
@@ -108,6 +120,8 @@ struct Setup {
     share: Share,
     /// The base of its limit of work.
     work: u64,
+    /// The most `memory` that it has had, and so may need for a replay.
+    highest_memory: u64,
     /// Two more limits on its memory: that of its process, and one for new cuts.
     ulimit: u64,
     new_cut_memory: u64,
@@ -156,6 +170,7 @@ impl ProgramNode {
             work_of: [].into(),
         };
         let turn = network.goes_on_without_a_tenant(program).then(|| Arc::new(turn));
+        let highest_memory = catalog.highest_memory(program);
         let program = network.programs[&program].clone();
         let stream = Stream::recover(io.disk(), "stream")?.with_policy(Policy::new(layout, publisher, copy, me));
         let published = stream.extent().map(|extent| (extent.epoch, extent.upper));
@@ -178,6 +193,7 @@ impl ProgramNode {
             program,
             share,
             work,
+            highest_memory,
             ulimit: u64::MAX,
             new_cut_memory: u64::MAX,
             is_ulimited: false,
@@ -199,8 +215,10 @@ impl ProgramNode {
             reporter: Reporter::new(&catalog).with_jitter(),
             own_gaps: OwnGaps::default(),
             absences: Absences::without([].into(), &absent),
+            rounds: Rounds::default(),
+            turns_after: None,
             tenant_trials: TenantTrials::default(),
-            state: State::Evaluating { after_gap: None },
+            state: State::Evaluating { resumes_at: None },
             result: Vec::new(),
             is_mid_cut: false,
             full_steps: 0,
@@ -208,6 +226,9 @@ impl ProgramNode {
             last_change: Cut(0),
             has_early_rows: false,
             has_skipped: false,
+            heavy_cut: None,
+            light_return: None,
+            fell_behind: None,
             setup,
         })
     }
@@ -247,11 +268,16 @@ impl ProgramNode {
         self.full_steps + self.outlet.blocks_passed()
     }
 
+    /// What it lacked when it last fell behind its inputs, if it ever has.
+    pub fn fell_behind(&self) -> Option<&str> {
+        self.fell_behind.as_deref()
+    }
+
     /// Takes cuts through the evaluator and into the stream, up to the next gap.
     fn evaluate(&mut self, io: &mut dyn Io) -> Result<Pending, Fatal> {
         let mut gap = self.gap_start();
         if self.has_skipped && gap.is_none() {
-            return Err(Fatal::FellBehind("the floor has passed a gap that this copy was about to enter".to_owned()));
+            return self.fall_behind(io, "the floor has passed a gap that this copy was about to enter");
         }
         if self.has_missed_a_gap() {
             return self.reload(io, self.own_gaps.tenants_at(self.unwritten_from().unwrap_or_default()));
@@ -275,7 +301,7 @@ impl ProgramNode {
         let deferred = if may_defer { self.deferral.defer(io) } else { None };
         let is_before_gap = |runner: &Staging| gap.is_none_or(|gap| runner.next_cut().is_some_and(|next| next < gap));
         let deadline = match deferred {
-            None if is_before_gap(&self.runner) => self.runner.run(io)?,
+            None if is_before_gap(&self.runner) && self.awaited_permit().is_none() => self.runner.run(io)?,
             _ => deferred.unwrap_or(Instant::NEVER),
         };
         self.follow_lineage()?;
@@ -283,11 +309,12 @@ impl ProgramNode {
         if let Some(gap) = gap.filter(|_| !is_before_gap(&self.runner)) {
             return self.enter_gap(io, gap);
         }
-        if let Some((cut, exhausted)) = self.runner.exhausted() {
-            return self.fail(io, cut, exhausted.clone());
+        if let Some((cut, exhausted)) = self.runner.exhausted().map(|(cut, it)| (cut, it.clone())) {
+            return self.load_for_return(io, cut, &exhausted)?.map_or_else(|| self.fail(io, cut, exhausted), Ok);
         }
         let has_made_room = is_full && self.runner.has_room() || self.admissible() != admissible;
-        let deadline = if self.runner.has_output() || has_made_room { Instant::START } else { deadline };
+        let can_write = self.runner.has_output() && self.awaited_permit().is_none();
+        let deadline = if can_write || has_made_room { Instant::START } else { deadline };
         Ok(Pending { is_behind: is_full || has_made_room || self.runner.next_cut().is_some(), deadline })
     }
 
@@ -301,6 +328,8 @@ impl ProgramNode {
         let Some(notice) = self.own_gaps.notice().filter(|_| self.state.is_evaluating() && self.cut.is_some()) else {
             return Ok(Instant::NEVER);
         };
+        // A trial that fails has a revision refused, so there it may take as much as a load.
+        self.tenant_trials.least_patience = if self.span.is_staged { Patience::LOAD } else { 1 };
         let reported = self.tenant_trials.evaluable();
         let deadline = self.tenant_trials.poll(io, &self.setup, (notice, &self.inlet), || self.runner.profile())?;
         if self.tenant_trials.evaluable() != reported {
@@ -346,6 +375,7 @@ impl ProgramNode {
     fn write(&mut self, io: &mut dyn Io, is_wanted: impl Fn(&Staging) -> bool) -> Result<(), Fatal> {
         let mut bytes = 0;
         while is_wanted(&self.runner)
+            && self.awaited_permit().is_none()
             && let Some((cut, part)) = self.runner.pop()
         {
             self.delete_left_out(cut)?;
@@ -374,28 +404,41 @@ impl ProgramNode {
         if self.cut.is_none() {
             self.reporter.expedite();
         }
-        let ends_gap = self.cut.is_none()
-            && matches!(self.state, State::Evaluating { after_gap } | State::Failed { after_gap, .. } if after_gap == Some((epoch, cut)));
+        let resumes = self.cut.is_none()
+            && matches!(self.state, State::Evaluating { resumes_at } | State::Failed { resumes_at, .. } if resumes_at == Some((epoch, cut)));
         (self.load_patience, self.is_mid_cut) = (Patience::LOAD, false);
-        let is_next = self.cut.replace(cut).is_some() || ends_gap;
-        let follows_gap = ends_gap || matches!(self.state, State::InGap(_));
+        let is_next = self.cut.replace(cut).is_some() || resumes;
         let is_kept = self.is_kept(cut);
         let stream = self.outlet.stream_mut(self.publisher);
         let was_in_gap = stream.gaps().is_some_and(|gaps| gaps.all.is_open());
+        let follows_gap = resumes && was_in_gap || matches!(self.state, State::InGap(_));
         let marks = if rows.is_some() { self.absences.by_cut.at(cut) } else { Marks::All };
         let agrees = stream.extent().is_some_and(|kept| cut < kept.since)
             || stream.gaps().is_some_and(|gaps| gaps.at(cut) == marks);
-        let delta = Delta { cut, changes: rows.unwrap_or_default() };
+        let mut delta = Delta { cut, changes: rows.unwrap_or_default() };
         match marks {
             _ if is_kept && agrees => {}
             _ if is_kept || is_next && was_in_gap != follows_gap => return stream.discard().and(Err(Fatal::OtherGaps)),
             _ if !is_next => stream.begin_marked(io, (epoch, self.inlet.lineage()), delta, &marks)?,
             Marks::All if !was_in_gap => stream.open_gap(cut)?,
+            _ if resumes && !was_in_gap => {
+                returns::reduce_to_difference(stream, &mut delta)?;
+                stream.append_marked(delta, &marks)?
+            }
             _ => stream.append_marked(delta, &marks)?,
         }
         self.absences.by_cut.forget_through(cut);
         self.absences.departures.remove(&cut);
+        self.absences.returning.take_if(|it| it.cut <= cut);
         stream.raise_floor(self.inlet.floor());
+        Ok(())
+    }
+
+    /// Takes the stream up to just before the cut of a step that has failed. The cuts in between have changed nothing.
+    fn publish_unchanged_before(&mut self, io: &mut dyn Io, cut: Cut) -> Result<(), Fatal> {
+        if self.cut.is_some_and(|written| written.next() < cut) && !self.is_mid_cut {
+            self.publish(io, cut.previous(), Some(Vec::new()))?;
+        }
         Ok(())
     }
 
@@ -466,7 +509,10 @@ impl Role for ProgramNode {
             (Service::Stream, true) => {
                 let fetch = self.absences.fetch.as_mut().map(|fetch| &mut fetch.inlet).filter(|inlet| inlet.owns(link));
                 let trial = self.state.inlet_of(link).or_else(|| self.tenant_trials.inlet_of(link));
-                fetch.or(trial).unwrap_or(&mut self.inlet).handle(io, link, event)?
+                match fetch.or(trial).unwrap_or(&mut self.inlet).handle(io, link, event) {
+                    Err(Fatal::FellBehind(reason)) => _ = self.fall_behind(io, &reason)?,
+                    outcome => outcome?,
+                }
             }
             (Service::Stream, false) => {
                 self.outlet.handle(io, link, event)?;
@@ -497,13 +543,22 @@ impl Role for ProgramNode {
             State::InGap(_) => self.pass_gap(io)?,
         };
         let deadline = deadline.min(self.try_tenants(io)?);
+        let heavy_cut = self.awaited_permit();
+        if std::mem::replace(&mut self.heavy_cut, heavy_cut) != heavy_cut && heavy_cut.is_some() {
+            self.reporter.expedite();
+        }
+        let floor = self.floor();
         let report = || Report {
+            heavy_cut,
             progress: self.inlet.epoch().zip(self.cut).map(|(epoch, cut)| Progress { epoch, cut, needs: cut }),
             waiting_for: (!is_behind).then(|| self.inlet.slowest()),
-            failure: self.state.failure(),
+            // A failure below the floor is of a forgotten gap. The copy loads again, and may yet finish any later cut.
+            failure: self.state.failure().filter(|failure| failure.cut >= floor),
             evaluable: self.state.evaluable(),
             evaluable_tenants: self.tenant_trials.evaluable(),
+            failed_trials: self.tenant_trials.failed().take_while(|_| self.span.is_staged).collect(),
             is_failure_final: matches!(self.state, State::Failed { is_final: true, .. }),
+            is_failure_heavy: matches!(self.state, State::Failed { is_heavy: true, .. }),
             process_memory: self.setup.is_ulimited.then_some(self.setup.program.memory),
             counters: self.runner.counters(),
             ..Report::default()
@@ -514,7 +569,7 @@ impl Role for ProgramNode {
             .min(self.absences.fetch.as_mut().map_or(Instant::NEVER, |fetch| fetch.inlet.poll(io)))
             .min(self.inlet.poll(io));
         self.tell_relays(io);
-        let awaits_others = self.absences.fetch.is_some() || self.tenant_trials.is_running();
+        let awaits_others = self.absences.fetch.is_some() || self.tenant_trials.is_running() || heavy_cut.is_some();
         if self.outlet.is_caught_up() && self.runner.awaits_only_input() && !awaits_others {
             self.inlet.awaited(&self.relays).for_each(|link| io.defer_until_readable(link));
         }

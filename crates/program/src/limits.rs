@@ -3,6 +3,7 @@
 //! A gap at a served cut would void cursors. Yet no two evaluations count quite alike: a load does at once what many steps have done.
 //! So only a *new* cut is held to the program's limits. A copy that starts is told the latest
 //! cut, and *replays* those up to there with a margin. If one exceeds even that, no evaluation can have finished it, and the failure is *final*.
+//! The margin is on top of the highest `memory` that the program has had, as a restart may have lowered that.
 //!
 //! The first new cut is held to the limits again. So a program that has come to exceed them fails there, where it costs no cursor.
 
@@ -43,6 +44,8 @@ pub(crate) struct Limits {
     pub(crate) work: u64,
     /// How much of a step one tenant may take.
     pub(crate) turn: Option<Arc<Turn>>,
+    /// Whether tenants go without their usual turns, as in a replay. The node must then be free to hear of a gap during any step.
+    pub(crate) lacks_turns: bool,
 }
 
 impl Limits {
@@ -54,7 +57,11 @@ impl Limits {
 
 impl Setup {
     pub(crate) fn limits(&self, standing: Standing) -> Limits {
-        let [memory, work] = [self.program.memory, self.work].map(|it| it.saturating_mul(self.share.weight.into()));
+        let bases = match standing {
+            Standing::New => [self.program.memory, self.work],
+            _ => [self.highest_memory, self.work.max(self.highest_memory)],
+        };
+        let [memory, work] = bases.map(|it| it.saturating_mul(self.share.weight.into()));
         let (memory, ceiling) = (memory.min(self.ulimit), self.ulimit.saturating_add(self.ulimit / 4));
         let (memory, work) = match standing {
             Standing::New => (memory.min(self.new_cut_memory), work),
@@ -64,7 +71,7 @@ impl Setup {
             }
             Standing::Finished => (memory.saturating_mul(FINISHED_MEMORY), work),
         };
-        Limits { memory: memory.min(ceiling), ceiling, work, turn: None }
+        Limits { memory: memory.min(ceiling), ceiling, work, turn: None, lacks_turns: false }
     }
 }
 
@@ -75,10 +82,14 @@ impl ProgramNode {
         self.own_gaps.first_cut(epoch).max(self.published.filter(|&(of, _)| of == epoch).map(|(_, cut)| cut))
     }
 
-    /// The last cut that the evaluator can be given now, as the next has other limits. `None` while it has its load.
+    /// The last cut that the evaluator can be given now, as the next has other limits. `None` while it has its load, or a tenant's return.
     pub(crate) fn admissible(&self) -> Option<Cut> {
+        if self.absences.returning.is_some() {
+            return None;
+        }
         let Some(written) = self.cut else { return self.inlet.released().is_none().then_some(self.last_cut()) };
-        Some(self.replays_through().filter(|&last| written < last).unwrap_or(Cut(u64::MAX)).min(self.last_cut()))
+        let bounds = self.replays_through().filter(|&last| written < last).into_iter().chain(self.closing_round());
+        Some(bounds.fold(self.last_cut(), Cut::min))
     }
 
     /// That of the cuts which the evaluator has, or gets next.
@@ -102,7 +113,8 @@ impl ProgramNode {
     pub(crate) fn apply_limits(&mut self) {
         let standing = self.standing();
         let turn = self.turn(standing);
-        self.runner.limit(Limits { turn, ..self.setup.limits(standing) });
+        let lacks_turns = standing == Standing::Replayed && self.setup.turn.is_some();
+        self.runner.limit(Limits { turn, lacks_turns, ..self.setup.limits(standing) });
         if self.cut.is_none() && self.runner.next_cut().is_some() {
             self.runner.patience().lower_to(match standing {
                 Standing::Finished => FINISHED_PATIENCE.saturating_mul(self.load_patience.max(Patience::LOAD)),

@@ -9,8 +9,9 @@
 use std::collections::VecDeque;
 
 use cutwater_datalog::{plan::RelationId, preserved::Preserved, profile::Profile};
-use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, WorkLimit};
+use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, StepCost, WorkLimit};
 use cutwater_protocol::Cut;
+use cutwater_rows::Changes;
 use cutwater_runtime::{Instant, Io, Job};
 use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Arrival, Delta};
@@ -52,6 +53,7 @@ pub(crate) struct Runner {
     output_bytes: usize,
     /// The evaluator's count of undefined expressions, as of its last return.
     undefined: u64,
+    step_cost: StepCost,
     /// Its profile, as of when a worker thread last took it.
     profile: Profile,
 }
@@ -79,6 +81,7 @@ impl Runner {
             output: VecDeque::new(),
             output_bytes: 0,
             undefined: 0,
+            step_cost: StepCost::default(),
             profile: Profile::default(),
         }
     }
@@ -103,7 +106,7 @@ impl Runner {
             (self.unfinished, self.queued, self.input_bytes) = (self.queued, 0, 0);
         }
         let unfinished = self.unfinished;
-        if is_large {
+        if is_large || self.limits.lacks_turns {
             self.profile = evaluator.profile();
             let steps = self.steps.clone();
             self.worker = Some(Job::start(io, move || {
@@ -133,11 +136,11 @@ impl Runner {
         for output in outputs {
             match &output {
                 Output::Rows(_, changes) => self.output_bytes += changes.weight(),
-                Output::End => (self.unfinished, self.is_loading) = (self.unfinished - 1, false),
+                Output::End(_) => (self.unfinished, self.is_loading) = (self.unfinished - 1, false),
             }
             self.output.push_back(output);
         }
-        self.undefined = evaluator.undefined();
+        (self.undefined, self.step_cost) = (evaluator.undefined(), evaluator.step_cost());
         self.exhausted = evaluator.exhausted();
         self.evaluator = self.exhausted.is_none().then_some(evaluator);
     }
@@ -187,11 +190,22 @@ impl Runner {
         let cut = self.cuts[0];
         match &output {
             Output::Rows(_, changes) => self.output_bytes -= changes.weight(),
-            Output::End => {
+            Output::End(_) => {
                 self.cuts.pop_front();
             }
         }
         Some((cut, output))
+    }
+
+    /// If the next part is the end of a result: its cut, and what that has taken.
+    pub(crate) fn next_end(&self) -> Option<(Cut, StepCost)> {
+        let &Output::End(cost) = self.output.front()? else { return None };
+        Some((self.cuts[0], cost))
+    }
+
+    /// What its latest step has taken.
+    pub(crate) fn step_cost(&self) -> StepCost {
+        self.step_cost
     }
 
     pub(crate) fn has_output(&self) -> bool {
@@ -263,7 +277,7 @@ fn push_input(input: Vec<Arrival>, evaluator: &mut dyn Evaluator) {
 
 /// Pulls until `unfinished` results are complete, or reach this size, or have taken a step's work.
 /// With none unfinished, runs the deferred cleanup.
-fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<Part> {
+fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<Output<Changes>> {
     let (mut parts, mut bytes, enough) = (Vec::new(), 0, evaluator.work() + STEP_WORK);
     if unfinished == 0 {
         assert_eq!(evaluator.pull(), None, "a result without a cut");
@@ -278,7 +292,10 @@ fn pull(evaluator: &mut DeltaRules, mut unfinished: usize, limit: usize) -> Vec<
             Part::End if evaluator.work() >= enough => unfinished = 0,
             Part::End => unfinished -= 1,
         }
-        parts.push(part);
+        parts.push(match part {
+            Part::Rows(relation, changes) => Output::Rows(relation, changes),
+            Part::End => Output::End(evaluator.step_cost()),
+        });
     }
     parts
 }

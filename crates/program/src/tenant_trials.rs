@@ -37,6 +37,8 @@ pub(crate) struct TenantTrials {
     next_long: Instant,
     /// When next to look whether memory has been freed.
     next_look: Instant,
+    /// How many times the limit of work a tenant's first trial may take.
+    pub(crate) least_patience: u64,
 }
 
 #[derive(Default)]
@@ -45,12 +47,12 @@ struct Waiting {
     is_open: bool,
     /// How often it has failed again without having been evaluated in between.
     relapses: u32,
-    /// Whether its inputs have changed in the cut that is coming, and in any since its last trial began.
+    /// Whether its inputs have changed in the cut that is coming, and in any since its last trial began that was not cut short.
     is_changing: bool,
     has_changed: bool,
     /// Whether its last trial ended for lack of time or of work.
     needs_longer: bool,
-    /// How many times the limit of work it has beyond the first.
+    /// How many times the limit of work it has beyond the least.
     extra_patience: u64,
     /// When that may next be raised, and a trial be repeated for it.
     next_raise: Instant,
@@ -59,6 +61,9 @@ struct Waiting {
     /// When that began, and when the next may.
     last_began: Instant,
     due: Instant,
+    /// The cut of that, and whether it has failed.
+    tried: Option<(Epoch, Cut)>,
+    has_failed: bool,
     succeeded: Option<(Epoch, Cut, u64)>,
 }
 
@@ -82,6 +87,12 @@ impl TenantTrials {
             .iter()
             .filter_map(|(tenant, it)| Some((tenant.clone(), it.succeeded.filter(|_| it.is_open)?)))
             .collect()
+    }
+
+    /// Likewise those whose rows have not changed since a trial failed, with its cut.
+    pub(crate) fn failed(&self) -> impl Iterator<Item = (Arc<str>, (Epoch, Cut))> {
+        let failed = self.waiting.iter().filter(|(_, it)| it.is_undecided() && it.has_failed && !it.has_changed);
+        failed.filter_map(|(tenant, it)| Some((tenant.clone(), it.tried?)))
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -128,6 +139,8 @@ impl TenantTrials {
             } else {
                 let waiting = self.waiting.get_mut(&tenant).expect("it waits");
                 (waiting.needs_longer, waiting.due) = (true, now + time);
+                // The next short one has more time, so nobody waits for the long one's end.
+                waiting.has_changed |= self.long.is_some();
                 trial.give_up(io);
             }
         }
@@ -181,11 +194,17 @@ impl TenantTrials {
         if now < due {
             return due;
         }
+        waiting.has_failed &= !waiting.has_changed;
         (waiting.has_changed, waiting.others_bytes) = (false, tenants_bytes(setup, &profile()));
-        waiting.last_began = now;
+        (waiting.last_began, waiting.tried) = (now, Some(start));
         tracing::debug!(tenant = &**tenant, %cut, "a trial begins");
-        let mut trial =
-            Trial::new(now, setup, start, Filter::Only(tenant.clone()), waiting.extra_patience.saturating_add(1));
+        let mut trial = Trial::new(
+            now,
+            setup,
+            start,
+            Filter::Only(tenant.clone()),
+            waiting.extra_patience.saturating_add(self.least_patience),
+        );
         trial.runner.limit(setup.limits(Standing::New).less(waiting.others_bytes));
         self.short = Some((tenant.clone(), trial));
         Instant::START
@@ -198,10 +217,14 @@ impl Waiting {
     }
 
     fn conclude(&mut self, now: Instant, trial: &Trial, outcome: Outcome) {
+        self.has_failed |= matches!(outcome, Outcome::Failed | Outcome::OutOfWork) && trial.began >= self.last_began;
         match outcome {
             Outcome::Evaluated(cut) if cut >= self.failed_at => {
-                self.succeeded =
-                    Some((trial.epoch, cut, trial.runner.profile().rules.values().map(|cost| cost.work).sum()))
+                // A turn counts some work several times over.
+                let work = trial.runner.profile().rules.values().map(|cost| cost.work).sum::<u64>();
+                let work = work.max(trial.runner.step_cost().longest_turn).max(1);
+                // Among the others' rows, its own may take more work. So it asks for twice as much after each return that has failed.
+                self.succeeded = Some((trial.epoch, cut, work.saturating_mul(2u64.saturating_pow(self.relapses))))
             }
             Outcome::Failed if trial.began >= self.last_began => self.needs_longer = false,
             // A later one, of other rows, may have been given up for this one.

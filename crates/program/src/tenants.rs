@@ -16,16 +16,10 @@ use cutwater_stream::Arrival;
 
 use crate::{
     ProgramNode,
-    filter::{Fetch, Fetched, Filter, rows_of},
+    filter::{Fetch, Fetched, Filter, note_writers, rows_of},
     limits::Standing,
+    returns::Return,
 };
-
-/// Once so many tenants' gaps begin at one cut, the cause is likely to be common to all, and the next failure is one for all.
-pub(crate) const MOST_AT_ONE_CUT: usize = 16;
-/// The same once so many are open.
-pub(crate) const MOST_OPEN: usize = 256;
-/// A tenant that returns has a turn that is longer by so many times the work of its trial.
-const RETURN_MARGIN: u64 = 4;
 
 /// Who is absent from the cuts that one evaluator has been given.
 #[derive(Default)]
@@ -38,6 +32,9 @@ pub(crate) struct Absences {
     pub(crate) undeleted: Tenants,
     /// The cuts at which it is given a tenant's rows to delete.
     pub(crate) departures: BTreeSet<Cut>,
+    pub(crate) returning: Option<Return>,
+    /// The last of them at which tenants came back, from an input's gaps too, and those tenants.
+    pub(crate) last_back: (Cut, Tenants),
     pub(crate) fetch: Option<Box<Fetch>>,
     /// The first of them.
     pub(crate) load: Option<Cut>,
@@ -76,11 +73,15 @@ impl ProgramNode {
             });
         }
         let limit = self.admissible().map(|limit| limit.min(self.absences_known_through()));
-        let Some(arrival) = limit.and_then(|limit| self.release(limit)) else { return Ok(Intake::Nothing) };
+        let notes_suspects = self.notes_suspects();
+        let Some(mut arrival) = limit.and_then(|limit| self.release(limit)) else { return Ok(Intake::Nothing) };
         if let Some(gap) = self.gap_start() {
             return Ok(Intake::Gap(gap));
         }
         let columns = &self.setup.program.tenant_columns;
+        if notes_suspects {
+            note_writers(columns, &mut arrival, &mut self.rounds.suspects);
+        }
         let filter = Filter::Without(self.absences.latest.clone());
         let delta = match filter.apply(columns, arrival, |tenant| self.tenant_trials.note_change(tenant)) {
             Arrival::Cut(delta) => delta,
@@ -112,6 +113,12 @@ impl ProgramNode {
         let (epoch, after) = (self.inlet.epoch().expect("it has released a cut"), &self.absences.latest);
         tracing::info!(%cut, leaving = ?(after - &before), returning = ?(&before - after), "tenants' gaps begin or end");
         self.absences.departures.extend((!after.is_subset(&before)).then_some(cut));
+        let back = &before - after;
+        let tenants = &back & &self.own_gaps.tenants_at(cut.previous());
+        if !back.is_empty() {
+            self.absences.last_back = (cut, back);
+        }
+        self.absences.returning = (!tenants.is_empty()).then_some(Return { cut, tenants });
         self.absences.fetch = Some(Box::new(Fetch::new(&self.setup, epoch, delta, &before, after)));
         Ok(Intake::Again)
     }
@@ -160,26 +167,31 @@ impl ProgramNode {
         })
     }
 
-    /// Whether one more tenant may have a gap from this cut on.
-    pub(crate) fn may_leave_out_another(&self, cut: Cut) -> bool {
-        let open = self.own_gaps.tenants_at(cut);
-        open.len() < MOST_OPEN && open.difference(&self.own_gaps.tenants_at(cut.previous())).count() < MOST_AT_ONE_CUT
-    }
-
-    /// How much of its next step one tenant may take. A replay has no turns, as its cuts may have been served.
+    /// How much of its next step one tenant may take. It is more at the cut of its return.
     pub(crate) fn turn(&self, standing: Standing) -> Option<Arc<Turn>> {
-        let usual = self.setup.turn.as_ref().filter(|_| standing == Standing::New)?;
-        let attempts = &self.own_gaps.notice()?.attempts;
-        // Nobody waits for a staged version, and everybody for a load. But a tenant that fails elsewhere must not keep a revision out.
-        let is_for_all = self.cut.is_some() && !self.span.is_staged;
-        if attempts.is_empty() {
-            return is_for_all.then(|| usual.clone());
+        let (usual, attempts) = (self.setup.turn.as_ref()?, &self.own_gaps.notice()?.attempts);
+        let longer = |tenant: &Arc<str>| (tenant.clone(), usual.work.saturating_add(self.extra_work(tenant)));
+        let turn = |work_of, work| Some(Arc::new(Turn { time: usual.time, work_of, work }));
+        let returning = self.absences.returning.as_ref().map(|it| it.tenants.iter().map(longer).collect());
+        let written = self.cut.or(self.return_load().map(Cut::previous));
+        let was_new = self.turns_after.is_some_and(|after| written >= Some(after));
+        // A replay's cuts may have been served. A return has a turn even so, as that only makes a load of its step.
+        if standing == Standing::Finished || standing != Standing::New && !was_new {
+            return turn(returning?, u64::MAX);
         }
-        let longer = |work: u64| usual.work.saturating_add(work.saturating_mul(RETURN_MARGIN));
-        let work_of = attempts.iter().map(|(tenant, attempt)| (tenant.clone(), longer(attempt.work))).collect();
-        let has_turns = (is_for_all || self.span.is_staged)
-            && self.unwritten_from().is_none_or(|cut| self.may_leave_out_another(cut));
-        has_turns
-            .then(|| Arc::new(Turn { time: usual.time, work_of, work: if is_for_all { usual.work } else { u64::MAX } }))
+        if !attempts.is_empty() && self.unwritten_from().is_some_and(|cut| !self.may_leave_out(cut, 1)) {
+            return None;
+        }
+        // Nobody waits for a staged version. But a tenant that fails elsewhere must not keep a revision out.
+        if self.span.is_staged {
+            return turn(attempts.keys().map(longer).collect(), u64::MAX);
+        }
+        // A load has all the rows of every tenant, and only a trial tells how much work those may take.
+        if self.cut.is_none() {
+            self.return_load()?;
+            let tried = self.absent_from_stream().into_iter().filter(|tenant| attempts.contains_key(tenant));
+            return turn(tried.map(|tenant| longer(&tenant)).collect(), u64::MAX);
+        }
+        returning.map_or_else(|| Some(usual.clone()), |returning| turn(returning, usual.work))
     }
 }

@@ -79,7 +79,7 @@ impl Trial {
         let deadline = deadline.min(self.runner.run(io)?);
         let deadline = if is_full && self.runner.has_room() { Instant::START } else { deadline };
         while let Some((cut, part)) = self.runner.pop() {
-            if let Output::End = part {
+            if let Output::End(_) = part {
                 return Ok(Outcome::Evaluated(cut));
             }
         }

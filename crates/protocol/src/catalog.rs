@@ -12,17 +12,17 @@
 //! has it. Any other may be left from a history that was undone.
 //!
 //! No catalog goes from one cluster to another. A supervisor names the [`ClusterId`] of its catalog, and only one of the replica's own
-//! cluster is asked for it. A replica tells each supervisor its own id and its [`History`](crate::History): at first, at each new branch,
+//! cluster is asked for it. A replica tells each supervisor its own id and its [`History`]: at first, at each new branch,
 //! and ahead of each catalog.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use cutwater_runtime::{Build, Incarnation, NodeId};
 use cutwater_topology::{Catalog, Network, RevisionId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterId;
+use crate::{ClusterId, ConfirmedWrite, History, SeenCut};
 
 /// Names a catalog without its contents. The default is that of a registry which has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,23 @@ pub enum FromSupervisor {
         processes: usize,
         /// How it is.
         report: HostReport,
+    },
+    /// Once on each link, when the replica has named its cluster. One that is starting may wait for it, and one that has gone on
+    /// [says](crate::log::envelope::Notice::Undone) if it lacks a cut.
+    Testimony {
+        /// Its host's name.
+        host: String,
+        /// The latest cut that each witness on that host has seen.
+        seen: Vec<SeenCut>,
+        /// The branches in the folders of its log servers, if those are of the replica's cluster.
+        histories: Vec<History>,
+    },
+    /// Before the testimony, and whenever there are new ones.
+    Confirmed {
+        /// Its host's name.
+        host: String,
+        /// The latest writes that its gateways have confirmed, as far as they are new on this link.
+        writes: Vec<ConfirmedWrite>,
     },
     /// Asks the cut log's leader for a [`Notice::Probed`](crate::log::envelope::Notice::Probed). Other replicas do not answer.
     Probe {
@@ -89,6 +106,8 @@ pub struct HostReport {
     pub free_bytes: Option<u64>,
     /// Its `--retention`, or the default; but none if it has joined without that flag.
     pub retention: Option<Duration>,
+    /// The hosts that are known to have a history which the cluster has lost. The replica that hears this may add the sender.
+    pub lost_history_on: BTreeSet<String>,
 }
 
 /// A node cannot start, as something else has its port.

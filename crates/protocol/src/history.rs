@@ -13,7 +13,7 @@ use cutwater_runtime::{Address, Incarnation, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
-use crate::{BranchId, EntryId};
+use crate::{BranchId, Cut, EntryId, Epoch, Lineage};
 
 /// The branches that a folder has, and how far it has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,36 @@ impl History {
     fn refutes(&self, other: &History) -> bool {
         let mut branches = self.branches.iter().flatten();
         branches.any(|(&id, branch)| (branch.is_taken || self.is_beyond(branch)) && other.has_bypassed(id, branch))
+    }
+}
+
+/// A cut that a host has heard of, and so one that was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SeenCut {
+    /// Its epoch. Each cluster has another.
+    pub epoch: Epoch,
+    /// When it was taken, in milliseconds since 1970.
+    pub time: u64,
+    /// Its number.
+    pub cut: Cut,
+    /// Its branch in the [`Lineage`].
+    pub branch: Option<BranchId>,
+}
+
+impl SeenCut {
+    /// Whether it was taken after another of its cluster. Along one history neither time nor number goes back, whatever the clocks
+    /// do. The time comes first so that a history which was given up, and has the higher numbers, is before the one that has gone on.
+    pub fn is_after(self, other: SeenCut) -> bool {
+        self.epoch == other.epoch && (self.time, self.cut) > (other.time, other.cut)
+    }
+
+    /// Whether a history of its cluster has gone on without it, going by that one's `latest` cut and lineage. A replica that only lags
+    /// never shows that.
+    pub fn is_undone_by(self, latest: SeenCut, lineage: &Lineage) -> bool {
+        match self.cut <= latest.cut {
+            true => self.epoch == latest.epoch && lineage.branch_at(self.cut) != self.branch,
+            false => latest.is_after(self),
+        }
     }
 }
 
@@ -155,6 +185,25 @@ mod tests {
             (moved, true),
         ] {
             assert_eq!([present.is_forked_from(&other), other.is_forked_from(&present)], [is_forked; 2], "{other:?}");
+        }
+    }
+
+    #[test]
+    fn a_cut_is_undone_once_another_has_its_number_or_an_earlier_one_a_later_time() {
+        let seen = |cut, time, id| SeenCut { epoch: Epoch::default(), time, cut: Cut(cut), branch: Some(BranchId(id)) };
+        let mut lineage = Lineage::default();
+        lineage.push(Cut(1), BranchId(7));
+        lineage.push(Cut(5), BranchId(8));
+        for (cut, is_undone) in [
+            (seen(4, 40, 7), false),
+            (seen(6, 100, 8), false),
+            (seen(9, 100, 9), false),
+            (SeenCut { epoch: Epoch { began: 1, nonce: 1 }, ..seen(5, 50, 7) }, false),
+            (seen(5, 50, 7), true),
+            (seen(5, 500, 7), true),
+            (seen(9, 90, 7), true),
+        ] {
+            assert_eq!(cut.is_undone_by(seen(6, 100, 8), &lineage), is_undone, "{cut:?}");
         }
     }
 

@@ -17,6 +17,7 @@
 
 mod behind;
 pub mod catalog;
+mod confirmed;
 pub mod examine;
 pub mod files;
 mod gap;
@@ -32,10 +33,11 @@ mod waiting;
 pub mod watch;
 
 pub use behind::{Behind, BehindDigest, BehindFrom, Partial, SourcePositions};
+pub use confirmed::{Ancestry, ConfirmedWrite, Seen};
 pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{Attempt, GapNotice, Gaps, Marks, StreamGaps, Tenants};
-pub use history::{Branch, Branches, History, LogEnd, Succession};
+pub use history::{Branch, Branches, History, LogEnd, SeenCut, Succession};
 pub use ids::{ClusterId, EntryId, Head, Mark};
 pub use lineage::{BranchId, Lineage};
 pub use offer::{Cause, Offer, Stop};

@@ -24,7 +24,4 @@ pub struct Pong {
     pub well: Vec<NodeId>,
     /// How many of those could take more clients.
     pub calm: usize,
-    /// The version of the catalog that has brought the latest revocation of tokens.
-    #[serde(default)]
-    pub revoked_in: u64,
 }

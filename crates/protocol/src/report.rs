@@ -8,7 +8,7 @@ use cutwater_runtime::{Build, Incarnation};
 use cutwater_topology::{Publisher, RevisionId, SourceId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, Epoch, Position};
+use crate::{Cut, Epoch, Position, Tenants};
 
 /// The time between two reports.
 pub const INTERVAL: Duration = Duration::from_secs(1);
@@ -25,12 +25,18 @@ pub struct Report {
     pub failure: Option<Failure>,
     /// Whether that is beyond what any evaluation may have taken for that cut.
     pub is_failure_final: bool,
+    /// Whether it is beyond what any evaluation may have taken without a permit.
+    pub is_failure_heavy: bool,
+    /// A heavy cut that a program's copy has evaluated, and may finish only once the cut log has recorded that.
+    pub heavy_cut: Option<(Epoch, Cut)>,
     /// The memory that a process of a program may count, if its `ulimit` makes that less than the program's.
     pub process_memory: Option<u64>,
     /// A cut within its gap that a program's copy has been able to evaluate from scratch.
     pub evaluable: Option<(Epoch, Cut)>,
     /// The same for tenants that have gaps of their own, each with the work that it took.
     pub evaluable_tenants: BTreeMap<Arc<str>, (Epoch, Cut, u64)>,
+    /// In a staged version, the tenants whose rows have not changed since their trials failed, each with the cut that was tried.
+    pub failed_trials: BTreeMap<Arc<str>, (Epoch, Cut)>,
     /// Which incarnation of its node it is, which the reporter fills in.
     pub incarnation: Incarnation,
     /// The version of its catalog, which the reporter fills in.
@@ -52,6 +58,8 @@ pub struct Report {
     pub floor_hold: Option<FloorHold>,
     /// What only a log server has.
     pub log: Option<LogReport>,
+    /// The servers that share a log with a log server, and that it does not hear.
+    pub unheard: Vec<cutwater_runtime::NodeId>,
     /// The sources that a log server leads.
     pub sources: Vec<(SourceId, SourceReport)>,
     /// Its [`Clock::cpu_wait`](cutwater_runtime::Clock::cpu_wait), which the reporter fills in. The pace of cuts follows it.
@@ -108,6 +116,9 @@ pub struct Failure {
     /// The tenant whose rows are the cause, if the program can go on without them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<Arc<str>>,
+    /// More tenants, whose gaps are to begin with that one's.
+    #[serde(default, skip_serializing_if = "Tenants::is_empty")]
+    pub others: Tenants,
 }
 
 /// Why a program has failed.
@@ -130,6 +141,11 @@ pub enum Cause {
 }
 
 impl Failure {
+    /// All whose gaps are to begin with it. There are none if it is for all.
+    pub fn tenants(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.tenant.iter().chain(&self.others)
+    }
+
     /// Whether the cut took too much work.
     pub fn is_of_work(&self) -> bool {
         self.cause == Cause::Work
@@ -175,6 +191,8 @@ pub struct HostStatus {
     pub is_avoided: bool,
     /// How many processes its supervisor has, unless that is silent.
     pub processes: Option<usize>,
+    /// Whether it knows of a history that the cluster has lost. The catalog may then not list it.
+    pub has_lost_history: bool,
 }
 
 /// How a host is.

@@ -35,6 +35,7 @@ mod ingest;
 mod prefetch;
 mod recompute;
 mod registry_client;
+mod reload;
 mod revisions;
 mod schedule;
 mod spool;
@@ -60,6 +61,7 @@ use self::{
     ingest::{InputStreams, NO_LIMIT, PositionReader},
     recompute::Recomputations,
     registry_client::RegistryClient,
+    reload::Reload,
     schedule::{LagLimit, Tenants},
     subscribe::Watches,
 };
@@ -80,6 +82,7 @@ pub struct QueryEvaluator {
     positions: PositionReader,
     checkpoint: Checkpoint,
     reporter: Reporter,
+    reload: Reload,
     /// What it last reported of revisions. A rollout waits for that, so a change is reported at once.
     reported: (RevisionId, Option<RevisionId>),
     is_standby: bool,
@@ -143,6 +146,7 @@ impl QueryEvaluator {
             positions: PositionReader::default(),
             registry_client: RegistryClient::new(io, &catalog),
             reporter: Reporter::new(&catalog),
+            reload: Reload::new(io.now(), catalog.clone(), me),
             inputs: InputStreams::new(catalog, me, shard, resume),
             next_heartbeat: Instant::START,
             next_report: Instant::START,
@@ -268,19 +272,33 @@ impl QueryEvaluator {
 
 impl Reconfigure for QueryEvaluator {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
+        self.reload.catalog = catalog.clone();
+        if self.reload.is_pending() {
+            return Ok(());
+        }
         self.reporter.reconfigure(catalog);
         self.tenants.reconfigure(catalog);
-        self.inputs.reconfigure(io, catalog.clone(), self.tenants.applied())
+        self.inputs.reconfigure(io, catalog.clone(), self.tenants.applied()).or_else(|it| self.reload.begin(io, it))
     }
 }
 
 impl Role for QueryEvaluator {
     fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
-        self.route(io, link, event).inspect_err(|fatal| review_manifest(io, fatal))
+        if self.reload.is_pending() {
+            io.close(link);
+            return Ok(());
+        }
+        self.route(io, link, event)
+            .inspect_err(|fatal| review_manifest(io, fatal))
+            .or_else(|it| self.reload.begin(io, it))
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
-        self.advance(io).inspect_err(|fatal| review_manifest(io, fatal))
+        if self.reload.is_pending() {
+            return self.finish_reload(io);
+        }
+        let deadline = self.advance(io).inspect_err(|fatal| review_manifest(io, fatal));
+        deadline.or_else(|fatal| self.reload.begin(io, fatal).map(|()| Instant::START))
     }
 }
 

@@ -4,7 +4,8 @@
 //!
 //! The floor waits for each acknowledged answer below it. So if a tenant's own queries keep it from coming to such a cut for
 //! `Limits::tenant_lag`, the answer is postponed: the floor goes on, and the tenant saves the answer when it gets there.
-//! The tenant's rows at that cut are first [kept](crate::recompute) on the disk, for a restart.
+//! The tenant's rows at that cut are [kept](crate::recompute) on the disk after half that time, and the answer is saved from
+//! them if it can be. So is at once an answer that no diffs lead back to.
 //!
 //! A tenant that has come to the cut reads the answer between two turns of its task. While one of those lasts, it is *stalled*: its
 //! reads take no slot from others, and are postponed by the same rule. Its gap answers are given up instead.
@@ -12,6 +13,8 @@
 //! Every copy writes the same, and the commands are idempotent. So nothing is remembered across a restart, and each
 //! command is retried until it succeeds or is no longer needed. The registry says at which offset of an answer to go
 //! on. A copy whose piece arrives second backs off, which leaves the work to the other.
+//!
+//! But a copy that has missed a gap has other rows at its cuts. So no copy goes on with an answer whose size or first bytes are unlike its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -19,7 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_log_client::Client;
+use cutwater_log_client::{Client, Download};
 use cutwater_protocol::{
     Cut, Epoch, QueryId,
     log::{AnswerId, Command, GapAnswerPiece, PAGE_BYTES, Reply, Request},
@@ -104,7 +107,10 @@ enum PendingRequest {
     /// Asks the same for a gap answer. If that is granted, those that its tenant owes are given up.
     Forgo(SavedAnswer),
     /// Asks for the piece after these bytes.
-    Fetch(SavedAnswer, Vec<u8>),
+    Fetch(SavedAnswer, Download),
+    /// As `Save` and `Fetch`, for a tenant's kept rows.
+    SaveRows(SavedAnswer, Bytes, u64),
+    FetchRows(SavedAnswer, Download),
     /// Seals some queries, until the answers that are acknowledged below those cuts have been saved.
     Seal(TenantId, Vec<(QueryId, Cut)>),
     DropGapAnswers(TenantId, Cut),
@@ -177,7 +183,7 @@ impl RegistryClient {
 
     /// Saves the answer that was requested at `cut`, and has been read as of `as_of`.
     pub(crate) fn save(&mut self, query: QueryId, cut: Cut, as_of: Cut, parts: &[SignedRows]) {
-        let Some(Reading { reason, tenant, prefix, .. }) = self.reading.remove(&(query, cut)) else { return };
+        let Some(Reading { reason, tenant, since, prefix }) = self.reading.remove(&(query, cut)) else { return };
         self.stalled.remove(&tenant);
         let answer = SavedAnswer { tenant, query, cut };
         let pending = if as_of == cut {
@@ -185,6 +191,8 @@ impl RegistryClient {
             let bytes = if prefix.is_empty() { bytes } else { [prefix, bytes].concat().into() };
             PendingRequest::Save(reason, answer, bytes, None)
         } else if reason == Reason::Acked {
+            // It may have to be recomputed instead.
+            self.awaited.entry(answer).or_insert(since);
             PendingRequest::Expire(answer)
         } else {
             return;
@@ -198,6 +206,14 @@ impl RegistryClient {
         if self.sending.insert((Reason::Acked, answer)) {
             self.schedule(Instant::START, PendingRequest::Save(Reason::Acked, answer, rows.pack(), None));
         }
+    }
+
+    pub(crate) fn save_rows(&mut self, rows: SavedAnswer, bytes: Bytes) {
+        self.schedule(Instant::START, PendingRequest::SaveRows(rows, bytes, 0));
+    }
+
+    pub(crate) fn fetch_rows(&mut self, rows: SavedAnswer) {
+        self.schedule(Instant::START, PendingRequest::FetchRows(rows, Download::default()));
     }
 
     /// Whether an answer of a tenant is being sent.
@@ -215,16 +231,22 @@ impl RegistryClient {
             let (is_postponed, is_stalled) =
                 (query.is_postponed(answer.cut), self.stalled.contains_key(&answer.tenant));
             let readable = answer.cut.max(tenants.history.start);
-            if !query.is_unsaved(answer.cut) || !is_stalled && tenants.cut(answer.tenant) >= readable {
+            let is_recomputed = is_to_be_recomputed(answer, tenants);
+            let is_readable = !is_stalled && !is_recomputed;
+            if !query.is_unsaved(answer.cut) || is_readable && tenants.cut(answer.tenant) >= readable {
                 self.unsaved.insert((Reason::Acked, answer));
                 continue;
             }
-            if !is_stalled && !tenants.is_working_towards(answer.tenant, readable) {
+            if is_readable && !tenants.is_working_towards(answer.tenant, readable) {
                 since = now;
-            } else if answer.cut <= ingested
-                && now - since >= limit
-                && (tenants.history.recomputed.keep_rows(answer.tenant, answer.cut)
-                    || now - since >= limit + KEEP_TIMEOUT)
+            }
+            let has_rows = (is_recomputed || now - since >= limit / 2)
+                && tenants.history.recomputed.keep_rows(answer.tenant, answer.cut);
+            if has_rows && now - since >= limit / 2 {
+                tenants.history.recomputed.save_rows(answer.tenant, answer.cut);
+            }
+            if answer.cut <= ingested
+                && now - since >= if has_rows { limit } else { limit + KEEP_TIMEOUT }
                 && !is_postponed
             {
                 self.schedule(now, PendingRequest::Postpone(answer));
@@ -259,7 +281,7 @@ impl RegistryClient {
     pub(crate) fn fetch(&mut self, answer: SavedAnswer) {
         let fetches = self.fetches.entry(answer.tenant).or_default();
         if fetches.running.len() < MAX_FETCHES && fetches.running.insert(answer) {
-            self.schedule(Instant::START, PendingRequest::Fetch(answer, Vec::new()));
+            self.schedule(Instant::START, PendingRequest::Fetch(answer, Download::default()));
         } else if !fetches.running.contains(&answer) {
             fetches.waiting.insert(answer);
         }
@@ -287,6 +309,13 @@ impl RegistryClient {
         while self.reading.len() + self.sending.len() < MAX_SAVES + without_slots
             && let Some((reason, answer @ SavedAnswer { tenant, query, cut })) = self.unsaved.pop_first()
         {
+            if reason == Reason::Acked && is_to_be_recomputed(answer, tenants) {
+                self.awaited.entry(answer).or_insert(now);
+                continue;
+            }
+            if reason == Reason::Acked && is_still_needed(answer, tenants, Query::needs_kept_rows) {
+                tenants.history.recomputed.fetch_rows(tenant, cut);
+            }
             let reading = self.reading.get(&(query, cut)).map(|reading| reading.reason);
             let is_needed = match reason {
                 Reason::Acked => is_still_needed(answer, tenants, |query, cut| {
@@ -310,7 +339,8 @@ impl RegistryClient {
                 self.awaited.entry(answer).or_insert(now);
             } else {
                 let acked = tenants.get(tenant).filter(|_| reason == Reason::Acked);
-                let prefix = acked.map(|tenant| tenant.prefix_of_acked(query, cut)).unwrap_or_default();
+                let prefix =
+                    acked.map(|tenant| tenant.prefix_of_acked(query, cut, tenants.history.floor)).unwrap_or_default();
                 self.reading.insert((query, cut), Reading { reason, tenant, since: now, prefix });
                 let request = ReadRequest::AsOf([query].into(), Vec::new());
                 tenants.request_read(tenant, cut, Requester::Save(query, cut), request);
@@ -354,9 +384,25 @@ impl RegistryClient {
             PendingRequest::Expire(answer) => Command::Expire(acked(answer, Query::is_unsavable)?),
             PendingRequest::Postpone(answer) => Command::Postpone(acked(answer, Query::is_unsaved)?),
             PendingRequest::Forgo(answer) => Command::Postpone(id(answer)?),
-            PendingRequest::Fetch(answer, ref bytes) => {
+            PendingRequest::Fetch(answer, ref download) => {
                 tenants.query(answer.tenant, answer.query)?.unfetched(answer.cut)?;
-                return Some(Request::Fetch { answer: id(answer)?, offset: bytes.len() as u64 });
+                return Some(download.request(id(answer)?));
+            }
+            PendingRequest::SaveRows(rows, ref bytes, offset) => {
+                tenants.get(rows.tenant)?.queries.values().find(|query| query.is_unsaved(rows.cut))?;
+                let (answer, size, bytes) = (id(rows)?, bytes.len() as u64, piece(bytes, offset));
+                Command::SaveRows(GapAnswerPiece {
+                    answer,
+                    since: rows.cut,
+                    size,
+                    offset,
+                    bytes,
+                    quota: 0,
+                    capacity: 0,
+                })
+            }
+            PendingRequest::FetchRows(rows, ref download) => {
+                return Some(download.request(id(rows)?));
             }
             PendingRequest::Seal(tenant, ref cuts) => {
                 Command::SealQueries { tenant: name(tenant)?, epoch, cuts: cuts.clone() }
@@ -366,6 +412,15 @@ impl RegistryClient {
     }
 
     fn handle_reply(&mut self, now: Instant, pending: PendingRequest, reply: Reply, tenants: &mut Tenants) {
+        let reply = match (&pending, reply) {
+            (PendingRequest::Save(_, _, bytes, _) | PendingRequest::SaveRows(_, bytes, _), Reply::Begun(part))
+                if part.begins(bytes) =>
+            {
+                Reply::Saving(part.size)
+            }
+            (_, Reply::Begun(_)) => Reply::Stale,
+            (_, reply) => reply,
+        };
         match (pending, reply) {
             (
                 pending @ (PendingRequest::Save(_, answer, ..)
@@ -388,8 +443,34 @@ impl RegistryClient {
                 }
                 self.complete(&pending);
             }
+            (pending @ PendingRequest::Save(reason, answer, ..), Reply::Stale) => {
+                tracing::info!(query = answer.query.0, cut = %answer.cut, "a copy with other gaps has begun to save this answer");
+                match reason {
+                    Reason::Gap => tenants.give_up_gap_answer(answer, false),
+                    Reason::Acked => self.schedule(now, PendingRequest::Postpone(answer)),
+                }
+                self.complete(&pending);
+            }
+            (PendingRequest::SaveRows(rows, bytes, _), reply) => match reply {
+                Reply::Saving(offset) => self.schedule(Instant::START, PendingRequest::SaveRows(rows, bytes, offset)),
+                Reply::Done | Reply::Stale => {}
+                Reply::QuotaExceeded(_) | Reply::Gone => {
+                    let tenant = tenants.get(rows.tenant).map(|tenant| &*tenant.name);
+                    tracing::info!(tenant, "the rows of a postponed answer do not fit the room for saved answers");
+                }
+                _ => self.schedule(now + RETRY, PendingRequest::SaveRows(rows, bytes, 0)),
+            },
+            (PendingRequest::FetchRows(rows, mut download), reply) => match reply {
+                Reply::Fetched(piece, size) => match download.push(&piece, size) {
+                    None => self.schedule(Instant::START, PendingRequest::FetchRows(rows, download)),
+                    whole => tenants.history.recomputed.set_fetched(rows.tenant, rows.cut, whole),
+                },
+                Reply::Gone => tenants.history.recomputed.set_fetched(rows.tenant, rows.cut, None),
+                _ => self.schedule(now + RETRY, PendingRequest::FetchRows(rows, download)),
+            },
             (PendingRequest::Tip, Reply::Tip(tip)) => {
                 (tenants.backlog.replayed, tenants.backlog.last_earlier) = (tip.cut, tip.last_earlier);
+                tenants.backlog.last_before_11 = tip.last_before_11;
             }
             (PendingRequest::Forgo(answer), Reply::Done) => tenants.give_up_gap_answers(answer.tenant),
             (PendingRequest::Forgo(_), _) => {}
@@ -402,9 +483,10 @@ impl RegistryClient {
             (PendingRequest::Save(reason, answer, bytes, _), _) => {
                 self.schedule(now + RETRY, PendingRequest::Save(reason, answer, bytes, None))
             }
-            (PendingRequest::Fetch(answer, mut bytes), Reply::Fetched(piece)) => {
-                tenants.append_fetched(answer, &mut bytes, &piece);
-                self.schedule(Instant::START, PendingRequest::Fetch(answer, bytes));
+            (PendingRequest::Fetch(answer, mut download), Reply::Fetched(piece, size)) => {
+                let is_unknown = download.push(&piece, size).is_some_and(|bytes| !tenants.set_fetched(answer, bytes));
+                let next = if is_unknown { now + RETRY } else { Instant::START };
+                self.schedule(next, PendingRequest::Fetch(answer, download));
             }
             (PendingRequest::Seal(tenant, cuts), Reply::Sealed { settled }) => {
                 let unsaved = |&(query, seal): &(QueryId, Cut)| {
@@ -431,6 +513,7 @@ impl RegistryClient {
     fn complete(&mut self, pending: &PendingRequest) {
         match pending {
             PendingRequest::Tip | PendingRequest::Postpone(_) | PendingRequest::Forgo(_) => {}
+            PendingRequest::SaveRows(..) | PendingRequest::FetchRows(..) => {}
             PendingRequest::Fail(_) => self.logged += 1,
             &PendingRequest::Save(reason, answer, ..) => _ = self.sending.remove(&(reason, answer)),
             &PendingRequest::Expire(answer) => _ = self.sending.remove(&(Reason::Acked, answer)),
@@ -452,6 +535,12 @@ impl RegistryClient {
 /// From which cut on a query has had a gap answer, if the registry is still to get that.
 fn gap_answer_since(SavedAnswer { tenant, query, cut }: SavedAnswer, tenants: &Tenants) -> Option<Cut> {
     tenants.get(tenant).filter(|tenant| tenant.live(query).is_some())?.gap_answers.due.get(&(cut, query)).copied()
+}
+
+/// Whether the floor waits for an acknowledged answer that only the streams can give.
+fn is_to_be_recomputed(answer: SavedAnswer, tenants: &Tenants) -> bool {
+    (tenants.history.floor..tenants.backlog.sealed).contains(&answer.cut)
+        && is_still_needed(answer, tenants, Query::needs_recomputing)
 }
 
 /// Whether an answer is an acknowledged one that its query has yet to have saved.

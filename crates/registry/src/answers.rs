@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use cutwater_protocol::log::{Reply, SavedPart};
 use serde::{Deserialize, Serialize};
 
 /// What has become of a query's answer at its acknowledged cursor.
@@ -27,16 +28,26 @@ pub(super) struct Answer {
     pub(super) size: u64,
     /// By their offsets.
     pieces: BTreeMap<u64, Bytes>,
+    /// As many of those as have been asked about.
+    #[serde(skip)]
+    checked: SavedPart,
 }
 
 impl Answer {
     pub(super) fn new(size: u64) -> Answer {
-        Answer { size, pieces: BTreeMap::new() }
+        Answer { size, pieces: BTreeMap::new(), checked: SavedPart::default() }
     }
 
     /// How many bytes have come.
     pub(super) fn end(&self) -> u64 {
         self.pieces.last_key_value().map_or(0, |(offset, piece)| offset + piece.len() as u64)
+    }
+
+    /// Tells a copy that asks where to go on what has come so far.
+    pub(super) fn begun(&mut self) -> Reply {
+        let later = self.pieces.range(self.checked.size..).map(|(_, piece)| &piece[..]);
+        self.checked = later.fold(self.checked, SavedPart::followed_by);
+        Reply::Begun(self.checked)
     }
 
     pub(super) fn is_whole(&self) -> bool {

@@ -3,7 +3,8 @@
 //! An acknowledged cut stays good beyond the retention, but the floor must move on. So the cut log first seals a cut here, after
 //! which nothing is acknowledged below it, and waits until each cursor that already is has had its answer saved, or has
 //! expired. All are entries of this one log, so an acknowledgement is either refused or waited for. An evaluator
-//! seals a single query in the same way, before it drops diffs ahead of the floor. The answer of a tenant that is far behind is
+//! seals a single query in the same way, before it drops diffs ahead of the floor. A cursor below that seal can still be acknowledged,
+//! since its answer can be recomputed until the floor comes. The answer of a tenant that is far behind is
 //! *postponed*: nothing waits for it any more, and it is saved once the tenant has come to the cut.
 //!
 //! A query may have several cursors: its own, and that of each subscription. Equal ones share an answer, by a reference count.
@@ -16,7 +17,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
-    Cut, Epoch, QueryId,
+    BehindDigest, Cut, Epoch, QueryId,
     log::{AnswerId, GapAnswerPiece, Reply},
 };
 use cutwater_rows::{Effects, Sign};
@@ -36,6 +37,25 @@ pub(super) struct KeptCursor {
     pub(super) references: u32,
     pub(super) answer: Saving,
     pub(super) is_postponed: bool,
+    /// Whether it was acknowledged below its query's seal. The diffs are gone then, so no later seal of the query waits for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_trimmed: bool,
+}
+
+/// Which seals refuse an acknowledgement.
+#[derive(Clone, Copy)]
+pub(super) enum Seals {
+    /// Only that of the floor.
+    OfFloor,
+    /// Those of single queries too.
+    All,
+}
+
+impl Seals {
+    /// No answer can be recomputed for a cursor at which tenants are behind.
+    pub(super) fn for_cursor(behind: BehindDigest) -> Seals {
+        if behind.is_nobody() { Seals::OfFloor } else { Seals::All }
+    }
 }
 
 impl KeptCursor {
@@ -56,12 +76,14 @@ impl Registry {
     /// The reply to `Request::Fetch`.
     pub fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
         let answer = self.sealed(id).and_then(|acked| self.cursors[&(id.query, acked)].saved());
-        answer.or_else(|| self.gap_answers.get(id)).map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset)))
+        let answer = answer.or_else(|| self.gap_answers.get(id)).or_else(|| self.kept_rows(id));
+        answer.map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset), answer.size))
     }
 
     /// Counts a reference to a cursor of a query.
     pub(super) fn retain_cursor(&mut self, id: QueryId, cursor: Cursor, effects: &mut Effects) {
-        let kept = self.cursors.entry((id, cursor)).or_default();
+        let is_trimmed = self.is_sealed(id, cursor);
+        let kept = self.cursors.entry((id, cursor)).or_insert(KeptCursor { is_trimmed, ..KeptCursor::default() });
         kept.references += 1;
         if kept.references == 1 {
             self.emit_cursor(id, cursor, effects, Sign::Insert);
@@ -124,8 +146,16 @@ impl Registry {
         self.cursors.get_mut(&(id, cursor)).expect("a cursor that is acknowledged")
     }
 
+    /// Whether it is too late to acknowledge a cursor for a query, as its answer there could not be saved.
+    pub(super) fn is_too_late(&self, id: QueryId, cursor: Cursor, seals: Seals) -> bool {
+        match seals {
+            Seals::OfFloor => Some(cursor) < self.seal,
+            Seals::All => self.is_sealed(id, cursor),
+        }
+    }
+
     /// Whether a cursor is below the seal of all queries, or of this one.
-    pub(super) fn is_sealed(&self, id: QueryId, cursor: Cursor) -> bool {
+    fn is_sealed(&self, id: QueryId, cursor: Cursor) -> bool {
         Some(cursor) < self.seal.max(self.seals.get(&id).copied())
     }
 
@@ -167,10 +197,15 @@ impl Registry {
 
     pub(super) fn grant(&mut self, id: &AnswerId, size: u64, effects: &mut Effects) -> Reply {
         let Some(acked) = self.awaited(id) else { return Reply::Done };
-        if let answer @ Saving::NotBegun = &mut self.kept(id.query, acked).answer {
-            *answer = Saving::Granted(Answer::new(size));
-            self.saved.add(&id.tenant, size);
-            self.shares.grant(&id.tenant, size);
+        match &mut self.kept(id.query, acked).answer {
+            answer @ Saving::NotBegun => {
+                *answer = Saving::Granted(Answer::new(size));
+                self.saved.add(&id.tenant, size);
+                self.shares.grant(&id.tenant, size);
+            }
+            Saving::Granted(answer) if answer.size != size => return Reply::Stale,
+            Saving::Granted(answer) if (1..size).contains(&answer.end()) => return answer.begun(),
+            _ => {}
         }
         self.continue_saving(id.query, acked, effects)
     }
@@ -196,11 +231,17 @@ impl Registry {
         Reply::Done
     }
 
-    pub(super) fn save_gap_answer(&mut self, piece: GapAnswerPiece, note: Bytes, effects: &mut Effects) -> Reply {
+    pub(super) fn save_gap_answer(
+        &mut self,
+        piece: GapAnswerPiece,
+        note: Bytes,
+        lasts: bool,
+        effects: &mut Effects,
+    ) -> Reply {
         let AnswerId { ref tenant, query, epoch, cut } = piece.answer;
         let is_live = self.queries.get(&query).is_some_and(|query| query.is_live_for(tenant));
         if is_live && Some((epoch, cut)) >= self.seal {
-            self.gap_answers.save(piece, note, effects)
+            self.gap_answers.save(piece, note, lasts, effects)
         } else {
             Reply::Gone
         }
@@ -242,6 +283,7 @@ impl Registry {
             self.shares.note_seal();
             self.seals.retain(|_, own| *own > cursor);
             self.gap_answers.seal(cursor, effects);
+            self.drop_needless_rows();
         }
         Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
     }
@@ -252,8 +294,8 @@ impl Registry {
             if self.queries.get(&id).is_some_and(|query| query.is_live_for(tenant)) {
                 let own = self.seals.entry(id).or_insert((epoch, cut));
                 *own = (epoch, cut).max(*own);
-                settled &=
-                    self.cursors_of(id).into_iter().all(|it| it >= (epoch, cut) || !self.unsaved.contains(&(it, id)));
+                let needs_diffs = |it| self.unsaved.contains(&(it, id)) && !self.cursors[&(id, it)].is_trimmed;
+                settled &= self.cursors_of(id).into_iter().all(|it| it >= (epoch, cut) || !needs_diffs(it));
             }
         }
         Reply::Sealed { settled }

@@ -4,7 +4,7 @@
 //! over. Those at one cut have as much room as the answers at acknowledged cursors. They take none of that, nor of another gap's:
 //! subscribers may depend on both gaps' answers at once.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
@@ -27,26 +27,35 @@ const OVERHEAD_BYTES: u64 = 64;
 
 type Key = (QueryId, Epoch, Cut);
 
-/// Formats 8 and 9 have `()` for a note.
+/// Formats 8 and 9 have `()` for a note and for a flag.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct GapAnswers<Note: Default = Bytes> {
-    answers: BTreeMap<Key, GapAnswer<Note>>,
+pub(super) struct GapAnswers<Note: Default = Bytes, Flag: Default = bool> {
+    answers: BTreeMap<Key, GapAnswer<Note, Flag>>,
     /// By the cut of the answers. None is empty.
     usage: BTreeMap<(Epoch, Cut), Usage>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct GapAnswer<Note: Default = Bytes> {
+struct GapAnswer<Note: Default = Bytes, Flag: Default = bool> {
     tenant: String,
     since: Cut,
     answer: Answer,
     #[serde(default)]
     note: Note,
+    /// Whether it lasts for just as long as its gap is of use, though its query fails or is deleted. Those from before format 11 do not.
+    #[serde(default)]
+    lasts: Flag,
 }
 
-impl From<GapAnswers<()>> for GapAnswers {
-    fn from(GapAnswers { answers, usage }: GapAnswers<()>) -> Self {
-        let noted = |GapAnswer { tenant, since, answer, .. }| GapAnswer { tenant, since, answer, note: Bytes::new() };
+impl From<GapAnswers<(), ()>> for GapAnswers {
+    fn from(GapAnswers { answers, usage }: GapAnswers<(), ()>) -> Self {
+        let noted = |GapAnswer { tenant, since, answer, .. }| GapAnswer {
+            tenant,
+            since,
+            answer,
+            note: Bytes::new(),
+            lasts: false,
+        };
         GapAnswers { answers: answers.into_iter().map(|(key, saved)| (key, noted(saved))).collect(), usage }
     }
 }
@@ -62,7 +71,21 @@ impl GapAnswers {
         (found.tenant == id.tenant && found.answer.is_whole()).then_some(&found.answer)
     }
 
-    pub(super) fn save(&mut self, piece: GapAnswerPiece, note: Bytes, effects: &mut Effects) -> Reply {
+    /// The cursors at which some queries had the answers that are kept. Subscribers may be waiting at any of them.
+    pub(super) fn cursors(&self, queries: impl Iterator<Item = QueryId>) -> Vec<RangeInclusive<(Epoch, Cut)>> {
+        let mut firsts = BTreeMap::new();
+        for (&(_, epoch, cut), saved) in queries.flat_map(|query| self.of(query)) {
+            let first = firsts.entry((epoch, cut)).or_insert(saved.since);
+            *first = saved.since.min(*first);
+        }
+        firsts.into_iter().map(|(last, first)| (last.0, first)..=last).collect()
+    }
+
+    fn of(&self, query: QueryId) -> impl Iterator<Item = (&Key, &GapAnswer)> {
+        self.answers.range((query, Epoch { began: 0, nonce: 0 }, Cut(0))..).take_while(move |(key, _)| key.0 == query)
+    }
+
+    pub(super) fn save(&mut self, piece: GapAnswerPiece, note: Bytes, lasts: bool, effects: &mut Effects) -> Reply {
         let GapAnswerPiece { answer: id, since, size, offset, bytes, quota, capacity } = piece;
         if self.get(&id).is_some() {
             return Reply::Done;
@@ -77,19 +100,22 @@ impl GapAnswers {
             return Reply::Gone;
         }
         self.usage.entry((id.epoch, id.cut)).or_default().add(&id.tenant, needed);
-        let saved =
-            self.answers.entry(key).or_insert(GapAnswer { tenant: id.tenant, since, answer: Answer::new(size), note });
+        let new = GapAnswer { tenant: id.tenant, since, answer: Answer::new(size), note: note.clone(), lasts };
+        let saved = self.answers.entry(key).or_insert(new);
         if !saved.answer.extend(offset, bytes) {
-            return if offset == 0 { Reply::Saving(saved.answer.end()) } else { Reply::Conflict };
+            return match offset {
+                0 if (saved.answer.size, &saved.note) != (size, &note) => Reply::Stale,
+                0 => saved.answer.begun(),
+                _ => Reply::Conflict,
+            };
         }
         saved.emit(key, Sign::Insert, effects);
         if saved.answer.is_whole() { Reply::Done } else { Reply::Saving(saved.answer.end()) }
     }
 
-    /// Drops a query's answers at the cuts that pass a test.
-    pub(super) fn drop_of(&mut self, query: QueryId, test: impl Fn(Cut) -> bool, effects: &mut Effects) {
-        let own = self.answers.range((query, Epoch { began: 0, nonce: 0 }, Cut(0))..).map(|(&key, _)| key);
-        for key in Vec::from_iter(own.take_while(|key| key.0 == query).filter(|key| test(key.2))) {
+    /// Drops those of a query's answers that pass a test, which is given the cut and whether the answer lasts.
+    pub(super) fn drop_of(&mut self, query: QueryId, test: impl Fn(Cut, bool) -> bool, effects: &mut Effects) {
+        for key in Vec::from_iter(self.of(query).filter(|(key, saved)| test(key.2, saved.lasts)).map(|(&key, _)| key)) {
             self.remove(key, effects);
         }
     }

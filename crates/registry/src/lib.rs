@@ -7,6 +7,7 @@ mod catalog;
 mod cursors;
 mod format3_limits;
 mod gap_answers;
+mod kept_rows;
 pub mod positional;
 mod subscriptions;
 mod versions;
@@ -27,8 +28,9 @@ pub use self::catalog::CatalogState;
 use self::{
     answers::{Saving, Usage},
     catalog::are_among,
-    cursors::Cursors,
+    cursors::{Cursors, Seals},
     gap_answers::GapAnswers,
+    kept_rows::KeptRows,
     subscriptions::Subscriptions,
     versions::Versions,
 };
@@ -64,12 +66,18 @@ pub struct Registry {
     /// The seals of single queries, while they are above that of all.
     seals: BTreeMap<QueryId, Cursor>,
     gap_answers: GapAnswers,
+    #[serde(deserialize_with = "Subscriptions::indexed")]
     subscriptions: Subscriptions,
     /// The position that the entry which is being applied would take.
     #[serde(skip)]
     next: Position,
     /// What formats 8 and 9 have recorded of some queries. It decides which of their entries take a position.
     work: BTreeMap<QueryId, u64>,
+    /// By subject, the latest time of a `Command::RecordIssue`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    latest_issues: BTreeMap<String, u64>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    kept_rows: KeptRows,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +102,11 @@ impl Registry {
                 self.forget_members(floor, effects);
                 self.seal((epoch, cut), true, effects)
             }
+            Command::SealCuts { epoch, cut, floor, positions } => {
+                self.forget_members(floor, effects);
+                self.subscriptions.on_sealed(epoch, &positions);
+                self.seal((epoch, cut), true, effects)
+            }
             Command::RegisterWithin { registration, quota } => self.register(next, registration, quota, effects),
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
             Command::RegisterAt { registration, version, quota, memory } => {
@@ -101,10 +114,13 @@ impl Registry {
             }
             Command::DeleteAt { tenant, name, version } => self.delete_at(&tenant, name, version, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {
-                self.acknowledge(&tenant, names, (epoch, cut, BehindDigest::default()), registry, effects)
+                self.acknowledge(&tenant, names, (epoch, cut, BehindDigest::default()), registry, Seals::All, effects)
             }
             Command::AcknowledgePartial { tenant, names, cursor, registry } => {
-                self.acknowledge(&tenant, names, cursor, registry, effects)
+                self.acknowledge(&tenant, names, cursor, registry, Seals::All, effects)
+            }
+            Command::AcknowledgeCursor { tenant, names, cursor, registry } => {
+                self.acknowledge(&tenant, names, cursor, registry, Seals::for_cursor(cursor.2), effects)
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
             Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
@@ -117,13 +133,23 @@ impl Registry {
             Command::SealAndExpire { epoch, cut } => self.seal((epoch, cut), true, effects),
             Command::SealQueries { tenant, epoch, cuts } => self.seal_queries(&tenant, epoch, cuts),
             Command::Postpone(answer) => self.postpone(&answer, effects),
-            Command::SaveGapAnswer(piece, note) => self.save_gap_answer(piece, note, effects),
-            Command::SaveBareGapAnswer(piece) => self.save_gap_answer(piece, Default::default(), effects),
+            Command::SaveGapAnswer(piece, note) => self.save_gap_answer(piece, note, true, effects),
+            Command::SaveFormat10GapAnswer(piece, note) => self.save_gap_answer(piece, note, false, effects),
+            Command::SaveBareGapAnswer(piece) => self.save_gap_answer(piece, Default::default(), false, effects),
+            Command::SaveRows(piece) => self.save_rows(piece),
             Command::DropGapAnswers { tenant, cut } => {
                 for &id in self.names.get(&tenant).into_iter().flat_map(BTreeMap::values) {
-                    self.gap_answers.drop_of(id, |at| at == cut, effects);
+                    self.gap_answers.drop_of(id, |at, _| at == cut, effects);
+                }
+                for &id in self.subscriptions.deleted.get(&tenant).into_iter().flatten() {
+                    self.gap_answers.drop_of(id, |at, lasts| at == cut && lasts, effects);
                 }
                 Reply::Done
+            }
+            Command::RecordIssue { subject, time } => {
+                let latest = self.latest_issues.entry(subject).or_default();
+                *latest = time.max(*latest);
+                Reply::LatestIssue(*latest)
             }
             Command::RecordWork { tenant, id, work } => self.record_work(&tenant, id, work, effects),
             Command::SetCatalog(change) if self.catalog.is_followed_by(&change) => self.set_catalog(change, effects),
@@ -179,18 +205,41 @@ impl Registry {
         let tenants = self.names.range(tenant.clone()..);
         let ids =
             tenants.flat_map(|(it, names)| names.range(if *it == tenant { name.clone() } else { String::new() }..));
-        let (mut rest, mut queries, mut bytes) = (ids.map(|(_, id)| &self.queries[id]).peekable(), Vec::new(), 0);
+        let (queries, next) = self.page(ids.map(|(_, id)| id), room);
+        Reply::Scanned { queries, next: next.map(|query| (query.tenant.clone(), query.name.clone())) }
+    }
+
+    /// The reply to `Request::ScanDeleted`, of about `room` bytes.
+    pub fn scan_deleted(&self, (tenant, first): (String, QueryId), room: usize) -> Reply {
+        let tenants = self.subscriptions.deleted.range(tenant.clone()..);
+        let ids = tenants.flat_map(|(it, ids)| ids.range(if *it == tenant { first } else { QueryId(0) }..));
+        Reply::Scanned { queries: self.page(ids, room).0, next: None }
+    }
+
+    /// As many of some queries as fit, but at least one, and the next.
+    fn page<'i>(
+        &self,
+        ids: impl Iterator<Item = &'i QueryId>,
+        room: usize,
+    ) -> (Vec<RegisteredQuery>, Option<&Registered>) {
+        let (mut rest, mut queries, mut bytes) = (ids.map(|id| &self.queries[id]).peekable(), Vec::new(), 0);
         while let Some(query) = rest.next_if(|query| bytes == 0 || bytes + query.bytes() <= room as u64) {
             bytes += query.bytes();
             let (tenant, name, text) = (query.tenant.clone(), query.name.clone(), query.text.clone());
-            queries.push(RegisteredQuery { tenant, name, text, known: query.known.clone() });
+            queries.push(RegisteredQuery {
+                tenant,
+                name,
+                text,
+                is_deleted: self.is_deleted(query),
+                known: query.known.clone(),
+            });
         }
-        Reply::Scanned { queries, next: rest.next().map(|query| (query.tenant.clone(), query.name.clone())) }
+        (queries, rest.next())
     }
 
     /// About what its snapshot and its stream's take together. The answers are not in the stream.
     pub fn snapshot_bytes(&self) -> u64 {
-        let answers = self.saved.total + self.gap_answers.bytes();
+        let answers = self.saved.total + self.gap_answers.bytes() + self.kept_row_bytes();
         2 * self.query_bytes
             + answers
             + self.catalog.stored.bytes.len() as u64
@@ -266,7 +315,7 @@ impl Registry {
         }
         self.names.entry(tenant.clone()).or_default().insert(name.clone(), id);
         self.subscriptions.on_registered(&tenant, &name, id);
-        let known = Query { id, views, acked: None, failure: None, acked_behind: BehindDigest::default() };
+        let known = Query { id, views, acked: None, failure: None, acked_behind: BehindDigest::default(), ended: None };
         let query = Registered { tenant, name, text, known, last_answered: None };
         query.emit_all(effects, Sign::Insert);
         self.query_bytes += query.bytes();
@@ -300,7 +349,7 @@ impl Registry {
     }
 
     /// For a catalog with other ids: gives each live query the views that `bind` finds for its tenant and its text, or else ends it.
-    /// Returns how many queries there are, and those that it has ended.
+    /// Returns how many queries there are, and those that it has ended. Deleted ones count for neither.
     pub fn bind_views(
         &mut self,
         position: Position,
@@ -313,12 +362,12 @@ impl Registry {
             let views = bind(&query.tenant, &query.text);
             query.known.views = views.clone().unwrap_or_default();
             if views.is_none() && query.known.failure.is_none() {
-                let tenant = query.tenant.clone();
-                ended.push((tenant.clone(), query.name.clone()));
+                let (tenant, name) = (query.tenant.clone(), query.name.clone());
+                ended.extend((!self.is_deleted(&self.queries[&id])).then(|| (tenant.clone(), name)));
                 self.fail(&tenant, id, BrokenQueries::REASON.to_owned(), None, &mut Effects::default());
             }
         }
-        (self.queries.len(), ended)
+        (self.names.values().map(BTreeMap::len).sum(), ended)
     }
 
     /// The live queries that read any but these views.
@@ -372,7 +421,8 @@ impl Registry {
             self.cursors.remove(&(id, cursor));
         }
         self.seals.remove(&id);
-        self.gap_answers.drop_of(id, |_| true, effects);
+        self.subscriptions.keep_waits(&self.queries[&id].tenant, id, &self.gap_answers);
+        self.gap_answers.drop_of(id, |_, _| true, effects);
         let query = self.queries.remove(&id).expect("a query that has a name");
         query.emit_all(effects, Sign::Delete);
         if let Some(work) = self.work.remove(&id) {
@@ -390,6 +440,7 @@ impl Registry {
         names: Vec<String>,
         (epoch, cut, behind): (Epoch, Cut, BehindDigest),
         registry: Position,
+        seals: Seals,
         effects: &mut Effects,
     ) -> Reply {
         let (cursor, mut moving) = ((epoch, cut), BTreeSet::new());
@@ -399,7 +450,7 @@ impl Registry {
                 moving.insert(known.id);
             }
         }
-        if moving.iter().any(|&id| self.is_sealed(id, cursor) || registry < Position::from(id)) {
+        if moving.iter().any(|&id| self.is_too_late(id, cursor, seals) || registry < Position::from(id)) {
             return Reply::Gone;
         }
         for id in moving {
@@ -412,13 +463,15 @@ impl Registry {
     fn fail(&mut self, tenant: &str, id: QueryId, reason: String, last: Option<Cut>, effects: &mut Effects) -> Reply {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.is_live_for(tenant)) {
             query.last_answered = last.filter(|_| self.subscriptions.may_replay(tenant, id));
-            query.known.failure = Some(reason);
+            (query.known.failure, query.known.ended) = (Some(reason), last.map(|last| (self.next, last)));
             query.emit_failure(effects, Sign::Insert);
             for cursor in self.cursors_of(id) {
                 self.reset_cursor(id, cursor, Saving::NotBegun, effects);
             }
             self.subscriptions.on_failed(tenant, id, self.next);
-            self.gap_answers.drop_of(id, |_| true, effects);
+            // Its diffs are replayed, and a reader may come to those from before a gap.
+            let is_replayed = self.queries[&id].last_answered.is_some();
+            self.gap_answers.drop_of(id, |_, lasts| !(lasts && is_replayed), effects);
         }
         Reply::Done
     }

@@ -57,8 +57,8 @@ impl From<Registry3> for Registry {
         let mut registry = Registry { names, seal, unsaved, saved, shares, query_bytes, ..Registry::default() };
         for Registered3 { tenant, name, text, known, answer } in queries.into_values() {
             let Query3 { id, views, acked, failure } = known;
-            let known = Query { id, views, acked, failure, acked_behind: Default::default() };
-            let kept = KeptCursor { references: 1, answer, is_postponed: false };
+            let known = Query { id, views, acked, failure, acked_behind: Default::default(), ended: None };
+            let kept = KeptCursor { references: 1, answer, ..KeptCursor::default() };
             registry.cursors.extend(known.acked.map(|acked| ((id, acked), kept)));
             registry.queries.insert(id, Registered { tenant, name, text, known, last_answered: None });
         }
@@ -81,7 +81,7 @@ pub struct Additions7(Versions);
 pub struct Additions8 {
     seals: BTreeMap<QueryId, (Epoch, Cut)>,
     postponed: BTreeSet<QueryId>,
-    gap_answers: GapAnswers<()>,
+    gap_answers: GapAnswers<(), ()>,
     work: BTreeMap<QueryId, u64>,
 }
 

@@ -1,34 +1,38 @@
 //! Named subscriptions: which queries each has had at each position, its cursor, its lease and what it holds back.
 //!
 //! A replay must find the queries of its own cuts. So a member that was removed is remembered until the floor has passed that, and
-//! a deleted query is evaluated for as long, without its name.
+//! a deleted query is evaluated for as long, without its name. The members at a cursor that outlasts the floor stay too: at the
+//! acknowledged one, and at those before a gap.
 //!
 //! A lease is safe by its number, which is a position. Clocks decide only when the next may be taken.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     time::Duration,
 };
 
 use cutwater_log_client::registry::QueryAttribute;
 use cutwater_protocol::{
-    Position, QueryId,
+    Cut, Epoch, Position, QueryId,
     log::{
         QueryVersion, Reply,
         subscriptions::{
-            Acknowledged, Action, Member, Outcome, Question, Record, SubscriptionCommand, SubscriptionName, Summary,
+            Acknowledged, Action, Member, Outcome, Question, Record, SealedSpan, SubscriptionCommand, SubscriptionName,
+            Summary,
         },
     },
 };
 use cutwater_rows::{Effects, Sign};
 use cutwater_topology::{Quota, QuotaExceeded};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Cursor, Registry};
+use super::{Cursor, Registry, cursors::Seals, gap_answers::GapAnswers};
 
 /// So many of the latest changes are remembered. A gateway that has missed more looks up all its readers' subscriptions.
 const REMEMBERED_CHANGES: usize = 1024;
+/// A subscription remembers so many gaps within which it has lost queries.
+const REMEMBERED_WAITS: usize = 4;
 /// The most that a subscription, a member or a remembered change takes of a snapshot.
 const ITEM_BYTES: u64 = 640;
 
@@ -44,6 +48,9 @@ pub(super) struct Subscriptions {
     pub(super) deleted: BTreeMap<String, BTreeSet<QueryId>>,
     /// How many members all have together.
     members: u64,
+    /// The names of those that have a query as a member, or remember it as one.
+    #[serde(skip)]
+    by_query: BTreeSet<(QueryId, String)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -54,11 +61,22 @@ struct Subscription {
     members: BTreeMap<(QueryId, Position), (String, Option<Position>)>,
     changed: Position,
     complete_from: Position,
+    /// At most one for each change. `members` lacks none of theirs.
+    #[serde(default)]
+    sealed: Vec<SealedSpan>,
+    /// The cursors at which its latest queries to be forgotten within gaps had their last answers. Nobody may be left to tell when
+    /// those gaps are over, so they stay until a later cursor is acknowledged.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    waits: VecDeque<RangeInclusive<Cursor>>,
     hold_above: Option<u64>,
     released: Option<Cursor>,
     held: Option<Cursor>,
     acked: Option<Acknowledged>,
+    #[serde(default)]
+    macs: Option<[u64; 2]>,
     lease: Option<Lease>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    resnapshot: Option<u32>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -104,20 +122,88 @@ impl Subscription {
         true
     }
 
+    /// Drops the members that no replay can need once the floor is at a position, and gives their queries.
+    fn forget_members(&mut self, floor: Position, gap_answers: &GapAnswers) -> Vec<QueryId> {
+        self.waits.retain(|wait| self.acked.is_none_or(|acked| acked.cursor < *wait.end()));
+        let mut waiting = gap_answers.cursors(self.members.keys().map(|&(id, _)| id));
+        waiting.extend(self.waits.iter().cloned());
+        let is_waited_in = |span: &&SealedSpan| {
+            waiting.iter().any(|it| *it.start() <= (span.epoch, span.last) && (span.epoch, span.first) <= *it.end())
+        };
+        let spans = self.sealed.iter().filter(is_waited_in).map(|span| span.position);
+        let kept = BTreeSet::from_iter(spans.chain(self.acked.map(|acked| acked.position)));
+        let mut forgotten = Vec::new();
+        self.members.retain(|&(id, from), &mut (_, until)| {
+            let Some(until) = until.filter(|&until| until <= floor) else { return true };
+            if kept.range(from..until).next().is_some() {
+                return true;
+            }
+            self.complete_from = until.max(self.complete_from);
+            forgotten.push(id);
+            false
+        });
+        self.sealed.retain(|span| span.position >= self.complete_from || kept.contains(&span.position));
+        forgotten
+    }
+
+    /// Notes which queries it had at some cuts. One that is between two of `positions` has the position of the earlier.
+    fn on_sealed(&mut self, epoch: Epoch, positions: &[(Cut, Position)]) {
+        let Some((&(from, lowest), &(through, _))) = positions.first().zip(positions.last()) else { return };
+        self.sealed.retain_mut(|span| {
+            span.last = span.last.min(Cut(from.0.saturating_sub(1)));
+            span.epoch == epoch && span.first < from
+        });
+        let mut changes = BTreeSet::from([self.changed]);
+        if self.changed > lowest {
+            let bounds = self.members.iter().flat_map(|(&(_, added), &(_, until))| until.into_iter().chain([added]));
+            changes.extend(bounds.filter(|&at| at > self.complete_from).chain([self.complete_from]));
+        }
+        let first_with = |change| positions.get(positions.partition_point(|&(_, at)| at < change)).map(|&(cut, _)| cut);
+        let mut starts = changes.into_iter().map_while(|change| Some((change, first_with(change)?))).peekable();
+        while let Some((position, first)) = starts.next() {
+            let end = starts.peek().map_or(through.next(), |&(_, next)| next);
+            match self.sealed.last_mut() {
+                _ if first == end => {}
+                Some(span) if span.position == position => span.last = end.previous(),
+                _ => self.sealed.push(SealedSpan { position, epoch, first, last: end.previous() }),
+            }
+        }
+    }
+
     /// A clock that was set back must not make a lease last.
     fn is_leased(&self, now: u64) -> bool {
         self.lease.is_some_and(|lease| Duration::from_millis(now.abs_diff(lease.renewed)) < lease.lasts)
     }
 
     fn summary(&self, name: &SubscriptionName, now: u64) -> Summary {
-        let Subscription { created, has_all, hold_above, released, held, acked, lease, .. } = *self;
+        let Subscription { created, has_all, hold_above, released, held, acked, macs, lease, .. } = *self;
         let held = held.filter(|&held| Some(held) > released.max(acked.map(|acked| acked.cursor)));
         let (lease, is_leased) = (lease.map(|lease| lease.number), self.is_leased(now));
-        Summary { name: name.clone(), created, has_all, hold_above, released, held, acked, lease, is_leased }
+        Summary {
+            name: name.clone(),
+            members: self.members.len(),
+            created,
+            has_all,
+            hold_above,
+            released,
+            held,
+            acked,
+            macs,
+            resnapshot: self.resnapshot,
+            lease,
+            is_leased,
+        }
     }
 }
 
 impl Subscriptions {
+    /// Reads them from a snapshot, which has no index.
+    pub(super) fn indexed<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let read = Self::deserialize(from)?;
+        let pairs = read.all.iter().flat_map(|((_, name), it)| it.members.keys().map(|&(id, _)| (id, name.clone())));
+        Ok(Subscriptions { by_query: pairs.collect(), ..read })
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         ITEM_BYTES * (self.members + (self.all.len() + self.changes.len()) as u64)
     }
@@ -130,41 +216,58 @@ impl Subscriptions {
     /// Adds a new query to those that have all.
     pub(super) fn on_registered(&mut self, tenant: &str, name: &str, id: QueryId) {
         let next = Position::from(id);
-        self.members += self.update(of_tenant(tenant), next, |subscription| {
-            if subscription.has_all {
-                subscription.members.insert((id, next), (name.to_owned(), None));
-                subscription.changed = next;
+        let mut changed = Vec::new();
+        for (key, subscription) in self.all.range_mut(of_tenant(tenant)).filter(|(_, it)| it.has_all) {
+            subscription.members.insert((id, next), (name.to_owned(), None));
+            subscription.changed = next;
+            self.by_query.insert((id, key.1.clone()));
+            changed.push(key.clone());
+        }
+        self.members += changed.len() as u64;
+        changed.iter().for_each(|key| self.note(next, key));
+    }
+
+    pub(super) fn on_sealed(&mut self, epoch: Epoch, positions: &[(Cut, Position)]) {
+        self.all.values_mut().for_each(|subscription| subscription.on_sealed(epoch, positions));
+    }
+
+    /// A query is about to be forgotten with its gap answers, but readers may still be waiting at those.
+    pub(super) fn keep_waits(&mut self, tenant: &str, id: QueryId, gap_answers: &GapAnswers) {
+        for wait in gap_answers.cursors([id].into_iter()) {
+            for key in Vec::from_iter(self.having(tenant, id)) {
+                let waits = &mut self.all.get_mut(&key).expect("one that is indexed").waits;
+                match waits.iter_mut().find(|known| known.end() == wait.end()) {
+                    Some(known) => *known = *known.start().min(wait.start())..=*wait.end(),
+                    None => waits.push_front(wait.clone()),
+                }
+                waits.truncate(REMEMBERED_WAITS);
             }
-            subscription.has_all
-        });
+        }
     }
 
     pub(super) fn on_failed(&mut self, tenant: &str, id: QueryId, next: Position) {
-        self.update(of_tenant(tenant), next, |subscription| subscription.last_span(id).is_some());
+        Vec::from_iter(self.having(tenant, id)).iter().for_each(|key| self.note(next, key));
     }
 
     /// Removes a query from all. Returns whether it has to be evaluated still.
     pub(super) fn on_deleted(&mut self, tenant: &str, id: QueryId, next: Position) -> bool {
-        self.update(of_tenant(tenant), next, |subscription| subscription.remove(id, next));
+        for key in Vec::from_iter(self.having(tenant, id)) {
+            if self.all.get_mut(&key).expect("one that is indexed").remove(id, next) {
+                self.note(next, &key);
+            }
+        }
         self.may_replay(tenant, id)
     }
 
     pub(super) fn may_replay(&self, tenant: &str, id: QueryId) -> bool {
-        let mut spans = self.all.range(of_tenant(tenant)).filter_map(|(_, subscription)| subscription.last_span(id));
+        let mut spans = self.having(tenant, id).filter_map(|key| self.all[&key].last_span(id));
         spans.any(|(_, until)| until.is_none_or(|until| until > self.floor))
     }
 
-    /// Notes a change of those for which `change` says so, and returns how many they are.
-    fn update(
-        &mut self,
-        names: Range<SubscriptionName>,
-        next: Position,
-        mut change: impl FnMut(&mut Subscription) -> bool,
-    ) -> u64 {
-        let changed =
-            Vec::from_iter(self.all.range_mut(names).filter_map(|(name, it)| change(it).then(|| name.clone())));
-        changed.iter().for_each(|name| self.note(next, name));
-        changed.len() as u64
+    /// Those that have one of a tenant's queries as a member, or remember it as one.
+    fn having(&self, tenant: &str, id: QueryId) -> impl Iterator<Item = SubscriptionName> {
+        let pairs = self.by_query.range((id, String::new())..).take_while(move |(other, _)| *other == id);
+        pairs.map(|(_, name)| (tenant.to_owned(), name.clone()))
     }
 
     fn note(&mut self, next: Position, name: &SubscriptionName) {
@@ -188,7 +291,15 @@ impl Registry {
                 let Subscription { changed, complete_from, .. } = *subscription;
                 let summary = subscription.summary(&name, now);
                 Outcome::Found(
-                    Record { read_at: position, summary, changed, complete_from, members: members.collect() }.into(),
+                    Record {
+                        read_at: position,
+                        summary,
+                        changed,
+                        complete_from,
+                        members: members.collect(),
+                        sealed: subscription.sealed.clone(),
+                    }
+                    .into(),
                 )
             }),
             Question::List { from, limit } => {
@@ -202,27 +313,56 @@ impl Registry {
                 let later = changes.range(changes.partition_point(|&(at, _)| at <= after)..);
                 Outcome::Changed { through: position, names: (after >= *forgotten).then(|| later.cloned().collect()) }
             }
-            Question::Rules(name, query, at) => all.get(&name).map_or(Outcome::NoSuchSubscription, |subscription| {
-                let member = subscription.members_at(at.unwrap_or(position)).find(|(_, name)| **name == query);
-                Outcome::Rules(member.and_then(|(id, _)| Some(self.queries.get(&id)?.text.clone())))
-            }),
+            Question::Rules(name, query, at) => match all.get(&name) {
+                Some(subscription) => return self.rules_in(subscription, &query, at.unwrap_or(position)),
+                None => Outcome::NoSuchSubscription,
+            },
         })
+    }
+
+    /// How many members a subscription has, past ones included.
+    pub fn members_of(&self, name: &SubscriptionName) -> usize {
+        self.subscriptions.all.get(name).map_or(0, |subscription| subscription.members.len())
+    }
+
+    fn rules_in(&self, subscription: &Subscription, query: &str, at: Position) -> Reply {
+        let is_complete = at >= subscription.complete_from || subscription.acked.is_some_and(|it| it.position == at);
+        let member = subscription.members_at(at).find(|(_, name)| *name == query);
+        match member.map(|(id, _)| self.queries.get(&id)) {
+            Some(Some(query)) => Reply::Subscriptions(Outcome::Rules(Some(query.text.clone()))),
+            None if is_complete => Reply::Subscriptions(Outcome::Rules(None)),
+            _ => Reply::Gone,
+        }
     }
 
     pub(super) fn apply_to_subscription(&mut self, command: SubscriptionCommand, effects: &mut Effects) -> Reply {
         let SubscriptionCommand { name, action, now, quotas } = command;
+        let (action, macs) = match action {
+            Action::AcknowledgeCursor { acked, macs, lease } => (Action::Acknowledge(Some(acked), lease), Some(macs)),
+            other => (other, None),
+        };
         let (subscription, action) = match (self.subscriptions.all.get_mut(&name), action) {
             (_, Action::Define { queries, hold_above, version }) => {
                 return self.define(&name, (queries, hold_above), version, now, quotas);
             }
             (_, Action::Delete(version)) => return self.delete_subscription(&name, version, effects),
             (None, _) => return Reply::Subscriptions(Outcome::NoSuchSubscription),
+            (Some(subscription), Action::ResumeLease { lasts, number, attempt }) => {
+                if subscription.lease.is_some_and(|latest| latest.number > number && latest.attempt != attempt) {
+                    return Reply::Subscriptions(Outcome::Leased);
+                }
+                (subscription, Action::Lease { lasts, number: Some(number), attempt })
+            }
             (Some(subscription), action) => (subscription, action),
         };
         let (was_leased, latest) = (subscription.is_leased(now), subscription.lease);
         let (lease, acked, reply) = match action {
             Action::Hold(epoch, cut) => {
                 subscription.held = Some((epoch, cut));
+                return Reply::Done;
+            }
+            Action::NoteResnapshot { order, lease } if latest.is_some_and(|latest| latest.number == lease) => {
+                subscription.resnapshot = order;
                 return Reply::Done;
             }
             Action::Release(epoch, cut) => {
@@ -243,45 +383,49 @@ impl Registry {
             Action::Acknowledge(acked, number) if number == latest.map(|lease| lease.number) => {
                 (latest.map(|lease| Lease { renewed: now, ..lease }), acked, Reply::Done)
             }
-            Action::Acknowledge(..) => return Reply::Subscriptions(Outcome::Leased),
-            Action::Define { .. } | Action::Delete(_) => unreachable!("those have been applied"),
+            Action::Acknowledge(..) | Action::NoteResnapshot { .. } => return Reply::Subscriptions(Outcome::Leased),
+            Action::Define { .. }
+            | Action::Delete(_)
+            | Action::ResumeLease { .. }
+            | Action::AcknowledgeCursor { .. } => {
+                unreachable!("those have been applied")
+            }
         };
         subscription.lease = lease;
         if !was_leased && subscription.is_leased(now) {
             self.subscriptions.note(self.next, &name);
         }
-        acked.map_or(reply, |acked| self.acknowledge_subscription(&name, acked, effects))
+        acked.map_or(reply, |acked| self.acknowledge_subscription(&name, acked, macs, effects))
     }
 
     /// The floor has come to a position. Drops the members and the deleted queries that no replay can need.
     pub(super) fn forget_members(&mut self, floor: Position, effects: &mut Effects) {
-        let Subscriptions { all, members: count, .. } = &mut self.subscriptions;
-        for Subscription { members, acked, complete_from, .. } in
-            all.values_mut().filter(|it| it.changed > it.created.0)
-        {
-            members.retain(|&(_, from), &mut (_, until)| {
-                let Some(until) = until.filter(|&until| until <= floor) else { return true };
-                if acked.is_some_and(|acked| (from..until).contains(&acked.position)) {
-                    return true;
+        let Subscriptions { all, members: count, by_query, .. } = &mut self.subscriptions;
+        for ((_, name), subscription) in all.iter_mut().filter(|(_, it)| it.changed > it.created.0) {
+            for id in subscription.forget_members(floor, &self.gap_answers) {
+                *count -= 1;
+                if subscription.last_span(id).is_none() {
+                    by_query.remove(&(id, name.clone()));
                 }
-                (*complete_from, *count) = (until.max(*complete_from), *count - 1);
-                false
-            });
+            }
         }
         self.subscriptions.floor = self.subscriptions.floor.max(floor);
-        for tenant in Vec::from_iter(self.subscriptions.deleted.keys().cloned()) {
-            self.drop_deleted(tenant, effects);
+        for (tenant, deleted) in self.subscriptions.deleted.clone() {
+            self.drop_deleted(&tenant, deleted, effects);
         }
     }
 
-    fn drop_deleted(&mut self, tenant: String, effects: &mut Effects) {
-        let deleted = self.subscriptions.deleted.remove(&tenant).unwrap_or_default().into_iter();
-        let (kept, dropped): (BTreeSet<_>, _) = deleted.partition(|&id| self.subscriptions.may_replay(&tenant, id));
-        for id in dropped {
-            self.queries[&id].emit(effects, Sign::Delete, QueryAttribute::Deleted);
-            self.drop_query(id, effects);
+    /// Drops those of some queries that are deleted, and that no replay can need.
+    fn drop_deleted(&mut self, tenant: &str, queries: BTreeSet<QueryId>, effects: &mut Effects) {
+        let Some(mut deleted) = self.subscriptions.deleted.remove(tenant) else { return };
+        for id in queries {
+            if deleted.contains(&id) && !self.subscriptions.may_replay(tenant, id) {
+                deleted.remove(&id);
+                self.queries[&id].emit(effects, Sign::Delete, QueryAttribute::Deleted);
+                self.drop_query(id, effects);
+            }
         }
-        self.subscriptions.deleted.extend((!kept.is_empty()).then_some((tenant, kept)));
+        self.subscriptions.deleted.extend((!deleted.is_empty()).then(|| (tenant.to_owned(), deleted)));
     }
 
     fn define(
@@ -332,6 +476,7 @@ impl Registry {
         for &id in &added {
             subscription.members.insert((id, next), (self.queries[&id].name.clone(), None));
             subscription.changed = next;
+            self.subscriptions.by_query.insert((id, name.clone()));
         }
         subscription.held.take_if(|_| subscription.hold_above != hold_above);
         (subscription.has_all, subscription.hold_above) = (has_all, hold_above);
@@ -363,7 +508,9 @@ impl Registry {
         if let Some(acked) = subscription.acked {
             subscription.members_at(acked.position).for_each(|(id, _)| self.release_cursor(id, acked.cursor, effects));
         }
-        self.drop_deleted(tenant.clone(), effects);
+        let queries = BTreeSet::from_iter(subscription.members.keys().map(|&(id, _)| id));
+        queries.iter().for_each(|&id| _ = self.subscriptions.by_query.remove(&(id, name.clone())));
+        self.drop_deleted(tenant, queries, effects);
         self.subscriptions.note(self.next, key);
         Reply::Done
     }
@@ -372,6 +519,7 @@ impl Registry {
         &mut self,
         name: &SubscriptionName,
         acked: Acknowledged,
+        macs: Option<[u64; 2]>,
         effects: &mut Effects,
     ) -> Reply {
         let subscription = &self.subscriptions.all[name];
@@ -380,7 +528,10 @@ impl Registry {
         }
         let mut ids = subscription.ids_at(acked.position);
         ids.retain(|id| self.queries.contains_key(id));
-        let is_sealed = Some(acked.cursor) < self.seal || ids.iter().any(|&id| self.is_sealed(id, acked.cursor));
+        // Only entries from before format 11 have no MACs.
+        let seals = macs.map_or(Seals::All, |_| Seals::for_cursor(acked.behind[1]));
+        let is_sealed =
+            Some(acked.cursor) < self.seal || ids.iter().any(|&id| self.is_too_late(id, acked.cursor, seals));
         if is_sealed || acked.position < subscription.complete_from {
             return Reply::Gone;
         }
@@ -391,7 +542,7 @@ impl Registry {
                 .for_each(|id| self.release_cursor(id, earlier.cursor, effects));
         }
         ids.into_iter().for_each(|id| self.retain_cursor(id, acked.cursor, effects));
-        self.subscriptions.all.entry(name.clone()).and_modify(|subscription| subscription.acked = Some(acked));
+        self.subscriptions.all.entry(name.clone()).and_modify(|it| (it.acked, it.macs) = (Some(acked), macs));
         Reply::Done
     }
 }

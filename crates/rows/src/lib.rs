@@ -13,6 +13,7 @@ mod chunk;
 mod divide;
 mod effects;
 mod expander;
+mod owner;
 pub mod packed;
 mod partition;
 mod row;
@@ -26,6 +27,7 @@ pub use chunk::{Chunk, Codes, Column, Columns, STREAM_CHUNK_BYTES, WATCH_CHUNK_B
 pub use divide::Divider;
 pub use effects::Effects;
 pub use expander::Expander;
+pub use owner::Owner;
 pub use partition::{KeyRange, Partition};
 pub use row::{Row, Type, Value};
 pub use tally::Tally;

@@ -64,7 +64,8 @@ impl KeyRange {
     /// The key has these columns, in this order. One may be repeated.
     pub fn new(key: &[usize], partition: Partition) -> KeyRange {
         assert!(key.len() <= KeyRange::MAX_COLUMNS, "a key is too long");
-        KeyRange { columns: std::array::from_fn(|at| key.get(at).map(|&column| column as u16)), partition }
+        let narrow = |&column| u16::try_from(column).expect("no relation has so many columns");
+        KeyRange { columns: std::array::from_fn(|at| key.get(at).map(narrow)), partition }
     }
 
     /// The rows of a list that it has.

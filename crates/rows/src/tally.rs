@@ -154,7 +154,8 @@ impl Tally {
         let Tally { bytes, slots, index, hasher, .. } = self;
         let hash = hasher.hash_one(row) as u32;
         let is_earlier = |&(own, at): &(u32, u32)| own == hash && slots[at as usize].count == 0;
-        index.entry(widen(hash), is_earlier, |&(hash, _)| widen(hash)).insert((hash, slots.len() as u32));
+        let at = u32::try_from(slots.len()).expect("a tally has fewer than 2^32 rows");
+        index.entry(widen(hash), is_earlier, |&(hash, _)| widen(hash)).insert((hash, at));
         slots.push(Slot { start: bytes.len(), length: row.as_bytes().len() as u32, count });
         bytes.extend_from_slice(row.as_bytes());
         count

@@ -154,6 +154,9 @@ pub trait Transport {
     /// Closes a link, which then has no more events. What is queued may be lost.
     fn close(&mut self, link: Link);
 
+    /// Closes every link in that way.
+    fn close_all(&mut self);
+
     /// Sends what is queued now, and not only after `poll`. For a role that is about to be busy.
     fn flush(&mut self);
 
@@ -181,6 +184,9 @@ pub trait Jobs {
 
     /// A hint that much memory has been freed, and is to go back to the kernel. Otherwise that waits for a lull in the jobs.
     fn release_memory(&mut self) {}
+
+    /// Whether any job has yet to finish, dropped or not.
+    fn has_jobs(&self) -> bool;
 
     /// Runs slow work on another thread, and then polls the role. See [`Job`](crate::Job).
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>);

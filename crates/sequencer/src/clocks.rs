@@ -28,7 +28,7 @@ impl Clocks {
     }
 
     /// The second latest of them and of this server's `own`.
-    pub(crate) fn time(&self, now: Instant, own: u64) -> u64 {
+    pub fn time(&self, now: Instant, own: u64) -> u64 {
         let others = self.0.values().map(|&clock| advanced(clock, now));
         others.fold((own, 0), |(first, second), time| (first.max(time), second.max(first.min(time)))).1
     }

@@ -37,6 +37,10 @@ pub struct CutEntry {
     /// Whether it was stored in a format before 10.
     #[serde(skip)]
     pub is_earlier: bool,
+    /// Says that it is of format 11 or later, which its encoding does not show. It is set until a cut has said so.
+    /// Fields are stored by position, so such an entry must have `expectations`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub marks_11: bool,
 }
 
 /// What a cut is the first of.
@@ -59,6 +63,8 @@ pub enum Begins {
     Alone(Cause),
     /// A tenant's being evaluated again by a program, after a trial of so much work. Its gap ends at this cut.
     TenantRecovery(ProgramId, Arc<str>, u64),
+    /// The permit of a program's worker, by its index, to finish an earlier cut in which a tenant's turn might have ended.
+    Permit(ProgramId, u32, Cut),
 }
 
 /// A program's own gaps, for all or for one tenant, while one of them ends above the floor.
@@ -131,6 +137,12 @@ pub struct Cuts {
     /// The programs that have gaps of single tenants.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub failed_tenants: BTreeMap<ProgramId, BTreeMap<Arc<str>, ProgramGaps>>,
+    /// The latest [permit](Begins::Permit) of each program's workers, while that is above the floor.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub permits: BTreeMap<ProgramId, BTreeMap<u32, Cut>>,
+    /// The first cut whose entry [said](CutEntry::marks_11) that it is of format 11 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_in_11: Option<Cut>,
 }
 
 impl Cuts {
@@ -167,6 +179,10 @@ impl Cuts {
                     failed.attempt.work = work;
                 }
             }
+            Begins::Permit(program, worker, cut) => {
+                let latest = self.permits.entry(program).or_default().entry(worker).or_default();
+                *latest = cut.max(*latest);
+            }
             Begins::Recovery(program) => {
                 self.failed.entry(program).and_modify(|failed| failed.gaps.set(self.cut, false));
             }
@@ -190,11 +206,16 @@ impl Cuts {
         }
         self.entry = end;
         self.last_earlier = entry.is_earlier.then_some(self.cut).or(self.last_earlier);
+        self.first_in_11 = self.first_in_11.or(entry.marks_11.then_some(self.cut));
         self.floor = self.floor.max(entry.floor);
         self.failed.retain(|_, failed| failed.forget_through(self.floor));
         self.failed_tenants.retain(|_, tenants| {
             tenants.retain(|_, failed| failed.forget_through(self.floor));
             !tenants.is_empty()
+        });
+        self.permits.retain(|_, workers| {
+            workers.retain(|_, cut| *cut > self.floor);
+            !workers.is_empty()
         });
         self.lagging = entry.lagging;
         self.emit_time(effects, Sign::Insert);
@@ -202,10 +223,17 @@ impl Cuts {
         Reply::Done
     }
 
-    fn begin_gap(&mut self, program: ProgramId, failure: Failure, time: u64) {
+    fn begin_gap(&mut self, program: ProgramId, mut failure: Failure, time: u64) {
         let time = self.time.max(time);
         if let Some(tenant) = failure.tenant.clone() {
             let tenants = self.failed_tenants.entry(program).or_default();
+            for other in std::mem::take(&mut failure.others) {
+                if !tenants.get(&other).is_some_and(|it| it.gaps.contains(failure.cut)) {
+                    let own = Failure { tenant: Some(other.clone()), ..failure.clone() };
+                    let gaps = ProgramGaps::after(tenants.remove(&other), own, time);
+                    tenants.insert(other, gaps);
+                }
+            }
             let gaps = ProgramGaps::after(tenants.remove(&tenant), failure, time);
             tenants.insert(tenant, gaps);
         } else {
@@ -220,12 +248,20 @@ impl Cuts {
         self.lineage = Lineage::default();
         self.floor = self.cut;
         self.failed.clear();
+        self.permits.clear();
     }
 
     /// The reply to [`Request::Tip`](cutwater_protocol::log::Request::Tip).
     pub fn tip(&self) -> Reply {
+        let last_before_11 = self.first_in_11.map_or(Some(self.cut), |first| first.0.checked_sub(1).map(Cut));
         let tip = |epoch| {
-            Reply::Tip(Tip { epoch, cut: self.cut, lineage: self.lineage.clone(), last_earlier: self.last_earlier })
+            Reply::Tip(Tip {
+                epoch,
+                cut: self.cut,
+                lineage: self.lineage.clone(),
+                last_earlier: self.last_earlier,
+                last_before_11,
+            })
         };
         self.epoch.map_or(Reply::Unknown, tip)
     }
@@ -250,7 +286,12 @@ impl Cuts {
     /// Whether a staged program may have a gap for this failure. A tenant that fails already must not keep out every revision.
     pub fn excuses(&self, failure: &Failure) -> bool {
         let has_gaps = |tenant| self.failed_tenants.values().any(|tenants| tenants.contains_key(tenant));
-        failure.cause == report::Cause::Delay || failure.tenant.as_ref().is_some_and(has_gaps)
+        failure.cause == report::Cause::Delay || failure.tenant.is_some() && failure.tenants().all(has_gaps)
+    }
+
+    /// Whether a program's worker may have finished a cut, however long a tenant has taken in it.
+    pub fn is_permitted(&self, program: ProgramId, worker: u32, cut: Cut) -> bool {
+        cut <= self.floor || self.permits.get(&program).and_then(|workers| workers.get(&worker)) >= Some(&cut)
     }
 
     /// A program's own gaps for all.
@@ -323,6 +364,22 @@ fn emit<const N: usize>(effects: &mut Effects, relation: usize, sign: Sign, numb
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_permit_is_of_one_worker_and_lasts_until_the_floor_is_there() {
+        let (mut cuts, program) = (Cuts::default(), ProgramId(3));
+        let mut apply = |begins, floor| {
+            cuts.apply(CutEntry { begins, floor, ..CutEntry::default() }, EntryId::default(), &mut Effects::default());
+            (
+                [(0, 1), (1, 1), (1, 2)].map(|(worker, cut)| cuts.is_permitted(program, worker, Cut(cut))),
+                cuts.permits.len(),
+            )
+        };
+        apply(Begins::Epoch(7), Cut(0));
+        assert_eq!(apply(Begins::Nothing, Cut(0)), ([false; 3], 0));
+        assert_eq!(apply(Begins::Permit(program, 1, Cut(1)), Cut(0)), ([false, true, false], 1));
+        assert_eq!(apply(Begins::Nothing, Cut(1)), ([true, true, false], 0));
+    }
 
     #[test]
     fn a_cut_is_the_maximum_of_what_was_observed_and_the_cut_before() {

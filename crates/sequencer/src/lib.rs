@@ -77,6 +77,8 @@ pub struct Sequencer {
     proposed_time: u64,
     /// What the last of them said of overload.
     is_lagging: bool,
+    /// Whether the last ordinary one took a tenant back.
+    follows_return: bool,
     /// The indexes of the last few ordinary cuts of that term.
     ordinary: VecDeque<u64>,
 }
@@ -97,6 +99,7 @@ impl Sequencer {
             proposed_heads: Vec::new(),
             proposed_time: 0,
             is_lagging: false,
+            follows_return: false,
             ordinary: VecDeque::new(),
             stops: Stops::default(),
         };
@@ -189,20 +192,35 @@ impl Sequencer {
     ) -> CutEntry {
         let has_branch = cuts.has_branch_of(term);
         assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
-        let time = self.clocks.time(io.now(), own_clock(io));
+        let mut time = self.clocks.time(io.now(), own_clock(io));
         if cuts.epoch.is_none() {
             return CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() };
         }
         assert!((cuts.floor..=cuts.cut).contains(&floor), "the floor rises, and only to a cut that has been taken");
-        let begins = if has_branch { take_verdict(io) } else { Begins::Branch(BranchId(io.random())) };
+        // A tenant's return may take a load, in which no other has a turn. So its cut has no writes, and they go before the next return.
+        let mut heads = Vec::from_iter(self.moved_heads(cuts, term));
+        let begins = match has_branch {
+            true if self.follows_return && !heads.is_empty() => Begins::Nothing,
+            true => take_verdict(io),
+            false => Begins::Branch(BranchId(io.random())),
+        };
+        if matches!(begins, Begins::TenantRecovery(..)) && !heads.is_empty() {
+            // The time waits with them, or their sources might seem stale.
+            (heads, time) = (Vec::new(), time.min(cuts.time + 1));
+        }
+        let marks_11 = cuts.first_in_11.is_none();
         CutEntry {
             begins,
             time,
-            heads: self.moved_heads(cuts, term).collect(),
+            heads,
             floor,
             lagging,
-            expectations: self.silence.change(&cuts.expectations),
+            expectations: self
+                .silence
+                .change(&cuts.expectations)
+                .or_else(|| marks_11.then(|| cuts.expectations.clone())),
             is_earlier: false,
+            marks_11,
         }
     }
 
@@ -210,6 +228,7 @@ impl Sequencer {
     pub fn on_proposed(&mut self, now: Instant, entry: &CutEntry, id: EntryId) {
         self.pace.on_cut(now);
         self.record(entry, id);
+        self.follows_return = matches!(entry.begins, Begins::TenantRecovery(..));
         self.ordinary.push_back(id.index);
         self.ordinary.drain(..self.ordinary.len().saturating_sub(MAX_IN_FLIGHT));
     }

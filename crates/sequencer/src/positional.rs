@@ -79,7 +79,7 @@ struct Failure {
 impl From<Failure> for report::Failure {
     fn from(Failure { epoch, cut, relation, bytes, memory }: Failure) -> Self {
         let cause = if bytes == u64::MAX { Cause::Work } else { Cause::Memory { bytes } };
-        report::Failure { epoch, cut, relation, cause, memory, tenant: None }
+        report::Failure { epoch, cut, relation, cause, memory, tenant: None, others: [].into() }
     }
 }
 
@@ -116,6 +116,6 @@ impl From<CutEntry> for cuts::CutEntry {
             Begins::Fence(program, failure, id) => cuts::Begins::Fence(program, failure.into(), id),
         };
         let heads = heads.into_iter().map(|(slot, head)| (slot, head.into())).collect();
-        cuts::CutEntry { begins, time, heads, floor, lagging, expectations: None, is_earlier: true }
+        cuts::CutEntry { begins, time, heads, floor, lagging, expectations: None, is_earlier: true, marks_11: false }
     }
 }

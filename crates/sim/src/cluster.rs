@@ -63,6 +63,8 @@ pub(crate) struct Cluster {
     pub(crate) replies: Rc<RefCell<Replies>>,
     /// Whether clients are to finish what they are doing, and start nothing new.
     pub(crate) closing: Cell<bool>,
+    /// Whether a log server that starts hears the hosts in its roll call, as under `up`.
+    pub(crate) hears_hosts: Rc<Cell<bool>>,
     /// Whether writers leave out the rows that make programs run away.
     pub(crate) is_mended: Cell<bool>,
     /// Whether a program that starts may be short of memory.
@@ -119,6 +121,7 @@ impl Cluster {
             retention,
             replies: Rc::default(),
             closing: Cell::new(false),
+            hears_hosts: Rc::default(),
             is_mended: Cell::new(false),
             is_short_of_memory: Rc::new(Cell::new(matches!(spec.failures, Failures::Erratic | Failures::Starved))),
             ulimit: Rc::new(Cell::new(u64::MAX)),
@@ -163,11 +166,11 @@ impl Cluster {
         let (ulimit, is_starved) = (self.ulimit.clone(), self.spec.failures == Failures::Starved);
         let new_cut_memory = self.new_cut_memory.clone();
         let shorten = if is_starved { ProgramNode::with_at_most } else { ProgramNode::with_new_cuts_within };
-        let settings = self.settings();
+        let (settings, hears_hosts) = (self.settings(), self.hears_hosts.clone());
         match node.kind {
             NodeKind::Log { .. } => world.add_at(machine, name, move |io| {
                 let catalog = catalog(io);
-                LogServer::new(io, catalog, me, settings)
+                LogServer::new(io, catalog, me, Settings { hears_hosts: hears_hosts.get(), ..settings })
             }),
             NodeKind::Program { program, .. } => world.add_at(machine, name, move |io| {
                 let (catalog, draw) = (catalog(io), io.random());
@@ -223,8 +226,7 @@ impl Cluster {
     }
 
     pub(crate) fn settings(&self) -> Settings {
-        let pair_after = if self.spec.has_pairs { crate::pairs::PAIR_AFTER } else { Settings::default().pair_after };
-        Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, pair_after, ..Settings::default() }
+        Settings { retention: self.retention, move_after: hosts::MOVE_AFTER, ..Settings::default() }
     }
 
     /// Stops a node, and deletes what it has derived.

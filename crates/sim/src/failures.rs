@@ -13,7 +13,7 @@ use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, WatchStart};
 use cutwater_protocol::{Cut, Position};
-use cutwater_topology::SourceId;
+use cutwater_topology::{Shard, SourceId};
 use fastrand::Rng;
 
 use crate::{
@@ -225,15 +225,18 @@ impl Record<'_> {
             }
             let spec = self.spec_of(&self.state_of(before));
             let programs = spec.programs_of(queries);
+            let failing = BTreeSet::from_iter(programs.iter().copied().filter(|&it| spec.programs[it].runs_away));
             for other in self.history.events.iter().filter(|it| (begin..end).contains(&it.after.event_header.cut)) {
-                let reads = |queries: &[Query]| {
-                    BTreeSet::from_iter(
-                        queries.iter().flat_map(|it| it.views_read().iter().map(|&view| (it.tenant, view))),
-                    )
+                // Tenants may return one by one. But the operator, and any reader of a public view, waits for all of them.
+                let waits_with = |query: &Query| {
+                    query.views_read().iter().all(|view| {
+                        let mut readers = other.queries.iter().filter(|it| it.views_read().contains(view));
+                        readers
+                            .any(|it| [query.tenant, Shard::OPERATOR].contains(&it.tenant) || spec.views[*view].public)
+                    })
                 };
                 let is_spared = !spec.programs_of(&other.queries).is_superset(&programs)
-                    || !reads(&other.queries).is_superset(&reads(queries))
-                        && spec.keeps_tenants_apart_in_any(&programs);
+                    || !queries.iter().all(waits_with) && spec.keeps_tenants_apart_in_any(&failing);
                 assert!(is_spared, "promise 9: a gap from {begin} to {end} has cut {}", other.after.event_header.cut);
             }
         }

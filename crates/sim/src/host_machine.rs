@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use cutwater_log::{identify, read_history};
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
-use cutwater_protocol::{Succession, catalog::HostReport};
+use cutwater_protocol::{SeenCut, Succession, catalog::HostReport};
 use cutwater_runtime::{AddressBook, Disk, Event, Fatal, Instant, Io, Link, NodeId, Role, Service, decode};
 use cutwater_topology::Catalog;
 
@@ -21,11 +21,22 @@ pub(crate) struct HostFolder {
     pub(crate) has_permit: bool,
     /// Those of its log servers, in runs in which the host is to look at them.
     pub(crate) log_disks: BTreeMap<NodeId, Arc<dyn Disk>>,
+    /// The latest cut that it has been told of.
+    pub(crate) seen: Option<SeenCut>,
+    /// Whether the logs have gone on from older folders.
+    pub(crate) may_be_undone: bool,
 }
 
 impl HostFolder {
     pub(crate) fn new(state: State) -> Rc<RefCell<HostFolder>> {
-        Rc::new(RefCell::new(HostFolder { state, news: None, has_permit: false, log_disks: BTreeMap::new() }))
+        Rc::new(RefCell::new(HostFolder {
+            state,
+            news: None,
+            has_permit: false,
+            log_disks: BTreeMap::new(),
+            seen: None,
+            may_be_undone: false,
+        }))
     }
 }
 
@@ -77,6 +88,21 @@ impl Environment for Surroundings {
 
     fn heartbeat(&mut self) -> Option<(usize, HostReport)> {
         self.folder.borrow().state.known().and((self.hooks.report)()).map(|report| (0, report))
+    }
+
+    fn seen_cuts(&mut self) -> Option<Vec<SeenCut>> {
+        Some(Vec::from_iter(self.folder.borrow().seen))
+    }
+
+    fn note_cut(&mut self, seen: SeenCut) {
+        let mut folder = self.folder.borrow_mut();
+        if !folder.seen.is_some_and(|had| had.is_after(seen)) {
+            folder.seen = Some(seen);
+        }
+    }
+
+    fn note_undone(&mut self, seen: SeenCut) {
+        assert!(self.folder.borrow().may_be_undone, "{seen:?} is reported as lost, and no history has been undone");
     }
 
     /// No run takes all hosts back to before a move.

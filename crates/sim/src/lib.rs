@@ -11,6 +11,7 @@
 //! After the last fault all is healed and everything must arrive; then the history is checked against each promise of
 //! the interface. A seed replays its run exactly, so a failure that was seen once can be studied at leisure.
 
+mod absence;
 mod causes;
 mod cluster;
 mod columns;
@@ -42,7 +43,6 @@ mod moves;
 mod nemesis;
 mod operator;
 mod oracle;
-mod pairs;
 mod partial;
 mod promises;
 mod random_network;
@@ -66,6 +66,8 @@ mod transport;
 mod undone;
 #[cfg(test)]
 mod waiting;
+#[cfg(test)]
+mod witnesses;
 mod writer;
 
 pub use history::Summary;

@@ -283,7 +283,7 @@ pub(crate) fn kill_host_of(cluster: &Cluster, replica: NodeId) -> Vec<NodeId> {
     machines
 }
 
-async fn await_a_write(cluster: &Cluster) {
+pub(crate) async fn await_a_write(cluster: &Cluster) {
     let written = cluster.history().acknowledged_writes();
     cluster.wait(Duration::MAX, || (cluster.history().acknowledged_writes() > written).then_some(())).await;
 }
@@ -419,6 +419,17 @@ fn known_issue_a_source_goes_on_if_a_disk_begins_to_hang_after_the_takeover() {
     });
 }
 
+#[test]
+#[should_panic(expected = "bug 150")]
+fn known_issue_a_source_goes_on_if_a_replica_is_lost_after_the_takeover() {
+    drain_an_idle_replica(2, async |cluster, [_, lost, _]| {
+        cluster.wait(Duration::MAX, || (!cluster.catalog().leaving.is_empty()).then_some(())).await;
+        cluster.wait(Duration::MAX, || cluster.catalog().leaving.is_empty().then_some(())).await;
+        cluster.world().cut_power(lost);
+        cluster.sleep(LONG).await;
+    });
+}
+
 /// The supervisors count as free what a log server has in reserve.
 #[test]
 fn a_log_server_goes_to_no_host_where_another_has_too_little_available() {
@@ -442,11 +453,9 @@ fn a_log_server_goes_to_no_host_where_another_has_too_little_available() {
 }
 
 #[test]
-#[should_panic(expected = "bug 151")]
-fn known_issue_a_log_server_goes_to_no_host_of_an_earlier_version_that_lacks_room() {
+fn a_log_server_goes_to_no_host_that_does_not_say_what_is_free() {
     tell(6, async |cluster, _| {
         let replicas @ [dead, ..] = cluster.replicas(Publisher::Registry);
-        // Such a supervisor does not say what is free, however little that is.
         cluster.hosts.iter().for_each(|host| host.borrow_mut().free_bytes = None);
         let machines = kill_host_of(cluster, dead);
         cluster.sleep(LONG).await;

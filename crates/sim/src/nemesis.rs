@@ -63,8 +63,8 @@ pub(crate) enum Fault {
     ForeignDisk,
     /// A log server's machine is cut off and replaced under its name, and then returns to one side of a partition.
     ReplacedHost,
-    /// One replica is down until the others have paired, and those restart. Only where they pair soon.
-    RestartInPair,
+    /// One replica is down for long, and the others restart meanwhile.
+    RestartInAbsence,
 }
 
 impl Fault {
@@ -121,7 +121,7 @@ impl Nemesis<'_> {
             |act: &mut dyn FnMut(&mut World, NodeId)| nodes.iter().for_each(|&node| act(&mut cluster.world(), node));
         use Fault::{
             Amnesia, AmnesiaInDrain, DeposedLeader, FailedWriteback, ForeignDisk, Outage, PowerCutOnAcknowledgement,
-            ReplacedHost, RestartInPair,
+            ReplacedHost, RestartInAbsence,
         };
         if !matches!(
             fault,
@@ -133,7 +133,7 @@ impl Nemesis<'_> {
                 | DeposedLeader
                 | ForeignDisk
                 | ReplacedHost
-                | RestartInPair
+                | RestartInAbsence
         ) {
             self.announce(fault, &nodes);
         }
@@ -168,7 +168,7 @@ impl Nemesis<'_> {
             Fault::DeposedLeader => return self.depose_leader(rng).await,
             Fault::ForeignDisk => return self.foreign_disk(rng).await,
             Fault::ReplacedHost => return self.replace_host(rng).await,
-            Fault::RestartInPair => return self.restart_in_pair(rng).await,
+            Fault::RestartInAbsence => return self.restart_in_absence(rng).await,
         }
         self.sleep_up_to(rng, MAX_FAULT_TIME).await;
         self.heal(&nodes, matches!(fault, Fault::Partition | Fault::OneWayPartition));
@@ -282,14 +282,11 @@ impl Nemesis<'_> {
     async fn outage(&self, rng: &mut Rng) {
         let (cluster, mut replicas) = (self.cluster, self.replicas(rng));
         rng.shuffle(&mut replicas);
-        let [down, restarted, other] = replicas;
+        let [down, restarted, _] = replicas;
         self.announce(Fault::Outage, &[down, restarted]);
         cluster.world().kill(down);
         cluster.world().kill(restarted);
         cluster.start(restarted);
-        // One that has failed to start may yet find a pair.
-        let may_have_pair =
-            cluster.world().try_role::<LogServer>(restarted).is_none_or(|it| it.partner() == Some(World::node(other)));
         let (began, deaths) = (cluster.now(), cluster.world().deaths(down));
         let none_moves = || cluster.all_know(cluster.logs_at(down)[0], &replicas);
         let (none_was_moving, twins) = (none_moves(), cluster.impostors.twins_ended());
@@ -297,7 +294,6 @@ impl Nemesis<'_> {
         // Another fault's end may have started it meanwhile, or another machine may have had a replica's seat.
         if cluster.world().is_down(down)
             && cluster.world().deaths(down) == deaths
-            && !(cluster.spec.has_pairs && may_have_pair)
             && none_was_moving
             && none_moves()
             && twins == cluster.impostors.twins_started()

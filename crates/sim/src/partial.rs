@@ -266,7 +266,9 @@ impl<'a> Reader<'a> {
             window: any_window(&mut self.rng),
         };
         let request = match self.subscription.clone() {
-            Some(name) => Request::ReadSubscription(watch, Reading { name, lease: None, renews: None }.into()),
+            Some(name) => {
+                Request::ReadSubscription(watch, Reading { name, lease: None, renews: None, watched: None }.into())
+            }
             None => Request::Watch(watch),
         };
         let (exchange, mut pieces) = (Exchange::open(self.cluster, &mut self.rng, request), Vec::new());
@@ -360,3 +362,6 @@ impl Record<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

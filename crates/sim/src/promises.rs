@@ -221,9 +221,9 @@ impl Record<'_> {
         }
     }
 
-    /// Whether the quota `history` may have taken the diffs after a cursor. They then come merged, and it is too late to acknowledge it.
+    /// Whether the quota `history` may have taken the diffs after a cursor. They then come merged.
     pub(crate) fn may_be_trimmed(&self, expiry: &Expiry) -> bool {
-        self.spec.history.is_some() && (expiry.merged || expiry.is_of_ack && expiry.acknowledged != Some(true))
+        self.spec.history.is_some() && expiry.merged
     }
 
     /// Promise 4.

@@ -61,8 +61,8 @@ pub(crate) struct RandomNetwork {
     /// Whether those may add columns, and how many they have.
     pub(crate) gains_columns: bool,
     pub(crate) added: usize,
-    /// Whether two log servers pair within the time of a fault.
-    pub(crate) has_pairs: bool,
+    /// Whether log servers restart during the long absence of a mate.
+    pub(crate) has_absences: bool,
     /// How many relays each copy has, though the network is too small to be given any.
     pub(crate) relays: usize,
     /// Whether it runs on hosts that come and go.

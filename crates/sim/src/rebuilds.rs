@@ -101,8 +101,9 @@ fn stall_until_a_gap_is_forgotten(has_loaded: bool) {
         let at_least = vec![(SourceId(0), Position(4))];
         assert_eq!(rows(first_event(cluster, "ada", WatchStart::Answer { at_least }).await.1).len(), 3);
     });
-    let has_stopped = cluster.world().fatal_errors().iter().any(|(_, why)| why.contains("was about to enter"));
-    assert!(has_stopped || !has_loaded, "the story no longer comes to its point");
+    let has_noticed =
+        cluster.world().role::<ProgramNode>(slow).fell_behind().is_some_and(|why| why.contains("was about to enter"));
+    assert!(has_noticed || !has_loaded, "the story no longer comes to its point");
 }
 
 /// It still gets the cuts, from its input. If it took them all for the gap's, it would lack the diffs that the other has served.

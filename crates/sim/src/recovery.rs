@@ -1,6 +1,6 @@
 //! The operator runs `recover` on the log servers' folders as they are. It changes nothing, so the run goes on.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use cutwater_log::{Backup, Folder, Recovery};
 use cutwater_runtime::{NodeId, simulated::SimulatedDisk};
@@ -21,11 +21,17 @@ pub(crate) fn check(cluster: &Cluster, silent: &[NodeId], are_latest: bool) {
     let copy = |server: NodeId| {
         let disk = SimulatedDisk::new(0);
         disk.restore(cluster.world().disk(server).image());
-        Folder { name: format!("{server:?}"), disk: Arc::new(disk), catalog: Some((*catalog).clone()), is_whole: true }
+        Folder {
+            name: format!("{server:?}"),
+            disk: Arc::new(disk),
+            catalog: Some((*catalog).clone()),
+            is_whole: true,
+            is_serving: false,
+        }
     };
     let network = Network::check(&catalog.network().definition).expect("a network that is in force");
     let (recovery, mut file) =
-        (Recovery { network: &network, chosen: &[], id: 1, now: SystemTime::UNIX_EPOCH }, Vec::new());
+        (Recovery { network: &network, chosen: &[], host_catalogs: &[], seen: &[], id: 1 }, Vec::new());
     let recovered = recovery.run(servers.map(copy).collect(), &mut file);
     let recovered = recovered.unwrap_or_else(|why| panic!("promise 1: nothing is recovered: {why}"));
     let mut history = cluster.history();

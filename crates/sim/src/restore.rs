@@ -26,8 +26,6 @@ use crate::{
 
 /// The longest that either history idles. Either may be the first to reach a cut's number.
 const IDLE: Duration = Duration::from_secs(20);
-/// By then the servers that lack the cut log have saved the number of a later cut.
-const CUT_SAVED: Duration = Duration::from_secs(2);
 
 pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {
     let cluster = writer.cluster;
@@ -56,6 +54,7 @@ pub(crate) async fn restore_the_logs(rng: &mut Rng, mut writer: Writer<'_>, mut 
     stopped.iter().for_each(|&node| cluster.world().kill(node));
     roll_back(cluster, volumes);
     cluster.history().roll_back(checkpoint);
+    cluster.hosts.iter().for_each(|host| host.borrow().folder.borrow_mut().may_be_undone = true);
     stopped.iter().for_each(|&node| cluster.start(node));
 
     let undone = std::mem::replace(&mut subscriber.accumulated, held).expect("it has caught up");
@@ -75,7 +74,6 @@ pub(crate) async fn roll_back_one_set(rng: &mut Rng, mut writer: Writer<'_>, mut
     write_and_follow(rng, 0, &mut writer, &mut subscriber).await;
     let old = snapshot(cluster, &set);
     write_and_follow(rng, 10, &mut writer, &mut subscriber).await;
-    cluster.sleep(CUT_SAVED).await;
     if !is_at_rest(cluster, &set) {
         return;
     }
@@ -152,12 +150,12 @@ async fn expect_a_wait(cluster: &Cluster, rng: &mut Rng, set: [NodeId; 3]) {
     history.waits += 1;
 }
 
-fn snapshot(cluster: &Cluster, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
+pub(crate) fn snapshot(cluster: &Cluster, servers: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
     servers.iter().map(|&server| (server, cluster.world().disk(server).snapshot())).collect()
 }
 
 /// Stops the servers, and leaves them down.
-fn roll_back(cluster: &Cluster, volumes: Vec<(NodeId, Snapshot)>) {
+pub(crate) fn roll_back(cluster: &Cluster, volumes: Vec<(NodeId, Snapshot)>) {
     for (server, volume) in volumes {
         cluster.world().kill(server);
         cluster.world().disk(server).roll_back(volume);

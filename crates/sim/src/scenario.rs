@@ -114,7 +114,7 @@ pub fn run_with_tenant_gaps(seed: u64) -> Summary {
 
 fn run_seed(seed: u64, network: fn(&mut Rng) -> RandomNetwork) -> Summary {
     let mut rng = Rng::with_seed(seed);
-    let mut spec = RandomNetwork { relays: (seed % 3) as usize, has_pairs: seed % 2 == 1, ..network(&mut rng) };
+    let mut spec = RandomNetwork { relays: (seed % 3) as usize, has_absences: seed % 2 == 1, ..network(&mut rng) };
     let mut placement = Placement {
         replicas: if rng.u8(..6) == 0 { 1 } else { 2 },
         log_servers: Some(if rng.u8(..5) == 0 { 6 } else { 3 }),
@@ -257,8 +257,8 @@ pub(crate) async fn run_fault_phases(cluster: &Cluster, mut rng: Rng) {
     if cluster.spec.has_hosts && rng.bool() {
         faults.push(Fault::AmnesiaInDrain);
     }
-    if cluster.spec.has_pairs {
-        faults.push(Fault::RestartInPair);
+    if cluster.spec.has_absences {
+        faults.push(Fault::RestartInAbsence);
     }
     // Most runs inject faults into a cluster that works, and some into one that is starting for the first time.
     cluster.sleep(Duration::from_secs(if rng.u8(..8) == 0 { 0 } else { 3 })).await;

@@ -85,7 +85,7 @@ fn a_fresh_cursor_is_good_at_a_gateway_that_has_yet_to_hear_of_its_cut() {
     cluster.limit.set((4 * DURATION, "a reader gets no event"));
     let read = |begin| {
         let Request::Watch(plain) = watch("t", begin) else { unreachable!() };
-        let reading = Reading { name: name().1, lease: None, renews: None };
+        let reading = Reading { name: name().1, lease: None, renews: None, watched: None };
         Request::ReadSubscription(Watch { queries: Vec::new(), ..plain }, reading.into())
     };
     cluster.block_on(async {
@@ -219,7 +219,7 @@ impl Story<'_> {
             let Request::Watch(plain) = watch("t", begin) else { unreachable!() };
             let (progress, window) = (Duration::from_millis(rng.u64(10..300)), 1 << rng.u8(10..20));
             let watch = Watch { queries: Vec::new(), notices: true, progress, window, ..plain };
-            let reading = Reading { name: name().1, lease: None, renews: None };
+            let reading = Reading { name: name().1, lease: None, renews: None, watched: None };
             let exchange = Exchange::open(self.cluster, &mut rng, Request::ReadSubscription(watch, reading.into()));
             let (mut answers, mut change, mut pieces) = (checkpoint.clone(), None, Vec::new());
             for _ in 0..rng.u8(2..) {

@@ -70,7 +70,7 @@ impl Host {
             told: None,
             is_lost: false,
             is_full: false,
-            free_bytes: None,
+            free_bytes: Some(u64::MAX),
         }
     }
 
@@ -228,6 +228,9 @@ pub(crate) async fn replace_host(cluster: &Cluster, host: usize) {
 
 /// Nobody calls a host that is drained, or has yet to join. If it has missed the moves of all the registry's replicas, it is started
 /// again with `--join`, as the operator must.
+///
+/// A host that has yet to join follows the catalog here, which a real one does not. So it may take the name of a cluster that is not
+/// the members', from a foreign disk or a founding that was lost. It is then started afresh.
 async fn rejoin_stranded_hosts(cluster: &Cluster) {
     if !cluster.spec.has_hosts {
         return;
@@ -239,7 +242,14 @@ async fn rejoin_stranded_hosts(cluster: &Cluster) {
             let has_moved = |&id: &NodeId| own.layout.node(id).incarnation != latest.layout.node(id).incarnation;
             let member = latest.layout.host_index(&hosts::host(index).name).map(|at| &latest.layout.hosts[at]);
             let is_uncalled = member.is_none_or(|member| latest.layout.is_drained(member)) && !host.borrow().is_lost;
-            if is_uncalled && latest.layout.copies(Publisher::Registry).iter().all(has_moved) {
+            let name =
+                |host: &RefCell<Host>| host.borrow().folder.borrow().state.known().and_then(|it| it.stored.cluster);
+            let is_misled = name(host).zip(name(&cluster.hosts[0])).is_some_and(|(own, first)| own != first);
+            if is_misled && member.is_none() && is_uncalled {
+                cluster.world().kill(supervisor_of(index));
+                host.borrow().folder.borrow_mut().state = Known::new(own).into();
+                cluster.start(supervisor_of(index));
+            } else if is_uncalled && latest.layout.copies(Publisher::Registry).iter().all(has_moved) {
                 cluster.world().kill(supervisor_of(index));
                 host.borrow_mut().told = Some(places_of(&latest.layout));
                 cluster.start(supervisor_of(index));

@@ -5,24 +5,19 @@
 //!
 //! A sink that cannot reach its target gives its lease up, as a standby may be better placed.
 
+mod brake;
+mod event;
 pub mod http;
 pub mod postgres;
+mod shutdown;
 
-use std::{
-    io::Read,
-    process,
-    sync::{Arc, Mutex, Weak},
-    thread,
-    time::Duration,
-};
+use std::{io::Read, sync::Arc, thread, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use cutwater_api::subscriptions::SubscriptionState;
-use cutwater_client::{Acknowledger, Client, Consumer, Error, ErrorCode, EventKind, Start, Watch};
-use signal_hook::{
-    consts::{SIGINT, SIGTERM},
-    iterator::Signals,
-};
+use cutwater_client::{Client, Consumer, Error, ErrorCode, EventKind, Start, Watch};
+
+use self::{brake::Brake, shutdown::Shutdown};
 
 /// How often a standby asks whether the lease is free.
 const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,8 +30,8 @@ pub struct Options {
     pub subscription: String,
     /// The duration of its lease.
     pub lease: Duration,
-    /// Whether to begin with a snapshot, whatever the target's cursor.
-    pub resnapshot: bool,
+    /// An order to begin with a snapshot, whatever the target's cursor. Its text tells it from the last one.
+    pub resnapshot: Option<String>,
 }
 
 /// How far a target has come.
@@ -53,8 +48,13 @@ pub trait Target {
     /// Makes sure that it can be used. This is called before the lease is asked for.
     fn connect(&mut self, subscription: &SubscriptionState) -> Result<()>;
 
-    /// Where it has come, unless it needs a snapshot.
+    /// Where it has come, unless it has no cursor.
     fn checkpoint(&mut self, subscription: &SubscriptionState) -> Result<Option<Checkpoint>>;
+
+    /// Whether it does not know its cursor yet. It then takes the next event only as the occasion to find that out.
+    fn must_ask(&self) -> bool {
+        false
+    }
 
     /// Applies an event whole, or not at all. `data` is its JSON, of any length. Nothing may take effect before the end of that.
     fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()>;
@@ -67,11 +67,17 @@ enum Setback {
     #[error("{0}")]
     Unreachable(String),
     /// The sink is to ask for its checkpoint again.
-    #[error("the target is at another cursor")]
-    Elsewhere,
+    #[error("{0}")]
+    Again(String),
     /// Only a snapshot can make it right.
     #[error("{0}")]
     Diverged(String),
+}
+
+impl Setback {
+    fn elsewhere() -> Setback {
+        Setback::Again("the target is at another cursor".to_owned())
+    }
 }
 
 /// Runs until a failure comes that would come again. On SIGINT or SIGTERM it gives the lease up, and ends the process.
@@ -81,19 +87,13 @@ pub fn run(client: &Client, options: &Options, target: impl Target) -> Result<()
         options,
         target,
         watch: None,
-        needs_snapshot: options.resnapshot,
+        brake: Brake::new(options),
         backoff: BACKOFF[0],
-        active: Arc::default(),
+        shutdown: Shutdown::on_signal()?,
     };
-    let (mut signals, active) = (Signals::new([SIGINT, SIGTERM])?, sink.active.clone());
-    thread::spawn(move || {
-        signals.forever().next();
-        active.lock().expect("a panic ends the process").upgrade().inspect(|acknowledger| acknowledger.finish());
-        process::exit(0);
-    });
     loop {
         if let Err(error) = sink.step() {
-            sink.recover(error)?;
+            sink.recover(error).inspect_err(|_| sink.give_order_back())?;
         }
     }
 }
@@ -103,24 +103,30 @@ struct Sink<'a, T> {
     options: &'a Options,
     target: T,
     /// While it has the lease, or asks for it.
-    watch: Option<(Watch<'a>, SubscriptionState)>,
-    needs_snapshot: bool,
+    watch: Option<Watch<'a>>,
+    brake: Brake,
     backoff: Duration,
-    /// That of the watch, for the thread that awaits a signal.
-    active: Arc<Mutex<Weak<Acknowledger>>>,
+    shutdown: Arc<Shutdown>,
 }
 
 impl<T: Target> Sink<'_, T> {
     fn step(&mut self) -> Result<()> {
-        let Some((watch, _)) = &mut self.watch else { return self.take_over() };
-        watch.next_with(|kind, cursor, data| self.target.apply(kind, cursor, data))?;
-        (self.needs_snapshot, self.backoff) = (false, BACKOFF[0]);
+        let Some(watch) = &mut self.watch else { return self.take_over() };
+        let applying = watch.next_with(|kind, cursor, data| {
+            let applying = self.shutdown.delay();
+            self.target.apply(kind, cursor, data).map(|()| applying)
+        })?;
+        watch.mark_applied();
+        drop(applying);
+        self.brake.on_applied();
+        self.backoff = BACKOFF[0];
         Ok(())
     }
 
     fn take_over(&mut self) -> Result<()> {
         let Options { subscription, lease, .. } = self.options;
         let mut state = self.client.subscription(subscription)?.state;
+        self.brake.observe(&state);
         self.target.connect(&state)?;
         if state.lease.is_some() {
             tracing::info!(subscription, "standing by, as another reader has the lease");
@@ -131,22 +137,46 @@ impl<T: Target> Sink<'_, T> {
         }
         let watch = self.client.subscribe(subscription, Start::Acked, Consumer::Leased(*lease));
         let watch = watch.on_waiting(|notice| tracing::warn!("waiting: {}", notice.detail));
-        *self.active.lock().expect("a panic ends the process") =
-            watch.acknowledger().map(Arc::downgrade).unwrap_or_default();
-        self.watch = Some((watch, state));
-        self.resume()?;
+        self.shutdown.finish_with(watch.acknowledger().map(Arc::downgrade).unwrap_or_default());
+        self.watch = Some(watch);
+        self.resume(None)?;
         tracing::info!(subscription, "this sink is active");
         Ok(())
     }
 
-    /// Goes on from the target's checkpoint.
-    fn resume(&mut self) -> Result<()> {
-        let Some((watch, state)) = &mut self.watch else { return Ok(()) };
-        match self.target.checkpoint(state)?.filter(|_| !self.needs_snapshot) {
+    /// Goes on from the target's checkpoint, unless there is a `fault` with that. Only this asks for a snapshot.
+    fn resume(&mut self, mut fault: Option<String>) -> Result<()> {
+        let Some(watch) = &mut self.watch else { return Ok(()) };
+        // This is read first, so that the target has whatever it shows as acknowledged.
+        let state = self.client.subscription(&self.options.subscription)?.state;
+        let checkpoint = match self.target.checkpoint(&state) {
+            Err(error) if matches!(error.downcast_ref(), Some(Setback::Diverged(_))) => {
+                fault = Some(error.to_string());
+                None
+            }
+            checkpoint => checkpoint?,
+        };
+        match self.brake.choose(&state, &self.target, checkpoint, fault)? {
             Some(Checkpoint { cursor, unchanged_since }) => watch.seek(Start::After(cursor), Some(unchanged_since)),
             None => watch.seek(Start::Snapshot(Default::default()), None),
         }
-        Ok(watch.connect()?)
+        watch.connect()?;
+        // The last sink may have died before it acknowledged this, and the next event may be held for longer than the retention.
+        watch.mark_applied();
+        if self.brake.begin_noting(&state) { self.note_order(self.brake.digest) } else { Ok(()) }
+    }
+
+    fn note_order(&self, digest: Option<u32>) -> Result<()> {
+        let lease = self.watch.as_ref().and_then(|watch| watch.acknowledger()?.lease_number());
+        let lease = lease.ok_or_else(|| Setback::Unreachable("the lease is lost".to_owned()))?;
+        Ok(self.client.note_resnapshot(&self.options.subscription, lease, digest)?)
+    }
+
+    /// Lets the operator repeat a command whose snapshot the target has refused. If this fails, that command says what to give.
+    fn give_order_back(&self) {
+        if self.brake.is_unspent() {
+            _ = self.note_order(None);
+        }
     }
 
     fn recover(&mut self, mut error: anyhow::Error) -> Result<()> {
@@ -160,11 +190,14 @@ impl<T: Target> Sink<'_, T> {
                     self.watch = None;
                     Ok(())
                 }
-                (Some(ErrorCode::CursorGone), _) | (_, Some(Setback::Diverged(_))) => self.start_afresh(&error),
-                (_, Some(Setback::Elsewhere)) => {
-                    tracing::info!("{error:#}; going on from there");
+                (Some(ErrorCode::CursorGone), _) | (_, Some(Setback::Diverged(_))) => {
                     self.pause();
-                    self.resume()
+                    self.resume(Some(format!("{error:#}")))
+                }
+                (_, Some(Setback::Again(_))) => {
+                    tracing::info!("{error:#}; going on from the target's cursor");
+                    self.pause();
+                    self.resume(None)
                 }
                 _ if is_passing => {
                     tracing::warn!("{error:#}; trying again");
@@ -177,18 +210,6 @@ impl<T: Target> Sink<'_, T> {
             let Err(next) = next else { return Ok(()) };
             error = next;
         }
-    }
-
-    fn start_afresh(&mut self, why: &anyhow::Error) -> Result<()> {
-        let has_brake = self.client.subscription(&self.options.subscription)?.state.hold_above.is_some();
-        ensure!(
-            self.needs_snapshot || !has_brake,
-            "{why:#}. A snapshot would get round `hold_above`, so run the sink once with --resnapshot"
-        );
-        tracing::warn!("{why:#}; taking a snapshot");
-        self.needs_snapshot = true;
-        self.pause();
-        self.resume()
     }
 
     fn pause(&mut self) {

@@ -27,7 +27,7 @@
 
 use std::time::Duration;
 
-use cutwater_protocol::{Cut, Epoch, StreamGaps};
+use cutwater_protocol::{Cut, Epoch, Marks, StreamGaps};
 use cutwater_runtime::{
     Instant, Io, Link, NodeId, Service,
     failover::{Lead, Outcome},
@@ -38,6 +38,7 @@ use cutwater_topology::{GapScope, Publisher};
 use crate::{
     Extent, Input, Selection,
     frame::{BATCH_WAIT, CREDIT_BYTES, Request},
+    rejoin::{Recent, Rejoin},
     relay::{HEARTBEAT, Route},
 };
 
@@ -93,6 +94,11 @@ pub(crate) struct Follower {
     pub(crate) gaps: StreamGaps,
     /// What one tenant's gap among those means for the reader.
     pub(crate) scope: GapScope,
+    /// What has lately come, if the stream is one of several workers'.
+    pub(crate) recent: Option<Recent>,
+    /// The copy that the next subscription is to rejoin, and how far the present one has come with that.
+    to_rejoin: Option<usize>,
+    pub(crate) rejoin: Option<Box<Rejoin>>,
     /// Where the reader wants its snapshot.
     pub(crate) wanted: Option<(Epoch, Cut)>,
     /// The subscription's way through a relay.
@@ -129,6 +135,8 @@ pub(crate) struct Follower {
     frontier_at_failover: Frontier,
     /// How many failovers there have been at that frontier.
     failovers: u32,
+    /// For each copy, the last frontier at which it lacked what came next.
+    gone: Vec<Frontier>,
     retry_at: Instant,
     disconnects: u32,
     survey: Survey,
@@ -176,8 +184,12 @@ impl Follower {
             standby: input.standby,
             gaps: StreamGaps::default(),
             scope: GapScope::All,
+            recent: None,
+            to_rejoin: None,
+            rejoin: None,
             wanted: None,
             route: Route::new(input.slack),
+            gone: vec![None; input.copies.len()],
             copies: input.copies.into_iter().map(CopyLink::new).collect(),
             slack: input.slack,
             current: 0,
@@ -341,6 +353,22 @@ impl Follower {
         }
     }
 
+    /// A copy lacks what comes after the frontier. Returns whether it has said so before.
+    pub(crate) fn note_gone(&mut self, copy: usize, frontier: Frontier) -> bool {
+        std::mem::replace(&mut self.gone[copy], frontier) == frontier
+    }
+
+    /// Subscribes to the same copy again from an earlier cut, and returns true, unless it cannot or has just tried that.
+    pub(crate) fn try_to_rejoin(&mut self, io: &mut dyn Io, frontier: Frontier) -> bool {
+        let reaches_back = self.recent.as_ref().zip(frontier).is_some_and(|(recent, (_, last))| recent.after < last);
+        if !reaches_back || self.rejoin.is_some() {
+            return false;
+        }
+        self.to_rejoin = Some(self.current);
+        self.unsubscribe(io);
+        true
+    }
+
     /// The reader has closed the link to a copy, whose snapshot it cannot use. If no copy's will do, the epoch that the survey
     /// has found may be one that a restore has undone since.
     pub(crate) fn on_refused(&mut self, now: Instant, copy: usize) {
@@ -378,9 +406,8 @@ impl Follower {
         let in_batches = self.standby && (self.current != 0 || !matches!(self.publisher, Publisher::Program(_)));
         let link = self.link(io, self.current);
         let selections = self.selections.clone();
-        let marks = frontier.map(|(_, cut)| self.gaps.at(cut)).unwrap_or_default();
-        self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), &marks);
-        let (publisher, is_standby, after, wanted) = (self.publisher, self.standby, frontier, self.wanted);
+        let after = self.rewind(frontier);
+        let (publisher, is_standby, marks, wanted) = (self.publisher, self.standby, self.marks_at(after), self.wanted);
         io.send(link, &Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby });
         self.subscribed = true;
         (self.is_late, self.late_rounds) = (false, 0);
@@ -388,6 +415,21 @@ impl Follower {
         self.last_frame = now;
         self.mid_cut = None;
         true
+    }
+
+    /// Forgets what has come beyond the frontier, and returns the cut after which to subscribe.
+    fn rewind(&mut self, frontier: Frontier) -> Frontier {
+        self.gaps.set(frontier.map_or(Cut(0), |(_, cut)| cut.next()), &self.marks_at(frontier));
+        let rejoins = self.to_rejoin.take() == Some(self.current);
+        self.rejoin = None;
+        let Some((recent, (epoch, last))) = self.recent.as_mut().zip(frontier) else { return frontier };
+        recent.rewind(last);
+        self.rejoin = rejoins.then(|| Box::new(Rejoin::new(recent, &self.gaps, last)));
+        Some((epoch, self.rejoin.as_ref().map_or(last, |rejoin| rejoin.from)))
+    }
+
+    fn marks_at(&self, frontier: Frontier) -> Marks {
+        frontier.map(|(_, cut)| self.gaps.at(cut)).unwrap_or_default()
     }
 
     /// Returns credit if more is `wanted`, probes the other copies if that is due, and says when to be polled again.

@@ -102,11 +102,17 @@ impl Chunk {
 
     /// The chunk that changes a stream's marks, unless they are the same.
     pub(crate) fn marking(cut: Cut, before: &Marks, after: &Marks) -> Option<Chunk> {
-        let names = |marks: &Marks| if *marks == Marks::All { ["".into()].into() } else { marks.tenants().clone() };
+        // The mark of a gap for all is a number, so that no name can be taken for it.
+        fn values(marks: &Marks) -> std::collections::BTreeSet<Value<'_>> {
+            match marks {
+                Marks::All => [Value::Number(0)].into(),
+                Marks::Of(tenants) => tenants.iter().map(|name| Value::from(&**name)).collect(),
+            }
+        }
         (before != after).then(|| {
-            let (before, after, mut rows) = (names(before), names(after), ChangesBuilder::default());
-            before.difference(&after).for_each(|name| rows.push_values(Sign::Delete, [Value::from(&**name)]));
-            after.difference(&before).for_each(|name| rows.push_values(Sign::Insert, [Value::from(&**name)]));
+            let (before, after, mut rows) = (values(before), values(after), ChangesBuilder::default());
+            before.difference(&after).for_each(|&mark| rows.push_values(Sign::Delete, [mark]));
+            after.difference(&before).for_each(|&mark| rows.push_values(Sign::Insert, [mark]));
             Chunk { cut, relation: GAP, changes: rows.finish().into() }
         })
     }
@@ -115,8 +121,10 @@ impl Chunk {
     pub(crate) fn note_marks(&self, gaps: &mut StreamGaps) {
         if self.relation == GAP {
             for (sign, row) in self.changes.clone().into_changes().iter() {
-                let name = row.value(0).to_string();
-                let own = if name.is_empty() { &mut gaps.all } else { gaps.tenants.entry(name.into()).or_default() };
+                let own = match row.value(0) {
+                    Value::Number(_) => &mut gaps.all,
+                    name => gaps.tenants.entry(name.to_string().into()).or_default(),
+                };
                 own.set(self.cut, sign == Sign::Insert);
             }
         }

@@ -2,9 +2,12 @@
 //!
 //! An inlet is a follower for each input and the multiplexer behind them. All that it releases belongs to one history. When
 //! that cannot go on, because the epoch has ended, a restore has undone cuts, or the floor has passed the reader by, the
-//! node stops and starts afresh.
+//! reader must start afresh.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cutwater_protocol::{Cut, Epoch, Lineage, Marks};
 use cutwater_rows::Partition;
@@ -14,8 +17,9 @@ use cutwater_topology::{Catalog, GapScope, Layout, Publisher};
 use crate::{
     Delta, Payload, RelayClient, RelayEvent, Selection,
     follower::{Follower, Frontier},
-    frame::{Frame, GAP},
+    frame::{Chunk, Frame, GAP},
     multiplexer::Multiplexer,
+    rejoin::Recent,
 };
 
 /// One stream to follow.
@@ -208,6 +212,7 @@ impl Inlet {
             same.into_iter().for_each(|follower| follower.gaps.set(cut, &known.gaps.at(cut)));
             inlet.has_had_marks = true;
         }
+        (0..inlet.followers.len()).for_each(|input| inlet.keep_recent_after(input, cut));
         inlet.update_marks();
         inlet
     }
@@ -324,13 +329,17 @@ impl Inlet {
                 }
                 return Ok(());
             }
-            Frame::Gone if self.frontier(input).is_some() => {
-                return Err(Fatal::FellBehind(format!(
-                    "{:?} no longer has what comes next",
-                    self.followers[input].publisher()
-                )));
+            Frame::Gone if self.is_gone_for_good(input, copy) => {
+                let frontier = self.frontier(input);
+                if self.followers[input].try_to_rejoin(io, frontier) {
+                    return Ok(());
+                }
+                return Err(self.fell_behind(input));
             }
-            Frame::Begin { epoch, since, at } if self.admits(epoch, since)? => self.multiplexer.begin(input, at),
+            Frame::Begin { epoch, since, at } if self.admits(epoch, since)? => {
+                self.multiplexer.begin(input, at);
+                self.keep_recent_after(input, at);
+            }
             Frame::Undo(chunks) => chunks.into_iter().for_each(|chunk| self.multiplexer.undo(input, chunk)),
             Frame::Begin { .. } | Frame::Gone => {
                 io.close(link);
@@ -339,17 +348,10 @@ impl Inlet {
             }
             // A relay has answered for a program at a cut that has since come to be within a gap.
             Frame::Rows(chunk) if Some(chunk.cut) <= self.followers[input].route.upper => return Err(Fatal::OtherGaps),
-            Frame::Rows(mut chunk) => {
-                // Now, while the rest of a large cut is still coming.
-                if !self.multiplexer.is_taken_early {
-                    chunk.changes = chunk.changes.into_changes().into();
-                }
-                self.has_had_marks |= chunk.relation == GAP;
-                chunk.note_marks(&mut self.followers[input].gaps);
-                self.multiplexer.receive(input, chunk);
-            }
+            Frame::Rows(chunk) => self.receive(input, chunk)?,
             Frame::Progress { upper, floor } => {
-                self.multiplexer.advance(input, self.followers[input].route.on_progress(io.now(), upper));
+                let whole = self.followers[input].route.on_progress(io.now(), upper);
+                self.advance(input, whole)?;
                 self.floor = self.floor.max(floor);
                 self.followers[input].log_failover(upper);
                 if upper < floor {
@@ -358,18 +360,21 @@ impl Inlet {
             }
         }
         self.followers[input].on_frame(io.now(), weight, mid_cut);
-        check_history(&self.lineages[input], self.multiplexer.upper(input), &self.lineage)
+        // A copy that is being rejoined may not have come as far as the reader.
+        let sent = self.followers[input].rejoin.as_ref().map(|rejoin| rejoin.from).or(self.multiplexer.upper(input));
+        check_history(&self.lineages[input], sent, &self.lineage)
     }
 
     /// Takes what a relay has said of any of its inputs. Returns whether one has come further.
     pub fn on_relay_event(&mut self, io: &mut dyn Io, event: &RelayEvent) -> Result<bool, Fatal> {
         let mut has_advanced = false;
-        for (input, follower) in self.followers.iter_mut().enumerate() {
-            follower.route.on_event(io, event);
-            self.floor = self.floor.max(follower.route.floor);
-            if let Some(upper) = follower.route.upper.filter(|&upper| Some(upper) > self.multiplexer.upper(input)) {
-                self.multiplexer.advance(input, upper);
-                follower.on_frame(io.now(), 0, false);
+        for input in 0..self.followers.len() {
+            let route = &mut self.followers[input].route;
+            route.on_event(io, event);
+            self.floor = self.floor.max(route.floor);
+            if let Some(upper) = route.upper.filter(|&upper| Some(upper) > self.multiplexer.upper(input)) {
+                self.advance(input, upper)?;
+                self.followers[input].on_frame(io.now(), 0, false);
                 check_history(&self.lineages[input], Some(upper), &self.lineage)?;
                 has_advanced = true;
             }
@@ -451,7 +456,80 @@ impl Inlet {
         let mut delta = self.multiplexer.release(limit)?;
         delta.changes.retain(|(label, _)| *label != GAP);
         self.update_marks();
+        self.trim_recent(delta.cut);
         Some(delta)
+    }
+
+    fn receive(&mut self, input: usize, mut chunk: Chunk) -> Result<(), Fatal> {
+        self.finish_rejoin(input, chunk.cut.previous())?;
+        let follower = &mut self.followers[input];
+        if let Some(rejoin) = &mut follower.rejoin {
+            rejoin.receive(chunk);
+            return Ok(());
+        }
+        follower.recent.iter_mut().for_each(|recent| recent.push(&chunk));
+        // Now, while the rest of a large cut is still coming.
+        if !self.multiplexer.is_taken_early {
+            chunk.changes = chunk.changes.into_changes().into();
+        }
+        self.has_had_marks |= chunk.relation == GAP;
+        chunk.note_marks(&mut follower.gaps);
+        self.multiplexer.receive(input, chunk);
+        Ok(())
+    }
+
+    fn advance(&mut self, input: usize, whole: Cut) -> Result<(), Fatal> {
+        self.finish_rejoin(input, whole)?;
+        if self.followers[input].rejoin.is_none() {
+            self.multiplexer.advance(input, whole);
+        }
+        Ok(())
+    }
+
+    /// Ends an input's [rejoin](crate::rejoin), if the cuts that are `whole` include the reader's next.
+    fn finish_rejoin(&mut self, input: usize, whole: Cut) -> Result<(), Fatal> {
+        let Some(rejoin) = self.followers[input].rejoin.take_if(|rejoin| whole > rejoin.last) else { return Ok(()) };
+        let (follower, others) = (&self.followers[input], self.other_workers(input).map(|it| &self.followers[it].gaps));
+        if !rejoin.changes_no_gap(&follower.gaps, &Vec::from_iter(others)) {
+            return Err(self.fell_behind(input));
+        }
+        tracing::info!(stream = ?follower.publisher(), cut = %rejoin.last, "a reader rejoins a worker within a gap");
+        rejoin.finish(&follower.gaps).into_iter().try_for_each(|chunk| self.receive(input, chunk))
+    }
+
+    /// The other inputs of the same publisher.
+    fn other_workers(&self, input: usize) -> impl Iterator<Item = usize> {
+        let publisher = self.followers[input].publisher();
+        (0..self.followers.len()).filter(move |&it| it != input && self.followers[it].publisher() == publisher)
+    }
+
+    fn keep_recent_after(&mut self, input: usize, cut: Cut) {
+        let is_workers = self.other_workers(input).next().is_some();
+        self.followers[input].recent = is_workers.then(|| Recent::after(cut));
+    }
+
+    /// Keeps of the workers' released cuts only those of the gaps that the reader is in. No stream need reach back below the floor.
+    fn trim_recent(&mut self, released: Cut) {
+        let mut starts = BTreeSet::new();
+        for Follower { gaps, .. } in self.followers.iter().filter(|it| it.recent.is_some()) {
+            let each = gaps.tenants.values().chain([&gaps.all]).map(|gaps| gaps.last_outside(released));
+            starts.extend(each.filter(|&cut| cut >= self.floor).chain([released]));
+        }
+        self.followers.iter_mut().flat_map(|it| &mut it.recent).for_each(|recent| recent.keep_after_first(&starts));
+    }
+
+    fn fell_behind(&self, input: usize) -> Fatal {
+        Fatal::FellBehind(format!("{:?} no longer has what comes next", self.followers[input].publisher()))
+    }
+
+    /// A copy lacks what comes next. Another may have compacted less, or have entered a gap at the same cut as the one that the
+    /// reader has come through. So the reader gives up only once it is back at this copy, and has come no further.
+    /// It also waits for the other workers to come as far, as only all together tell the program's gaps.
+    fn is_gone_for_good(&mut self, input: usize, copy: usize) -> bool {
+        let frontier = self.frontier(input);
+        frontier.is_some()
+            && self.followers[input].note_gone(copy, frontier)
+            && self.other_workers(input).all(|other| self.frontier(other) >= frontier)
     }
 
     /// Whether a snapshot can be used. One of an earlier epoch comes from a copy that has yet to notice.
@@ -495,139 +573,4 @@ fn check_history(own: &Lineage, upper: Option<Cut>, other: &Lineage) -> Result<(
 }
 
 #[cfg(test)]
-mod tests {
-    use cutwater_protocol::BranchId;
-    use cutwater_rows::{Changes, Row, Sign};
-    use cutwater_runtime::simulated::World;
-
-    use super::*;
-    use crate::{Extent, follower::tests::IdleRole, frame::Chunk};
-
-    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
-
-    /// The lineage whose branches begin at these cuts.
-    fn branches(firsts: &[u64]) -> Lineage {
-        let mut lineage = Lineage::default();
-        firsts.iter().for_each(|&first| lineage.push(Cut(first), BranchId(first)));
-        lineage
-    }
-
-    fn lineage(firsts: &[u64]) -> Frame {
-        Frame::Lineage(EPOCH, branches(firsts))
-    }
-
-    fn progress(upper: u64) -> Frame {
-        Frame::Progress { upper: Cut(upper), floor: Cut(0) }
-    }
-
-    /// An inlet that has had cut 9 of a branch that began at cut 5, and then these frames; `None` if they stop it.
-    fn inlet_after(frames: impl IntoIterator<Item = Frame>) -> Option<Inlet> {
-        made_inlet_after(Inlet::new, frames)
-    }
-
-    fn made_inlet_after(make: fn(Vec<Input>) -> Inlet, frames: impl IntoIterator<Item = Frame>) -> Option<Inlet> {
-        let mut world = World::new(0);
-        let [publisher, reader] = ["publisher", "reader"].map(|name| world.add(name, |_| Ok(IdleRole)));
-        world.with(reader, |_: &mut IdleRole, io| {
-            let mut inlet = make(vec![Input {
-                publisher: Publisher::Cuts,
-                copies: vec![publisher],
-                names: vec![String::new()],
-                selections: Vec::new(),
-                slack: Duration::ZERO,
-                standby: false,
-            }]);
-            inlet.poll(io);
-            let link = inlet.followers[0].subscription().unwrap();
-            let earlier = [Frame::Begin { epoch: EPOCH, since: Cut(1), at: Cut(1) }, lineage(&[1, 5]), progress(9)];
-            let mut frames = earlier.into_iter().chain(frames).map(|frame| postcard::to_allocvec(&frame).unwrap());
-            frames.all(|frame| inlet.handle(io, link, Event::Received(frame.into())).is_ok()).then_some(inlet)
-        })
-    }
-
-    fn goes_on(frames: impl IntoIterator<Item = Frame>) -> bool {
-        inlet_after(frames).is_some()
-    }
-
-    #[test]
-    fn two_inlets_of_one_stream_must_agree_on_whether_a_cut_is_in_a_gap() {
-        let finished = inlet_after([progress(11)]).unwrap();
-        let [in_gap, too] = [(); 2].map(|()| {
-            inlet_after([Frame::Rows(Chunk::marking(Cut(10), &Marks::default(), &Marks::All).unwrap()), progress(11)])
-                .unwrap()
-        });
-        assert!(
-            finished.check_gaps_against(&in_gap, Cut(9)).is_ok() && too.check_gaps_against(&in_gap, Cut(11)).is_ok()
-        );
-        assert!(
-            finished.check_gaps_against(&in_gap, Cut(11)).is_err()
-                && in_gap.check_gaps_against(&finished, Cut(11)).is_err()
-        );
-    }
-
-    #[test]
-    fn a_reader_that_adds_up_its_snapshot_gets_large_cuts_as_they_came() {
-        let row = Row::encode(["a".repeat(1 << 20).as_str().into()]);
-        let rows = |cut, sign| {
-            let changes = Changes::from_iter([(sign, Row::from_bytes(&row))]).into();
-            Frame::Rows(Chunk { cut: Cut(cut), relation: 0, changes })
-        };
-        let lists = |make| {
-            let mut inlet = made_inlet_after(make, [rows(10, Sign::Insert), rows(11, Sign::Delete), progress(11)])?;
-            Some(inlet.release()?.changes.len())
-        };
-        assert_eq!(lists(|inputs| Inlet::resuming(inputs, Some((EPOCH, Cut(11))))), Some(0));
-        assert_eq!(lists(|inputs| Inlet::resuming(inputs, Some((EPOCH, Cut(11)))).summed()), Some(2));
-    }
-
-    #[test]
-    fn the_branches_of_another_epoch_are_no_sign_of_a_restore() {
-        let (inlet, other) = (inlet_after([]).unwrap(), branches(&[1, 6]));
-        assert!(inlet.check_against(EPOCH, &other).is_err());
-        for began in [0, 2] {
-            assert!(inlet.check_against(Epoch { began, nonce: 2 }, &other).is_ok());
-        }
-    }
-
-    #[test]
-    fn a_reader_does_not_begin_at_a_replica_that_is_left_in_an_earlier_epoch() {
-        let later = Epoch { began: 2, nonce: 2 };
-        let mut world = World::new(0);
-        let [a, b, c, reader] = ["a", "b", "c", "reader"].map(|name| world.add(name, |_| Ok(IdleRole)));
-        world.with(reader, |_: &mut IdleRole, io| {
-            let (copies, names) = (vec![a, b, c], vec![String::new(); 3]);
-            let (publisher, selections, slack) = (Publisher::Cuts, Vec::new(), Duration::ZERO);
-            let mut inlet = Inlet::new(vec![Input { publisher, copies, names, selections, slack, standby: false }]);
-            let epoch_at = |link: Link| if link.peer == a { EPOCH } else { later };
-            let mut receive = |inlet: &mut Inlet, link: Option<Link>, frame: fn(Epoch) -> Frame| {
-                if let Some(link) = link {
-                    let frame = postcard::to_allocvec(&frame(epoch_at(link))).unwrap();
-                    inlet.handle(io, link, Event::Received(frame.into())).unwrap();
-                }
-                inlet.poll(io);
-            };
-            let extent = |epoch| Frame::Extent(Some(Extent { epoch, since: Cut(1), upper: Cut(1) }));
-            receive(&mut inlet, None, extent);
-            for link in Vec::from_iter(inlet.followers[0].links().take(2)) {
-                receive(&mut inlet, Some(link), extent);
-            }
-            while inlet.epoch().is_none() {
-                let link = inlet.followers[0].subscription().expect("a subscription");
-                receive(&mut inlet, Some(link), |epoch| Frame::Begin { epoch, since: Cut(1), at: Cut(1) });
-            }
-            assert_eq!(inlet.epoch(), Some(later));
-        });
-    }
-
-    #[test]
-    fn a_copy_that_has_missed_elections_is_no_sign_of_a_restore() {
-        assert!(goes_on([lineage(&[1]), lineage(&[1, 5, 10]), progress(10)]));
-    }
-
-    #[test]
-    fn cuts_of_two_histories_are_never_joined() {
-        assert!(!goes_on([lineage(&[1]), progress(10)]));
-        assert!(!goes_on([lineage(&[1]), lineage(&[1, 5, 9])]));
-        assert!(!goes_on([lineage(&[1, 6])]));
-    }
-}
+mod tests;

@@ -26,6 +26,7 @@ mod multiplexer;
 mod outlet;
 mod payload;
 mod recovery;
+mod rejoin;
 mod relay;
 mod snapshot;
 mod stream;

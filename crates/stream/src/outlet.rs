@@ -61,6 +61,7 @@ struct Offer {
     readers: BTreeMap<Link, Reader>,
     /// Whether a reader may have something to be sent.
     is_dirty: bool,
+    is_withheld: bool,
     batch: Batch,
 }
 
@@ -106,7 +107,8 @@ impl Outlet {
     /// Serves a stream from now on.
     pub fn offer(&mut self, publisher: Publisher, stream: Stream) {
         let batch = Batch { after: Cut(0), due: Instant::NEVER };
-        self.offers.insert(publisher, Offer { stream, readers: BTreeMap::new(), is_dirty: false, batch });
+        self.offers
+            .insert(publisher, Offer { stream, readers: BTreeMap::new(), is_dirty: false, is_withheld: false, batch });
     }
 
     /// A stream that is on offer.
@@ -130,11 +132,23 @@ impl Outlet {
 
     /// Drops the rows of a stream's unfinished cut. Its readers lose their links, and so drop those that they have been sent.
     pub fn take_back(&mut self, io: &mut dyn Io, publisher: Publisher) -> Result<(), Fatal> {
+        self.close_readers(io, publisher);
+        self.stream_mut(publisher).take_back()
+    }
+
+    /// While a stream is withheld, it has no readers, and to them it is not on offer.
+    pub fn withhold(&mut self, io: &mut dyn Io, publisher: Publisher, is_withheld: bool) {
+        self.offers.get_mut(&publisher).expect("a stream that is on offer").is_withheld = is_withheld;
+        if is_withheld {
+            self.close_readers(io, publisher);
+        }
+    }
+
+    fn close_readers(&mut self, io: &mut dyn Io, publisher: Publisher) {
         for link in Vec::from_iter(self.offers[&publisher].readers.keys().copied()) {
             io.close(link);
-            self.handle(io, link, Event::Closed)?;
+            self.unsubscribe(link);
         }
-        self.stream_mut(publisher).take_back()
     }
 
     /// Has a batch end at a cut, once a stream has that. If all publishers name the same cuts, a fan-in gets its inputs' batches together.
@@ -151,7 +165,7 @@ impl Outlet {
         match decode(&message)? {
             Request::Subscribe { publisher, selections, after, wanted, marks, in_batches, is_standby } => {
                 // The reader may have heard of a new source before this node has.
-                let Some(offer) = self.offers.get_mut(&publisher) else {
+                let Some(offer) = self.offers.get_mut(&publisher).filter(|offer| !offer.is_withheld) else {
                     io.close(link);
                     return Ok(());
                 };
@@ -197,10 +211,8 @@ impl Outlet {
                 io.send_positional(link, &Frame::Unsubscribed);
             }
             Request::Probe(publisher) => {
-                io.send_positional(
-                    link,
-                    &Frame::Extent(self.offers.get(&publisher).and_then(|offer| offer.stream.extent())),
-                );
+                let offer = self.offers.get(&publisher).filter(|offer| !offer.is_withheld);
+                io.send_positional(link, &Frame::Extent(offer.and_then(|offer| offer.stream.extent())));
             }
         }
         Ok(())
@@ -262,7 +274,7 @@ impl Outlet {
     pub fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let (now, mut deadline, mut batches) = (io.now(), Instant::NEVER, 0);
         let mut budget = CatchUpBudget { first: self.next_behind.take(), left: CATCH_UP_BYTES, next: None };
-        for (&publisher, Offer { stream, readers, is_dirty, batch }) in &mut self.offers {
+        for (&publisher, Offer { stream, readers, is_dirty, batch, .. }) in &mut self.offers {
             if (std::mem::take(is_dirty) || now >= batch.due)
                 && let Some(content) = stream.content()
             {

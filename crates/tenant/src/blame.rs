@@ -48,15 +48,15 @@ impl Tenant {
     pub(crate) fn index_growths(&self) -> Vec<Growth> {
         let growths = self.index_bytes(&self.grown_views).filter(|&(bytes, _)| bytes > 0).flat_map(|(bytes, view)| {
             let users = self.users_of_last_index(view).into_iter();
-            users.map(move |query| Growth { query, need: Need::of_bytes(bytes), symbols: 0 })
+            users.map(move |query| Growth { query, need: Need::of_bytes(bytes), freed: 0 })
         });
         growths.collect()
     }
 
-    /// What the caches have gained since the last call. Up to as much of what they have lost counts as freed.
-    pub(crate) fn take_cache_growths(&mut self, are_all_rebuilt: bool) -> Vec<Growth> {
+    /// What the caches have gained since the last verdict. Up to as much of what they have lost counts as freed.
+    pub(crate) fn cache_growths(&self, are_all_rebuilt: bool) -> Vec<Growth> {
         let (mut growths, rebuilt) = (Vec::new(), BTreeSet::from_iter(self.freed.keys().copied()));
-        for (view, changed) in self.views.take_changed() {
+        for (view, changed) in self.views.changed() {
             let (gained, all) = self.bytes_by_readers(view, &changed, Sign::Insert);
             if gained.is_empty() {
                 continue;
@@ -67,8 +67,8 @@ impl Tenant {
             for (query, bytes) in by_query(&gained, all) {
                 let left = if are_all_rebuilt || rebuilt.contains(&query) { left } else { 0 };
                 let share = (i128::from(bytes) * i128::from(left) / i128::from(all.max(1))).min(bytes.into()) as i64;
-                self.note_freed(query, Need::of_bytes(bytes.min(share + lost.get(&query).unwrap_or(&0))));
-                growths.push(Growth { query, need: Need::of_bytes(bytes), symbols: 0 });
+                let freed = bytes.min(share + lost.get(&query).unwrap_or(&0));
+                growths.push(Growth { query, need: Need::of_bytes(bytes), freed });
             }
         }
         growths
@@ -171,7 +171,7 @@ fn by_query(by_readers: &ByReaders, all: i64) -> BTreeMap<QueryId, i64> {
 }
 
 /// The symbols of each row of a table.
-fn words(table: &Table) -> impl Iterator<Item = u32> {
+pub(crate) fn words(table: &Table) -> impl Iterator<Item = u32> {
     table.symbol_offsets().into_iter().flat_map(move |offset| table.ids().map(move |row| table.word(row, offset)))
 }
 

@@ -245,9 +245,9 @@ impl PublicCache {
     }
 
     /// The net effect of what has been noted.
-    pub fn take_changed(&mut self) -> HashMap<SharedRow, Sign> {
+    pub fn net_changes(&self) -> HashMap<SharedRow, Sign> {
         let mut net = Tally::default();
-        self.changed.drain(..).for_each(|changes| net.add_all(&changes));
+        self.changed.iter().for_each(|changes| net.add_all(changes));
         net.to_changes().iter().map(|(sign, row)| (row.as_bytes().into(), sign)).collect()
     }
 

@@ -6,7 +6,7 @@
 //! runs as many queries as it can in `parallel`. A commit can also be made in *turns*, which end between two queries and
 //! change no result.
 
-use std::collections::VecDeque;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use cutwater_datalog::QueryId;
 use cutwater_engine::{
@@ -16,7 +16,13 @@ use cutwater_engine::{
 use cutwater_rows::Changes;
 
 use crate::{
-    Outcome, Tenant, clamp_amount, read_set::QuerySlot, rebuild::Basis, routing::Routes, shapes::Batch, verdict::Growth,
+    Outcome, Tenant, clamp_amount,
+    early_verdict::Finished,
+    read_set::QuerySlot,
+    rebuild::Basis,
+    routing::Routes,
+    shapes::Batch,
+    verdict::{Growth, Need, Rank},
 };
 
 /// With less fuel than this, nothing begins that is slow to undo, or whose work is not all metered.
@@ -36,6 +42,11 @@ pub(crate) struct Commit {
     pub growths: Vec<Growth>,
     /// The same of the summaries, in bytes.
     pub summary_growths: Vec<(TableId, i64)>,
+    /// What the `early_verdict` goes by, and for each measure the least growth for which it has ended a query.
+    pub finished: Finished,
+    pub least_ended: [Option<Rank>; 3],
+    /// What the tenant needed when that had last looked at its memory.
+    pub judged: Need,
     pub routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     pub waiting: Vec<QuerySlot>,
@@ -129,6 +140,9 @@ impl Tenant {
     }
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        if !self.removed.is_empty() {
+            commit.finished = Finished::default();
+        }
         self.apply_removals();
         commit.basis = self.rebuilding.or(commit.basis);
         for slots in [&mut commit.waiting, &mut commit.rewound] {
@@ -141,6 +155,7 @@ impl Tenant {
         }
         if commit.routes.is_none() {
             let mut waiting = self.route(commit)?;
+            self.put_in_order(&mut waiting);
             if !self.shrunk.is_empty() {
                 waiting.retain(|slot| !self.shrunk.contains(slot));
                 waiting.extend(std::mem::take(&mut self.shrunk));
@@ -193,6 +208,12 @@ impl Tenant {
         Ok(commit.routes.insert(routes.map_err(|_| Interrupted)?).slots())
     }
 
+    /// Has queries run in the order of their ids, and rebuilds last. Their slots depend on the tenant's past.
+    fn put_in_order(&self, waiting: &mut [QuerySlot]) {
+        waiting
+            .sort_by_key(|&slot| (self.query(slot).rebuild.is_none_or(|it| it.rewinds), Reverse(self.query(slot).id)));
+    }
+
     /// Runs the queries that wait or move, and gives the verdict on them.
     fn finish_step(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
         loop {
@@ -201,7 +222,8 @@ impl Tenant {
             self.run_waiting(commit)?;
             if !commit.rewound.is_empty() {
                 self.route(commit)?;
-                commit.waiting.extend(commit.rewound.drain(..).rev());
+                commit.waiting.append(&mut commit.rewound);
+                self.put_in_order(&mut commit.waiting);
             } else if self.parts.is_empty() && !self.dissolve_for_verdict(commit)? {
                 let joined = commit.joined.take().and_then(|slot| self.slots[slot as usize].as_mut()?.group.as_mut());
                 joined.into_iter().for_each(|group| group.joining = Vec::new());
@@ -218,7 +240,7 @@ impl Tenant {
 
     /// Dissolves the groups if the verdict might end a query. Returns whether it has.
     fn dissolve_for_verdict(&mut self, commit: &mut Commit) -> Result<bool, Interrupted> {
-        if self.shapes.groups == 0 || !self.is_beyond(commit.basis) {
+        if self.shapes.groups == 0 || commit.least_ended == [None; 3] && !self.is_beyond(commit.basis) {
             return Ok(false);
         }
         commit.check_ample_fuel().map(|()| self.dissolve(commit))
@@ -231,6 +253,9 @@ impl Tenant {
     }
 
     pub(crate) fn commit_views(&mut self) {
+        if self.need().size.bytes + self.abandoned_bytes as i64 > self.limit(None).size.bytes {
+            self.forget_texts_of_views();
+        }
         self.views.store.commit_in_parallel(self.parallelism);
         self.views.evict(&mut self.reads, &mut self.context.symbols, self.context.parallelism);
         self.measure_views();

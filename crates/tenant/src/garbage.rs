@@ -19,11 +19,6 @@ impl Tenant {
         self.context.symbols.bytes() - self.view_symbol_bytes
     }
 
-    /// A run adds to this the memory of the symbols that it makes, and not of those that it fetches.
-    pub(crate) fn made_symbol_bytes(&self) -> i64 {
-        self.charged_symbol_bytes() as i64 - self.views.fetched_symbol_bytes as i64
-    }
-
     pub(crate) fn sweep_now(&mut self) {
         self.collector.hasten();
         self.sweep();

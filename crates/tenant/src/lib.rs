@@ -11,9 +11,11 @@
 mod blame;
 mod cache;
 mod commit;
+mod early_verdict;
 mod footprint;
 mod garbage;
 mod group;
+mod made_texts;
 mod parallel;
 mod public;
 mod query;
@@ -46,6 +48,7 @@ use cutwater_store::{parallel::Parallelism, symbols::Symbols, symbols::collector
 use self::{
     commit::Commit,
     footprint::Footprints,
+    made_texts::MadeTexts,
     query::{Query, Registration},
     read_set::{QuerySlot, ReadSet},
     shapes::{MIN_MEMBERS, Shapes},
@@ -103,8 +106,7 @@ pub struct Tenant {
     is_replaying: bool,
     /// What its queries needed at the last verdict.
     settled: Need,
-    /// The part of that which was symbols.
-    settled_symbol_bytes: usize,
+    made_texts: MadeTexts,
     /// By how many bytes the changes of the views had grown that when this commit began.
     staged_bytes: i64,
     /// By how many rows the views with charged indexes have grown at this cut.
@@ -345,7 +347,10 @@ impl Tenant {
 
     fn remove_query(&mut self, slot: QuerySlot) {
         let query = self.slots[slot as usize].take().expect("a query in its slot");
-        query.ids().for_each(|id| _ = self.slot_of.remove(&id));
+        for id in query.ids() {
+            self.slot_of.remove(&id);
+            self.made_texts.forget(id);
+        }
         self.shapes.remove(&query, slot);
         self.shrunk.remove(&slot);
         self.free_slots.push(slot);

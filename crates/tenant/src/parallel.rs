@@ -72,7 +72,7 @@ impl Tenant {
         for Member { slot, mut query, .. } in members {
             let size = query.measure();
             self.queries_size = self.queries_size + size;
-            let growth = Growth { query: query.id, need: Need { size, answers: 0 }, symbols: 0 };
+            let growth = Growth { query: query.id, need: Need { size, answers: 0 }, freed: 0 };
             commit.growths.extend(query.group.is_none().then_some(growth));
             self.slots[slot as usize] = Some(query);
         }
@@ -168,7 +168,7 @@ impl Tenant {
                 (Ok((diffs, growth)), _) => {
                     let bytes = reads.iter().map(|read| i64::from(read.change) * READ_BYTES as i64).sum();
                     let need = Need { answers: growth, ..Need::of_bytes(bytes) };
-                    commit.growths.extend(id.map(|query| Growth { query, need, symbols: 0 }));
+                    commit.growths.extend(id.map(|query| Growth { query, need, freed: 0 }));
                     runs.push((slot, reads));
                     self.answer_bytes += growth;
                     self.context.undefined += undefined;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_datalog::{
     Plan, QueryId,
     plan::RelationId,
-    shape::{Instance, Literals},
+    shape::{Instance, Literals, SharedPlan},
 };
 use cutwater_engine::{
     Patience,
@@ -146,8 +146,9 @@ impl Query {
         let Registration { rules, views: of_inputs, rebuild, patience, .. } = registration;
         let public = registration.public_inputs(&plan, views);
         let template = rules.instance().map(|instance| &instance.template);
-        let shared =
-            template.zip(common).map(|(it, common)| (it.share(plan.clone(), &common.constants(), &public), it, common));
+        let shared = template
+            .zip(common)
+            .map(|(it, common)| (SharedPlan::new(plan.clone(), &common.constants(), &public), it, common));
         let (plan, parameters) =
             shared.as_ref().map_or((&plan, &[][..]), |(shared, ..)| (&shared.plan, &shared.parameters));
 
@@ -291,7 +292,16 @@ impl Query {
         gained.map(move |(row, _)| table.key(row, &offsets).map(|word| symbols.text(word).len()).sum())
     }
 
-    fn answer_table(&self) -> &Table {
+    /// Its tables, if they may hold texts that it has made. A group is dissolved before that matters.
+    pub fn tables_of_made_texts(&self) -> impl Iterator<Item = &Table> {
+        (self.group.is_none() && self.derived.makes_symbols())
+            .then_some(&self.derived.store.tables)
+            .into_iter()
+            .flatten()
+    }
+
+    /// This one keeps its old rows through a restart.
+    pub fn answer_table(&self) -> &Table {
         &self.derived.store.tables[self.answer as usize]
     }
 }

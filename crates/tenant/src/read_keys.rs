@@ -66,6 +66,7 @@ impl Keys {
     /// Changes the count of a subscriber's read of a key. Returns the count, and whether that read is new.
     #[inline]
     pub fn add(&mut self, hash: u32, subscriber: SubscriberId, change: Count) -> (Count, bool) {
+        assert!(subscriber < SEVERAL, "the ids of subscribers are used up");
         let (count, is_new) = self.find_or_insert(hash, subscriber);
         if *count < Count::MAX {
             *count += change;
@@ -193,5 +194,19 @@ impl Keys {
     #[inline]
     fn next(&self, place: usize) -> usize {
         if place + 1 < self.entries.len() { place + 1 } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_has_been_made_too_often_to_count_never_ends() {
+        let mut keys = Keys::default();
+        keys.add(7, 0, Count::MAX - 1);
+        let counts = [-1, 1, 1, 1, -Count::MAX].map(|change| keys.add(7, 0, change).0);
+        assert_eq!(counts, [Count::MAX - 2, Count::MAX - 1, Count::MAX, Count::MAX, Count::MAX]);
+        assert!(!keys.remove_if_unread(7, 0));
     }
 }

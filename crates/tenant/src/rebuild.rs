@@ -38,13 +38,15 @@ pub(crate) struct Rebuild {
     pub rewinds: bool,
     /// Whether a quota of work has not been enough.
     pub is_long: bool,
+    /// Whether the work of a long one has not been either, so that it tries another order of joins.
+    pub is_from_filters: bool,
 }
 
 impl Rebuild {
-    pub const REWIND: Rebuild = Rebuild { basis: Basis::Passed, rewinds: true, is_long: false };
+    pub const REWIND: Rebuild = Rebuild { basis: Basis::Passed, rewinds: true, is_long: false, is_from_filters: false };
 
     pub fn new(basis: Basis) -> Rebuild {
-        Rebuild { basis, rewinds: false, is_long: false }
+        Rebuild { basis, rewinds: false, is_long: false, is_from_filters: false }
     }
 
     /// Whether its query may be a runaway.

@@ -6,6 +6,7 @@ use cutwater_engine::{
     budget::{Limit, Meter, Metered, OverBudget},
     eval::{Run, join::Scratch, store::Uncounted},
 };
+use cutwater_store::table::OLD;
 
 use crate::{
     Outcome, Tenant, clamp_amount,
@@ -51,7 +52,9 @@ impl Tenant {
         let (&(id, ref new), is_group, before) = (&queries[0], common.is_some(), self.need());
         let work = if new.rebuild.is_some() { u64::MAX } else { self.step_work() };
         let patience = if is_group { &None } else { &new.patience };
-        let allowance = Allowance { work, headroom: self.headroom(commit.basis, None), patience };
+        let is_alone = !is_group && commit.basis.is_none();
+        let headroom = if is_alone { self.own_headroom(None, None) } else { self.headroom(commit.basis, None) };
+        let allowance = Allowance { work, headroom, patience };
         let bytes = self.limit(commit.basis).size.bytes;
         self.views.budget = self.ceiling(commit.basis).size.bytes as usize;
         let plan =
@@ -62,7 +65,7 @@ impl Tenant {
         self.measure_views();
         commit.summary_growths.append(&mut self.views.late_growths);
         if !is_group && !new.has_answered {
-            commit.growths.push(Growth { query: id, need: self.need() - before, symbols: 0 });
+            commit.growths.push(Growth { query: id, need: self.need() - before, freed: 0 });
         }
         Ok(match compiled? {
             Ok(query) => Started::In(self.insert_query(query)),
@@ -92,7 +95,9 @@ impl Tenant {
     }
 
     pub(crate) fn run_waiting(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
-        while let Some(&slot) = commit.waiting.last() {
+        loop {
+            self.judge_memory_early(commit)?;
+            let Some(&slot) = commit.waiting.last() else { return Ok(()) };
             self.check_turn(commit)?;
             if self.query(slot).group.as_ref().is_some_and(|group| group.members.len() > LIGHT_MEMBERS) {
                 commit.check_ample_fuel()?;
@@ -102,15 +107,15 @@ impl Tenant {
                 self.end_step_early(commit);
             }
         }
-        Ok(())
     }
 
     /// Runs or rewinds the last of those that wait, and notes its growth.
     fn run_next(&mut self, slot: QuerySlot, commit: &mut Commit) -> Result<(), Interrupted> {
         let mut query = self.slots[slot as usize].take().expect("a query in each waiting slot");
-        let (before, fetched, symbols) = (self.need(), self.fetched_bytes(), self.made_symbol_bytes());
+        let (before, fetched) = (self.need(), self.fetched_bytes());
         let (id, is_group, is_moving) = (query.id, query.group.is_some(), query.is_moving);
         let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
+        let is_step_alone = !is_group && query.rebuild.is_none() && commit.basis.is_none();
         let ran = self.try_run(&mut query, slot, commit);
         if ran.is_err() {
             self.restart(&mut query, slot);
@@ -120,14 +125,16 @@ impl Tenant {
         self.queries_size = self.queries_size + query.measure();
         self.slots[slot as usize] = Some(query);
         if !is_group && !is_moving {
-            // What it has fetched is the growth of all who read that.
-            let symbols = self.made_symbol_bytes() - symbols;
-            let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64 - symbols);
-            commit.growths.push(Growth { query: id, need: self.need() - before - shared, symbols });
+            // What it has fetched or made is the growth of all who come to need that.
+            let shared = Need::of_bytes(self.fetched_bytes() as i64 - fetched as i64);
+            commit.growths.push(Growth { query: id, need: self.need() - before - shared, freed: 0 });
         }
         let Err(limit) = ran? else {
             commit.waiting.pop_if(|_| is_moving || !rewinds);
             commit.rewound.extend(is_moving.then_some(slot));
+            if is_step_alone {
+                self.judge_early(id, (self.need() - before).size.rows, commit);
+            }
             return Ok(());
         };
         commit.waiting.pop();
@@ -151,7 +158,9 @@ impl Tenant {
             Some(Rebuild { is_long: false, .. }) => self.budget.work,
             Some(rebuild) => self.long_work(rebuild),
         };
-        let headroom = self.headroom(query.rebuild.map(|rebuild| rebuild.basis), Some(query));
+        let basis = query.rebuild.map(|rebuild| rebuild.basis);
+        let is_alone = query.group.is_none() && commit.basis.is_none();
+        let headroom = if is_alone { self.own_headroom(basis, Some(query)) } else { self.headroom(basis, Some(query)) };
         let (before, is_from_scratch) = (self.work, query.uncounted == Uncounted::All);
         let ran =
             self.attempt(commit, Allowance { work, headroom, patience: &patience }, |tenant, commit, meter| {
@@ -163,6 +172,12 @@ impl Tenant {
             // A long one may have fetched more rows, which raises its limit.
             (Err(Limit::Work), Some(rebuild)) if is_wanted && work < self.long_work(*rebuild) => {
                 rebuild.is_long = true;
+                Err(Interrupted)
+            }
+            (Err(Limit::Work), Some(rebuild))
+                if is_wanted && !rebuild.is_from_filters && query.derived.has_late_filters() =>
+            {
+                (rebuild.is_long, rebuild.is_from_filters) = (true, true);
                 Err(Interrupted)
             }
             (Ok(()), rebuild) => {
@@ -196,6 +211,10 @@ impl Tenant {
     /// Puts a query back into its slot, to be rebuilt. What it had is then not its growth.
     pub(crate) fn rebuild_alone(&mut self, mut query: Box<Query>, slot: QuerySlot) {
         let before = self.need();
+        for table in query.tables_of_made_texts().filter(|table| !std::ptr::eq(*table, query.answer_table())) {
+            let lost = table.ids().filter(|&row| table.flags(row) & OLD != 0).map(|row| (row, -1));
+            self.made_texts.note(query.id, table, lost, &self.context.symbols);
+        }
         self.restart(&mut query, slot);
         self.note_freed(query.id, before - self.need());
         (query.rebuild, query.is_moving) = (Some(Rebuild::new(Basis::Merged)), false);
@@ -227,7 +246,11 @@ impl Tenant {
         QueryRecorder { views: &mut self.views, reads: &mut self.reads, slot }.lend(hits, |reader| {
             let (context, scratch) = (&mut self.context, &mut commit.scratch);
             let run = Run { context, scratch, meter, reader: Some(reader), shared: None };
-            if rewinds { query.derived.rewind(run) } else { query.derived.run(query.uncounted, run) }
+            match query.rebuild {
+                Some(Rebuild { is_from_filters: true, .. }) => query.derived.run_from_filters(rewinds, run),
+                _ if rewinds => query.derived.rewind(run),
+                _ => query.derived.run(query.uncounted, run),
+            }
         })?;
         if rewinds && !query.is_moving {
             self.reads.commit();
@@ -240,6 +263,9 @@ impl Tenant {
         }
         self.reads.commit();
 
+        for table in query.tables_of_made_texts().filter(|_| !rewinds) {
+            self.made_texts.note(query.id, table, table.changes(), &self.context.symbols);
+        }
         let (mut diffs, growth) = query.finish(room, &self.context.symbols, meter)?;
         self.answer_bytes += growth;
         if !rewinds {

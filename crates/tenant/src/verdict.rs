@@ -15,10 +15,17 @@ use std::{
 use cutwater_datalog::QueryId;
 use cutwater_engine::budget::{Budget, Limit, Size};
 
-use crate::{Outcome, Tenant, clamp_amount, commit::Commit, footprint::Footprints, query::Query, rebuild::Basis};
+use crate::{
+    Outcome, Tenant, clamp_amount,
+    commit::Commit,
+    footprint::Footprints,
+    made_texts::{Text, TextGrowth},
+    query::Query,
+    rebuild::Basis,
+};
 
 /// The meter counts the memory that is taken, which may be more than is needed by the limit divided by this.
-const SLACK_SHARE: i64 = 4;
+pub(crate) const SLACK_SHARE: i64 = 4;
 /// A query that is judged at another time or place is stopped only at this many times any budget that it is likely to have had.
 const PASSED_BUDGETS: u64 = 2;
 
@@ -36,12 +43,19 @@ pub(crate) struct Need {
 /// One of the amounts of a need.
 pub(crate) type Measure = fn(Need) -> i64;
 
+/// Each of them with its limit, in the order in which they are judged.
+pub(crate) const MEASURES: [(Limit, Measure); 3] =
+    [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
+
+/// By how much a query has grown, and its id. The verdict ends the greatest first.
+pub(crate) type Rank = (i64, QueryId);
+
 /// What a query's run, or something that it shares, has added to its tenant's need.
 pub(crate) struct Growth {
     pub query: QueryId,
     pub need: Need,
-    /// The part of its bytes that is new symbols, which may only have replaced others.
-    pub symbols: i64,
+    /// The bytes that it has given up in exchange.
+    pub freed: i64,
 }
 
 impl Need {
@@ -136,11 +150,13 @@ impl Tenant {
 
     /// Gives the verdict on the queries that have run. Only between steps.
     pub(crate) fn settle(&mut self, commit: &mut Commit) {
+        let shared = &OnceCell::new();
+        self.finish_early_verdict(commit, shared);
         let limit = self.limit(commit.basis);
         let (before, grown) = (self.before.take(), OnceCell::new());
         let before = before.as_deref().map(|before| (before, &grown));
         for round in 0.. {
-            let Some((mut ranked, exceeded, measure)) = self.rank(limit, commit, before) else { break };
+            let Some((mut ranked, exceeded, measure)) = self.rank(limit, (commit, shared), before) else { break };
             ranked.truncate(if round < SINGLE_CULPRITS { 1 } else { usize::MAX });
             let culprits = self.remove_until_within(limit, measure, ranked);
             // One may have replaced a query of its number that failed.
@@ -155,8 +171,12 @@ impl Tenant {
         commit.summary_growths.clear();
         self.views.forget_changed();
         self.reads.forget_left();
-        (self.grown_views, self.freed) = Default::default();
-        (self.settled, self.settled_symbol_bytes, self.staged_bytes) = (self.need(), self.charged_symbol_bytes(), 0);
+        // Beyond the budget it may keep what it needs now, which must not include garbage.
+        if !self.made_texts.is_empty() && self.need().size.bytes > clamp_amount(self.budget.bytes) {
+            self.sweep_now();
+        }
+        (self.grown_views, self.freed, self.made_texts) = Default::default();
+        (self.settled, self.staged_bytes) = (self.need(), 0);
     }
 
     /// Removes the first of some queries, and as many more as it takes to come within a limit once the garbage is gone.
@@ -179,46 +199,50 @@ impl Tenant {
     fn rank(
         &mut self,
         limit: Need,
-        Commit { growths, summary_growths, basis, .. }: &mut Commit,
+        (commit, shared): (&Commit, &OnceCell<Vec<Growth>>),
         before: Option<(&Footprints, &OnceCell<Footprints>)>,
     ) -> Option<(Vec<QueryId>, Limit, Measure)> {
         if self.need().size.bytes > limit.size.bytes {
             self.sweep_now();
         }
         let excess = self.need() - limit;
-        let new_symbols = self.charged_symbol_bytes().saturating_sub(self.settled_symbol_bytes) as i64;
-        let measures: [(Limit, Measure); 3] =
-            [(Limit::Rows, |it| it.size.rows), (Limit::Bytes, |it| it.size.bytes), (Limit::Bytes, |it| it.answers)];
-        measures.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
+        MEASURES.into_iter().filter(|(_, measure)| measure(excess) > 0).find_map(|(exceeded, measure)| {
             let grown = before.map(|(before, grown)| grown.get_or_init(|| before.growths(self)));
             if let Some(query) = grown.and_then(|grown| grown.culprit(self, measure, excess)) {
                 return Some((vec![query], exceeded, measure));
             }
-            for (table, bytes) in summary_growths.drain(..) {
-                let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
-                growths.extend(readers.map(|query| Growth {
-                    query: query.id,
-                    need: Need::of_bytes(bytes),
-                    symbols: 0,
-                }));
-            }
-            growths.extend(self.take_cache_growths(basis.is_some()));
-            // Who has the last index of a view changes as queries fail.
-            let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
-            for growth in growths.iter().chain(&indexes).filter(|growth| self.slot_of.contains_key(&growth.query)) {
-                let (all, symbols) = sums.entry(growth.query).or_default();
-                *all += measure(growth.need);
-                *symbols += measure(Need::of_bytes(growth.symbols));
-            }
-            // One that has only taken again what it had freed comes last, but does come: no growth stays without a culprit.
-            let ranked = sums.into_iter().filter(|&(_, (all, _))| all > 0).map(|(query, (all, symbols))| {
-                let net = all - self.freed.get(&query).copied().map_or(0, measure);
-                // Its symbols have only replaced others, as far as the tenant's have not grown.
-                let gained = net - (symbols - new_symbols).max(0);
-                (net > 0, gained.max(0), net, query)
-            });
-            let ranked = Vec::from_iter(BTreeSet::from_iter(ranked).into_iter().rev().map(|(.., query)| query));
+            let ranks = self.ranks(commit, shared.get_or_init(|| self.shared_growths(commit)), measure);
+            let ranked = Vec::from_iter(ranks.into_iter().rev().map(|(_, query)| query));
             (!ranked.is_empty()).then_some((ranked, exceeded, measure))
         })
+    }
+
+    /// What summaries, caches and texts have gained, for each query that needs it.
+    pub(crate) fn shared_growths(&self, commit: &Commit) -> Vec<Growth> {
+        let mut growths = self.cache_growths(commit.basis.is_some());
+        for &(table, bytes) in &commit.summary_growths {
+            let readers = self.slots.iter().flatten().filter(|query| self.views.is_used(table, &query.refs));
+            growths.extend(readers.map(|query| Growth { query: query.id, need: Need::of_bytes(bytes), freed: 0 }));
+        }
+        for (query, TextGrowth { gained, freed }) in self.text_growths() {
+            growths.push(Growth { query, need: Need::of_bytes(gained.iter().map(Text::bytes).sum()), freed });
+        }
+        growths
+    }
+
+    /// Those of the queries that have grown. One that has only taken again what it had freed comes last, but does come: no growth
+    /// stays without a culprit.
+    pub(crate) fn ranks(&self, commit: &Commit, shared: &[Growth], measure: Measure) -> BTreeSet<Rank> {
+        // Who has the last index of a view changes as queries fail.
+        let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
+        let growths = commit.growths.iter().chain(shared).chain(&indexes);
+        for growth in growths.filter(|growth| self.slot_of.contains_key(&growth.query)) {
+            let (gained, freed) = sums.entry(growth.query).or_default();
+            *gained += measure(growth.need);
+            *freed += measure(Need::of_bytes(growth.freed));
+        }
+        let grown = sums.into_iter().filter(|&(_, (gained, _))| gained > 0);
+        let restarted = |query| self.freed.get(&query).copied().map_or(0, measure);
+        grown.map(|(query, (gained, freed))| (gained - freed - restarted(query), query)).collect()
     }
 }

@@ -110,9 +110,8 @@ pub(crate) struct Views {
     surcharges: BTreeMap<TableId, usize>,
     /// All the memory that the tenant may have.
     pub budget: usize,
-    /// How many rows have ever been fetched, and the memory of the symbols that were new with them.
+    /// How many rows have ever been fetched.
     pub fetched_rows: usize,
-    pub fetched_symbol_bytes: usize,
     /// By how many bytes the summaries that were made within this step have grown in it.
     pub late_growths: Vec<(TableId, i64)>,
 }
@@ -211,9 +210,9 @@ impl Views {
         Vec::from_iter(paths.max_by_key(|(_, path)| path.index).map(|(id, _)| id))
     }
 
-    /// The rows that each cache has gained or lost since the last call.
-    pub fn take_changed(&mut self) -> Vec<(usize, HashMap<SharedRow, Sign>)> {
-        let changed = self.caches.iter_mut().map(|(&view, cache)| (view, cache.take_changed()));
+    /// The rows that each cache has gained or lost since the last verdict.
+    pub fn changed(&self) -> Vec<(usize, HashMap<SharedRow, Sign>)> {
+        let changed = self.caches.iter().map(|(&view, cache)| (view, cache.net_changes()));
         changed.filter(|(_, rows)| !rows.is_empty()).collect()
     }
 
@@ -308,11 +307,9 @@ impl Views {
             if changes.is_empty() {
                 continue;
             }
-            let symbol_bytes = symbols.bytes();
             let mut rows = Vec::new();
             codec::load(&mut store.tables[table as usize], &[changes], symbols, |ids| rows.extend_from_slice(ids));
             self.fetched_rows += rows.len();
-            self.fetched_symbol_bytes += symbols.bytes() - symbol_bytes;
             let summaries = store.summaries.iter().filter(|summary| summary.shape.source == table).count();
             let growth = store.extend_summaries(table, &rows, symbols).max(0) as usize;
             let growth = growth + rows.len() * self.surcharges.get(&table).unwrap_or(&0);

@@ -61,8 +61,16 @@ impl<'a> Balancer<'a> {
     }
 
     /// Adds a node on the best host that is allowed, if there is one. The host that it names is ignored.
-    pub fn add(&mut self, node: Placed, allowed: impl Fn(usize) -> bool) -> Option<usize> {
-        let (host, cost) = (self.best(&node, allowed)?, node.cost + BASE_COST);
+    /// That is a `preferred` one, unless one that is only `allowed` is further from the node's siblings.
+    pub fn add(
+        &mut self,
+        node: Placed,
+        allowed: impl Fn(usize) -> bool,
+        preferred: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let (siblings, choices) = (self.siblings(&node), [self.best(&node, preferred), self.best(&node, allowed)]);
+        let host = choices.into_iter().flatten().min_by_key(|&host| self.loads.crowding(&siblings, host))?;
+        let cost = node.cost + BASE_COST;
         self.loads.add(host, cost);
         self.nodes.push(Placed { host, cost, ..node });
         Some(host)

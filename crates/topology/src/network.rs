@@ -103,20 +103,20 @@ impl Network {
         may_name_one.then(|| self.views_named_in(text, is_operator))?.into_iter().find(is_lost)
     }
 
-    /// Whether a query, or any program that it depends on, negates a `range`. Its answers then differed in [`earlier`] releases.
-    pub fn depends_on_negated_range(&self, text: &str, is_operator: bool) -> bool {
+    /// Whether a query, or any program that it depends on, `has` a certain use of a `range`, which [`earlier`] releases read otherwise.
+    pub fn depends_on_range(&self, text: &str, is_operator: bool, has: fn(&Plan) -> bool) -> bool {
         let is_behind = |from: &[Output], programs: &BTreeSet<ProgramId>| {
             from.iter().any(|output| matches!(output.publisher, Publisher::Program(id) if programs.contains(&id)))
         };
         let mut programs = BTreeSet::new();
         for (&id, program) in &self.programs {
-            if program.plan.negates_range || program.inputs.iter().any(|(_, from)| is_behind(from, &programs)) {
+            if has(&program.plan) || program.inputs.iter().any(|(_, from)| is_behind(from, &programs)) {
                 programs.insert(id);
             }
         }
-        (earlier::may_negate_range(text) || !programs.is_empty())
+        (earlier::may_have_range(text) || !programs.is_empty())
             && self.compile_query(text, is_operator).is_ok_and(|(plan, views)| {
-                plan.negates_range || views.iter().any(|view| is_behind(&self.views[view].from, &programs))
+                has(&plan) || views.iter().any(|view| is_behind(&self.views[view].from, &programs))
             })
     }
 

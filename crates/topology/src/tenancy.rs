@@ -140,6 +140,13 @@ impl Network {
         reads.filter_map(gap).max()
     }
 
+    /// The names of the views that lack a tenant's rows, while it has gaps in some programs.
+    pub fn views_behind_a_tenant(&self, has_gap: impl Fn(ProgramId) -> bool) -> BTreeSet<&str> {
+        let behind = self.behind_tenants(has_gap);
+        let views = self.views.values().filter(|view| self.widest_gap(&behind, view.reads()).is_some());
+        views.map(|view| &*view.name).collect()
+    }
+
     /// Whether some view that depends on a program goes on for the other tenants, while one has a gap there.
     pub fn goes_on_without_a_tenant(&self, program: ProgramId) -> bool {
         let behind = self.behind_tenants(|id| id == program);

@@ -14,7 +14,7 @@ use cutwater_datalog::{
     plan::{Column, Relation},
     transfer::Transfer,
 };
-use cutwater_files::{EMPTY_ROW, Header, Remark, RowReader, Syntax, decoded};
+use cutwater_files::{EMPTY_ROW, Header, NOT_TEXT, Remark, RowReader, Syntax, decoded};
 use cutwater_rows::{Arity, Changes, ChangesBuilder, Row, Sign};
 
 /// How many bad lines of one file are shown.
@@ -43,13 +43,15 @@ pub fn declaration(name: &str, columns: &[Column]) -> String {
 /// A file of text.
 pub fn read(path: &Path) -> Result<File> {
     let mut bytes = Vec::new();
-    decoded(open(path)?).read_to_end(&mut bytes).with_context(|| format!("cannot read {}", path.display()))?;
-    let name = path.display().to_string();
-    String::from_utf8(bytes).map(|text| File::new(&name, text)).map_err(|error| {
-        let file = File::new(&name, String::from_utf8_lossy(error.as_bytes()));
-        let at = error.utf8_error().valid_up_to();
-        Diagnostics::from(Diagnostic::new(&file, at..at, "this is not UTF-8")).into()
-    })
+    let outcome = decoded(open(path)?).read_to_end(&mut bytes);
+    let file = File::new(path.display().to_string(), String::from_utf8(bytes)?);
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            let at = file.text.len();
+            Err(Diagnostics::from(Diagnostic::new(&file, at..at, NOT_TEXT)).into())
+        }
+        outcome => outcome.map(|_| file).with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 pub fn open(path: &Path) -> Result<fs::File> {

@@ -38,6 +38,8 @@ pub struct Copy {
     pub is_of_whole_folder: bool,
     /// Why its server waits for the operator. That shows losses which the files do not, as of a folder that is a copy.
     pub reason: Option<String>,
+    /// Whether its server has said that it waits for nothing.
+    pub is_serving: bool,
 }
 
 impl Copy {
@@ -49,6 +51,7 @@ impl Copy {
             unreadable: Vec::new(),
             is_of_whole_folder: false,
             reason: None,
+            is_serving: false,
         }
     }
 
@@ -132,10 +135,11 @@ impl Role for Download {
                 self.has_ended |= self.is_whole || io.now() - self.heard >= REFUSED_FOR;
             }
             (_, event) => {
-                if let Event::Received(message) = event
-                    && let Some(Waiting::ForOperator(reason)) = decode(&message)?
-                {
-                    self.copy.reason = Some(reason);
+                if let Event::Received(message) = event {
+                    match decode(&message)? {
+                        Some(Waiting::ForOperator(reason)) => self.copy.reason = Some(reason),
+                        waiting => self.copy.is_serving = waiting.is_none(),
+                    }
                 }
                 self.has_ended = true;
             }

@@ -12,11 +12,11 @@ use std::{
     path::PathBuf,
     sync::Arc,
     thread,
-    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
 use cutwater_log::{Finding, Folder, Recovery, has_run_since};
+use cutwater_protocol::Seen;
 use cutwater_runtime::{Address, NodeId, Secrets, process::FileDisk};
 use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind};
 
@@ -26,6 +26,7 @@ use crate::{
     data_dir::DataDir,
     label::Label,
     remote::{Access, folder_of, print_json, save_backup},
+    seen_cuts,
 };
 
 /// No more findings are told in words. The JSON has all.
@@ -71,6 +72,9 @@ impl Recover {
             seats: Vec::new(),
             findings: Vec::new(),
         };
+        // Read any later, they could have writes or catalogs that have only come after the copies.
+        let seen = &self.read_witnesses(&mut copies.findings);
+        let host_catalogs = Vec::from_iter(self.access.data_dirs().iter().filter_map(DataDir::latest_catalog));
         if self.folder.is_empty() {
             let (layouts, secrets) = self.access.layouts_and_secrets()?;
             copies.ask_servers(layouts, &secrets)?;
@@ -82,7 +86,11 @@ impl Recover {
         }
         copies.count_each_server_once();
         let id = getrandom::u64().map_err(anyhow::Error::msg)?;
-        let recovery = Recovery { network: &network, chosen: &self.choose, id, now: SystemTime::now() };
+        let is_ours = |catalog: &Catalog| {
+            copies.folders.iter().flat_map(|it| &it.catalog).any(|it| it.cluster == catalog.cluster)
+        };
+        let host_catalogs = &Vec::from_iter(host_catalogs.into_iter().filter(is_ours));
+        let recovery = Recovery { network: &network, chosen: &self.choose, host_catalogs, seen, id };
         let (mut recovered, _) = save_backup(&self.file, |draft| {
             let mut draft = BufWriter::new(draft);
             let recovered = recovery.run(copies.folders, &mut draft)?;
@@ -96,6 +104,22 @@ impl Recover {
             all => eprintln!("and {} more, which the JSON has", all - FINDINGS_TOLD),
         }
         print_json(&recovered)
+    }
+
+    /// What this machine's hosts have seen, and those in whose data folders the named folders lie.
+    fn read_witnesses(&self, findings: &mut Vec<Finding>) -> Vec<Seen> {
+        let host_of = |folder: &PathBuf| {
+            Some(folder.canonicalize().ok()?.parent().filter(|it| it.ends_with("nodes"))?.parent()?.to_owned())
+        };
+        let own = self.access.data_dirs().into_iter().filter_map(|data| data.0.canonicalize().ok());
+        let mut seen = Vec::new();
+        for host in BTreeSet::from_iter(own.chain(self.folder.iter().filter_map(host_of))) {
+            match seen_cuts::seen_in(&host) {
+                Ok(more) => seen.extend(more),
+                Err(error) => findings.push(Finding::WitnessUnreadable { reason: format!("{error:#}") }),
+            }
+        }
+        seen
     }
 }
 
@@ -170,6 +194,7 @@ impl Copies {
             disk: Arc::new(FileDisk::open(&self.scratch.node_dir(place))?),
             catalog,
             is_whole,
+            is_serving: copy.is_serving,
         });
         Ok(())
     }

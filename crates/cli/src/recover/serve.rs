@@ -1,9 +1,10 @@
 //! Lets `recover` read a log server's folder, whatever the server is doing or waiting for. Nothing is changed.
 //!
 //! A listing opens all files between two turns of the server. They only grow at their ends, and can be read after they are
-//! removed, so the copy is what a crash at that moment would have left.
+//! removed. The zeros that the write-ahead log has yet to fill stay zeros. So the copy is what a crash at that moment would have left.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     fs,
     fs::File,
@@ -22,22 +23,65 @@ use cutwater_topology::{Catalog, Reconfigure};
 
 const PAGE_BYTES: u64 = 1 << 20;
 
-/// The files that a folder had at one moment, each with its size then. One that could not be opened has neither.
+/// The files that a folder had at one moment, with `None` for one that could not be opened.
 pub struct OpenFolder {
-    files: BTreeMap<String, Option<(File, u64)>>,
+    files: BTreeMap<String, Option<OpenFile>>,
     is_whole: bool,
+}
+
+struct OpenFile {
+    file: File,
+    size: u64,
+    /// From here on it had only zeros.
+    filled: u64,
+}
+
+impl OpenFile {
+    fn open(folder: &Path, name: &str) -> io::Result<OpenFile> {
+        let file = File::open(folder.join(name))?;
+        let filled = cutwater_log::is_padded(name).then(|| start_of_padding(&file).ok()).flatten();
+        // Taken last, as what is filled may name a size that the file has only just got.
+        let size = file.metadata()?.len();
+        Ok(OpenFile { file, size, filled: filled.unwrap_or(size) })
+    }
+
+    fn page(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let is_filled = offset < self.filled;
+        let end = if is_filled { self.filled } else { self.size };
+        let mut page = vec![0; end.saturating_sub(offset).min(PAGE_BYTES) as usize];
+        if is_filled {
+            let read = self.file.read_at(&mut page, offset)?;
+            page.truncate(read);
+        }
+        Ok(page)
+    }
+}
+
+fn start_of_padding(file: &File) -> io::Result<u64> {
+    let mut end = file.metadata()?.len();
+    while end > 0 {
+        let mut page = vec![0; end.min(PAGE_BYTES) as usize];
+        end -= page.len() as u64;
+        file.read_exact_at(&mut page, end)?;
+        if let Some(last) = page.iter().rposition(|&byte| byte != 0) {
+            return Ok(end + last as u64 + 1);
+        }
+    }
+    Ok(0)
 }
 
 impl OpenFolder {
     pub fn open(folder: &Path) -> io::Result<OpenFolder> {
         let mut files = BTreeMap::new();
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
+        let mut entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+        // A batch may be under way, so the record of a write-ahead log's length must come before that file.
+        entries.sort_by_key(|entry| Reverse(entry.file_name()));
+        for entry in entries {
             let name = entry.file_name().to_string_lossy().into_owned();
             if cutwater_log::is_worth_copying(&name) && !entry.path().is_dir() {
-                match File::open(entry.path()).and_then(|file| Ok((file.metadata()?.len(), file))) {
+                match OpenFile::open(folder, &name) {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    opened => _ = files.insert(name, opened.ok().map(|(size, file)| (file, size))),
+                    opened => _ = files.insert(name, opened.ok()),
                 }
             }
         }
@@ -48,11 +92,8 @@ impl OpenFolder {
         let FileRequest::Read { name, offset } = request else {
             return FileReply::Listing { names: self.files.keys().cloned().collect(), is_whole: self.is_whole };
         };
-        let Some(Some((file, size))) = self.files.get(&name) else { return FileReply::Unreadable };
-        let mut page = vec![0; size.saturating_sub(offset).min(PAGE_BYTES) as usize];
-        let Ok(read) = file.read_at(&mut page, offset) else { return FileReply::Unreadable };
-        page.truncate(read);
-        FileReply::Page(page.into())
+        let Some(Some(file)) = self.files.get(&name) else { return FileReply::Unreadable };
+        file.page(offset).map_or(FileReply::Unreadable, |page| FileReply::Page(page.into()))
     }
 }
 

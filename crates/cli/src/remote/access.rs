@@ -102,10 +102,23 @@ impl SecretFlags {
 }
 
 impl Access {
+    /// The folder that was named, or else those of the hosts that run on this machine and have one of the named gateways.
+    pub fn data_dirs(&self) -> Vec<DataDir> {
+        if let Some(path) = &self.keys.data {
+            return vec![DataDir(path.clone())];
+        }
+        let is_meant = |record: &ClusterRecord| self.url.is_empty() || self.names_gateway_of(record);
+        running().filter(|(_, record)| is_meant(record)).map(|(data, _)| data).collect()
+    }
+
+    fn names_gateway_of(&self, record: &ClusterRecord) -> bool {
+        record.gateways().iter().any(|url| self.url.contains(url))
+    }
+
     /// A client that acts as `subject`, unless a token says otherwise.
     pub fn client(&self, subject: Subject) -> Result<Client> {
         let record = || self.keys.record(&self.url);
-        if self.environment_overrides_data() && !record()?.gateways().iter().any(|url| self.url.contains(url)) {
+        if self.environment_overrides_data() && !self.names_gateway_of(&record()?) {
             bail!("--data names one cluster and CUTWATER_URL another; leave one of them out");
         }
         let gateways = if self.url.is_empty() { record()?.gateways() } else { self.url.clone() };
@@ -119,7 +132,7 @@ impl Access {
 
     /// Where the log servers are or have been, and the secret by which they answer. A gateway is asked only if no folder here says.
     pub fn layouts_and_secrets(&self) -> Result<(Vec<Arc<Layout>>, Secrets)> {
-        let is_named = |record: &ClusterRecord| record.gateways().iter().any(|url| self.url.contains(url));
+        let is_named = |record: &ClusterRecord| self.names_gateway_of(record);
         let records: Vec<_> = match self.keys.data.is_some() || self.url.is_empty() {
             true => vec![self.keys.record(&[])?],
             false => running().map(|(_, record)| record).filter(is_named).collect(),

@@ -23,6 +23,8 @@ use crate::counted;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A change that `status` has not shown for so long has been undone.
 const SHOWN_WITHIN: Duration = Duration::from_secs(60);
+/// A change outlasts a restart of the whole cluster, and so does the wait for it, unless no gateway serves for so long.
+const OUTAGE: Duration = Duration::from_secs(300);
 /// A log's replicas are each on a host of their own only with so many.
 const LOG_REPLICAS: usize = 3;
 
@@ -76,7 +78,7 @@ impl Drain {
         }
         let mut leaving = BTreeSet::from_iter(before.nodes.into_iter().filter(|it| it.host == name).map(|it| it.name));
         let (mut has_been_draining, began) = (false, Instant::now());
-        wait(&client, |status| {
+        wait(client, |status| {
             let host = status.hosts.iter().find(|host| host.name == name);
             // A gateway may have yet to hear of the change.
             let Some(host) = host.filter(|host| host.draining) else {
@@ -103,7 +105,7 @@ impl Reshard {
         let client = self.access.client(Subject::Operator)?;
         client.set_shards(self.shards)?;
         let (mut has_been_wanted, began) = (false, Instant::now());
-        wait(&client, |status| {
+        wait(client, |status| {
             ensure!(
                 status.wanted_shards == self.shards || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
                 "another number of shards has been asked for"
@@ -123,7 +125,7 @@ impl Scale {
         client.set_gateways(self.gateways)?;
         let (mut has_been_wanted, began) = (false, Instant::now());
         let (mut places, mut down) = (Vec::new(), Vec::new());
-        wait(&client, |status| {
+        wait(client, |status| {
             ensure!(
                 status.wanted_gateways == self.gateways || !has_been_wanted && began.elapsed() < SHOWN_WITHIN,
                 "another number of gateways has been asked for"
@@ -148,7 +150,8 @@ impl Scale {
 }
 
 /// Reads the status until nothing is `awaited`.
-fn wait(client: &Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>) -> Result<()> {
+fn wait(client: Client, mut awaited: impl FnMut(&Status) -> Result<Vec<String>>) -> Result<()> {
+    let client = client.with_timeout(OUTAGE);
     let spinner = ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{spinner} {msg} ({elapsed})")?);
     loop {
         let status = client.status().context("the change goes on; run this again to wait for it")?;

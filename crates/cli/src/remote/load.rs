@@ -29,7 +29,7 @@ pub struct Load {
     replace: bool,
     // Lets a replacement empty a relation. Off, as a failed export leaves the same file. Give it when the relation is
     // meant to be empty. See journal/one-reader-for-files.md.
-    /// Let --replace take a file without rows
+    /// Let --replace take an input without rows
     #[arg(long, requires = "replace")]
     allow_empty: bool,
     /// The relation that the rows are for [default: each file's name, less its extension]
@@ -41,9 +41,12 @@ pub struct Load {
     /// The first line is a header. If it has other names than the relation, the columns are taken in order
     #[arg(long, requires = "rows")]
     header: bool,
-    /// The first line is a row, whatever it looks like
+    /// The first line is a row, even if it names columns
     #[arg(long, requires = "rows", conflicts_with = "header")]
     no_header: bool,
+    /// Ignore this column of the header, though its name is nearly that of one which gets its default
+    #[arg(long, value_name = "NAME", requires = "header")]
+    other_column: Vec<String>,
 }
 
 struct Input<'a> {
@@ -51,6 +54,7 @@ struct Input<'a> {
     copy: File,
     syntax: Syntax<'static>,
     header: Header,
+    other_columns: Vec<String>,
     relation: Relation,
 }
 
@@ -128,10 +132,17 @@ impl Load {
         let named = origin.path().and_then(|path| path.file_stem()?.to_str()?.rsplit('.').next());
         let name = self.relation.as_deref().or(named).context("name the relation with --relation")?;
         let relation = Relation::find(relations, name)?;
-        Ok(Input { origin, copy: copy.unwrap_or_else(|| origin.copy())?, syntax, header, relation })
+        Ok(Input {
+            origin,
+            copy: copy.unwrap_or_else(|| origin.copy())?,
+            syntax,
+            header,
+            other_columns: self.other_column.clone(),
+            relation,
+        })
     }
 
-    /// Refuses an input with a bad line, or one that looks like what a failed export leaves.
+    /// Refuses an input with a bad line, or one that looks like what a failed export leaves. A replacement takes no doubtful line either.
     fn check(&self, input: &Input, bar: &ProgressBar) -> Result<()> {
         let (columns, mut has_rows) = (input.columns(), false);
         let mut reader = input.reader(&columns, bar)?;
@@ -144,13 +155,14 @@ impl Load {
             let advice = "End it with a line break, or run the export with --from";
             bail!("line {} has no end, so the export may have broken off. {advice}", reader.line());
         }
-        let may_be_empty = !self.replace || self.allow_empty || matches!(input.origin, Origin::Command(_));
+        let may_be_empty = !self.replace || self.allow_empty;
         let name = &input.relation.name;
         ensure!(
             has_rows || may_be_empty,
             "it has no rows, as after a failed export. To empty `{name}`, give --allow-empty"
         );
         if let Some(warning) = reader.warning() {
+            ensure!(!self.replace, "{warning}. While that is in doubt, nothing is replaced");
             bar.suspend(|| eprintln!("warning: {}: {warning}", input.origin));
         }
         Ok(())
@@ -186,7 +198,8 @@ impl Input<'_> {
 
     fn reader<'a>(&'a self, columns: &'a [Column], bar: &ProgressBar) -> io::Result<RowReader<'a>> {
         (&self.copy).rewind()?;
-        Ok(RowReader::new(bar.wrap_read(&self.copy), columns, self.syntax, self.header))
+        Ok(RowReader::new(bar.wrap_read(&self.copy), columns, self.syntax, self.header)
+            .with_other_columns(&self.other_columns))
     }
 }
 

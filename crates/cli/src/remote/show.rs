@@ -43,9 +43,14 @@ impl Show {
         }
         let RelationRows { cursor, cut_info, rows, .. } = shown;
         let is_unwritable =
-            |value: &serde_json::Value| value.as_str().is_some_and(|it| it.contains(['\t', '\n', '\r']));
+            |value: &serde_json::Value| value.as_str().is_some_and(|it| it.contains(cutwater_files::NOT_IN_FACTS));
         if let Some(row) = rows.iter().find(|row| row.iter().any(is_unwritable)) {
-            bail!(".facts cannot hold the tab or line break in {}; use --json", show_row(relation, row));
+            bail!(".facts cannot hold the tab or line break, NUL or Ctrl-Z in {}; use --json", show_row(relation, row));
+        }
+        if let Some(row) =
+            rows.iter().find(|row| row.first().and_then(|it| it.as_str()).is_some_and(|it| it.starts_with('\u{feff}')))
+        {
+            bail!(".facts cannot hold the byte order mark at the start of {}; use --json", show_row(relation, row));
         }
         let encoded = Vec::from_iter(rows.iter().map(|row| Row::encode(row.iter().map(value))));
         write_rows(io::stdout().lock(), encoded.iter().map(|row| Row::from_bytes(row)).collect(), &[], Format::PLAIN)?;

@@ -41,6 +41,7 @@ impl Status {
         }
         let Cluster {
             waiting,
+            lost_history_on,
             hosts,
             single_points_of_failure,
             shards,
@@ -80,8 +81,11 @@ impl Status {
                     true => format!("as its rows of {} kept the other tenants waiting", failure.relation),
                     false => format!("where its rows made that fail, {}", describe_cause(failure)),
                 };
-                let (tenant, cut) = (tenant.escape_debug(), failure.cut);
-                writeln!(out, "the tenant {tenant} waits for the program {name} since cut {cut}, {cause}")?;
+                let owner = match cutwater_rows::Owner::of(tenant.as_bytes()) {
+                    cutwater_rows::Owner::Tenant(tenant) => format!("the tenant {}", tenant.escape_debug()),
+                    cutwater_rows::Owner::Operator => "the operator, who has the rows that name no tenant,".to_owned(),
+                };
+                writeln!(out, "{owner} waits for the program {name} since cut {}, {cause}", failure.cut)?;
             }
         }
         writeln!(out, "revision {revision} is in force")?;
@@ -119,6 +123,13 @@ impl Status {
         }
         if overloaded {
             writeln!(out, "writes are being refused, as they come faster than the programs can follow")?;
+        }
+        if !lost_history_on.is_empty() {
+            bail!(
+                "confirmed writes may have been lost: the log servers have gone on from older folders, and what they lack is \
+                 known on {}. See \"When a host knows of lost writes\" in docs/operations.md",
+                lost_history_on.join(", ")
+            );
         }
         Ok(())
     }

@@ -69,6 +69,12 @@ impl Probes {
         self.answered.send_replace((id, result));
     }
 
+    /// Whether the cut log has a leader that this host reaches. It blocks for up to a second.
+    pub fn has_leader(&self) -> Result<bool> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        Ok(runtime.block_on(self.ask_leader()).is_some())
+    }
+
     /// Serves them on a thread of its own.
     pub fn serve(self: Arc<Self>, host: &str, port: u16) -> Result<()> {
         let listener = TcpListener::bind((listening_address(host), port));

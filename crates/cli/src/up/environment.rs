@@ -1,6 +1,7 @@
 //! Runs the host's [role](cutwater_membership::Host) on a thread of its own, with the real folder and a real UDP port.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::PathBuf,
     sync::{Arc, Mutex, mpsc::Sender},
@@ -10,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
 use cutwater_protocol::{
-    Succession,
+    ConfirmedWrite, Seen, SeenCut, Succession,
     catalog::{HostReport, ProbeResult},
 };
 use cutwater_runtime::{
@@ -24,7 +25,7 @@ use super::{
     admin::Probes,
     wakeups::{Wakeup, Wakeups},
 };
-use crate::{data_dir::DataDir, init::Permit, saver::Saver};
+use crate::{data_dir::DataDir, init::Permit, saver::Saver, seen_cuts};
 
 /// How many processes the host has, and how it is. The cluster is told so each second, once the nodes have started.
 pub type Heartbeat = Arc<Mutex<Option<(usize, HostReport)>>>;
@@ -41,6 +42,11 @@ struct Machine {
     /// Looks at the folders of the log servers on a thread of its own, as catalogs must come though the disk hangs.
     logs_reader: Arc<Saver<Vec<PathBuf>>>,
     logs: Arc<Mutex<HostLogs>>,
+    /// The latest cut that it has been told of, which it knows though the disk fails.
+    seen: Option<SeenCut>,
+    cuts_reader: seen_cuts::Reader,
+    record_cut: Box<dyn Fn(Seen) + Send>,
+    record_undone: Box<dyn Fn(Seen) + Send>,
     heartbeat: Heartbeat,
     successions: Successions,
     probes: Arc<Probes>,
@@ -85,6 +91,10 @@ pub fn start(
         sockets: PathBuf::new(),
     };
     let machine = Machine {
+        seen: None,
+        cuts_reader: seen_cuts::Reader::start(&data)?,
+        record_cut: Box::new(seen_cuts::recorder(&data, "up")?),
+        record_undone: Box::new(seen_cuts::recorder(&data, "up.undone")?),
         data,
         host: host.clone(),
         is_local: up.placement.is_local(),
@@ -139,6 +149,33 @@ impl Environment for Machine {
 
     fn on_probed(&mut self, id: u64, result: ProbeResult) {
         self.probes.on_answer(id, result);
+    }
+
+    fn read_cuts(&mut self) {
+        self.cuts_reader.read();
+    }
+
+    fn seen_cuts(&mut self) -> Option<Vec<SeenCut>> {
+        Some(self.cuts_reader.found()?.into_iter().chain(self.seen).collect())
+    }
+
+    fn confirmed_writes(&mut self) -> BTreeSet<ConfirmedWrite> {
+        self.cuts_reader.writes()
+    }
+
+    fn note_cut(&mut self, seen: SeenCut) {
+        if !self.seen.is_some_and(|had| had == seen || had.is_after(seen)) {
+            self.seen = Some(seen);
+            (self.record_cut)(Seen::Cut(seen));
+        }
+    }
+
+    fn note_undone(&mut self, seen: SeenCut) {
+        (self.record_undone)(Seen::Cut(seen));
+    }
+
+    fn note_undone_write(&mut self, write: ConfirmedWrite) {
+        (self.record_undone)(Seen::Write(write));
     }
 
     fn note_successions(&mut self, successions: Vec<Succession>) {

@@ -12,7 +12,7 @@ use cutwater_client::Client;
 use cutwater_membership::{State, places_of};
 use cutwater_topology::{Catalog, Host};
 
-use super::Found;
+use super::{Found, folder, wakeups::Wakeups};
 use crate::data_dir::{ClusterRecord, DataDir};
 
 /// For how long a host that has a catalog waits for an answer.
@@ -34,7 +34,9 @@ pub fn join(
     Newcomer { host, port, tls }: Newcomer,
 ) -> Result<Found> {
     let answer = match (record, &found) {
-        (None, _) => Ok(client.join(&host.name, &Join { zone: host.zone, port }).context("cannot join")?),
+        (None, _) => {
+            Ok(client.join(&host.name, &Join { zone: host.zone, port, tls: Some(tls) }).context("cannot join")?)
+        }
         (_, Some(State::Joining(_))) => client.membership(&host.name),
         _ => client.with_timeout(RESTART_TIMEOUT).membership(&host.name),
     };
@@ -46,7 +48,7 @@ pub fn join(
             return Ok(Found { retention: record.and_then(|record| record.retention), ..state.into() });
         }
     };
-    ensure!(tls == has_tls, "give --tls-cert and --tls-key if, and only if, the cluster's other hosts have them");
+    ensure!(tls == has_tls, Join::TLS_DIFFERS);
     let own = found.as_ref().map(|state| &**state.catalog());
     let latest = Catalog::decode(&BASE64_STANDARD.decode(&catalog)?, own)?;
     ensure!(
@@ -62,4 +64,15 @@ pub fn join(
         }
         None => Found { retention, ..State::Joining(Arc::new(latest)).into() },
     })
+}
+
+/// Waits for the catalog that its heartbeats bring about, in which the cluster counts on this host as a witness. No node runs before.
+pub fn finish(host: &str, mut catalog: Arc<Catalog>, data: &DataDir, wakeups: &Wakeups) -> Result<Arc<Catalog>> {
+    while catalog.is_joining(host) {
+        tracing::info!("waits for the cluster to record that this host has joined");
+        let (known, origin) = wakeups.wait_for_catalog()?;
+        folder::save_first_catalog(data, &known, origin)?;
+        catalog = known.catalog;
+    }
+    Ok(catalog)
 }

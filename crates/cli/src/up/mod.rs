@@ -30,7 +30,7 @@ use cutwater_client::{Client, Credential};
 use cutwater_membership::{Known, Origin, State};
 use cutwater_protocol::catalog::HostReport;
 use cutwater_runtime::{AddressBook, Secrets};
-use cutwater_topology::{Catalog, Definition, Layout, Network, Node};
+use cutwater_topology::{Catalog, Definition, Layout, Network, Node, NodeKind};
 use reqwest::Url;
 
 use self::{
@@ -156,7 +156,10 @@ impl Up {
 
         let mut latest = wakeups.wait_for_catalog()?;
         if let Some(network) = network.filter(|_| held.is_some() && !is_replanned) {
-            latest = network_file::check(network, latest, record.as_ref(), data, &log_folders, &wakeups)?;
+            let has_logs =
+                latest.0.catalog.layout.nodes_on(host).any(|(_, it)| matches!(it.kind, NodeKind::Log { .. }));
+            let can_wait = || Ok(!has_logs && !self.probes.has_leader()?);
+            latest = network_file::check(network, latest, record.as_ref(), data, &log_folders, &wakeups, can_wait)?;
         }
         let (known, origin) = latest;
         let (catalog, begins) = (&known.catalog, held.is_none() && origin == Origin::Own);
@@ -206,6 +209,8 @@ impl Up {
 
         let report = HostReport { free_bytes: Some(0), ..self.settings.host_report(network.is_none()) };
         *heartbeat.lock().expect("no thread panics") = Some((0, report));
+        let catalog = &joining::finish(&host, catalog.clone(), data, &wakeups)?;
+        upgrade::check_format(catalog.format, &self.settings.build())?;
         self.settings.retention = self.settings.retention.or(retention);
         let shared = SharedCatalog::new().context("cannot share the catalog")?;
         let successions = successions.lock().expect("no thread panics").clone();
@@ -262,7 +267,8 @@ impl Up {
         if *version > 0 || layout.hosts.len() > 1 || !known.catalog.present().is_like(network) {
             return Ok(None);
         }
-        let next = self.plan(network, Some(layout))?;
+        let mut next = self.plan(network, Some(layout))?;
+        Arc::make_mut(&mut next).inherit_limits(&known.catalog);
         preflight::logs_stay((layout, earlier), (&next.layout, host), data)?;
         Ok(Some(Known::new(next).of(known.stored.cluster)))
     }

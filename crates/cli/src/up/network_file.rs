@@ -18,6 +18,8 @@ const ASKING_TIME: Duration = Duration::from_secs(3);
 const MAX_DIFFERENCES: usize = 50;
 
 /// Gives the catalog to start by, and says what of the network is not in force; or refuses the network.
+///
+/// A host `can_wait` for a registry that is down and needs none of its nodes. That may not start before it has heard this host.
 pub fn check(
     network: &Network,
     mut latest: (Known, Origin),
@@ -25,14 +27,24 @@ pub fn check(
     data: &DataDir,
     log_folders: &LogFolders,
     wakeups: &Wakeups,
+    can_wait: impl Fn() -> Result<bool>,
 ) -> Result<(Known, Origin)> {
     let mut own = record.into_iter().flat_map(|record| record.given.iter().chain([&record.definition]));
     let is_own = own.any(|definition| definition.describes(network));
+    let mut has_warned = false;
     while !is_own && !latest.0.catalog.has_had(network) {
         // The other hosts may have gone on to this network while this one was down.
-        let catalog = &latest.0.catalog;
+        let (catalog, waits) = (&latest.0.catalog, can_wait()?);
         let Some(later) = (catalog.layout.hosts.len() > 1).then(|| wakeups.wait(ASKING_TIME)).transpose()?.flatten()
         else {
+            if waits {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        "this host has never had this network, and waits for the log servers to say whether the cluster has"
+                    );
+                }
+                continue;
+            }
             // Or no host that is up could save its catalog. The supervisor gets that once the registry runs.
             let Some(unsaved) = log_folders.registry_catalog(catalog).filter(|it| it.has_had(network)) else {
                 return Err(refusal(network, catalog, data)?);

@@ -39,6 +39,8 @@ fn restored_logs_refuse_an_undone_cursor_and_the_programs_forget_what_they_deriv
         fs::remove_dir_all(cluster.path(log)).unwrap();
         copy(&cluster, &format!("{log}.copy"), log);
     }
+    // The host itself would know better.
+    printed(Command::new("find").arg(cluster.path("data")).args(["-name", "seen-by-*", "-delete"]));
 
     printed(&mut cluster.command(&["reseal", "--data", "data"]));
     cluster.up(&[]);

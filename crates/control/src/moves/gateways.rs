@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Catalog, Family, Placed, PlacementError};
+use cutwater_topology::{Catalog, Family, PlacementError};
 
 use super::{GATEWAYS_LEARNED, Plan, SERVER_COST};
 
@@ -18,10 +18,7 @@ impl Plan<'_> {
         let gateways = layout.gateways();
         if gateways.len() < wanted {
             let family = families.iter().position(|family| gateways.contains(&family.copies[0][0]));
-            let place = |copy| {
-                let node = Placed { host: 0, cost: SERVER_COST, family, copy, movable: false };
-                self.balancer.add(node, |host| self.is_open[host])
-            };
+            let place = |copy| self.place(SERVER_COST, family, copy);
             let hosts: Option<Vec<_>> = (gateways.len()..wanted).map(place).collect();
             return Some(self.catalog.add_gateways(&hosts?));
         }
@@ -31,8 +28,12 @@ impl Plan<'_> {
             let on_host = all().filter(|other| other.host == node.host).count();
             (is_down(id), on_host, all().filter(|other| other.zone == node.zone).count(), node.port)
         };
+        // One that has just died still has a fresh report. So each has to report anew, or fall silent.
+        let due_for = unchanged_for.checked_sub(GATEWAYS_LEARNED)?;
+        let is_known =
+            |&id: &NodeId| self.hosts.seen(self.now, layout, id).is_none_or(|it| self.now - it.at <= due_for);
         let is_due =
-            gateways.len() > wanted && unchanged_for >= GATEWAYS_LEARNED && !gateways.iter().all(|&id| is_down(id));
+            gateways.len() > wanted && gateways.iter().all(is_known) && !gateways.iter().all(|&id| is_down(id));
         let surplus = gateways.iter().copied().filter(|_| is_due).max_by_key(dispensability)?;
         Some(Ok(self.catalog.drop_gateway(surplus)))
     }

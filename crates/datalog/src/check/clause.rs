@@ -53,6 +53,8 @@ pub(crate) struct Aggregate {
     pub group: BTreeSet<Variable>,
     /// Pairs of one of its own variables, and the variable outside that takes its values where the target is extreme.
     pub witnesses: Vec<(Variable, Variable)>,
+    /// Of a `count` or `sum`, the numbers of the body's ranges of which several may fit. Ways that differ only in those are one.
+    pub existential: BTreeSet<Variable>,
     pub span: Span,
 }
 
@@ -140,6 +142,15 @@ impl Aggregate {
     /// The variables outside it to which it gives values: its result and its witnesses.
     pub fn results(&self) -> impl Iterator<Item = Variable> {
         self.witnesses.iter().map(|&(_, outer)| outer).chain([self.result])
+    }
+
+    /// The variables that tell its ways apart, unless all do.
+    pub fn distinguishing(&self) -> Option<BTreeSet<Variable>> {
+        (!self.existential.is_empty()).then(|| {
+            let mut all = BTreeSet::new();
+            self.body.iter().for_each(|literal| literal.visit_shared_variables(&mut |it| _ = all.insert(it)));
+            &all - &self.existential
+        })
     }
 }
 

@@ -19,6 +19,7 @@ pub(super) struct Declarations<'t, 'v> {
     pub ranges: Ranges,
     /// Whether any rule so far does.
     pub negates_range: bool,
+    pub counts_range: bool,
     pub relations: Vec<Relation>,
     pub transfers: Vec<Transfer>,
     /// The clauses that `eqrel` stands for.
@@ -35,6 +36,7 @@ impl<'t, 'v> Declarations<'t, 'v> {
             role,
             ranges,
             negates_range: false,
+            counts_range: false,
             relations: Vec::new(),
             transfers: Vec::new(),
             implied: Vec::new(),

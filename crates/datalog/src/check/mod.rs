@@ -69,6 +69,7 @@ pub(crate) struct Program {
     pub strata: Strata,
     pub transfers: Vec<Transfer>,
     pub negates_range: bool,
+    pub counts_range: bool,
 }
 
 impl Program {
@@ -115,7 +116,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report:
             report.add(problem);
         }
     }
-    let Declarations { relations, transfers, negates_range, .. } = declarations;
+    let Declarations { relations, transfers, negates_range, counts_range, .. } = declarations;
     let strata = stratify(&relations, &clauses, report);
     for clause in &mut clauses {
         if let Err(problem) = monotonicity::check(clause, &subsumptions, &strata) {
@@ -126,7 +127,7 @@ pub(crate) fn check<'t>(text: &Text<'t>, role: Role<'_>, ranges: Ranges, report:
         let help = "declare a relation for the answer, and name it in an `.output` line";
         report.add(Problem::new(Span::default(), "the query has no output").help(help));
     }
-    Program { relations, clauses, subsumptions, strata, transfers, negates_range }
+    Program { relations, clauses, subsumptions, strata, transfers, negates_range, counts_range }
 }
 
 /// An error that is returned ends the checking of the rule; one that is reported does not.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_rows::{Type, Value};
+use cutwater_rows::Type;
 
 use super::{Aggregate, Atom, Clause, Expression, Form, Literal, expansion::Draft};
 use crate::{
@@ -131,8 +131,7 @@ impl Typer<'_, '_> {
     fn type_of(&self, expression: &Expression) -> Option<Type> {
         match &expression.form {
             Form::Variable(variable) => self.types[variable.0],
-            Form::Constant(constant) if matches!(constant.value(), Value::Number(_)) => Some(Type::Number),
-            Form::Constant(_) => Some(Type::Symbol),
+            Form::Constant(constant) => Some(constant.kind()),
             Form::Apply(functor, arguments) => {
                 let first = self.type_of(&arguments[0])?;
                 arguments[1..].iter().all(|argument| self.type_of(argument).is_some()).then(|| functor.result(first))

@@ -62,6 +62,8 @@ impl Lowering<'_> {
         let mut own = Vec::from_iter(target);
         if aggregate.summary.selects() {
             own.extend(aggregate.witnesses.iter().map(|(own, _)| own));
+        } else if let Some(distinguishing) = aggregate.distinguishing() {
+            own.extend(distinguishing);
         } else {
             for literal in body.iter() {
                 literal.visit_variables(&mut |variable| own.push(variable));

@@ -36,7 +36,7 @@ pub(super) fn assemble(
     }
     strata.shrink_to_fit();
     relations.shrink_to_fit();
-    Plan { relations, strata, errors: errors.map(|errors| ids[errors.0]), negates_range: false }
+    Plan { relations, strata, errors: errors.map(|errors| ids[errors.0]), negates_range: false, counts_range: false }
 }
 
 /// Pairs of a head and a relation in its body, sorted.

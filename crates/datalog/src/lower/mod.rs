@@ -114,7 +114,7 @@ fn attempt(
     }
     if report.is_empty() {
         let plan = assembly::assemble(lowering.relations, lowering.rules, errors, subsumptions, role);
-        Ok(Plan { negates_range: program.negates_range, ..plan })
+        Ok(Plan { negates_range: program.negates_range, counts_range: program.counts_range, ..plan })
     } else {
         Err(Box::new(Refusal { report, retry: suspect.map(|column| (column, lowering.budget)) }))
     }

@@ -16,7 +16,11 @@ use std::{
     ops::Range,
 };
 
-use super::{Lowering, expression, suspicion::is_overflow};
+use super::{
+    Lowering, expression,
+    ranks::{is_offset_from, with_offsets},
+    suspicion::is_overflow,
+};
 use crate::{
     File, RuleError,
     check::{self, Aggregate, Clause, computations::with_computations, dependents},
@@ -61,16 +65,19 @@ impl Lowering<'_> {
         {
             self.enter(clause);
             self.recursion = None;
+            let mut wanted = Variables::new();
+            clause.head.visit_variables(&mut |variable| _ = wanted.insert(variable));
+            let results = Vec::from_iter(clause.head.arguments.iter().flatten());
+            let cases = self.cases(&clause.body, &results, &Variables::new(), &wanted)?;
+            if cases.is_empty() {
+                continue;
+            }
             let name = self.relations[self.head.0].name.clone();
             let relation = *errors.get_or_insert_with(|| {
                 self.relations.push(RuleError::relation(&name));
                 RelationId(self.relations.len() - 1)
             });
             let head = Atom { relation, terms: RuleError::overflow(&name, clause, files).terms(rank) };
-            let mut wanted = Variables::new();
-            clause.head.visit_variables(&mut |variable| _ = wanted.insert(variable));
-            let results = Vec::from_iter(clause.head.arguments.iter().flatten());
-            let cases = self.cases(&clause.body, &results, &Variables::new(), &wanted)?;
             let is_mixed = cases.iter().any(|case| !case.sums.is_empty() && !case.overflows.is_empty());
             let is_suspected =
                 clause.computes() && !(cases.len() == 1 && self.is_as_cheap_as_a_suspicion(clause, flat_rules.clone()));
@@ -133,13 +140,13 @@ impl Lowering<'_> {
             });
         }
         let body = &with_computations(body, &mut self.types);
-        let failing = (0..body.len()).filter(|&at| may_fail(&body[at]));
-        let mut sets = BTreeSet::from_iter(failing.map(|at| BTreeSet::from([at])));
+        let failing = failing(body);
+        let mut sets = BTreeSet::from_iter(failing.iter().map(|&at| BTreeSet::from([at])));
         let mut waiting = Vec::from_iter(sets.clone());
         while let Some(failed) = waiting.pop() {
             self.budget.spend(body.len(), 2 * body.len() + self.types.len(), self.span)?;
             let Some(rest) = Rest::without(body, &failed, given) else { continue };
-            let larger = rest.tested().map(|at| &failed | &BTreeSet::from([at]));
+            let larger = rest.tested().filter(|at| failing.contains(at)).map(|at| &failed | &BTreeSet::from([at]));
             waiting.extend(larger.filter(|set| sets.insert(set.clone())));
             let mut cases = vec![rest.into_case(wanted)];
             for &at in &failed {
@@ -296,6 +303,28 @@ impl<'b> Rest<'b> {
         }
         Case { literals, kept: &kept & &self.grounded, ..Case::default() }
     }
+}
+
+/// The places of the literals that may fail in a body with its computations. A count plus a small constant cannot, and its case
+/// would lack the limit that makes a [rank](super::ranks) cheap.
+fn failing(body: &[check::Literal]) -> BTreeSet<usize> {
+    let is_count = |it: &Aggregate| it.summary == Summary::Count;
+    let (mut counts, mut equations, mut in_atoms) = (Vec::new(), Vec::new(), Variables::new());
+    for literal in body {
+        match literal {
+            check::Literal::Aggregate(it) if is_count(it) && !may_fail(literal) => counts.push(it),
+            check::Literal::Test(Test::Equal, [a, b]) => {
+                equations.push(Literal::Test(Test::Equal, expression(a), expression(b)))
+            }
+            check::Literal::Present(_) => _ = literal.ground(&mut in_atoms),
+            _ => {}
+        }
+    }
+    // These have values whatever else fails. So in any case that holds, a variable that equals one is as small.
+    let mut small = Vec::from_iter(counts.iter().filter(|it| it.group.is_subset(&in_atoms)).map(|it| it.result));
+    small = with_offsets(small, &equations);
+    let fits = |at: usize| body[at].computation().is_some_and(|it| is_offset_from(&expression(it), &small));
+    (0..body.len()).filter(|&at| may_fail(&body[at]) && !fits(at)).collect()
 }
 
 fn may_fail(literal: &check::Literal) -> bool {

@@ -18,7 +18,7 @@ use super::{
     variables::{Part, within},
 };
 use crate::{
-    plan::{Atom, Constant, Expression, Literal, Test, Variable},
+    plan::{Atom, Expression, Literal, Test, Variable},
     problem::Problem,
 };
 
@@ -98,8 +98,7 @@ impl Lowering<'_> {
     fn type_of(&self, expression: &Expression) -> Type {
         match expression {
             Expression::Variable(variable) => self.types[variable.0],
-            Expression::Constant(Constant::Number(_)) => Type::Number,
-            Expression::Constant(Constant::Symbol(_)) => Type::Symbol,
+            Expression::Constant(constant) => constant.kind(),
             Expression::Apply(functor, arguments) => functor.result(self.type_of(&arguments[0])),
         }
     }

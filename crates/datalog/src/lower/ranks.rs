@@ -12,6 +12,11 @@ use crate::{
     syntax::Summary,
 };
 
+/// No text can add so many constants up to this to a count that it would overflow: each row that is counted takes a step.
+const MAX_OFFSET: i64 = 1 << 32;
+/// A count is known to be small through so many equations.
+const MAX_RENAMINGS: usize = 4;
+
 impl Lowering<'_> {
     /// If the aggregate with this flat `body` is a rank that `outside` limits, the literals that confine the ranked number to the best.
     /// Each comparison gets a second bound, that in `body` too, so that it is joined as an interval.
@@ -68,33 +73,50 @@ impl Lowering<'_> {
 }
 
 /// A constant that a variable does not exceed wherever a body holds.
+///
+/// It follows one equation only. A rank takes more memory than pairing a few rows, so to find more would end small queries that fit.
 fn limit(variable: Variable, body: &[Literal]) -> Option<i64> {
-    let tests =
-        || body.iter().filter_map(|it| if let Literal::Test(test, a, b) = it { Some((*test, a, b)) } else { None });
-    let both_ways = || {
-        tests().flat_map(|(test, a, b)| [Some((test, a, b)), (test == Test::Equal).then_some((test, b, a))]).flatten()
-    };
-    let mut names = vec![variable];
-    for (test, value, name) in both_ways() {
-        if let (Test::Equal, Expression::Variable(name)) = (test, name) {
-            names.extend(is_at_least(value, &[variable]).then_some(name));
-        }
-    }
-    both_ways().find_map(|test| match test {
-        (Test::Less | Test::LessOrEqual | Test::Equal, value, Expression::Constant(Constant::Number(limit))) => {
-            is_at_least(value, &names).then_some(*limit)
+    let names = Vec::from_iter(offsets_from(&[variable], body).chain([variable]));
+    tests(body).find_map(|test| match test {
+        (Test::Less | Test::LessOrEqual | Test::Equal, value, Expression::Constant(limit)) => {
+            // A placeholder may stand for any number.
+            let limit = if let Constant::Number(limit) = limit { *limit } else { i64::MAX };
+            is_offset_from(value, &names).then_some(limit)
         }
         _ => None,
     })
 }
 
-/// Whether an expression is one of some variables, or that plus a constant that is not negative.
-fn is_at_least(expression: &Expression, variables: &[Variable]) -> bool {
+/// Some variables, and those that a body equates with an offset from them.
+pub(super) fn with_offsets(mut names: Vec<Variable>, body: &[Literal]) -> Vec<Variable> {
+    for _ in 0..MAX_RENAMINGS {
+        names.extend(Vec::from_iter(offsets_from(&names, body).filter(|name| !names.contains(name))));
+    }
+    names
+}
+
+/// The variables that one equation of a body makes an offset from any of these.
+fn offsets_from(variables: &[Variable], body: &[Literal]) -> impl Iterator<Item = Variable> {
+    tests(body).filter_map(|test| match test {
+        (Test::Equal, value, Expression::Variable(name)) => is_offset_from(value, variables).then_some(*name),
+        _ => None,
+    })
+}
+
+/// The tests of a body, and each equation in reverse too.
+fn tests(body: &[Literal]) -> impl Iterator<Item = (Test, &Expression, &Expression)> {
+    let tests =
+        body.iter().filter_map(|it| if let Literal::Test(test, a, b) = it { Some((*test, a, b)) } else { None });
+    tests.flat_map(|(test, a, b)| [Some((test, a, b)), (test == Test::Equal).then_some((test, b, a))]).flatten()
+}
+
+/// Whether an expression is one of some variables, or that plus a small constant that is not negative.
+pub(super) fn is_offset_from(expression: &Expression, variables: &[Variable]) -> bool {
     match expression {
         Expression::Variable(variable) => variables.contains(variable),
         Expression::Apply(Functor::Add, terms) => match &terms[..] {
-            [Expression::Constant(Constant::Number(0..)), rest]
-            | [rest, Expression::Constant(Constant::Number(0..))] => is_at_least(rest, variables),
+            [Expression::Constant(Constant::Number(0..=MAX_OFFSET)), rest]
+            | [rest, Expression::Constant(Constant::Number(0..=MAX_OFFSET))] => is_offset_from(rest, variables),
             _ => false,
         },
         _ => false,

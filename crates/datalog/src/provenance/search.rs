@@ -391,7 +391,16 @@ impl<'a> Search<'a> {
         bindings: &Bindings<'a>,
         visit: &mut dyn FnMut(&mut Self, Datum<'a>, Bindings<'a>) -> Searched,
     ) -> Searched {
+        let (distinguishing, mut seen) = (aggregate.distinguishing(), BTreeMap::new());
         self.solve(Instance::new(&aggregate.body, bindings.clone()), None, &mut |search, way| {
+            if let Some(variables) = &distinguishing {
+                let (key, charge) =
+                    search.encode(variables.iter().flat_map(|it| &way.bindings[it.0]).map(Datum::value))?;
+                search.allowance.spend(MEMO_WORK)?;
+                if seen.insert(key, charge).is_some() {
+                    return GO_ON;
+                }
+            }
             let target = search.evaluate(&aggregate.target, &way.bindings)?;
             target.map_or(GO_ON, |target| visit(search, target, way.bindings))
         })

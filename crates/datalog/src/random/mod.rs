@@ -33,6 +33,12 @@ const ADDRESSES: Vocabulary = Vocabulary {
     symbol_percent: 70,
     cidr_percent: 60,
 };
+/// Symbols that are spelt like placeholders, sentinels, separators or the names that planning gives.
+const LOOKALIKES: Vocabulary = Vocabulary {
+    symbols: &["$0", "$1", "$2", "$3", "", "\n", "now()", "r0#errors"],
+    symbol_percent: 70,
+    cidr_percent: 0,
+};
 const MAX_INPUT_ROWS: usize = 14;
 
 /// A change to the input of this name.
@@ -71,28 +77,35 @@ pub struct Case {
 impl Case {
     /// A program that compiles, with empty inputs.
     pub fn new(seed: u64) -> Case {
-        Case::checked(seed, Numbers::Any)
+        Case::checked(seed, Numbers::Any, &WORDS)
+    }
+
+    /// The same, mostly with symbols that an evaluator might take for its own.
+    pub fn with_lookalikes(seed: u64) -> Case {
+        Case::checked(seed, Numbers::Any, &LOOKALIKES)
     }
 
     /// The same, but it meets no error, whatever its inputs are.
     pub fn without_errors(seed: u64) -> Case {
-        Case::checked(seed, Numbers::Small)
+        Case::checked(seed, Numbers::Small, &WORDS)
     }
 
-    fn checked(seed: u64, numbers: Numbers) -> Case {
+    fn checked(seed: u64, numbers: Numbers, words: &'static Vocabulary) -> Case {
         let mut rng = Rng::with_seed(seed);
         let compiles = |case: &Case| crate::compile(&[case.program()]).is_ok();
-        std::iter::repeat_with(|| Case::generate(rng.u64(..), numbers)).find(compiles).expect("an endless search")
+        std::iter::repeat_with(|| Case::generate(rng.u64(..), numbers, words))
+            .find(compiles)
+            .expect("an endless search")
     }
 
     /// As [`Case::new`], but now and then an aggregate waits for its own result or its recursion, and is refused.
     pub fn unchecked(seed: u64) -> Case {
-        Case::generate(seed, Numbers::Any)
+        Case::generate(seed, Numbers::Any, &WORDS)
     }
 
-    fn generate(seed: u64, numbers: Numbers) -> Case {
+    fn generate(seed: u64, numbers: Numbers, words: &'static Vocabulary) -> Case {
         let mut rng = Rng::with_seed(seed);
-        let vocabulary = if rng.usize(..5) == 0 { &ADDRESSES } else { &WORDS };
+        let vocabulary = if rng.usize(..5) == 0 { &ADDRESSES } else { words };
         let inputs =
             Vec::from_iter((0..rng.usize(2..5)).map(|index| vocabulary.relation(&mut rng, format!("in{index}"), true)));
         let (mut known, mut rules) = (inputs.clone(), String::new());

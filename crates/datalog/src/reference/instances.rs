@@ -60,7 +60,7 @@ impl Reference {
                         let reaches = |target| !aggregate.summary.selects() || target == result && is_witnessed;
                         value(&aggregate.target, way).is_some_and(reaches)
                     };
-                    let ways = world.solve(&aggregate.body, bindings);
+                    let ways = world.ways(aggregate, bindings);
                     let ways = ways.iter().filter(counts).map(|way| self.ground(world, &aggregate.body, way)).collect();
                     (aggregate.span, GroundLiteral::Aggregate(result, ways))
                 }

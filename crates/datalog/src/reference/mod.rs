@@ -189,8 +189,17 @@ impl World {
         )
     }
 
+    /// One solution of an aggregate's body for each way that counts.
+    fn ways(&self, aggregate: &Aggregate, given: &Bindings) -> BTreeSet<Bindings> {
+        let (mut ways, mut seen) = (self.solve(&aggregate.body, given), BTreeSet::new());
+        if let Some(variables) = aggregate.distinguishing() {
+            ways.retain(|way| seen.insert(Vec::from_iter(variables.iter().map(|it| way[it.0].clone()))));
+        }
+        ways
+    }
+
     fn aggregate<'c>(&self, aggregate: &Aggregate, attempt: &Attempt<'c>) -> Vec<Attempt<'c>> {
-        let ways = self.solve(&aggregate.body, &attempt.bindings);
+        let ways = self.ways(aggregate, &attempt.bindings);
         let ways: Vec<_> = ways.iter().filter_map(|way| Some((value(&aggregate.target, way)?, way))).collect();
         let targets = ways.iter().map(|(target, _)| target);
         let result = match aggregate.summary {

@@ -66,7 +66,7 @@ impl World {
         let Literal::Aggregate(aggregate) = literal else {
             return literal.computation().is_some_and(|it| overflows(it, bindings));
         };
-        let ways = self.solve(&aggregate.body, bindings);
+        let ways = self.ways(aggregate, bindings);
         let targets = Vec::from_iter(ways.iter().filter_map(|way| value(&aggregate.target, way)));
         !aggregate.summary.selects() && super::sum(&targets).is_none()
             || self.overflows(&aggregate.body, &[&aggregate.target], types, bindings)

@@ -7,19 +7,16 @@
 mod keys;
 mod shared;
 
-use std::{
-    hash::BuildHasher,
-    sync::{Arc, RwLock},
-};
+use std::sync::{Arc, RwLock};
 
 use cutwater_rows::Type;
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::HashMap;
 
 pub use self::shared::{Parameters, SharedPlan};
 use crate::{
     Diagnostics, File, MAX_QUERY_BYTES, Plan,
     check::Role,
-    checked, compile_query,
+    checked_with_holes, compile_query,
     lower::lower,
     plan::{Column, Constant, Expression, Fold, Literal, Relation, Rule, Term, Variable},
     syntax::literals::{literals, value_of},
@@ -27,8 +24,6 @@ use crate::{
 
 /// At this size, a cache of templates starts again.
 const MAX_CACHED_BYTES: usize = 8 << 20;
-/// What a symbol's placeholder has before the number of its hole.
-const PLACEHOLDER: char = '$';
 
 /// A text without its literals.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -62,8 +57,6 @@ pub struct Template {
     pub plan_bytes: usize,
     /// The views that the text names, even in rules that its answer does not need.
     pub views: Vec<Relation>,
-    /// A number's placeholder is this plus the number of its hole.
-    base: i64,
 }
 
 /// A query that has been compiled.
@@ -96,6 +89,17 @@ impl Skeleton {
             from = at as usize;
         }
         text + &self.text[from..]
+    }
+
+    /// A text with some literal of the right type in each hole, and where each begins in it.
+    fn with_blanks(&self) -> (String, Vec<u32>) {
+        let (blank, mut added) = (|kind| if kind == Type::Symbol { "\"\"" } else { "0" }, 0);
+        let starts = self.holes.iter().map(|&(at, kind)| {
+            let start = at + added;
+            added += blank(kind).len() as u32;
+            start
+        });
+        (self.fill(self.holes.iter().map(|&(_, kind)| blank(kind))), starts.collect())
     }
 }
 
@@ -160,18 +164,12 @@ impl Templates {
 
 impl Template {
     fn new(skeleton: Arc<Skeleton>, views: Views) -> Result<Template, Diagnostics> {
-        // It follows from all other numbers of the text, so none of them is a placeholder by chance.
-        let base = (FixedState::default().hash_one(&skeleton) >> 3 | 1 << 61) as i64;
-        let placeholders = skeleton.holes.iter().zip(0..).map(|(&(_, kind), hole)| match kind {
-            Type::Symbol => format!("\"{PLACEHOLDER}{hole}\""),
-            Type::Number => (base + hole).to_string(),
-        });
-        let (files, columns) =
-            (&[File::new("query", skeleton.fill(placeholders))], |name: &str| views(name).map(<[_]>::to_vec));
-        let program = checked(Role::Query(&columns), files)?;
+        let (text, holes) = skeleton.with_blanks();
+        let (files, columns) = (&[File::new("query", text)], |name: &str| views(name).map(<[_]>::to_vec));
+        let program = checked_with_holes(Role::Query(&columns), files, &holes)?;
         let views = program.relations.iter().filter(|relation| relation.input).cloned().collect();
         let plan = lower(program, Role::Query(&columns), files).map_err(|report| report.diagnostics(files))?;
-        Ok(Template { skeleton, plan_bytes: plan.bytes(), plan, views, base })
+        Ok(Template { skeleton, plan_bytes: plan.bytes(), plan, views })
     }
 
     /// Whether the compiler has had no reason to look at a placeholder. An equation can bring a number into a computation.
@@ -183,39 +181,15 @@ impl Template {
                 Expression::Apply(_, arguments) => arguments.iter().any(|argument| has(argument, is_wanted)),
             }
         }
-        let is_number = |constant: &Constant| constant.kind() == Type::Number && self.hole(constant).is_some();
+        let is_number = |constant: &Constant| matches!(constant, Constant::Placeholder { kind: Type::Number, .. });
         let computes = |literal: &Literal| {
             let is_computed =
                 |it: &&Expression| matches!((literal, it), (Literal::Range(_), _) | (_, Expression::Apply(..)));
             literal.expressions().filter(is_computed).any(|expression| has(expression, &is_number))
         };
         let mut literals = self.plan.strata.iter().flat_map(|stratum| &stratum.rules).flat_map(|rule| &rule.body);
-        // A test such as `0 <= weight` may be what has shown a recursion to be monotone.
-        let is_pruned = self.plan.relations.iter().any(|relation| relation.pruning.is_some());
-        let is_sign = |it: &Literal| matches!(it, Literal::Test(_, Expression::Constant(low), _) if is_number(low));
         let is_rank = |it: &Literal| matches!(it, Literal::Aggregate(it) if matches!(it.fold, Fold::Nth { .. }));
-        !self.plan.negates_range
-            && !literals.any(|literal| computes(literal) || is_rank(literal) || is_pruned && is_sign(literal))
-    }
-
-    /// The hole whose placeholder a constant is, if any.
-    fn hole(&self, constant: &Constant) -> Option<usize> {
-        let hole = match constant {
-            Constant::Symbol(text) => text.strip_prefix(PLACEHOLDER)?.parse().ok()?,
-            Constant::Number(number) => usize::try_from(number.checked_sub(self.base)?).ok()?,
-        };
-        (self.skeleton.holes.get(hole)?.1 == constant.kind()).then_some(hole)
-    }
-
-    /// Puts constants in place of some placeholders of a rule.
-    fn fill<'c>(&self, rule: &mut Rule, constant_of: &impl Fn(usize) -> Option<&'c Constant>) {
-        let mut fill = |constant: &mut Constant| {
-            if let Some(given) = self.hole(constant).and_then(constant_of) {
-                constant.clone_from(given);
-            }
-            None
-        };
-        replace_constants(rule, &mut fill);
+        !self.plan.negates_range && !literals.any(|literal| computes(literal) || is_rank(literal))
     }
 }
 
@@ -228,7 +202,7 @@ impl Instance {
         plan.errors.and_then(|_| compile_query(&self.text().join(), &columns).ok()).unwrap_or_else(|| {
             let (mut plan, constants) = (plan.clone(), self.literals.constants());
             for rule in plan.strata.iter_mut().flat_map(|stratum| &mut stratum.rules) {
-                self.template.fill(rule, &|hole| constants.get(hole));
+                fill(rule, &|hole| constants.get(hole));
             }
             plan
         })
@@ -238,6 +212,16 @@ impl Instance {
     pub fn text(&self) -> Text {
         Text { skeleton: self.template.skeleton.clone(), literals: self.literals.clone() }
     }
+}
+
+/// Puts constants in place of some placeholders of a rule.
+fn fill<'c>(rule: &mut Rule, constant_of: &impl Fn(usize) -> Option<&'c Constant>) {
+    replace_constants(rule, &mut |constant| {
+        if let Some(given) = constant.hole().and_then(constant_of) {
+            constant.clone_from(given);
+        }
+        None
+    });
 }
 
 /// Visits every constant of a rule, and puts a variable in its place if it is given one.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use cutwater_rows::{ChangesBuilder, Sign, Type, Value};
 
-use super::{Template, keys::Key, replace_constants};
+use super::{fill, keys::Key, replace_constants};
 use crate::{
     Plan,
     plan::{Atom, Column, Constant, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
@@ -51,16 +51,16 @@ impl Parameters {
     }
 }
 
-impl Template {
-    /// Shares its plan, or a rewritten form of that. `common` has, by hole, any constant that all members have there.
-    pub fn share(&self, mut plan: Plan, common: &[Option<Constant>], public: &BTreeSet<RelationId>) -> SharedPlan {
+impl SharedPlan {
+    /// Shares a template's plan, or a rewritten form of that. `common` has, by hole, any constant that all members have there.
+    pub fn new(mut plan: Plan, common: &[Option<Constant>], public: &BTreeSet<RelationId>) -> SharedPlan {
         let mut is_tagged = Vec::from_iter(plan.relations.iter().map(|relation| relation.output));
         for stratum in &mut plan.strata {
             let mut varies = stratum.relations.iter().any(|relation| is_tagged[relation.0]);
             for rule in &mut stratum.rules {
-                self.fill(rule, &|hole| common[hole].as_ref());
+                fill(rule, &|hole| common[hole].as_ref());
                 replace_constants(rule, &mut |constant| {
-                    varies |= self.hole(constant).is_some();
+                    varies |= constant.hole().is_some();
                     None
                 });
                 varies |= rule.body.iter().filter_map(Literal::atom).any(|atom| is_tagged[atom.relation.0]);
@@ -73,7 +73,7 @@ impl Template {
         let strata = std::mem::take(&mut plan.strata);
         let mut shared = SharedPlan { plan, parameters: Vec::new(), is_tagged, scans: false };
         for stratum in strata {
-            let rules = stratum.rules.into_iter().map(|rule| RuleSharing::share(&mut shared, self, rule, public));
+            let rules = stratum.rules.into_iter().map(|rule| RuleSharing::share(&mut shared, rule, public));
             let rules = rules.collect();
             shared.plan.strata.push(Stratum { rules, ..stratum });
         }
@@ -95,14 +95,14 @@ pub(super) struct RuleSharing<'a> {
 const MEMBER: Variable = Variable(usize::MAX);
 
 impl RuleSharing<'_> {
-    fn share(shared: &mut SharedPlan, template: &Template, mut rule: Rule, public: &BTreeSet<RelationId>) -> Rule {
+    fn share(shared: &mut SharedPlan, mut rule: Rule, public: &BTreeSet<RelationId>) -> Rule {
         let (head, types) = (rule.head.relation, std::mem::take(&mut rule.variables));
         let mut sharing = RuleSharing { shared, head, types, holes: Vec::new() };
         if !sharing.shared.is_tagged[head.0] {
             return sharing.finish(rule.head, rule.body);
         }
         let first = sharing.first_atom(&rule.body, public);
-        replace_constants(&mut rule, &mut |it| template.hole(it).map(|hole| sharing.parameter(hole, it.kind())));
+        replace_constants(&mut rule, &mut |it| it.hole().map(|hole| sharing.parameter(hole, it.kind())));
         let Rule { mut head, mut body, .. } = rule;
         for atom in body.iter_mut().filter_map(Literal::atom_mut).chain([&mut head]) {
             atom.terms.extend(sharing.shared.is_tagged[atom.relation.0].then_some(Term::Variable(MEMBER)));

@@ -26,6 +26,8 @@ pub(super) struct Parser<'t> {
     pub deepest: usize,
     /// See [`Text::tests`](super::Text::tests).
     pub tests: Vec<Name<'t>>,
+    /// Where the literals begin that are read as placeholders, in order.
+    pub holes: &'t [u32],
 }
 
 impl<'t> Parser<'t> {
@@ -44,7 +46,7 @@ impl<'t> Parser<'t> {
                 _ => {}
             }
         }
-        Parser { text, tokens, closers, at: 0, limits, nesting: 0, deepest: 0, tests: Vec::new() }
+        Parser { text, tokens, closers, at: 0, limits, nesting: 0, deepest: 0, tests: Vec::new(), holes: &[] }
     }
 
     pub fn token(&self, index: usize) -> Token<'t> {

@@ -2,6 +2,8 @@
 
 use std::net::Ipv4Addr;
 
+use cutwater_rows::Type;
+
 use super::{
     Aggregate, Condition, Expression, Form, Formula, Name, Summary,
     cursor::{Parsed, Parser},
@@ -96,6 +98,11 @@ impl<'t> Parser<'t> {
 
     fn leaf(&mut self) -> Parsed<Form<'t>> {
         let Token { kind, text, span } = self.peek();
+        if let Ok(hole) = self.holes.binary_search(&span.start) {
+            self.take();
+            let kind = if kind == Kind::Symbol { Type::Symbol } else { Type::Number };
+            return Ok(Form::Constant(Constant::Placeholder { hole, kind }));
+        }
         match (kind, text) {
             (Kind::Number, _) => Ok(Form::Constant(Constant::Number(self.number(false)?))),
             (Kind::Symbol, _) => Ok(Form::Constant(Constant::Symbol(self.symbol()?.into()))),

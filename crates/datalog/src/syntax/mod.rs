@@ -27,16 +27,33 @@ use crate::{
 
 /// Reads the files as one.
 pub(crate) fn parse<'t>(files: &'t [File], limits: &'static Limits, report: &mut Report) -> Text<'t> {
+    parse_with_holes(files, &[], limits, report)
+}
+
+/// The same, with a placeholder for each literal that begins at one of the `holes`. Only a single file can have any.
+pub(crate) fn parse_with_holes<'t>(
+    files: &'t [File],
+    holes: &'t [u32],
+    limits: &'static Limits,
+    report: &mut Report,
+) -> Text<'t> {
     let mut text = Text::default();
     for (index, file) in (0..).zip(files) {
         if file.text.len() > limits.bytes {
             let message = format!("the text is longer than {} bytes", limits.bytes);
             report.add(Problem::new(Span { file: index, start: 0, end: 0 }, message).help("put rows in a source"));
         } else {
-            cursor::Parser::new(index, &file.text, limits).statements(&mut text, report);
+            let mut parser = cursor::Parser::new(index, &file.text, limits);
+            parser.holes = holes;
+            parser.statements(&mut text, report);
         }
     }
     text
+}
+
+/// Whether a text has this name before a parenthesis.
+pub(crate) fn calls(text: &str, name: &str) -> bool {
+    text.contains(name) && tokens::tokens(0, text).windows(2).any(|pair| [pair[0].text, pair[1].text] == [name, "("])
 }
 
 /// A part of a text without its comments and line breaks.

@@ -172,10 +172,12 @@ impl Op {
 
     /// Whether it may make a symbol or compile a pattern.
     pub fn changes_context(&self) -> bool {
-        match self {
-            Op::Apply { functor, arguments: [Some(first), ..], .. } => functor.result(first.kind) == Type::Symbol,
-            _ => matches!(self, Op::Test { test: Test::Matches | Test::NotMatches, .. }),
-        }
+        self.makes_symbol() || matches!(self, Op::Test { test: Test::Matches | Test::NotMatches, .. })
+    }
+
+    /// Whether it may make a symbol.
+    pub fn makes_symbol(&self) -> bool {
+        matches!(self, Op::Apply { functor, arguments: [Some(first), ..], .. } if functor.result(first.kind) == Type::Symbol)
     }
 }
 

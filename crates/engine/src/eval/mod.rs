@@ -9,12 +9,14 @@
 //! - `store` holds the tables with their projections and aggregates (`aggregate`, `heaps`).
 //! - `dred` deletes in recursive strata, and `pruning` keeps subsumed rows out of them.
 //! - `dry_run` finds beforehand what a query needs of public views.
+//! - `from_filters` is a second way to evaluate a query from scratch.
 //! - `stopwatch` notes where a program's time goes, and `sampler` whose it is.
 
 pub(crate) mod aggregate;
 pub(crate) mod code;
 pub(crate) mod dred;
 mod dry_run;
+mod from_filters;
 mod heaps;
 pub mod join;
 pub(crate) mod pruning;
@@ -78,15 +80,15 @@ impl Derived {
     /// Derives what follows from the inputs: from all their rows, when nothing has been derived, or from their changes.
     /// The changes of outputs that are not kept are left for `resume`.
     pub fn run(&mut self, uncounted: Uncounted, run: Run) -> Metered {
-        self.evaluate(uncounted, false, run)
+        self.evaluate(uncounted, false, in_order, run)
     }
 
     /// Derives from scratch what followed from a query's views before their present step.
     pub fn rewind(&mut self, run: Run) -> Metered {
-        self.evaluate(Uncounted::All, true, run)
+        self.evaluate(Uncounted::All, true, in_order, run)
     }
 
-    fn evaluate(&mut self, uncounted: Uncounted, is_rewound: bool, run: Run) -> Metered {
+    fn evaluate(&mut self, uncounted: Uncounted, is_rewound: bool, from_scratch: FromScratch, run: Run) -> Metered {
         run.scratch.pending.resize(run.scratch.pending.len().max(self.store.tables.len()), Vec::new());
         run.scratch.prepaid = [0; 2];
         run.meter.spend(self.code.triggers.len())?;
@@ -104,11 +106,16 @@ impl Derived {
                     })?;
                 }
                 join.maintenance = stratum.maintenance;
-                Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings), collect_at: 0, collected: 0 }
-                    .run(uncounted)
+                Rules { join, stratum, rounds, pruner: Pruner::new(&stratum.prunings), collect_at: 0, price: 0 }
+                    .run(uncounted, from_scratch)
             })
         })?;
         if self.errors().is_some_and(|errors| errors.present() > 0) { Err(Limit::Error) } else { Ok(()) }
+    }
+
+    /// Whether its tables may hold texts that are neither in its inputs nor among its constants.
+    pub fn makes_symbols(&self) -> bool {
+        self.code.ops.iter().any(|op| op.makes_symbol())
     }
 
     /// The error with which its last run has ended.
@@ -169,16 +176,16 @@ struct Rules<'s, 'a, 'r> {
     pruner: Pruner<'s>,
     /// How many rows must be touched for the next collection: twice what the last left, which amortizes its cost.
     collect_at: usize,
-    /// How many rows the last one removed. They may all have come back, so the next waits for displaced rows to pay for that.
-    collected: usize,
+    /// All that the last one removed may have come back, so the next waits for so many displaced rows to pay for that.
+    price: usize,
 }
 
 impl<'a> Rules<'_, 'a, '_> {
-    fn run(mut self, uncounted: Uncounted) -> Metered {
+    fn run(mut self, uncounted: Uncounted, from_scratch: FromScratch) -> Metered {
         if uncounted == Uncounted::All {
             self.rederive()?;
             for rules in [self.stratum.facts, self.stratum.rules] {
-                self.each_rule(rules, Pass::FROM_SCRATCH, |join, rule| join.run(rule.ops))?;
+                self.each_rule(rules, Pass::FROM_SCRATCH, from_scratch)?;
             }
         } else if self.is_dirty() {
             self.each_rule(self.stratum.rules, Pass::DELETE, from_below)?;
@@ -226,7 +233,7 @@ impl<'a> Rules<'_, 'a, '_> {
     }
 
     fn is_collection_due(&self) -> bool {
-        self.pruner.has_displaced_and_swept(self.collected) && self.touched_rows() >= self.collect_at
+        self.pruner.has_displaced_and_swept(self.price) && self.touched_rows() >= self.collect_at
     }
 
     fn touched_rows(&self) -> usize {
@@ -246,7 +253,7 @@ impl<'a> Rules<'_, 'a, '_> {
             table.remove_transient(|table, row| self.pruner.needs(id as TableId, table, row));
             self.join.meter.grow(size_of_table(table) - before)?;
         }
-        (self.collect_at, self.collected) = (2 * self.touched_rows(), touched - self.touched_rows());
+        (self.collect_at, self.price) = (2 * self.touched_rows(), self.pruner.price_of(touched - self.touched_rows()));
         self.rederive_counted();
         Ok(())
     }
@@ -390,6 +397,13 @@ fn prepaid(join: &mut Join, twin: Option<Twin>, task: impl FnOnce(&mut Join) -> 
 /// The changed rows of views that concern a query. A program has none.
 fn hits<'a, 'r: 'a>(join: &Join<'a, 'r>) -> Option<Hits<'a>> {
     join.reader.as_ref().map(|reader| reader.hits).or_else(|| Some(join.shared?.reader.hits))
+}
+
+/// Finds all the derivations of a rule.
+type FromScratch = fn(&mut Join, &Rule) -> Metered;
+
+fn in_order(join: &mut Join, rule: &Rule) -> Metered {
+    join.run(rule.ops)
 }
 
 /// Joins from the changes of views and lower strata.

@@ -37,7 +37,7 @@ use crate::{
     },
 };
 
-/// How many collected rows each displaced one pays for.
+/// How many collected rows each displaced one pays for, and each that its successor replaces with it.
 const COLLECTED_PER_DISPLACED: usize = 16;
 
 /// The two tables of a pruned relation.
@@ -102,12 +102,29 @@ pub(crate) struct Pruner<'a> {
     overdeleted: Vec<Vec<RowId>>,
     /// The chosen rows that better ones have displaced, each with the place of its relation.
     displaced: Vec<(usize, RowId)>,
+    replaced: Replaced,
+}
+
+/// The rows of a collection that the successors have replaced: the displaced ones, and what follows from them up to a chosen row or to
+/// one that has another derivation. Unlike those further on they do not come back, and to derive them has cost as much as to delete them.
+#[derive(Default)]
+struct Replaced {
+    displaced: usize,
+    rows: usize,
+    has_more: bool,
 }
 
 impl<'a> Pruner<'a> {
     pub fn new(prunings: &'a [Pruning]) -> Pruner<'a> {
         let overdeleted = vec![Vec::new(); prunings.len()];
-        Pruner { prunings, queue: BTreeMap::new(), sweep: i64::MIN, overdeleted, displaced: Vec::new() }
+        Pruner {
+            prunings,
+            queue: BTreeMap::new(),
+            sweep: i64::MIN,
+            overdeleted,
+            displaced: Vec::new(),
+            replaced: Replaced::default(),
+        }
     }
 
     /// Queues the candidates that a round has inserted. `frontier` has the round's rows by table.
@@ -122,6 +139,13 @@ impl<'a> Pruner<'a> {
 
     /// Makes the chosen rows pending whose candidates a round has overdeleted.
     pub fn after_overdeletion(&mut self, frontier: &[Vec<RowId>], store: &mut Store, pending: &mut [Vec<RowId>]) {
+        if self.replaced.has_more {
+            let has_chosen = self.prunings.iter().any(|pruning| !frontier[pruning.chosen as usize].is_empty());
+            let is_derivable = |(rows, table): (&Vec<RowId>, &Table)| rows.iter().any(|&row| table.count(row) > 0);
+            self.replaced.has_more =
+                self.replaced.rows == 0 || !has_chosen && !frontier.iter().zip(&store.tables).any(is_derivable);
+            self.replaced.rows += frontier.iter().map(Vec::len).sum::<usize>();
+        }
         for (place, pruning) in self.prunings.iter().enumerate() {
             let [candidates, chosen] = pruning.tables(store);
             for rows in frontier[pruning.candidates as usize].chunks(BATCH_ROWS) {
@@ -193,11 +217,16 @@ impl<'a> Pruner<'a> {
         Ok(true)
     }
 
-    /// Whether enough rows have been displaced since so many were `collected`, and the next candidates would begin another sweep.
-    pub fn has_displaced_and_swept(&self, collected: usize) -> bool {
+    /// How many displaced rows pay for the last collection, which has removed so many.
+    pub fn price_of(&self, collected: usize) -> usize {
+        collected * self.replaced.displaced
+            / (COLLECTED_PER_DISPLACED * self.replaced.rows.max(self.replaced.displaced))
+    }
+
+    /// Whether more than so many rows have been displaced, and the next candidates would begin another sweep.
+    pub fn has_displaced_and_swept(&self, price: usize) -> bool {
         let last = || self.queue.last_key_value();
-        self.displaced.len() > collected / COLLECTED_PER_DISPLACED
-            && last().is_some_and(|(&(priority, _), _)| priority < self.sweep)
+        self.displaced.len() > price && last().is_some_and(|(&(priority, _), _)| priority < self.sweep)
     }
 
     /// Once a collection has overdeleted, lets go of the absent rows, but for those that it [`needs`](Pruner::needs).
@@ -226,6 +255,7 @@ impl<'a> Pruner<'a> {
             let chosen = self.prunings[place].chosen as usize;
             unchoose(&mut store.tables[chosen], id, &mut pending[chosen]);
         }
+        self.replaced = Replaced { displaced: self.displaced.len(), rows: 0, has_more: true };
         !std::mem::take(&mut self.displaced).is_empty()
     }
 }

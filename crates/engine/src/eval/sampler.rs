@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cutwater_rows::Owner;
 use cutwater_store::{symbols::Symbols, table::words::word_at};
 
 use super::{
@@ -77,6 +78,11 @@ impl Sampler {
         *self.shares.iter().max_by_key(|(_, share)| share.work)?.0
     }
 
+    /// The most of the step's work that any one tenant has taken.
+    pub fn longest_turn(&self) -> u64 {
+        self.shares.range(Some(0)..).map(|(_, share)| share.work).max().unwrap_or(0)
+    }
+
     /// Fixed intervals could fall in step with the rows.
     fn random_below(&mut self, bound: usize) -> usize {
         self.random = self.random.wrapping_add(0x9e37_79b9);
@@ -124,16 +130,10 @@ impl Sampler {
         let work = |name| turn.work_of.get(name).copied().unwrap_or(turn.work);
         let is_over = share.samples >= LEAST_SAMPLES
             && share.time >= turn.time
-            && tenant_name(symbols.text(word)).is_some_and(|name| share.work > work(name));
+            && share.work > work(Owner::of(symbols.text(word)).name());
         self.delaying = tenant.filter(|_| is_over);
         if is_over { Err(Limit::Work) } else { Ok(()) }
     }
-}
-
-/// A tenant's name, unless the symbol is none that could be logged as one.
-pub(crate) fn tenant_name(symbol: &[u8]) -> Option<&str> {
-    const MOST_BYTES: usize = 1024;
-    str::from_utf8(symbol).ok().filter(|name| (1..=MOST_BYTES).contains(&name.len()))
 }
 
 impl Join<'_, '_> {

@@ -75,8 +75,15 @@ pub(crate) fn compile_with_tenants(
     meter: &mut Meter,
 ) -> Metered<Derived> {
     let mut planner = Planner { tenants: tenants.clone(), ..Planner::new(plan, inputs, symbols, meter) };
+    // To compile the code that finds errors has as much work again.
+    let mut free_work = planner.meter.work.min(Meter::UNLIMITED - planner.meter.work);
     for stratum in &plan.strata {
-        planner.stratum(stratum)?;
+        let (before, credit) = (planner.meter.work, if planner.has_only_checks(stratum) { free_work } else { 0 });
+        planner.meter.work += credit;
+        let planned = planner.stratum(stratum);
+        let unused = (planner.meter.work - before).max(0);
+        (planner.meter.work, free_work) = (planner.meter.work - unused, free_work - credit + unused);
+        planned?;
     }
     planner.code.errors = plan.errors.map(|errors| errors.0 as TableId);
     planner.code.batch_rows = (FRAME_VALUES / (1 + planner.temporaries.len())).max(1);
@@ -221,8 +228,12 @@ impl<'a, 'i> Planner<'a, 'i> {
         planner
     }
 
+    fn has_only_checks(&self, stratum: &plan::Stratum) -> bool {
+        stratum.relations.iter().all(|relation| self.checks[relation.0])
+    }
+
     fn stratum(&mut self, stratum: &plan::Stratum) -> Metered {
-        self.is_check = stratum.relations.iter().all(|relation| self.checks[relation.0]);
+        self.is_check = self.has_only_checks(stratum);
         self.check_bytes += usize::from(self.is_check) * stratum.relations.len() * size_of::<Table>();
         let prunings: Box<_> = stratum.relations.iter().filter_map(|&relation| self.pruning(relation)).collect();
         let (first_summary, first_fact) = (self.store.summaries.len(), self.code.rules.len());

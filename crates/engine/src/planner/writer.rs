@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cutwater_datalog::plan::{self, Constant, Expression, Literal, Term, Test, Variable};
-use cutwater_rows::Type;
+use cutwater_rows::{Type, Value};
 use cutwater_store::table::{
     IndexId, IntervalColumns, Table,
     words::{split_words, width},
@@ -328,17 +328,17 @@ impl<'l, 'a, 'i> JoinWriter<'l, 'a, 'i> {
         let Planner { constants, code, symbols, .. } = self.planner;
         let register = *constants.entry(constant.clone()).or_insert_with(|| {
             let register = code.registers.len() as Register;
-            match constant {
-                Constant::Number(number) => code.registers.extend(split_words(*number)),
-                Constant::Symbol(text) => {
-                    let word = symbols.intern(text.as_bytes());
+            match constant.value() {
+                Value::Number(number) => code.registers.extend(split_words(number)),
+                Value::Symbol(text) => {
+                    let word = symbols.intern(text);
                     code.symbols.push(word);
                     code.registers.push(word);
                 }
             }
             register
         });
-        Operand { register, kind: if matches!(constant, Constant::Number(_)) { Type::Number } else { Type::Symbol } }
+        Operand { register, kind: constant.kind() }
     }
 
     /// A register that this join has not used yet, with room for a number.

@@ -2,16 +2,17 @@
 //!
 //! It is an estimate, which two copies need not share: the cut log records one tenant for all of them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cutwater_datalog::{Plan, plan::Literal, preserved::Preserved};
+use cutwater_rows::Owner;
 use cutwater_store::table::Table;
 
 use super::{DeltaRules, loader::InputLoader};
-use crate::{
-    budget::Limit,
-    eval::{sampler::tenant_name, store::TableId},
-};
+use crate::{budget::Limit, eval::store::TableId};
 
 /// About so many rows of each table are looked at.
 const SAMPLED_ROWS: usize = 1 << 12;
@@ -47,23 +48,24 @@ impl TenantTables {
 }
 
 impl DeltaRules {
-    /// The tenant without whose rows it would not have met a limit.
-    pub(super) fn blame(&self, limit: Limit) -> Option<Arc<str>> {
+    /// The tenants without whose rows it would not have met a limit. Only an error has several.
+    pub(super) fn blame(&self, limit: Limit) -> BTreeSet<Arc<str>> {
         let (sampler, symbols) = (&self.context.sampler, &self.context.symbols);
-        let tenant = match limit {
-            _ if self.tenant_tables.is_empty() => None,
-            Limit::Work => sampler.delaying.or(sampler.busiest()).map(|word| symbols.text(word)),
-            Limit::Error => self.tenant_of_error(),
-            _ => self.largest_tenant(),
+        let tenants = match limit {
+            _ if self.tenant_tables.is_empty() => Vec::new(),
+            Limit::Work => Vec::from_iter(sampler.delaying.or(sampler.busiest()).map(|word| symbols.text(word))),
+            Limit::Error => self.tenants_of_error().unwrap_or_default(),
+            _ => Vec::from_iter(self.largest_tenant()),
         };
-        tenant_name(tenant?).map(Arc::from)
+        let names = BTreeSet::from_iter(tenants.into_iter().map(|symbol| Owner::of(symbol).name()));
+        names.into_iter().map(Arc::from).collect()
     }
 
-    fn tenant_of_error(&self) -> Option<&[u8]> {
+    fn tenants_of_error(&self) -> Option<Vec<&[u8]>> {
         let table = |id: TableId| &self.derived.store.tables[id as usize];
         let &first = self.tenant_tables.errors.iter().find(|&&id| table(id).present() > 0)?;
         let offset = table(first).offsets(*self.tenant_tables.columns.get(&first)?).start;
-        table(first).present_ids().map(|row| self.context.symbols.text(table(first).word(row, offset))).min()
+        Some(table(first).present_ids().map(|row| self.context.symbols.text(table(first).word(row, offset))).collect())
     }
 
     /// Unless it has less than belongs to no tenant, and the rest would not fit without it.

@@ -40,7 +40,7 @@ use self::{
     loader::{InputLoader, Loaders},
 };
 use crate::{
-    Cause, Evaluator, Exhausted, Part, Patience, Share, Turn, WorkLimit,
+    Cause, Evaluator, Exhausted, Part, Patience, Share, StepCost, Turn, WorkLimit,
     budget::{BYTES_PER_WORK, COUNT_WORK, Limit, Meter, Metered, Size, Watchdog},
     eval::{
         Derived, Run,
@@ -91,6 +91,8 @@ pub struct DeltaRules {
     /// What it held before this step, and by how much that has grown.
     held: i64,
     growth: i64,
+    /// The most that it has grown by in the latest step.
+    peak_growth: i64,
     /// Whether some input has been dropped, for lack of memory.
     is_full: bool,
     /// The name of each relation.
@@ -174,6 +176,7 @@ impl DeltaRules {
             ceiling: Meter::UNLIMITED,
             held: 0,
             growth: 0,
+            peak_growth: 0,
             is_full: false,
             relations: plan.relations.iter().map(|relation| relation.name.as_str().into()).collect(),
             replicated: Vec::new(),
@@ -220,6 +223,11 @@ impl DeltaRules {
     /// All the work that its rules have done, in the units of a tenant's budget.
     pub fn work(&self) -> u64 {
         self.work
+    }
+
+    /// What the latest transaction has taken, whether it has been finished or not.
+    pub fn step_cost(&self) -> StepCost {
+        StepCost { longest_turn: self.context.sampler.longest_turn(), growth: self.peak_growth as u64 }
     }
 
     /// Counts some rows of the input, as far as there is room for them.
@@ -320,15 +328,16 @@ impl DeltaRules {
             context.sampler.resume(meter.work, self.work - self.earlier_work.unwrap_or(0));
         }
         // The input alone may have been too much.
-        meter.grow(Size::default())?;
-        let done = task(derived, Run { context, scratch, meter, reader: None, shared: None });
+        let done = meter
+            .grow(Size::default())
+            .and_then(|()| task(derived, Run { context, scratch, meter, reader: None, shared: None }));
+        self.peak_growth = self.peak_growth.max(self.growth + headroom - meter.least_bytes);
         self.work += (Meter::UNLIMITED - meter.work) as u64;
         self.growth += headroom - meter.headroom.bytes;
         done
     }
 
     fn run(&mut self) -> Metered<Phase> {
-        self.context.sampler.begin_step();
         self.loaders
             .finish(&mut self.derived.store, std::mem::take(&mut self.counted) >= self.context.parallelism.rows());
         let uncounted = std::mem::replace(&mut self.uncounted, Uncounted::Changes);
@@ -489,6 +498,8 @@ impl Evaluator for DeltaRules {
                     Part::Rows(input, changes) => self.count(input, &changes),
                     Part::End => {
                         self.ends -= 1;
+                        self.context.sampler.begin_step();
+                        self.peak_growth = 0;
                         if self.is_up_to_date {
                             return Some(Part::End);
                         }
@@ -509,7 +520,7 @@ impl Evaluator for DeltaRules {
 
     fn exhausted(&self) -> Option<Exhausted> {
         let Phase::Exhausted(limit) = self.phase else { return None };
-        Some(Exhausted { tenant: self.blame(limit), ..self.describe(limit)? })
+        Some(Exhausted { tenants: self.blame(limit), ..self.describe(limit)? })
     }
 
     fn profile(&self) -> Profile {

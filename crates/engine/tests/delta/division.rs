@@ -1,6 +1,8 @@
 //! How programs are divided among workers. The keys are part of the format, so these also pin them.
 
-use cutwater_datalog::{File, Plan, compile};
+use std::collections::BTreeSet;
+
+use cutwater_datalog::{File, Plan, clock, compile};
 use cutwater_engine::{Cause, DeltaRules, Division};
 
 use super::*;
@@ -82,4 +84,93 @@ fn the_rows_of_a_count_or_a_sum_over_a_join_are_not_stored() {
     let mut evaluator = DeltaRules::new(&plan).with_memory(1 << 20);
     load(&mut evaluator, &plan, (0..3000).map(|a| [a / 100, a, 0]));
     assert_eq!(evaluator.exhausted(), None);
+}
+
+#[test]
+fn an_overflow_is_met_whichever_worker_has_its_rows() {
+    let rules = [
+        "out(a, c, 0) :- e(a, b, x), e(b, c, y), now() < x + y.",
+        "out(a, c, 0) :- e(a, b, x), e(b, c, y), now() < x * y.",
+        "out(a, c, 0) :- e(a, b, x), e(b, c, y), 0 < x + y.",
+        "out(a, c, n) :- e(a, b, _), e(b, c, y), n = count : { e(a, d, _), e(d, c, _) }, 0 < n + y.",
+    ];
+    for (rules, a) in rules.into_iter().flat_map(|rules| (2..20).map(move |a| (rules, a))) {
+        let (plan, rows) = (plan(rules), changes([format!("+{a},0,5"), format!("+0,{},{}", 100 * a, i64::MAX)]));
+        let mut workers = Workers::new(&plan, 3);
+        workers.step(vec![vec![(plan.inputs().find(|(_, input)| input.name == "e").unwrap().0, rows)]]);
+        assert!(workers.exhausted().is_some(), "{rules} with {a}");
+    }
+}
+
+#[test]
+fn a_rule_that_may_overflow_is_divided_with_its_inputs() {
+    let rules = "out(t, 0, 0) :- e(t, b, x), f(t, b, y), now() < x + y.";
+    assert!(divided(rules).starts_with("divided: e by (t), f by (t), out by (t)"));
+}
+
+/// Two rules have most literals in common, so the error of one reads the relations that planning has added for the other.
+#[test]
+fn workers_meet_the_overflows_of_one_process_where_rules_share_their_parts() {
+    let atoms = [
+        "e(a, b, x)",
+        "e(b, c, y)",
+        "f(a, b, x)",
+        "f(b, c, y)",
+        "e(a, b, x)",
+        "f(c, a, y)",
+        "e(a, b, x)",
+        "f(c, _, y)",
+    ];
+    let others = [
+        "now() < x + y",
+        "now() < x * 2",
+        "now() < y",
+        "now() < y + c",
+        "0 < x + y",
+        "x * y != 3",
+        "x / 2 = y / 2",
+        "a + 1 = c + 1",
+        "!f(a, _, x + 1)",
+        "e(c, _, y - 1)",
+        "f(b, u, w), u < w + 1",
+        "f(_, p, q), p + q > 1",
+        "i = range(0, b), e(i, _, z), z + i > 0",
+        "0 < y + count : { e(a, d, _), e(d, c, _) }",
+        "x + count : { f(_, _, v), v > y } > 0",
+        "0 < sum v : { e(a, d, _), f(d, _, v) }",
+        "0 < sum v + 1 : { f(c, _, v), now() < v }",
+        "0 < max v * x : { f(b, _, v) }",
+    ];
+    let heads = ["a, c, 0", "a, b, c", "b, 0, 0", "c, y, 0", "a, x, 0", "y, b, a"];
+    let (seeds, mut failed) = (std::env::var("SEEDS").map_or(300, |seeds| seeds.parse().unwrap()), 0);
+    for seed in 0..seeds {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let (pair, count) = (2 * random.usize(..atoms.len() / 2), random.usize(1..3));
+        let common = [&atoms[pair..pair + 2], &random.choose_multiple(others, count)].concat().join(", ");
+        let [first, second] = ["r", "out"].map(|head| {
+            let own = random.choice(others).filter(|_| random.bool()).unwrap_or("a >= 0");
+            format!("{head}({}) :- {common}, {own}.", random.choice(heads).unwrap())
+        });
+        let plan = plan(&format!(".output r {first} {second}"));
+        for _ in 0..8 {
+            let mut transaction = Transaction::new();
+            for (id, input) in plan.inputs() {
+                let rows = BTreeSet::from_iter((0..random.usize(1..9)).map(|_| {
+                    let last = if random.u8(..6) == 0 { i64::MAX } else { random.i64(0..4) };
+                    format!("+{},{},{last}", random.u8(..4), random.u8(..4))
+                }));
+                transaction.push((id, if input.name == clock::NAME { clock::rows(1) } else { changes(rows) }));
+            }
+            let (mut alone, mut workers) = (DeltaRules::new(&plan), Workers::new(&plan, 3));
+            let (expected, found) = (alone.step(vec![transaction.clone()]), workers.step(vec![transaction.clone()]));
+            let rows = Vec::from_iter(transaction.iter().map(|(_, rows)| written(rows)));
+            let context = format!("seed {seed}: {first} {second} {rows:?}");
+            assert_eq!(workers.exhausted().is_some(), alone.exhausted().is_some(), "{context}");
+            let [expected, found] = [expected, found]
+                .map(|steps| written(&steps.iter().flatten().flat_map(|(_, rows)| rows.iter()).collect()));
+            assert!(alone.exhausted().is_some() || found == expected, "{context}");
+            failed += u64::from(alone.exhausted().is_some());
+        }
+    }
+    assert!(failed > seeds, "{failed}");
 }

@@ -6,6 +6,7 @@ mod costs;
 mod division;
 mod exactness;
 mod fewest_steps;
+mod intervals;
 mod joins;
 mod memory;
 mod naive;
@@ -20,6 +21,7 @@ mod shapes;
 mod sharing;
 mod subsumption;
 mod threads;
+mod thresholds;
 mod verdicts;
 mod without_tenants;
 #[path = "../workers/mod.rs"]

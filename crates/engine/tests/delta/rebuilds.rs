@@ -216,6 +216,35 @@ fn a_join_that_was_cheap_to_grow_may_take_thousands_of_quotas_from_scratch() {
     assert_eq!(restore_a_join_of_three(COSTLY_JOIN, 200, 50_000), ["0: +-1,-1,ssh"], "bug 79: it is ended");
 }
 
+/// Bug 79. In the order in which it is written, the join takes more than any rebuild at such a cut may.
+#[test]
+fn a_rebuild_that_runs_out_of_work_starts_again_from_the_view_that_is_filtered() {
+    let mut tenant = Tenant::new(Budget { rows: 200_000, bytes: 64 << 20, work: 1000 });
+    let chain = COSTLY_JOIN.replace("step(g, l), score(s, g)", "wide(g, l, h, _, _, _), score(s, h)");
+    restore(&mut tenant, 0, ("a: number, l: number, s: symbol", &chain), Basis::Merged);
+    tenant.change(3, &changes((0..600).map(|n| format!("+{},{n},1,0,0,0", n % 2))));
+    tenant.change(3, &changes(["+0,-1,2,0,0,0", "+2,-1,2,0,0,0"]));
+    let scores = (0..300).map(|n| format!("+p{n},1")).chain(["+ssh,2".into()]);
+    assert_eq!(write(&mut tenant, SCORE, scores), ["0: +-1,-1,ssh"]);
+    assert!(tenant.usage().work > 16_384 * 1000);
+    assert_eq!(write(&mut tenant, SCORE, ["+ftp,2", "-ssh,2"]), ["0: +-1,-1,ftp --1,-1,ssh"]);
+    assert_eq!(write(&mut tenant, 3, ["-2,-1,2,0,0,0"]), ["0: --1,-1,ftp"]);
+}
+
+#[test]
+#[should_panic(expected = "bug 79")]
+fn known_issue_a_query_outlives_a_restore_however_many_cuts_it_grew_by() {
+    let rules = "answer(x) :- step(a, n), x = range(n, 450), x > a.";
+    let mut tenant = tenant_with(Budget::default(), "n: number", rules);
+    write(&mut tenant, STEP, ["+500,0"]);
+    let (budget, rows) = (Budget { work: 1000, ..Budget::default() }, (500..60_000).map(|a| format!("+{a},0")));
+    tenant.set_budget(budget);
+    rows.clone().skip(1).for_each(|row| assert!(write(&mut tenant, STEP, [row]).is_empty()));
+    let mut restored = Tenant::new(budget);
+    restore(&mut restored, 0, ("n: number", rules), Basis::Merged);
+    assert!(write(&mut restored, STEP, rows).is_empty(), "bug 79: it is ended");
+}
+
 #[test]
 fn a_runaway_that_was_never_judged_is_ended_by_its_rebuild() {
     for basis in [Basis::Passed, Basis::Merged] {

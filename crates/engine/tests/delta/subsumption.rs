@@ -34,7 +34,7 @@ fn a_shorter_path_replaces_a_longer_one_and_gives_way_to_it_again() {
 #[test]
 fn a_cycle_that_is_cut_off_does_not_count_to_infinity() {
     for scores in [["+a,1", "+b,1"], ["+a,0", "+b,0"]] {
-        let mut tenant = distances(Budget { work: 2000, ..Budget::default() }, &scores);
+        let mut tenant = distances(Budget { work: 1000, ..Budget::default() }, &scores);
         let [inserted] = write(&mut tenant, LINK, ["+root,a", "+a,b", "+b,a"]).try_into().unwrap();
         assert_eq!(write(&mut tenant, LINK, ["-root,a"]), [inserted.replace('+', "-")]);
     }
@@ -77,6 +77,23 @@ fn longest_paths_hold_few_more_rows_than_they_leave() {
         let expected = changes(depths('-', 0).chain(depths('+', 1)));
         let first_links = (1..=reach).map(|b| format!("-0,{b}"));
         assert_eq!(write(&mut tenant, STEP, first_links), [format!("0: {}", written(&expected))]);
+    }
+}
+
+#[test]
+fn so_do_those_with_many_links_into_each_job() {
+    let indirect = DEPTH.replace(
+        "answer(b, n + 1) :- answer(a, n),",
+        ".decl done(a: number, n: number)
+        done(a, m) <= done(a, n) :- m <= n. done(a, n + 1) :- answer(a, n). answer(b, n) :- done(a, n),",
+    );
+    for (rules, reach) in [(DEPTH, 20), (DEPTH, 100), (&indirect, 50)] {
+        let links =
+            Vec::from_iter((0..300).flat_map(|a| (a + 1..=300.min(a + reach)).map(move |b| format!("+{a},{b}"))));
+        let mut tenant = Tenant::new(Budget { rows: 8 * links.len() as u64, ..Budget::default() });
+        add(&mut tenant, 0, "job: number, depth: number", rules);
+        let expected = written(&changes((0..=300).map(|job| format!("+{job},{job}"))));
+        assert_eq!(write(&mut tenant, STEP, links), [format!("0: {expected}")], "{rules} with {reach}");
     }
 }
 

@@ -1,10 +1,11 @@
 //! A program's large steps on several threads.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cutwater_datalog::{File, compile};
 use cutwater_engine::{DeltaRules, Patience, WorkLimit};
 use cutwater_store::parallel::Parallelism;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{exactness::QUERIES, *};
 
@@ -53,17 +54,18 @@ fn square(condition: &str) -> (Plan, [Transaction; 3]) {
     (plan.clone(), [Vec::new(), on("+1"), on("-1")])
 }
 
+/// Both times are of one run, as the same work takes more CPU time whenever the machine is busier.
 #[test]
 fn the_join_from_one_row_is_shared_among_threads() {
-    let cpu = |clock| rustix::time::clock_gettime(clock).try_into().unwrap();
+    let cpu =
+        || [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime].map(|it| Duration::try_from(clock_gettime(it)).unwrap());
     let (plan, steps) = square("i = range(0, 24), a bxor b != i");
-    let [one, several]: [std::time::Duration; 2] = evaluators(&plan, 8 << 10).map(|mut evaluator| {
-        let before: std::time::Duration = cpu(rustix::time::ClockId::ThreadCPUTime);
-        let rows = evaluator.step(steps.to_vec()).concat().iter().map(|(_, rows)| rows.len()).sum::<usize>();
-        assert_eq!(rows, 180_000);
-        cpu(rustix::time::ClockId::ThreadCPUTime) - before
-    });
-    assert!(several < one / 2, "the calling thread took {several:?}, and {one:?} alone");
+    let [_, mut evaluator] = evaluators(&plan, 8 << 10);
+    let before = cpu();
+    let rows = evaluator.step(steps.to_vec()).concat().iter().map(|(_, rows)| rows.len()).sum::<usize>();
+    let [own, all] = [0, 1].map(|clock| cpu()[clock] - before[clock]);
+    assert_eq!(rows, 180_000);
+    assert!(own < all / 2, "the calling thread took {own:?} of {all:?}");
 }
 
 #[test]
@@ -92,6 +94,6 @@ fn the_tenant_is_named_whose_rows_have_run_away_on_other_threads() {
         let mut evaluator = evaluator.with_memory(memory).with_work(WorkLimit { base, patience: Patience::new(1) });
         let rows = changes((0..1300).map(|n| format!("+{},{n}", if n < 100 { "ada" } else { "bob" })));
         evaluator.step(vec![Vec::new(), vec![(plan.inputs().next().unwrap().0, rows)]]);
-        assert_eq!(evaluator.exhausted().unwrap().tenant.as_deref(), Some("bob"), "{condition}");
+        assert_eq!(evaluator.exhausted().unwrap().tenants, ["bob".into()].into(), "{condition}");
     }
 }

@@ -252,3 +252,93 @@ fn random_change(random: &mut fastrand::Rng) -> ((usize, usize), std::ops::Range
         _ => ((WIDE, 0), rows),
     }
 }
+
+/// Each query has the rows of its key. Slots are used again, some queries share plans, and commits run out of fuel.
+#[test]
+fn those_that_gain_most_rows_end_until_the_rest_fit_whatever_the_tenants_past() {
+    const QUOTA: u64 = 100;
+    for seed in 0..500 {
+        let (rng, mut tenant) =
+            (&mut fastrand::Rng::with_seed(seed), Tenant::new(Budget { rows: QUOTA, ..Budget::default() }));
+        let (count, most) = (rng.u64(2..12), rng.u64(20..130));
+        let sizes = Vec::from_iter((0..count).map(|_| (rng.u64(..=QUOTA / count), rng.u64(..most))));
+        let mut order = Vec::from_iter(0..count);
+        rng.shuffle(&mut order);
+        tenant.group_from(rng.usize(2..6));
+        for query in order {
+            let test = ["", ", b >= 0"][rng.usize(..2)];
+            add(&mut tenant, query, "n: number", &format!("answer(b) :- step({query}, b){test}."));
+            write(&mut tenant, STEP, (0..sizes[query as usize].0).map(|b| format!("+{query},{b}")));
+        }
+        for (query, &(before, after)) in sizes.iter().enumerate() {
+            tenant.change(STEP, &changes((before..after).map(|b| format!("+{query},{b}"))));
+            tenant.change(STEP, &changes((after..before).map(|b| format!("-{query},{b}"))));
+        }
+        let outcomes = tenant.commit(rng.u64(..3000)).or_else(|| tenant.commit(u64::MAX)).unwrap();
+        let ended = outcomes.iter().filter(|(_, it)| matches!(it, Outcome::Failed(_))).map(|(id, _)| id.0 as usize);
+
+        let mut left = Vec::from_iter((0..sizes.len()).filter(|&query| sizes[query].1 <= QUOTA));
+        left.sort_by_key(|&query| sizes[query].1 as i64 - sizes[query].0 as i64);
+        while left.iter().map(|&query| sizes[query].1).sum::<u64>() > QUOTA {
+            left.pop();
+        }
+        let expected = (0..sizes.len()).filter(|query| !left.contains(query));
+        assert_eq!(Vec::from_iter(ended), Vec::from_iter(expected), "seed {seed}: {sizes:?}");
+        assert!(left.iter().all(|&query| tenant.answer(QueryId(query as u64)).len() as u64 == sizes[query].1));
+    }
+}
+
+/// Each query has the rows of its key, as numbers, as texts of its own, as texts that others make too, or as a long answer.
+#[test]
+fn memory_ends_the_same_queries_whatever_the_tenants_past() {
+    let padding = "x".repeat(60);
+    let rules = |kind: u8, key: u64| match kind {
+        0 => format!(
+            r#".decl t(a: number, b: number) t(b, i) :- step({key}, b), i = range(0, 3). answer("", 0) :- t(-1, _)."#
+        ),
+        1 | 2 => format!(
+            r#".decl t(s: symbol) t(cat("{padding}{}", to_string(b))) :- step({key}, b). answer(s, 0) :- t(s), strlen(s) < 2."#,
+            if kind == 1 { key } else { 99 }
+        ),
+        _ => format!(r#"answer("{padding}{padding}", b) :- step({key}, b)."#),
+    };
+    let (seeds, mut contested) = (std::env::var("SEEDS").map_or(300, |seeds| seeds.parse().unwrap()), 0);
+    for seed in 0..seeds {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let (count, most) = (rng.usize(2..12), rng.usize(300..3500));
+        let kinds = Vec::from_iter((0..count).map(|_| if seed % 4 == 0 { 3 } else { rng.u8(..3) }));
+        let mut world = World::default();
+        let [first, second, third] = [1200 / count, 1200 / count, most].map(|most| {
+            world.cut((0..count).map(|key| {
+                let start = rng.usize(..2) * 100;
+                ((STEP, key), start..start + rng.usize(..most))
+            }))
+        });
+        let start = |cut, group_from, order: &[usize]| {
+            let mut tenant = world.tenant(SMALL, cut, []);
+            tenant.group_from(group_from);
+            for &key in order {
+                add(&mut tenant, key as u64, "s: symbol, n: number", &rules(kinds[key], key as u64));
+                assert_eq!(ended(&mut tenant), [0; 0], "seed {seed}");
+            }
+            tenant
+        };
+        let mut order = Vec::from_iter(0..count);
+        let mut fresh = start(second, usize::MAX, &order);
+        rng.shuffle(&mut order);
+        let mut old = start(first, rng.usize(2..6), &order);
+        assert_eq!(world.advance(&mut old, first, second), [0; 0], "seed {seed}");
+
+        let expected = world.advance(&mut fresh, second, third);
+        old.change(STEP, &difference(STEP, &world.states[second], &world.states[third]));
+        let outcomes = old.commit(rng.u64(..30_000)).or_else(|| old.commit(u64::MAX)).unwrap();
+        let failed = outcomes.iter().filter(|(_, it)| matches!(it, Outcome::Failed(_))).map(|(id, _)| id.0);
+        assert_eq!(Vec::from_iter(failed), expected, "seed {seed}: {kinds:?} {:?}", world.states);
+        for query in (0..count as u64).map(QueryId) {
+            assert_eq!(written(&old.answer(query)), written(&fresh.answer(query)), "seed {seed}");
+        }
+        assert!(old.usage().bytes <= BYTES, "seed {seed}");
+        contested += u64::from((1..count).contains(&expected.len()));
+    }
+    assert!(contested > seeds / 2, "{contested}");
+}

@@ -6,13 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_log_client::registry::{self, QueryAttribute, RegistryRow};
+use cutwater_log_client::{
+    Download,
+    registry::{self, QueryAttribute, RegistryRow},
+};
 use cutwater_protocol::{
     Cut, QueryId,
     examine::Failure,
     log::{self, AnswerId, RegisteredQuery},
 };
-use cutwater_rows::Changes;
+use cutwater_rows::{Changes, Sign};
 use cutwater_topology::{Catalog, Network, Outage, Output, ProgramId, Publisher, Revision, Shard, ViewId};
 
 use crate::task::{Cluster, Wanted};
@@ -39,6 +42,18 @@ impl Failed {
         };
         let gaps = status.failures.iter().map(|(&program, (failure, _))| (program, failure.cut));
         Failed(gaps.filter(|(id, cut)| *cut <= cluster.at.cut && cluster.network.programs.contains_key(id)).collect())
+    }
+
+    /// Takes over the starts of gaps that have moved back since, and returns whether any has. While a copy is silent, a gap first
+    /// begins at a later cut than the one that fails.
+    pub async fn move_back(&mut self, cluster: &Cluster) -> bool {
+        if self.0.is_empty() {
+            return false;
+        }
+        let mut earlier = Failed::fetch(cluster).await.0;
+        earlier.retain(|program, start| self.0.get(program).is_some_and(|known| *start < *known));
+        self.0.extend(&earlier);
+        !earlier.is_empty()
     }
 
     pub fn has(&self, program: ProgramId) -> bool {
@@ -130,32 +145,33 @@ pub(super) async fn answers_at(
     let saved = Wanted { output: Output { publisher: Publisher::Registry, relation: registry::SAVED }, having: None };
     let mut latest = BTreeMap::new();
     for (_, row) in cluster.load([saved]).await[&saved].iter() {
-        if let RegistryRow::Query { id, about: QueryAttribute::GapAnswer { epoch, cut, size, .. }, .. } =
+        if let RegistryRow::Query { id, about: QueryAttribute::GapAnswer { epoch, cut, .. }, .. } =
             RegistryRow::decode(registry::SAVED, row)
             && epoch == cluster.at.epoch
             && cut <= last
         {
-            latest.entry(id).and_modify(|it| *it = (cut, size).max(*it)).or_insert((cut, size));
+            latest.entry(id).and_modify(|it| *it = cut.max(*it)).or_insert(cut);
         }
     }
     let mut answers = BTreeMap::new();
     for query in queries {
-        let Some(&(cut, size)) = latest.get(&query.known.id) else { continue };
+        let Some(&cut) = latest.get(&query.known.id) else { continue };
         let id = AnswerId { tenant: query.tenant.clone(), query: query.known.id, epoch: cluster.at.epoch, cut };
-        answers.extend(fetch(cluster, id, size).await.map(|answer| (query.known.id, answer)));
+        answers.extend(fetch(cluster, id).await.map(|answer| (query.known.id, answer)));
     }
     answers
 }
 
-/// A saved answer of this size, unless it has been dropped meanwhile.
-async fn fetch(cluster: &Cluster, answer: AnswerId, size: u64) -> Option<Changes> {
-    let mut bytes = Vec::new();
-    while (bytes.len() as u64) < size {
-        let request = log::Request::Fetch { answer: answer.clone(), offset: bytes.len() as u64 };
-        let log::Reply::Fetched(piece) = cluster.call(vec![request]).await.pop()? else { return None };
-        bytes.extend_from_slice(&piece);
+/// The rows of a saved answer, unless it has been dropped meanwhile. Any deletes before them only say who is behind.
+async fn fetch(cluster: &Cluster, answer: AnswerId) -> Option<Changes> {
+    let mut download = Download::default();
+    loop {
+        let request = download.request(answer.clone());
+        let log::Reply::Fetched(piece, size) = cluster.call(vec![request]).await.pop()? else { return None };
+        if let Some(bytes) = download.push(&piece, size) {
+            return Some(Changes::from_bytes(bytes.into()).iter().filter(|&(sign, _)| sign == Sign::Insert).collect());
+        }
     }
-    Some(Changes::from_bytes(bytes.into()))
 }
 
 /// The rows that some views had at an earlier cut, if they are still known.

@@ -15,8 +15,11 @@ mod tenant;
 mod trial;
 mod write;
 
+use std::collections::BTreeMap;
+
 use cutwater_api::{BrokenQuery, Preview};
 use cutwater_protocol::{
+    QueryId,
     examine::Failure,
     log::{self, RegisteredQuery},
 };
@@ -48,15 +51,17 @@ pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definit
     let mut kept = Vec::new();
     for query in live_queries(cluster, None).await {
         match cluster.network.view_lost_in(&next, &query.text, query.tenant == Shard::OPERATOR) {
+            Some(_) if query.is_deleted => {}
             Some(view) => preview.broken.push(broken(&query, view_is_gone(&cluster.network, &next, view))),
             None => kept.push(query),
         }
     }
-    // A program may turn out to fail at the cut only while its rows are waited for.
+    // A program may turn out to fail at the cut, or before its gap, only while its rows are waited for.
     let mut failed = Failed::fetch(cluster).await;
     let Preview { queries, broken, undecided, .. } = loop {
         match compare((cluster, catalog), &next, &failed, kept.clone()).await {
             Err(Failure::InGap) if std::mem::replace(&mut failed, Failed::fetch(cluster).await) != failed => {}
+            Ok(_) if failed.move_back(cluster).await => {}
             outcome => break outcome?,
         }
     };
@@ -107,25 +112,46 @@ async fn compare(
     Ok(findings.into_preview())
 }
 
-/// Those of one tenant or of all that the cut includes, by tenant and then by name.
+/// Those of one tenant or of all that the cut includes, by tenant. Deleted ones are among them for as long as they count against the quotas.
 async fn live_queries(cluster: &Cluster, tenant: Option<&str>) -> Vec<RegisteredQuery> {
     let is_wanted = |owner: &str| tenant.is_none_or(|tenant| tenant == owner);
     let (mut all, mut from) = (Vec::new(), Some((tenant.unwrap_or_default().to_owned(), String::new())));
     while let Some(first) = from {
-        let scan = log::Request::Scan { from: first, bytes: PAGE_BYTES };
-        let Some(log::Reply::Scanned { queries, next }) = cluster.call(vec![scan]).await.pop() else {
-            unreachable!("the reply to a scan")
-        };
-        let is_live = |query: &RegisteredQuery| {
-            is_wanted(&query.tenant)
-                && query.known.failure.is_none()
-                && query.known.id.0 <= cluster.at.registry.0
-                && query.known.views.iter().all(|view| cluster.network.views.contains_key(view))
-        };
-        all.extend(queries.into_iter().filter(is_live));
+        let (queries, next) = scan(cluster, log::Request::Scan { from: first, bytes: PAGE_BYTES }).await;
+        all.extend(queries);
         from = next.filter(|(owner, _)| is_wanted(owner));
     }
+    // One that is deleted meanwhile is in both lists.
+    let deleted = deleted_queries(cluster, tenant).await;
+    all.retain(|query| !deleted.contains_key(&query.known.id));
+    all.extend(deleted.into_values());
+    all.retain(|query| {
+        is_wanted(&query.tenant)
+            && cluster.is_live(&query.known)
+            && cluster.includes(query.known.id)
+            && query.known.views.iter().all(|view| cluster.network.views.contains_key(view))
+    });
+    all.sort_by(|a, b| a.tenant.cmp(&b.tenant));
     all
+}
+
+/// At least those of one tenant, or all, that the registry keeps for a subscription.
+async fn deleted_queries(cluster: &Cluster, tenant: Option<&str>) -> BTreeMap<QueryId, RegisteredQuery> {
+    let (mut all, mut from) = (BTreeMap::new(), Some((tenant.unwrap_or_default().to_owned(), QueryId(0))));
+    while let Some(first) = from {
+        let (queries, _) = scan(cluster, log::Request::ScanDeleted { from: first, bytes: PAGE_BYTES }).await;
+        let last = queries.last().filter(|last| tenant.is_none_or(|tenant| tenant == last.tenant));
+        from = last.map(|last| (last.tenant.clone(), QueryId(last.known.id.0 + 1)));
+        all.extend(queries.into_iter().map(|query| (query.known.id, query)));
+    }
+    all
+}
+
+async fn scan(cluster: &Cluster, request: log::Request) -> (Vec<RegisteredQuery>, Option<(String, String)>) {
+    let Some(log::Reply::Scanned { queries, next }) = cluster.call(vec![request]).await.pop() else {
+        unreachable!("the reply to a scan")
+    };
+    (queries, next)
 }
 
 fn view_is_gone(present: &Network, next: &Network, view: ViewId) -> String {

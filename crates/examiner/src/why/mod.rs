@@ -87,7 +87,7 @@ async fn query_text(cluster: &Cluster, tenant: &str, name: &str) -> Result<Strin
     let query = found.ok_or_else(|| Failure::UnknownQuery(name.to_owned()))?;
     match query.known.failure {
         Some(reason) => Err(Failure::QueryFailed(format!("the query `{name}` has failed: {reason}"))),
-        None if cluster.at.is_chosen && query.known.id.0 > cluster.at.registry.0 => Err(Failure::Gone),
+        None if !cluster.includes(query.known.id) => Err(Failure::Gone),
         None => Ok(query.text),
     }
 }

@@ -136,7 +136,7 @@ impl<'n> Tree<'n> {
                 position: writer.map(|writer| writer.position.0),
                 cut: inclusion.map(|it| it.cut.0),
                 time: inclusion.map(|it| cutwater_protocol::format_time(it.time)),
-                meta: meta.map(|meta| serde_json::from_str(meta).expect("what a gateway has checked")),
+                meta: meta.map(|meta| cutwater_api::parse_meta(meta).expect("what a gateway has checked")),
             };
         }
         let (mut numbers, mut order) = (BTreeMap::new(), Vec::new());

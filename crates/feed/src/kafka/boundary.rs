@@ -8,15 +8,21 @@
 //!   record is delivered. So a record with no such *gap* between it and its horizon is *plain*: it is of no transaction.
 //!
 //! Offsets are therefore a boundary if they have reached the horizon of each record below them that may not be plain.
+//! Compaction leaves gaps too. What has superseded their records is below the horizon, so a boundary must reach that as well.
 //! Records share a horizon in batches: one is sealed and waits to be judged, while the next is read.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, VecDeque},
     fmt, mem,
+    ops::Range,
+    time::{Duration, Instant},
 };
 
-/// Once so much has been read behind a sealed batch, that batch is no longer waited for, and counts as not plain.
+/// Once so much has been read behind a sealed batch, that batch is no longer waited for, and counts as not plain
+/// unless a look ahead has found no gap up to its horizon.
 const BATCH_BYTES: usize = 16 << 20;
+/// Where transactions may be split, a gap among offsets that are younger is taken for a marker's. Kafka's cleaner sleeps for as long.
+const TOO_YOUNG_TO_COMPACT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Partition {
@@ -44,23 +50,31 @@ struct Sealed<T> {
     /// The first offset in each partition of which it has a record.
     firsts: Offsets,
     horizon: Offsets,
+    /// Whether it has a gap in a compacted topic.
+    may_lack_records: bool,
 }
 
 /// Keeps what has been read until it is known where a commit may end.
 pub(super) struct Boundaries<T> {
     /// Whether every record is taken for plain.
-    splits_transactions: bool,
+    pub(super) splits_transactions: bool,
     read: Offsets,
     /// The end of each partition's latest gap.
     gaps: Offsets,
+    /// A look ahead has found no gap from what was read then up to these.
+    gapless: Offsets,
     unsealed: Vec<Record<T>>,
     unsealed_bytes: usize,
-    /// The topics that have a gap among it.
-    unsealed_gaps: BTreeSet<String>,
+    /// The start of each partition's first gap among it.
+    unsealed_gaps: Offsets,
+    /// A horizon for each second of [`TOO_YOUNG_TO_COMPACT`], if transactions may be split.
+    recent_horizons: VecDeque<(Instant, Offsets)>,
     has_moved_since_seal: bool,
     sealed: Option<Sealed<T>>,
     /// What a boundary must reach, given all that has been released.
     needed: Offsets,
+    /// The same, without what only transactions need.
+    needed_by_state: Offsets,
 }
 
 impl<T> Boundaries<T> {
@@ -70,11 +84,14 @@ impl<T> Boundaries<T> {
             splits_transactions,
             read,
             gaps: Offsets::new(),
+            gapless: Offsets::new(),
             unsealed: Vec::new(),
             unsealed_bytes: 0,
-            unsealed_gaps: BTreeSet::new(),
+            unsealed_gaps: Offsets::new(),
+            recent_horizons: VecDeque::new(),
             has_moved_since_seal: false,
             sealed: None,
+            needed_by_state: needed.clone(),
             needed,
         }
     }
@@ -90,7 +107,7 @@ impl<T> Boundaries<T> {
 
     /// Whether a topic has a gap among what has been read since the latest seal.
     pub(super) fn has_unsealed_gap(&self, topic: &str) -> bool {
-        self.unsealed_gaps.contains(topic)
+        self.unsealed_gaps.keys().any(|partition| partition.topic == topic)
     }
 
     /// Whether reading must wait for a seal.
@@ -108,10 +125,11 @@ impl<T> Boundaries<T> {
 
     /// Notes that a partition has no more records to deliver below this offset.
     pub(super) fn pass_over(&mut self, partition: &Partition, offset: i64) {
-        if offset > offset_in(&self.read, partition) {
+        let start = offset_in(&self.read, partition);
+        if offset > start {
             self.read.insert(partition.clone(), offset);
             self.gaps.insert(partition.clone(), offset);
-            self.unsealed_gaps.insert(partition.topic.clone());
+            self.unsealed_gaps.entry(partition.clone()).or_insert(start);
             self.has_moved_since_seal = true;
         }
     }
@@ -121,7 +139,7 @@ impl<T> Boundaries<T> {
     }
 
     /// The horizon is the high watermarks of all partitions, looked up after all that has been received.
-    pub(super) fn seal(&mut self, horizon: Offsets) {
+    pub(super) fn seal(&mut self, horizon: Offsets, is_compacted: impl Fn(&str) -> bool) {
         assert!(self.sealed.is_none(), "one batch is sealed at a time");
         let batch = Batch { records: mem::take(&mut self.unsealed), ends: self.read.clone() };
         let mut firsts = Offsets::new();
@@ -131,30 +149,61 @@ impl<T> Boundaries<T> {
             }
         }
         (self.unsealed_bytes, self.has_moved_since_seal) = (0, false);
+        self.recent_horizons.retain(|(sealed, _)| sealed.elapsed() < TOO_YOUNG_TO_COMPACT);
+        let is_young = |it, start| self.recent_horizons.front().is_some_and(|(_, ends)| start >= offset_in(ends, it));
+        let may_lack_records =
+            self.unsealed_gaps.iter().any(|(it, &start)| is_compacted(&it.topic) && !is_young(it, start));
         self.unsealed_gaps.clear();
-        self.sealed = Some(Sealed { batch, firsts, horizon });
+        if self.splits_transactions && self.recent_horizons.back().is_none_or(|(last, _)| last.elapsed().as_secs() > 0)
+        {
+            self.recent_horizons.push_back((Instant::now(), horizon.clone()));
+        }
+        self.sealed = Some(Sealed { batch, firsts, horizon, may_lack_records });
+    }
+
+    /// If there is no room to read up to the sealed batch's horizon, has `first_gap` search the offsets that lead there.
+    pub(super) fn look_ahead<E>(
+        &mut self,
+        first_gap: impl Fn(&Partition, Range<i64>) -> Result<i64, E>,
+    ) -> Result<(), E> {
+        let Some(Sealed { horizon, .. }) = self.sealed.as_ref().filter(|_| self.is_full()) else { return Ok(()) };
+        for partition in Vec::from_iter(self.awaited_by_sealed().cloned()) {
+            let end = first_gap(&partition, self.seen(&partition)..offset_in(horizon, &partition))?;
+            self.gapless.insert(partition, end);
+        }
+        Ok(())
+    }
+
+    /// The offset below which all gaps are known.
+    fn seen(&self, partition: &Partition) -> i64 {
+        offset_in(&self.read, partition).max(offset_in(&self.gapless, partition))
     }
 
     /// Gives the sealed batch, once it is judged.
     pub(super) fn release(&mut self) -> Option<Batch<T>> {
-        let has_gap = self.sealed.as_ref()?.firsts.iter().any(|(it, &first)| offset_in(&self.gaps, it) > first);
-        let is_plain = self.splits_transactions || (!has_gap && self.awaited_by_sealed().next().is_none());
+        let Sealed { firsts, may_lack_records, .. } = self.sealed.as_ref()?;
+        let has_gap = *may_lack_records || firsts.iter().any(|(it, &first)| offset_in(&self.gaps, it) > first);
+        let is_plain =
+            (self.splits_transactions && !may_lack_records) || (!has_gap && self.awaited_by_sealed().next().is_none());
         if !is_plain && !has_gap && !self.is_full() {
             return None;
         }
-        let Sealed { batch, horizon, .. } = self.sealed.take()?;
+        let Sealed { batch, horizon, may_lack_records, .. } = self.sealed.take()?;
+        if may_lack_records {
+            raise(&mut self.needed_by_state, &horizon);
+        }
         if !is_plain {
-            for (partition, offset) in horizon {
-                let needed = self.needed.entry(partition).or_default();
-                *needed = offset.max(*needed);
-            }
+            raise(&mut self.needed, &horizon);
         }
         Some(batch)
     }
 
     /// For offsets that are within the batch that was released last, or at its end.
     pub(super) fn is_boundary(&self, offsets: &Offsets) -> bool {
-        self.needed.iter().all(|(partition, &needed)| offset_in(offsets, partition) >= needed)
+        // With more partitions, one may have given a transaction's records, and have its marker beyond the horizon.
+        let is_past_markers =
+            self.needed.len() == 1 && reaches(&self.read, &self.needed) && reaches(offsets, &self.gaps);
+        reaches(offsets, if is_past_markers { &self.needed_by_state } else { &self.needed })
     }
 
     /// Whether nothing is waited for, given the end of the batch that was released last.
@@ -170,8 +219,18 @@ impl<T> Boundaries<T> {
 
     fn awaited_by_sealed(&self) -> impl Iterator<Item = &Partition> {
         self.sealed.iter().flat_map(|Sealed { firsts, horizon, .. }| {
-            firsts.keys().filter(|partition| offset_in(&self.read, partition) < offset_in(horizon, partition))
+            firsts.keys().filter(|partition| self.seen(partition) < offset_in(horizon, partition))
         })
+    }
+}
+
+fn reaches(offsets: &Offsets, needed: &Offsets) -> bool {
+    needed.iter().all(|(partition, &needed)| offset_in(offsets, partition) >= needed)
+}
+
+fn raise(offsets: &mut Offsets, least: &Offsets) {
+    for (partition, &offset) in least {
+        offsets.insert(partition.clone(), offset.max(offset_in(offsets, partition)));
     }
 }
 
@@ -260,7 +319,7 @@ mod tests {
                 self.horizon.insert(partition(next), self.logs[next].len() as i64);
             }
             if self.horizon.len() == PARTITIONS {
-                self.boundaries.seal(mem::take(&mut self.horizon));
+                self.boundaries.seal(mem::take(&mut self.horizon), |_| false);
             }
             if let Some(batch) = self.boundaries.release().filter(|batch| self.boundaries.is_boundary(&batch.ends)) {
                 self.committed = batch.ends;
@@ -309,6 +368,28 @@ mod tests {
             model.run_feed(30);
             assert!((0..PARTITIONS).all(|it| model.committed(it) == model.logs[it].len()), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_gap_in_a_compacted_topic_is_no_boundary_before_its_horizon() {
+        let mut boundaries = Boundaries::<()>::new(Offsets::new(), Offsets::new(), false);
+        let horizon = Offsets::from([(partition(0), 100)]);
+        boundaries.pass_over(&partition(0), 10);
+        boundaries.seal(horizon.clone(), |_| true);
+        let batch = boundaries.release().unwrap();
+        assert!(!boundaries.is_boundary(&batch.ends) && boundaries.is_boundary(&horizon));
+    }
+
+    #[test]
+    fn markers_in_a_compacted_topic_do_not_hold_up_a_feed_that_splits_transactions_and_keeps_up() {
+        let mut boundaries = Boundaries::<()>::new(Offsets::new(), Offsets::new(), true);
+        let commits = [10, 20, 30, 40].map(|offset| {
+            boundaries.pass_over(&partition(0), offset);
+            boundaries.seal(Offsets::from([(partition(0), offset + 5)]), |_| true);
+            let batch = boundaries.release().unwrap();
+            boundaries.is_boundary(&batch.ends)
+        });
+        assert_eq!(commits, [false, false, true, true]);
     }
 
     #[test]

@@ -49,6 +49,9 @@ pub(super) struct TopicOffsets {
     /// By the index of each column that has had a `--null` since the snapshot, a checksum of that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     nulls: BTreeMap<usize, u32>,
+    /// Whether a record has been left out since the snapshot, which a new `--null` might let in.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    skipped: bool,
     pub(super) offsets: Vec<i64>,
     /// Only where room is short, and only as text: `earlier`, and if need be `offsets`, as a [`Packed`] in base 64.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -108,6 +111,7 @@ impl Checkpoint {
             lease: None,
             spelling: topic.given_spelling().cloned().unwrap_or_default(),
             nulls: topic.checksums_of_nulls().collect(),
+            skipped: false,
             offsets: Vec::new(),
             packed: None,
         };
@@ -133,6 +137,8 @@ impl Checkpoint {
             let (stored, relation) = (self.topic_mut(name), &topic.relation);
             for (index, checksum) in topic.checksums_of_nulls() {
                 let path = relation.path_of(&relation.columns[index]);
+                let is_new = !stored.nulls.contains_key(&index);
+                ensure!(!(is_new && stored.skipped), "--null {path} is new, and records have been left out");
                 ensure!(
                     *stored.nulls.entry(index).or_insert(checksum) == checksum,
                     "--null {path} has had another value"
@@ -179,8 +185,9 @@ impl Checkpoint {
         } else if self.topics.values_mut().filter(|it| it.id.is_some()).find_map(|it| it.witness.take()).is_none()
             && self.topics.values_mut().find_map(|topic| topic.lease.take()).is_none()
         {
-            let topic = self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty())?;
-            (topic.spelling, topic.nulls) = Default::default();
+            let topic =
+                self.topics.values_mut().find(|it| !it.spelling.is_empty() || !it.nulls.is_empty() || it.skipped)?;
+            (topic.spelling, topic.nulls, topic.skipped) = Default::default();
         }
         Some(())
     }
@@ -208,6 +215,13 @@ impl Checkpoint {
             topic.earlier.retain(|earlier| earlier.partition != witness.partition);
             topic.earlier.push(last);
         }
+    }
+
+    pub(super) fn note_skipped(&mut self, name: &str, topic: &Topic) {
+        let stored = self.topic_mut(name);
+        stored.skipped = true;
+        // One that is not given now would have let the record in, so it is new if it is given again.
+        stored.nulls.retain(|index, _| topic.checksums_of_nulls().any(|(given, _)| given == *index));
     }
 
     pub(super) fn learn_spelling(&mut self, topic: &str, spelling: &Spelling) {

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rdkafka::{
-    ClientConfig, ClientContext, Offset, TopicPartitionList,
+    ClientConfig, ClientContext, Message, Offset, TopicPartitionList,
     config::RDKafkaLogLevel,
     consumer::{BaseConsumer, Consumer, ConsumerContext},
     error::{KafkaError, RDKafkaErrorCode as Code},
@@ -163,6 +163,15 @@ impl Brokers {
 
     /// Where these partitions end, with the records of open transactions.
     pub(super) fn high_watermarks(&self, partitions: impl Iterator<Item = Partition>) -> Result<Offsets> {
+        self.ends(&self.uncommitted, partitions)
+    }
+
+    /// Where they end before their first open transactions. Compaction looks no further.
+    pub(super) fn stable_offsets(&self, partitions: impl Iterator<Item = Partition>) -> Result<Offsets> {
+        self.ends(&self.metadata, partitions)
+    }
+
+    fn ends(&self, consumer: &BaseConsumer<Log>, partitions: impl Iterator<Item = Partition>) -> Result<Offsets> {
         let (mut ends, mut topics) = (TopicPartitionList::new(), BTreeSet::new());
         for Partition { topic, number } in partitions {
             ends.add_partition_offset(&topic, number, Offset::End)?;
@@ -170,9 +179,9 @@ impl Brokers {
         }
         // A leader that has not heard of its successor tells its own old end, and no error.
         for topic in &topics {
-            self.describe_through(&self.uncommitted, topic)?;
+            self.describe_through(consumer, topic)?;
         }
-        let answer = self.uncommitted.offsets_for_times(ends, REQUEST_TIMEOUT).inspect_err(|_| self.log_errors());
+        let answer = consumer.offsets_for_times(ends, REQUEST_TIMEOUT).inspect_err(|_| self.log_errors());
         let ends = answer.with_context(|| Unanswered("where the topics end".into()))?;
         let offset = |end: &TopicPartitionListElem<'_>| match (end.error(), end.offset()) {
             (Ok(()), Offset::Offset(offset)) => Ok((partition_of(end), offset)),
@@ -199,6 +208,23 @@ impl Brokers {
             }
         }
         Err(Behind).context(Unanswered(format!("{partition}, offset {offset}")))
+    }
+
+    /// The first of `offsets` at which no record comes, or else their end.
+    pub(super) fn first_gap(&self, partition: &Partition, mut offsets: Range<i64>) -> Result<i64> {
+        let reader = self.read(&Offsets::from([(partition.clone(), offsets.start)]))?;
+        let mut moved = Instant::now();
+        while !offsets.is_empty() {
+            let left = REQUEST_TIMEOUT.checked_sub(moved.elapsed()).ok_or(Behind);
+            match reader.poll(left.with_context(|| Unanswered(format!("{partition}, offset {}", offsets.start)))?)? {
+                Polled::Record(record) if record.offset() == offsets.start => {
+                    (offsets.start, moved) = (offsets.start + 1, Instant::now());
+                }
+                Polled::Record(_) | Polled::End => break,
+                Polled::Nothing => {}
+            }
+        }
+        Ok(offsets.start)
     }
 
     /// Reads these partitions, given the next offset of each.

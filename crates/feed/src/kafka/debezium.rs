@@ -34,12 +34,19 @@ impl<'a> Event<'a> {
     pub(super) fn of(fields: Fields<'a>, relation: &Relation) -> Result<Event<'a>> {
         let is_object = |name: &&str| fields.get(name).is_some_and(|it| it.json().starts_with('{'));
         let mut columns = relation.columns.iter().map(|column| &*column.name);
-        let is_flat = columns.clone().any(|name| !ENVELOPE.contains(&name) && fields.get(name).is_some());
+        let beside = columns.clone().filter(|name| !ENVELOPE.contains(name) && fields.get(name).is_some());
+        let is_flat = beside.clone().next().is_some() && !is_extended_envelope(&fields, relation)?;
         let is_envelope = !is_flat && ["before", "after", "source"].iter().any(is_object);
         let operation = fields.get("op").filter(|_| is_envelope).map(Datum::json);
         let before = || fields.get("before").and_then(Datum::fields);
-        let after =
-            || fields.get("after").and_then(Datum::fields).context("Debezium's record has no object in `after`");
+        let after = || {
+            let row =
+                fields.get("after").and_then(Datum::fields).context("Debezium's record has no object in `after`")?;
+            let Some(name) = beside.clone().find(|name| row.get(name).is_none()) else { return Ok(row) };
+            bail!(
+                "`{name}` is beside Debezium's `after`, and not within it; have the connector flatten its records first"
+            )
+        };
         Ok(match operation {
             Some(r#""c""# | r#""r""#) => Event::Put(after()?),
             Some(r#""u""#) => Event::Update { before: before(), after: after()? },
@@ -55,6 +62,46 @@ impl<'a> Event<'a> {
             }
         })
     }
+}
+
+/// Whether a value that has a column at its top is yet an envelope, to which a transformation has added that field.
+/// A row of an audit table may look much the same, so it fails where the value does not show which it is.
+fn is_extended_envelope(fields: &Fields<'_>, relation: &Relation) -> Result<bool> {
+    let names = || relation.columns.iter().map(|column| &*column.name);
+    let object = |name| fields.get(name).and_then(Datum::fields);
+    let (images, row) = (["before", "after"].map(|it| fields.get(it)), object("after").or_else(|| object("before")));
+    let is_change = matches!(unquoted(fields, "op"), Some("c" | "r" | "u" | "d" | "t"));
+    let names_connector = object("source").is_some_and(|source| source.get("connector").is_some());
+    let may_hold_row = match &row {
+        Some(row) => names().any(|name| row.get(name).is_some()),
+        None => images.iter().all(|image| image.is_some_and(|it| it.is_null())),
+    };
+    if !is_change || !(names_connector || may_hold_row) {
+        return Ok(false);
+    }
+
+    // Whether a column has the same value at the top and within the row, if it is in both.
+    let agrees = |name: &str| Some(unquoted(fields, name)? == unquoted(row.as_ref()?, name)?);
+    let at_top = || relation.columns.iter().filter(|column| fields.get(&column.name).is_some());
+    let (is_whole, feeds_op) = (at_top().count() == relation.columns.len(), names().any(|name| name == "op"));
+    let has_own_key = at_top().any(|column| column.is_key && agrees(&column.name) == Some(false));
+    if (feeds_op && is_whole) || (has_own_key && !names_connector) {
+        return Ok(false);
+    }
+    let only_repeats_key = !is_whole && at_top().all(|column| column.is_key && agrees(&column.name) == Some(true));
+    let images = images.iter().flatten().count();
+    let name = at_top().map(|column| &*column.name).find(|name| !ENVELOPE.contains(name)).unwrap_or("op");
+    ensure!(
+        !feeds_op && ((names_connector && images > 0) || (only_repeats_key && images == 2)),
+        "`{name}` is beside Debezium's `after`, `before` or `source`, so \
+         this may be Debezium's change event, or a plain row with a field `op`. If it is an event, have the connector \
+         flatten its records; if it is a row, rename that field, or feed it and give every column a field"
+    );
+    Ok(true)
+}
+
+fn unquoted<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a str> {
+    Some(fields.get(name)?.json().trim_matches('"'))
 }
 
 pub(super) fn unless_unavailable(text: Cow<'_, str>) -> Result<Cow<'_, str>> {

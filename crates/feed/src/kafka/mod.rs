@@ -42,7 +42,7 @@ use self::{
     tombstones::{Lapsed, Lease, Renewal},
     topic::{AmbiguousKey, Change, Topic},
 };
-use crate::{Sink, SinkError};
+use crate::{Relation, Sink, SinkError};
 
 /// So much is read before the feed tries to commit, which is well below what the sink sends in one write.
 const COMMIT_BYTES: usize = 1 << 20;
@@ -79,10 +79,13 @@ pub struct Options {
 pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let relations = Vec::from_iter(options.topics.iter().map(|(relation, _)| &**relation));
     let (mut resnapshot, mut lapsed, mut has_begun) = (options.resnapshot, None, false);
+    let mut widths = BTreeMap::new();
     loop {
-        let mut sink = Sink::open_for_feed(client, source, &relations)?;
+        let mut sink = Sink::open_for_feed(client, source, &relations, || true)?;
+        let narrowed = Relation::narrow(sink.relations(), &mut widths);
         let error = loop {
-            let Err(error) = Feed::start(&mut sink, options, resnapshot, lapsed.clone()).and_then(Feed::stream);
+            let Err(error) =
+                Feed::start(&mut sink, &narrowed, options, resnapshot, lapsed.clone()).and_then(Feed::stream);
             // The brokers have then answered once, so the options are right.
             has_begun |= is_passing(&error);
             if !(error.is::<Unanswered>() && has_begun) {
@@ -135,6 +138,8 @@ struct Feed<'a> {
 struct Content {
     /// `None` for a record that is left out. An error stops the feed when it gets there.
     change: Result<Option<Change>>,
+    /// Whether it does not fit its relation.
+    is_bad: bool,
     /// That of its key.
     spelling: Spelling,
     witness: Witness,
@@ -142,8 +147,14 @@ struct Content {
 
 impl<'a> Feed<'a> {
     /// Finds out where the last feed left off, or else begins a snapshot.
-    fn start(sink: &'a mut Sink, options: &Options, resnapshot: bool, lapsed: Option<Lapsed>) -> Result<Self> {
-        let topics = Topic::map_all(sink, options)?;
+    fn start(
+        sink: &'a mut Sink,
+        relations: &[Relation],
+        options: &Options,
+        resnapshot: bool,
+        lapsed: Option<Lapsed>,
+    ) -> Result<Self> {
+        let topics = Topic::map_all(relations, options)?;
         let brokers = Brokers::connect(options)?;
         let mut given = Checkpoint::new(brokers.cluster_id()?, &topics);
         let resumed = match sink.checkpoint().filter(|_| !resnapshot) {
@@ -216,6 +227,10 @@ impl<'a> Feed<'a> {
             Err(error) if error.is::<Unanswered>() => {
                 self.report(|_| format!("waiting for Kafka: {error:#}"));
                 thread::sleep(IDLE_POLL);
+                // Without the look ahead, the batch would be taken for part of a transaction.
+                if self.boundaries.is_full() && self.sink.is_alone()? {
+                    return Ok(());
+                }
             }
             Err(error) => return Err(error),
             Ok(()) if self.boundaries.is_settled(&self.given.offsets()) => self.reported = Instant::now(),
@@ -249,7 +264,9 @@ impl<'a> Feed<'a> {
         let (partition, offset) =
             (Partition { topic: record.topic().into(), number: record.partition() }, record.offset());
         let topic = &self.topics[&partition.topic];
-        let change = match topic.convert(record.key(), record.payload()) {
+        let converted = topic.convert(record.key(), record.payload());
+        let is_bad = converted.is_err();
+        let change = match converted {
             Ok(change) => Ok(Some(change)),
             Err(error) if error.is::<AmbiguousKey>() && !(self.skip_bad_rows && self.has_fresh_rows) => Err(anyhow!(
                 "{partition}, offset {offset}: {error:#}. To leave such records out, give both --skip-bad-rows and --resnapshot"
@@ -263,7 +280,8 @@ impl<'a> Feed<'a> {
             )),
         };
         let bytes = change.as_ref().ok().and_then(Option::as_ref).map_or(1, Change::bytes);
-        let content = Content { change, spelling: topic.spelling_of(record.key()), witness: Witness::of(record) };
+        let content =
+            Content { change, is_bad, spelling: topic.spelling_of(record.key()), witness: Witness::of(record) };
         self.boundaries.receive(Record { partition, offset, content }, bytes);
         bytes
     }
@@ -286,14 +304,21 @@ impl<'a> Feed<'a> {
             }
         }
         while self.boundaries.wants_seal() {
-            let horizon = self.brokers.high_watermarks(self.given.offsets().into_keys());
+            let partitions = self.given.offsets().into_keys();
+            let horizon = match self.boundaries.splits_transactions {
+                true => self.brokers.stable_offsets(partitions),
+                false => self.brokers.high_watermarks(partitions),
+            };
             self.check_topics()?;
             self.check_leases()?;
             // A partition that has just been found may have the rest of a transaction.
             let horizon = horizon?;
             if horizon.len() == self.given.offsets().len() {
-                self.boundaries.seal(horizon);
+                self.boundaries.seal(horizon, |topic| self.given.topic(topic).lease.is_some());
             }
+        }
+        if self.sink.is_alone()? {
+            self.boundaries.look_ahead(|partition, offsets| self.brokers.first_gap(partition, offsets))?;
         }
         Ok(())
     }
@@ -361,7 +386,13 @@ impl<'a> Feed<'a> {
     }
 
     fn apply(&mut self, Batch { records, ends }: Batch<Content>) -> Result<()> {
+        let is_alone = self.sink.is_alone()?;
         for Record { partition, offset, content } in records {
+            if is_alone {
+                // The marker that ends a transaction may lie just before.
+                self.given.advance(&partition, offset);
+                self.commit_at_boundary()?;
+            }
             let admitted = match content.change {
                 Ok(Some(change)) => self.admit(change, &content.spelling, &partition, offset),
                 other => other,
@@ -378,6 +409,9 @@ impl<'a> Feed<'a> {
                 Ok(None) => {}
                 // What precedes a bad record is kept if it is whole, so the next feed begins at that record.
                 Err(error) => return self.commit_at_boundary().and(Err(error)),
+            }
+            if content.is_bad {
+                self.given.note_skipped(&partition.topic, &self.topics[&partition.topic]);
             }
             self.given.advance(&partition, offset + 1);
             self.given.set_witness(&partition.topic, content.witness);

@@ -16,7 +16,7 @@ use super::{
     debezium::{self, Event},
     spelling::Spelling,
 };
-use crate::{Column, ColumnType, Relation, Sink, changeset::bytes_of};
+use crate::{Column, ColumnType, Relation, changeset::bytes_of};
 
 /// The first byte of what the serializers of a schema registry write.
 const REGISTRY_MAGIC: u8 = 0;
@@ -57,12 +57,12 @@ pub(super) struct AmbiguousKey(String);
 
 impl Topic {
     /// The topics that the options name, by their names.
-    pub(super) fn map_all(sink: &Sink, options: &Options) -> Result<BTreeMap<String, Topic>> {
+    pub(super) fn map_all(relations: &[Relation], options: &Options) -> Result<BTreeMap<String, Topic>> {
         let mut topics = BTreeMap::<String, Topic>::new();
         for (relation, name) in &options.topics {
             let is_new = topics.values().all(|other| other.relation.name != *relation);
             ensure!(is_new, "the relation `{relation}` can be fed from only one topic");
-            let topic = Topic::new(Relation::find(sink.relations(), relation)?, &options.nulls)?;
+            let topic = Topic::new(Relation::find(relations, relation)?, &options.nulls)?;
             ensure!(topics.insert(name.clone(), topic).is_none(), "topic `{name}` can feed only one relation");
         }
         Relation::check_nulls(&Vec::from_iter(topics.values().map(|topic| &topic.relation)), &options.nulls)?;

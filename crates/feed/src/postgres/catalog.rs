@@ -9,7 +9,7 @@ use super::connection::{Connection, Interrupted, Lsn, POSTGRES_17, SAFE_PATH, id
 /// Publications have had row filters and column lists since this version, and the queries here ask about them.
 const OLDEST_SERVER: i32 = 15_00_00;
 /// How often a standby asks for the slot.
-const STANDBY_POLL: Duration = Duration::from_millis(200);
+pub(super) const STANDBY_POLL: Duration = Duration::from_millis(200);
 pub(super) const IN_RECOVERY: &str = "Postgres is in recovery, and a feed needs the primary";
 
 /// Whether a row of `pg_attribute` is in its table's key. While a deferrable one is being changed, two rows may share it.
@@ -27,8 +27,17 @@ pub(super) struct Definition {
     pub(super) name: String,
     /// All but the generated ones.
     pub(super) columns: Vec<Attribute>,
+    /// The names of those.
+    pub(super) generated: Vec<String>,
     /// The tables that hold its rows: itself, or the partitions that have none of their own.
     pub(super) leaves: Vec<Leaf>,
+}
+
+impl Definition {
+    /// Whether it has a column of this name, if only a generated one or one in another letter case.
+    pub(super) fn has_column_like(&self, name: &str) -> bool {
+        self.columns.iter().map(|it| &it.name).chain(&self.generated).any(|own| own.eq_ignore_ascii_case(name))
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -74,11 +83,12 @@ pub(super) fn definition(sql: &mut Connection, table: &str) -> Result<Definition
          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = nullif('{oid}', '')::oid"
     ))?;
     let [system, oid, name] = found.into_iter().next().with_context(|| format!("there is no table {table}"))?;
-    let (leaves, columns) = (leaves(sql, &oid)?, columns(sql, &oid, &name)?);
-    Ok(Definition { system, oid: oid.parse()?, name, columns, leaves })
+    let (leaves, (columns, generated)) = (leaves(sql, &oid)?, columns(sql, &oid, &name)?);
+    Ok(Definition { system, oid: oid.parse()?, name, columns, generated, leaves })
 }
 
-fn columns(sql: &mut Connection, oid: &str, table: &str) -> Result<Vec<Attribute>> {
+/// Those that can be fed, and the names of the generated ones.
+fn columns(sql: &mut Connection, oid: &str, table: &str) -> Result<(Vec<Attribute>, Vec<String>)> {
     let columns: Vec<[String; 7]> = sql.query(&format!(
         "SELECT attname, attnum, atttypid, atttypmod,
              (WITH RECURSIVE base (id, depth) AS (
@@ -100,7 +110,8 @@ fn columns(sql: &mut Connection, oid: &str, table: &str) -> Result<Vec<Attribute
         let (number, type_id, type_modifier) = (number.parse()?, type_id.parse()?, modifier.parse()?);
         Ok(Attribute { name, number, type_id, type_modifier, base_type_id: base.parse()?, is_key: is_key == "t" })
     };
-    columns.into_iter().map(attribute).collect()
+    let generated = generated.into_iter().map(|[name, ..]| name).collect();
+    Ok((columns.into_iter().map(attribute).collect::<Result<_>>()?, generated))
 }
 
 /// `pg_partition_tree` would lock them, and would not keep to the transaction's snapshot.
@@ -130,17 +141,8 @@ fn leaves(sql: &mut Connection, oid: &str) -> Result<Vec<Leaf>> {
     found.into_iter().map(leaf).collect()
 }
 
-/// Waits until nobody else uses the slot. A lock keeps other feeds from it for as long as this connection lasts.
-pub(super) fn lock_slot(connection: &mut Connection, slot: &str) -> Result<()> {
-    let key = format!("hashtextextended({}, 0)", literal(&format!("cutwater feed {slot}")));
-    let mut try_lock = || connection.exists(&format!("SELECT 1 WHERE pg_try_advisory_lock({key})"));
-    if !try_lock()? {
-        tracing::warn!(slot, "standing by, as another feed has the replication slot");
-        // A statement that waited would hold a snapshot, and so hold up `VACUUM` and `CREATE INDEX CONCURRENTLY`.
-        while !try_lock()? {
-            thread::sleep(STANDBY_POLL);
-        }
-    }
+/// Waits until no process reads the slot.
+pub(super) fn await_readers(connection: &mut Connection, slot: &str) -> Result<()> {
     let readers = format!(
         "SELECT active_pid FROM pg_replication_slots WHERE slot_name = {} AND database = current_database() AND active",
         literal(slot)
@@ -181,6 +183,11 @@ pub(super) fn create_slot(replication: &mut Connection, slot: &str) -> Result<Ls
 
 /// Waits until all sessions see the commits of a slot's snapshot, which is made from the log. Till then a failover may undo them.
 pub(super) fn await_commits(sql: &mut Connection, snapshot: &str) -> Result<()> {
+    // If nothing has committed lately, a slot's snapshot ends before it begins, and Postgres cannot read its own text of that.
+    let ids = snapshot.split(':').take(2).map(str::parse).collect::<Result<Vec<u64>, _>>()?;
+    if matches!(ids[..], [oldest, next] if next <= oldest) {
+        return Ok(());
+    }
     let unseen = format!(
         "SELECT 1 FROM CAST({} AS pg_snapshot) s,
              generate_series(pg_snapshot_xmin(s)::text::bigint, pg_snapshot_xmax(s)::text::bigint - 1) id

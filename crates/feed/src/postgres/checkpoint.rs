@@ -92,12 +92,20 @@ impl Checkpoint {
     /// Fails unless these are the tables that the source holds.
     pub(super) fn check_tables(&self, tables: &[Table]) -> Result<()> {
         for table in tables {
-            let checksum = if self.covers_all_columns() { table.checksum_of_all_columns() } else { table.checksum() };
-            let (name, is_known) = (&table.definition.name, self.checksums.contains(&checksum));
-            ensure!(is_known, "table {name} has changed since the snapshot, or was not in it; {RESNAPSHOT}");
+            let (name, is_known) = (&table.definition.name, self.has_table(table));
+            ensure!(
+                is_known,
+                "table {name} has changed since the snapshot, or was not in it with these columns; {RESNAPSHOT}"
+            );
         }
         ensure!(tables.len() == self.checksums.len(), "the snapshot had more tables than these; {RESNAPSHOT}");
         Ok(())
+    }
+
+    /// Whether the snapshot had this table, with these columns.
+    pub(super) fn has_table(&self, table: &Table) -> bool {
+        let checksum = if self.covers_all_columns() { table.checksum_of_all_columns() } else { table.checksum() };
+        self.checksums.contains(&checksum)
     }
 }
 

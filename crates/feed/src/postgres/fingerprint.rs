@@ -48,18 +48,20 @@ struct Reading {
 
 /// Is called once for each connection.
 pub(super) fn prepare(sql: &mut Connection) -> Result<()> {
-    sql.execute(&format!("PREPARE fingerprint (name, oid[], int2[], bool) AS {QUERY}"))
+    sql.execute(&format!("PREPARE fingerprint (name, oid[], int2[], oid[], text[], bool) AS {QUERY}"))
 }
 
 impl Fingerprinter {
     pub(super) fn new(publication: &str, tables: &[Table]) -> Fingerprinter {
-        let (mut oids, mut numbers) = (Vec::new(), Vec::new());
+        let [mut oids, mut numbers, mut lacking, mut names] = [const { Vec::new() }; 4];
         for table in tables {
             oids.extend(table.attributes().map(|_| table.definition.oid.to_string()));
             numbers.extend(table.attributes().map(|attribute| attribute.number.to_string()));
+            lacking.extend(table.left_out.iter().map(|_| table.definition.oid.to_string()));
+            names.extend(table.left_out.iter().map(|name| format!("\"{}\"", name.to_ascii_lowercase())));
         }
-        let (publication, oids, numbers) = (literal(publication), oids.join(","), numbers.join(","));
-        Fingerprinter { arguments: format!("{publication}, '{{{oids}}}', '{{{numbers}}}'"), unseen: Arc::default() }
+        let arrays = [oids, numbers, lacking, names].map(|elements| literal(&format!("{{{}}}", elements.join(","))));
+        Fingerprinter { arguments: format!("{}, {}", literal(publication), arrays.join(", ")), unseen: Arc::default() }
     }
 
     /// The fingerprint as the connection sees the catalog.

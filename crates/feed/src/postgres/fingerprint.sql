@@ -1,6 +1,7 @@
 -- The rows of the catalog that decide what the stream says of the fed tables. See fingerprint.rs.
 -- $1 is the publication's name. $2 and $3 have the table and the number of each column that is fed.
--- With $4 the other columns count too, as they did in version 0.5.0.
+-- $4 and $5 have the table and the name, in lower case, of each column that is left to its default as the table lacks it.
+-- With $6 the other columns count too, as they did in version 0.5.0.
 WITH RECURSIVE
 fed (table_id, number) AS (SELECT * FROM unnest($2, $3)),
 -- The fed tables, and their partitions.
@@ -53,7 +54,10 @@ facts (fact, xmax) AS (
     UNION ALL
     SELECT concat_ws(' ', 'column', attrelid, attnum, attname, atttypid, atttypmod, attgenerated,
                      CASE WHEN (attrelid, attnum) IN (TABLE fed) THEN xmin END), xmax
-    FROM pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND ($4 OR (attrelid, attnum) IN (TABLE fed))
+    FROM pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND ($6 OR (attrelid, attnum) IN (TABLE fed))
+    UNION ALL
+    SELECT concat_ws(' ', 'gained', attrelid, attnum), xmax FROM pg_attribute
+    WHERE attrelid = ANY ($4) AND attnum > 0 AND (attrelid, lower(attname)) IN (SELECT * FROM unnest($4, $5))
     UNION ALL
     -- The key was unique for as long as this has existed. A constraint outlasts REINDEX CONCURRENTLY, and an index CLUSTER.
     SELECT concat_ws(' ', 'key', coalesce(c.oid, indexrelid)), coalesce(c.xmax, i.xmax)

@@ -11,6 +11,7 @@
 mod catalog;
 mod checkpoint;
 mod connection;
+mod encoding;
 mod fingerprint;
 mod large_values;
 mod progress;
@@ -19,6 +20,7 @@ mod reader;
 mod snapshot;
 mod stream;
 mod table;
+mod turn;
 
 use std::{collections::BTreeMap, convert::Infallible, thread, time::Duration};
 
@@ -29,10 +31,12 @@ use cutwater_libpq::Conninfo;
 use self::{
     checkpoint::Checkpoint,
     connection::{Connection, is_transient, spoils_slot},
+    encoding::Encoding,
     fingerprint::Fingerprinter,
     large_values::{LargeValues, Unlogged},
     progress::{Diverged, Progress},
     table::Table,
+    turn::{CutOff, Turn},
 };
 use crate::{ColumnType, PRODUCER, Relation, Sink, SinkError, sink::retry};
 
@@ -79,26 +83,32 @@ struct Attempts {
     is_slot_spoilt: bool,
     /// How many snapshots in a row have been broken off, or are under way.
     broken_snapshots: u32,
+    /// How many columns of each relation are fed. A revision may add more.
+    widths: BTreeMap<String, usize>,
+    has_had_session: bool,
     /// By the names of the relations.
     large_values: BTreeMap<String, LargeValues>,
 }
 
 /// Feeds a source until there is an error that only the operator can mend. A lost connection is none.
-pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infallible> {
+pub fn run(client: Client, source: &str, options: &Options) -> Result<Infallible> {
     let conninfo = Conninfo::parse(&options.database)?;
     let has_connected = retry(|| client.producer_state(source, PRODUCER))?.is_some();
     let mut attempts = Attempts { has_connected, is_snapshot_ordered: options.resnapshot, ..Attempts::default() };
+    let relations = Relation::narrow(&Relation::list(&client, source)?, &mut attempts.widths);
     loop {
-        // The producer is taken over only by a feed that has the slot. So a second one is a standby, and fences nobody.
-        let error = match connect(&conninfo, &Relation::list(&client, source)?, options, &mut attempts) {
-            Ok(replication) => {
-                let mut sink = Sink::open_for_feed(client, source, &options.relations())?;
-                let Err(error) =
-                    Session::open(&mut sink, replication, &conninfo, options, &mut attempts).and_then(Session::run);
+        let mut turn = Turn::new(&client, source, &options.slot);
+        let error = match connect(&conninfo, &relations, options, &mut attempts, &mut turn) {
+            Ok((replication, mut sink)) => {
+                let Err(error) = Session::open(&mut sink, replication, &conninfo, options, &mut attempts, turn)
+                    .and_then(Session::run);
                 if sink.is_held() {
                     tracing::warn!("the source has part of a transaction, and stays as it was until a feed goes on");
                 }
-                client = sink.close()?;
+                // What a feed that gives way has queued is dropped, as if it had been killed.
+                if !error.is::<CutOff>() {
+                    sink.close()?;
+                }
                 error
             }
             Err(error) => error,
@@ -114,13 +124,14 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
     }
 }
 
-/// Opens the connection for the slot, and waits for its turn at that.
+/// Opens the connection for the slot, waits for its turn at that, and opens the sink.
 fn connect(
     conninfo: &Conninfo,
     relations: &[Relation],
     options: &Options,
     attempts: &mut Attempts,
-) -> Result<Connection> {
+    turn: &mut Turn<'_>,
+) -> Result<(Connection, Sink)> {
     let mut replication = Connection::open_for_replication(conninfo)?;
     // This comes first, as what makes the publication harmful also stops the feed.
     publication::prepare(&mut replication)?;
@@ -129,8 +140,8 @@ fn connect(
     find_lsn_relation(relations, options)?;
     Table::map_all(&mut replication, relations, options)?;
     attempts.has_connected = true;
-    catalog::lock_slot(&mut replication, &options.slot)?;
-    Ok(replication)
+    let sink = turn.take(&mut replication, &options.relations())?;
+    Ok((replication, sink))
 }
 
 fn find_lsn_relation(relations: &[Relation], options: &Options) -> Result<Option<Relation>> {
@@ -143,6 +154,25 @@ fn find_lsn_relation(relations: &[Relation], options: &Options) -> Result<Option
 }
 
 impl Attempts {
+    /// The tables, with the columns that are fed. Of those that were added since, it takes as many as the checkpoint has,
+    /// which another feed may have written. A first session that must take a snapshot takes all.
+    fn map_tables(&mut self, sql: &mut Connection, sink: &Sink, options: &Options) -> Result<Vec<Table>> {
+        let checkpoint = sink.checkpoint().and_then(|text| Checkpoint::parse(text).ok());
+        let is_first = !std::mem::replace(&mut self.has_had_session, true);
+        if is_first && (self.is_snapshot_ordered || checkpoint.is_none()) {
+            self.widths.clear();
+        }
+        loop {
+            let tables = Table::map_all(sql, &Relation::narrow(sink.relations(), &mut self.widths), options)?;
+            let unknown = tables.iter().filter(|table| checkpoint.as_ref().is_some_and(|it| !it.has_table(table)));
+            let mut gained = sink.relations().iter().filter(|it| it.columns.len() > self.widths[&it.name]);
+            match gained.find(|it| unknown.clone().any(|table| table.relation.name == it.name)) {
+                Some(relation) => *self.widths.entry(relation.name.clone()).or_default() += 1,
+                None => return Ok(tables),
+            }
+        }
+    }
+
     /// Whether a new session may do better than the one that has ended with this error.
     fn should_retry(&mut self, error: &anyhow::Error) -> bool {
         if error.is::<Unlogged>() {
@@ -154,7 +184,7 @@ impl Attempts {
             return self.has_connected && !std::mem::replace(&mut self.is_slot_spoilt, true);
         }
         let is_outdated = matches!(error.downcast_ref(), Some(SinkError::Rewound | SinkError::Vetoed(_)));
-        self.has_connected && (is_outdated || is_transient(error))
+        self.has_connected && (is_outdated || error.is::<CutOff>() || is_transient(error))
     }
 }
 
@@ -163,35 +193,51 @@ struct Session<'a> {
     sink: &'a mut Sink,
     options: &'a Options,
     attempts: &'a mut Attempts,
+    turn: Turn<'a>,
     /// Of the one server that all its connections go to.
     conninfo: Conninfo,
     /// For the slot and its snapshot.
     replication: Connection,
     /// For the catalog as it is now, which the other cannot read during a snapshot or while it streams.
     sql: Connection,
+    encoding: Encoding,
     tables: Vec<Table>,
     fingerprinter: Fingerprinter,
     lsn_relation: Option<Relation>,
 }
 
 impl<'a> Session<'a> {
-    /// Finds the relations and the tables as they are now, which may be long after a standby has connected.
+    /// Finds the tables as they are now, which may be long after a standby has connected.
     fn open(
         sink: &'a mut Sink,
         mut replication: Connection,
         conninfo: &Conninfo,
         options: &'a Options,
         attempts: &'a mut Attempts,
+        turn: Turn<'a>,
     ) -> Result<Self> {
         let conninfo = conninfo.pinned_to(&replication.0);
         let mut sql = Connection::open(&conninfo)?;
         [&mut sql, &mut replication].into_iter().try_for_each(fingerprint::prepare)?;
         publication::prepare(&mut sql)?;
-        let tables = Table::map_all(&mut sql, sink.relations(), options)?;
+        let tables = attempts.map_tables(&mut sql, sink, options)?;
+        let encoding = Encoding::of_database(&mut sql)?;
         publication::protect(&mut sql, &options.slot, &tables)?;
         let lsn_relation = find_lsn_relation(sink.relations(), options)?;
         let fingerprinter = Fingerprinter::new(&options.slot, &tables);
-        Ok(Session { sink, options, attempts, conninfo, replication, sql, tables, fingerprinter, lsn_relation })
+        Ok(Session {
+            sink,
+            options,
+            attempts,
+            turn,
+            conninfo,
+            replication,
+            sql,
+            encoding,
+            tables,
+            fingerprinter,
+            lsn_relation,
+        })
     }
 
     fn run(mut self) -> Result<Infallible> {

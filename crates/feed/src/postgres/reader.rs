@@ -11,7 +11,7 @@ use cutwater_libpq::{Conninfo, Received};
 use super::{
     catalog::Leaf,
     connection::{Connection, Interrupted, has_sqlstate, identifier, literal},
-    table::{Cell, Table},
+    table::Table,
 };
 
 const UNDEFINED_TABLE: &str = "42P01";
@@ -60,17 +60,18 @@ impl Reader {
         Ok(())
     }
 
-    /// Gives each row of a table or a partition, as a cell for each column of its relation.
+    /// Gives each row of a table or a partition, as a value for each column of its relation. `encoding` is in SQL.
     pub(super) fn copy(
         &mut self,
         table: &Table,
         leaf: &Leaf,
-        mut take: impl FnMut(&[Cell<'_>]) -> Result<()>,
+        encoding: &str,
+        mut take: impl FnMut(&[Option<Cow<'_, [u8]>>]) -> Result<()>,
     ) -> Result<()> {
         // No lock keeps the name of its schema.
         self.lock(leaf)?;
         let columns = Vec::from_iter(table.attributes().map(|column| identifier(&column.name)));
-        self.0.execute(&format!("COPY {} ({}) TO STDOUT", leaf.name, columns.join(", ")))?;
+        self.0.execute(&format!("COPY {} ({}) TO STDOUT (ENCODING {encoding})", leaf.name, columns.join(", ")))?;
         loop {
             // Postgres sends each row in a message of its own.
             let line = match self.0.0.receive(POLL)? {
@@ -81,7 +82,7 @@ impl Reader {
             let fields = line.strip_suffix(b"\n").context("COPY has sent part of a row")?;
             let values = Vec::from_iter(fields.split(|&byte| byte == b'\t').map(unescape));
             ensure!(values.len() == columns.len(), "COPY has sent a row of {} columns", values.len());
-            take(&Vec::from_iter(values.iter().map(Option::as_deref)))?;
+            take(&values)?;
         }
     }
 }

@@ -3,6 +3,8 @@
 //! A snapshot cannot be resumed, as Postgres keeps it only for one transaction. One that is broken off stays out of every
 //! cut, and the next begins by clearing it.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 
 use super::{
@@ -14,9 +16,12 @@ use super::{
     publication,
     reader::{self, Reader},
 };
+use crate::{Sink, SinkError};
 
 /// After so many rows the feed looks whether it still has the slot's connection. Without that a standby takes over.
 const CHECK_EVERY_ROWS: u64 = 10_000;
+/// How long one wait for the sink lasts.
+const SINK_POLL: Duration = Duration::from_secs(1);
 
 impl Session<'_> {
     /// Takes a snapshot, and gives its checkpoint.
@@ -59,10 +64,19 @@ impl Session<'_> {
         drop(reader);
         self.replication.execute("COMMIT")?;
         let checkpoint = Checkpoint::new(lsn, &self.tables, catalog);
+        self.await_sink(Sink::await_room)?;
         self.commit(&checkpoint)?;
+        self.await_sink(Sink::await_flush)?;
         tracing::info!(position = self.sink.flush()?, "the snapshot is written");
         self.attempts.broken_snapshots = 0;
         Ok(checkpoint)
+    }
+
+    fn await_sink(&mut self, is_ready: fn(&Sink, Duration) -> Result<bool, SinkError>) -> Result<()> {
+        while !is_ready(self.sink, SINK_POLL)? {
+            self.turn.check(&mut self.sql)?;
+        }
+        Ok(())
     }
 
     /// Gives the sink every row.
@@ -72,13 +86,22 @@ impl Session<'_> {
             let large_values = self.attempts.large_values.entry(table.relation.name.clone()).or_default();
             large_values.clear();
             for leaf in &table.definition.leaves {
-                reader.copy(table, leaf, |cells| {
+                reader.copy(table, leaf, &self.encoding.literal(), |stored| {
                     rows += 1;
                     if rows % CHECK_EVERY_ROWS == 0 {
                         self.replication.execute("SELECT 1")?;
                     }
-                    large_values.keep(table, |column| cells[column]);
-                    let Some(row) = table.row(&|column| cells[column])? else { return Ok(()) };
+                    let cells = self.encoding.decode_cells(
+                        &mut self.sql,
+                        &table.relation,
+                        stored.iter().map(Option::as_deref),
+                    )?;
+                    let cell = |column: usize| cells[column].as_deref();
+                    large_values.keep(table, cell);
+                    let Some(row) = table.row(&cell)? else { return Ok(()) };
+                    while self.sink.is_half_full() && !self.sink.await_room(SINK_POLL)? {
+                        self.turn.check(&mut self.sql)?;
+                    }
                     Ok(self.sink.load(&table.relation, &row)?)
                 })?;
             }

@@ -43,6 +43,10 @@ const KEEPALIVE: u8 = b'k';
 const STATUS_UPDATE: u8 = b'r';
 /// What precedes the `pgoutput` message in the first of those.
 const XLOG_HEADER_BYTES: usize = 25;
+/// The first bytes of the `pgoutput` messages that have names in them. The feed needs only the first.
+const RELATION: u8 = b'R';
+const TYPE: u8 = b'Y';
+const ORIGIN: u8 = b'O';
 const RESUMED: &str = "each table has got its large values as the stream began";
 
 /// By the OID of a table or partition that the stream has announced: the index of each table that it feeds, and where
@@ -64,6 +68,7 @@ impl Session<'_> {
         let (slot, name) = (&self.options.slot, identifier(&self.options.slot));
         // It would also end a live feed that waits for its sink. From here on there is `wal_sender_timeout`.
         self.replication.execute("RESET tcp_user_timeout")?;
+        self.replication.execute(&format!("SET client_encoding = {}", self.encoding.literal()))?;
         let (start, publication) = (progress.received(), literal(&name));
         self.replication.execute(&format!(
             "START_REPLICATION SLOT {name} LOGICAL {start} (proto_version '1', publication_names {publication})"
@@ -85,8 +90,9 @@ impl Session<'_> {
             };
             match next {
                 Received::Data(data) if data[0] == XLOG_DATA && data.len() > XLOG_HEADER_BYTES => {
-                    let message = parser.parse_wal_message(&data[XLOG_HEADER_BYTES..])?.message;
-                    self.apply(message, &mut progress, &mut layouts)?;
+                    if let Some(message) = self.parse(&mut parser, &data[XLOG_HEADER_BYTES..])? {
+                        self.apply(message, &mut progress, &mut layouts)?;
+                    }
                 }
                 Received::Data(data) if data[0] == KEEPALIVE => {
                     let keepalive = parse_keepalive_message(&data)?;
@@ -96,6 +102,7 @@ impl Session<'_> {
                 Received::End => bail!(Interrupted("Postgres has ended the stream".into())),
                 Received::Data(_) | Received::Nothing => {}
             }
+            self.turn.check(&mut self.sql)?;
             let now = Instant::now();
             if now >= next_protection {
                 publication::protect(&mut self.sql, &self.options.slot, &self.tables)?;
@@ -129,6 +136,15 @@ impl Session<'_> {
         let now = system_time_to_postgres_timestamp(SystemTime::now()).cast_unsigned();
         let fields = [received, flushed, flushed, now].map(u64::to_be_bytes);
         Ok(self.replication.0.send(&[&[STATUS_UPDATE], fields.as_flattened(), &[false.into()]].concat())?)
+    }
+
+    fn parse(&mut self, parser: &mut LogicalReplicationParser, bytes: &[u8]) -> Result<Option<Message>> {
+        let parsed = match bytes[0] {
+            RELATION => parser.parse_wal_message(&self.encoding.decode_relation(&mut self.sql, bytes)?),
+            TYPE | ORIGIN => return Ok(None),
+            _ => parser.parse_wal_message(bytes),
+        };
+        Ok(Some(parsed?.message))
     }
 
     fn apply(&mut self, message: Message, progress: &mut Progress, layouts: &mut Layouts) -> Result<()> {
@@ -176,15 +192,23 @@ impl Session<'_> {
         {
             let table = &self.tables[*index];
             let large_values = self.attempts.large_values.get_mut(&table.relation.name).expect(RESUMED);
-            let before = |column: usize| cell(old.or(new), places[column]);
+            let mut decode = |tuple| {
+                self.encoding.decode_cells(
+                    &mut self.sql,
+                    &table.relation,
+                    places.iter().map(|&place| cell(tuple, place)),
+                )
+            };
+            let (old_cells, new_cells) = (old.map(&mut decode).transpose()?, new.map(decode).transpose()?);
+            let before = |column: usize| old_cells.as_ref().or(new_cells.as_ref())?[column].as_deref();
             let kept = large_values.take(table, before);
             if old.is_some() {
                 table.delete(self.sink, before)?;
             }
-            let Some(new) = new else { continue };
+            let Some((new, after)) = new.zip(new_cells.as_ref()) else { continue };
             let value = |(column, &place): (usize, &usize)| {
                 if !new.get_column(place).is_some_and(ColumnData::is_unchanged) {
-                    return Ok(cell(Some(new), place));
+                    return Ok(after[column].as_deref());
                 }
                 let earlier = before(column).or_else(|| kept.get(column)?.as_deref());
                 earlier.map(Some).ok_or_else(|| large_values.miss(table, column))
@@ -198,8 +222,8 @@ impl Session<'_> {
 }
 
 /// What is not in the tuple counts as `NULL`.
-fn cell(tuple: Option<&TupleData>, place: usize) -> Cell<'_> {
-    tuple?.get_column(place).filter(|data| !data.is_null() && !data.is_unchanged()).map(ColumnData::as_bytes)
+fn cell(tuple: &TupleData, place: usize) -> Cell<'_> {
+    tuple.get_column(place).filter(|data| !data.is_null() && !data.is_unchanged()).map(ColumnData::as_bytes)
 }
 
 /// What Postgres cannot send, such as a row of over 1 GB as text, stays in the slot's way.

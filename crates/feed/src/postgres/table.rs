@@ -14,6 +14,7 @@ use super::{
     Options, RESNAPSHOT, catalog,
     catalog::{Attribute, Definition},
     connection::Connection,
+    encoding::{Encoding, SECOND_CODE},
 };
 use crate::{Column, ColumnType, Relation, Sink};
 
@@ -25,10 +26,14 @@ const PADDED: u32 = 1042;
 pub(super) struct Table {
     pub(super) definition: Definition,
     pub(super) relation: Relation,
+    /// The last columns of the source's relation that the table lacks. They get their defaults, and `relation` is without them.
+    pub(super) left_out: Vec<String>,
     /// For each column of the relation, the index of the table's.
     places: Vec<usize>,
     /// For each column of the relation, what stands for `NULL`.
     nulls: Vec<Option<Value>>,
+    /// Whether its key has text in an encoding with several codes for one character.
+    may_have_second_codes: bool,
     skip_bad_rows: bool,
 }
 
@@ -39,24 +44,26 @@ impl Table {
     /// The tables that the options name, as they are now.
     pub(super) fn map_all(sql: &mut Connection, relations: &[Relation], options: &Options) -> Result<Vec<Table>> {
         let mut tables: Vec<Table> = Vec::new();
+        let encoding = Encoding::of_database(sql)?;
         for (relation, table) in &options.tables {
             let is_new = tables.iter().all(|other| other.relation.name != *relation);
             ensure!(is_new, "the relation `{relation}` can be fed from only one table");
             let relation = Relation::find(relations, relation)?;
-            tables.push(Table::map(catalog::definition(sql, table)?, relation, options)?);
+            tables.push(Table::map(catalog::definition(sql, table)?, relation, &encoding, options)?);
         }
         Relation::check_nulls(&Vec::from_iter(tables.iter().map(|table| &table.relation)), &options.nulls)?;
         Ok(tables)
     }
 
-    fn map(definition: Definition, mut relation: Relation, options: &Options) -> Result<Table> {
+    fn map(definition: Definition, mut relation: Relation, encoding: &Encoding, options: &Options) -> Result<Table> {
         let Definition { name, columns, .. } = &definition;
-        // Last columns that the table lacks are left to their defaults.
-        let is_left_out = |last: &mut Column| last.default.is_some() && columns.iter().all(|it| it.name != last.name);
-        while relation.columns.pop_if(is_left_out).is_some() {}
+        let is_left_out = |last: &mut Column| last.default.is_some() && !definition.has_column_like(&last.name);
+        let left_out = std::iter::from_fn(|| relation.columns.pop_if(is_left_out)).map(|it| it.name).collect();
         let place = |column: &Column| {
             let place = columns.iter().position(|attribute| attribute.name == column.name);
-            place.with_context(|| format!("table {name} has no column `{}`, or it is generated", column.name))
+            place.with_context(|| {
+                format!("table {name} has no column `{}`, or it is generated or in another letter case", column.name)
+            })
         };
         let places = relation.columns.iter().map(place).collect::<Result<Vec<_>>>()?;
 
@@ -70,7 +77,9 @@ impl Table {
         ensure!(is_same, "to be fed from {name}, the source needs `keys.{} = {key:?}`", relation.name);
 
         let (nulls, skip_bad_rows) = (relation.nulls(&options.nulls)?, options.skip_bad_rows);
-        Ok(Table { definition, relation, places, nulls, skip_bad_rows })
+        let may_have_second_codes =
+            encoding.has_second_codes() && relation.columns.iter().any(|it| it.is_key && it.kind == ColumnType::Symbol);
+        Ok(Table { definition, relation, left_out, places, nulls, may_have_second_codes, skip_bad_rows })
     }
 
     /// The table's column for each of the relation's.
@@ -95,14 +104,16 @@ impl Table {
         crc32c::crc32c(format!("{relation} {system} {oid}{}", String::from_iter(columns.map(describe))).as_bytes())
     }
 
-    /// Of what stands for `NULL` in each column.
+    /// Of what stands for `NULL` in each column, and of whether keys are refused that versions up to 0.6.0 took.
     pub(super) fn checksum_of_values(&self) -> u32 {
         crc32c::crc32c(serde_json::json!([self.relation.name, self.nulls]).to_string().as_bytes())
+            .wrapping_add(self.may_have_second_codes.into())
     }
 
-    /// Whether any run of version 0.5.0 has made the same values: there is no `--null`, and no domain over `boolean`.
+    /// Whether any run of version 0.5.0 has made the same values: there is no `--null`, domain over `boolean` or such key.
     pub(super) fn has_only_plain_values(&self) -> bool {
         self.nulls.iter().all(Option::is_none)
+            && !self.may_have_second_codes
             && self.attributes().all(|it| it.base_type_id != BOOLEAN || it.type_id == BOOLEAN)
     }
 
@@ -116,6 +127,9 @@ impl Table {
         let (old, new) = (&self.definition, catalog::definition(sql, &self.definition.name)?);
         ensure!(old.oid == new.oid, "table {} has been replaced; {RESNAPSHOT}", old.name);
         self.find_columns(&new.columns, |old, new| old == new)?;
+        for name in &self.left_out {
+            ensure!(!new.has_column_like(name), "table {} has gained the column `{name}`; {RESNAPSHOT}", old.name);
+        }
         self.check_key(new.columns.iter().filter(|it| it.is_key).map(|it| &*it.name))?;
         Ok(new)
     }
@@ -187,6 +201,11 @@ impl Table {
         let type_id = self.definition.columns[self.places[index]].base_type_id;
         let is_boolean = type_id == BOOLEAN;
         match (cell, column.kind) {
+            (Some([SECOND_CODE, ..]), _) if self.may_have_second_codes => Err(anyhow!(
+                "column `{}`: a character of this key has another code too, so two keys could become one row; a key must be \
+                 as `convert_from(convert_to(KEY, 'UTF8'), 'UTF8')` gives it",
+                column.name
+            )),
             (Some(text), ColumnType::Number) if is_boolean => Ok(i64::from(text == b"t").into()),
             (Some(text), ColumnType::Symbol) if is_boolean => Ok((text == b"t").to_string().into()),
             // Postgres itself ignores the padding, so it tells no two keys apart.

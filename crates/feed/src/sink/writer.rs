@@ -60,9 +60,12 @@ impl Writer {
     }
 
     /// Writes an empty transaction that leaves the checkpoint, and any hold on the source, as they are.
-    pub(super) fn take_over(&mut self) -> Result<ProducerState, SinkError> {
+    pub(super) fn take_over(&mut self, is_wanted: impl Fn() -> bool) -> Result<ProducerState, SinkError> {
         for _ in 0..TAKEOVER_ATTEMPTS {
-            let latest = retry(|| self.client.producer_state(&self.source, &self.producer))?;
+            let latest = retry(|| {
+                let latest = self.client.producer_state(&self.source, &self.producer);
+                if is_wanted() { latest } else { Err(Error::Unusable("the sink is no longer wanted".into())) }
+            })?;
             self.history = latest.as_ref().map(|latest| latest.history.clone());
             (self.latest, self.confirmed) = (comparable(latest), Instant::now());
             let (checkpoint, continued) = (unmarked_checkpoint(&self.latest), self.latest.continued);

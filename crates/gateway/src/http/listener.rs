@@ -40,6 +40,7 @@ use super::{
     limits::{Connection, ConnectionLimiter},
     metrics::Metrics,
     redirects::RedirectState,
+    revocable_body::RevocableBody,
     tls::CurrentConfig,
 };
 
@@ -190,10 +191,11 @@ async fn serve_http(
     let (mut socket, router) = (Withholding::new(socket), TowerToHyperService::new(router));
     let answer = |mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        match refuse_if_too_long(&request) {
+        let response = match refuse_if_too_long(&request) {
             None => router.call(request).left_future(),
             Some(refusal) => ready(Ok(refusal)).right_future(),
-        }
+        };
+        response.map(|response| response.map(|response| RevocableBody::wrap(response, connection.clone())))
     };
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -274,7 +276,11 @@ mod tests {
         let endless = move |Extension(connection): Extension<Arc<Connection>>| {
             let (accounts, held) = (Accounts::new(&Default::default(), 32), held.lock().unwrap().take());
             connection
-                .authenticate(&Subject::Operator, Expiry { at: SystemTime::now(), revocable: None }, &accounts)
+                .authenticate(
+                    &Subject::Operator,
+                    Expiry { at: SystemTime::now(), revocable: None, lease: None, is_own: false },
+                    &accounts,
+                )
                 .unwrap();
             let parts = stream::repeat(&[b' '; 1024][..]).inspect(move |_| assert!(held.is_some()));
             ready(Body::from_stream(parts.map(io::Result::Ok)))

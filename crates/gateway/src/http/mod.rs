@@ -14,12 +14,14 @@ mod audit;
 mod cors;
 mod deadlock;
 mod decode;
+mod early_tokens;
 mod encode;
 mod extract;
 mod fair_queue;
 mod gzip;
 mod heads;
 mod history;
+mod lease;
 mod limits;
 mod listener;
 mod metrics;
@@ -27,6 +29,7 @@ mod oidc;
 mod parameters;
 mod problem;
 mod redirects;
+mod revocable_body;
 mod role_handle;
 mod routes;
 mod tls;
@@ -54,7 +57,9 @@ use tokio::sync::watch;
 pub use self::{audit::AuditFile, oidc::IdentityProvider, routes::openapi, tls::Tls};
 use self::{
     audit::AuditLog,
+    early_tokens::EarlyTokens,
     encode::HeaderEncoders,
+    lease::Lease,
     limits::{Accounts, ConnectionLimiter},
     listener::Listener,
     metrics::Metrics,
@@ -84,12 +89,17 @@ pub struct Options {
     pub dir: PathBuf,
     /// That of its own host, for a host that joins while the cut log cannot say.
     pub retention: Duration,
+    /// Called with its latest cut before anything of that is served, and with its latest writes before their clients are answered.
+    pub on_seen: OnSeen,
 }
+
+type OnSeen = Arc<dyn Fn(cutwater_protocol::Seen) + Send + Sync>;
 
 /// The state that the handlers of one HTTP thread share.
 struct AppState {
     /// The role's, as of its last change.
     catalog: watch::Receiver<Arc<Catalog>>,
+    lease: Arc<Lease>,
     /// The digest of the role's epoch, or 0.
     epoch: Arc<AtomicU32>,
     /// See [`Options::retention`].
@@ -99,6 +109,7 @@ struct AppState {
     /// Only this thread takes the lock.
     verifier: Mutex<Verifier>,
     oidc: Option<Arc<OidcVerifier>>,
+    early_tokens: EarlyTokens,
     role: RoleHandle,
     cursors: CursorKey,
     headers: HeaderEncoders,
@@ -138,7 +149,7 @@ pub fn serve(
     let gateway = Gateway::new(process, catalog, me, &options.secrets)?;
     let accounts = Arc::new(Accounts::new(&network, network.limits.gateway_connections));
     accounts.reserve_files(gateway.catalog());
-    let mut driver = RoleDriver::new(gateway, accounts.clone());
+    let mut driver = RoleDriver::new(gateway, accounts.clone(), options.on_seen.clone());
     let start_oidc = |provider| OidcVerifier::start(provider, &options.dir, &metrics).map(Arc::new);
     let oidc = options.identity_provider.clone().map(start_oidc).transpose()?;
     let start_audit_log = |file| AuditLog::start(file, layout.node(me).name.clone(), &metrics);
@@ -149,12 +160,14 @@ pub fn serve(
         let (role, forwarder) = driver.new_handle(process.waker());
         let app = AppState {
             catalog: driver.catalog.subscribe(),
+            lease: driver.lease.lease.clone(),
             epoch: driver.epoch.clone(),
             retention: options.retention,
             metrics: metrics.clone(),
             accounts: accounts.clone(),
             verifier: Mutex::new(verifier.clone()),
             oidc: oidc.clone(),
+            early_tokens: EarlyTokens::default(),
             role,
             cursors: CursorKey::new(&options.secrets),
             headers: HeaderEncoders::default(),

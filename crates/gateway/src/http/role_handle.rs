@@ -17,7 +17,7 @@ use std::{
 };
 
 use cutwater_api::ErrorCode;
-use cutwater_protocol::Epoch;
+use cutwater_protocol::{Epoch, Seen, SeenCut};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, Role, process::Waker};
 use cutwater_topology::{Catalog, Reconfigure};
 use foldhash::{HashMap, fast::RandomState};
@@ -26,7 +26,7 @@ use tokio::sync::{
     oneshot, watch,
 };
 
-use super::{fair_queue::FairQueue, limits::Accounts};
+use super::{OnSeen, fair_queue::FairQueue, lease::LeasePublisher, limits::Accounts};
 use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId};
 
 /// The weight in the fair queue of a reply that opens or ends a stream.
@@ -63,7 +63,11 @@ pub(crate) struct RoleDriver {
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
     /// The digest of its epoch, or 0.
     pub(crate) epoch: Arc<AtomicU32>,
+    pub(crate) lease: LeasePublisher,
     accounts: Arc<Accounts>,
+    on_seen: OnSeen,
+    /// The last cut that it was called with.
+    seen: Option<SeenCut>,
 }
 
 struct Outbox {
@@ -81,10 +85,22 @@ type Replies = Vec<(RequestId, Reply)>;
 const SERIAL_BITS: u32 = 56;
 
 impl RoleDriver {
-    pub(crate) fn new(gateway: Gateway, accounts: Arc<Accounts>) -> Self {
+    pub(crate) fn new(gateway: Gateway, accounts: Arc<Accounts>, on_seen: OnSeen) -> Self {
         let (sender, commands) = std::sync::mpsc::channel();
         let (policy, catalog) = (watch::Sender::default(), watch::Sender::new(gateway.catalog().clone()));
-        RoleDriver { gateway, commands, sender, outboxes: Vec::new(), policy, catalog, epoch: Arc::default(), accounts }
+        RoleDriver {
+            gateway,
+            commands,
+            sender,
+            outboxes: Vec::new(),
+            policy,
+            catalog,
+            epoch: Arc::default(),
+            lease: LeasePublisher::new(),
+            accounts,
+            on_seen,
+            seen: None,
+        }
     }
 
     /// A handle for one more thread, and the forwarder to run there.
@@ -126,6 +142,14 @@ impl Role for RoleDriver {
             }
         }
         let deadline = self.gateway.poll(io)?;
+        self.lease.publish(io.now(), self.gateway.leased_until());
+        if let Some(seen) = self.gateway.seen()
+            && self.seen.replace(seen) != Some(seen)
+        {
+            self.lease.note_cut(seen.time);
+            (self.on_seen)(Seen::Cut(seen));
+        }
+        self.gateway.take_confirmed().map(Seen::Write).for_each(&*self.on_seen);
         let epoch = self.gateway.epoch().map_or(0, Epoch::digest);
         if self.epoch.load(Ordering::Relaxed) != epoch {
             self.epoch.store(epoch, Ordering::Relaxed);

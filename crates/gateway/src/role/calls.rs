@@ -45,6 +45,10 @@ pub(super) enum Purpose {
     Tip,
     /// Which subscriptions have changed. It is for no single request.
     Changes,
+    /// The lookup of a subscription that has this number, for all the readers that wait for it.
+    Record(u64),
+    /// Which catalog the gateway needs. It is for no single request.
+    Lease,
     /// Nobody waits for the reply.
     Unanswered,
 }
@@ -73,6 +77,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Catalog(catalog) => Reply::CatalogVersion(catalog.tag.version),
         log::Reply::CatalogVersion(version) => Reply::CatalogVersion(version),
         log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
+        log::Reply::LatestIssue(time) => Reply::LatestIssue(time),
         log::Reply::Exported(exported) => Reply::Exported(exported),
         log::Reply::Subscriptions(outcome) if !matches!(outcome, Outcome::NoSuchSubscription | Outcome::Leased) => {
             Reply::Subscriptions(outcome)
@@ -103,7 +108,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         }
         log::Reply::Gone => Refusal::new(
             ErrorCode::CursorGone,
-            "the cursor is older than the retention, than what the quota `history` keeps, or than one of the queries",
+            "the cursor is older than the retention or one of the queries, or has tenants behind and is beyond the quota `history`",
         ),
         log::Reply::TimedOut => Refusal::new(
             ErrorCode::NotReached,
@@ -127,6 +132,7 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
                 log::Overload::OutOfTurn => "pipeline",
                 log::Overload::Backlog => "alone_backlog",
                 log::Overload::Halted => return Refusal::new(ErrorCode::Unavailable, why.to_string()),
+                log::Overload::Fenced => return fenced(),
             };
             Refusal::at_limit(ErrorCode::Unavailable, limit, format!("{why}; send the request again later"))
         }
@@ -139,6 +145,14 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
 
 pub(super) fn new_epoch() -> Refusal {
     Refusal::new(ErrorCode::Unavailable, "a new epoch has begun; send the request again")
+}
+
+pub(crate) fn fenced() -> Refusal {
+    Refusal::new(ErrorCode::Unavailable, log::Overload::Fenced.to_string())
+}
+
+pub(crate) fn no_lease() -> Refusal {
+    Refusal::new(ErrorCode::Unavailable, "this gateway may lack the latest revision or revocations; try another")
 }
 
 pub(super) fn unknown_query(name: &str) -> Refusal {

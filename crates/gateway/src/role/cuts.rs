@@ -1,14 +1,17 @@
 //! What a gateway knows of cuts: their positions, the cursors that name them, and whether they are still coming.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{CutFollower, CutVector};
-use cutwater_protocol::{BehindDigest, Cut, Epoch, SourcePositions, format_time, log::Tip};
+use cutwater_protocol::{
+    BehindDigest, Cut, Epoch, Position, SourcePositions, format_time,
+    log::{Tip, subscriptions::Summary},
+};
 use cutwater_runtime::{Instant, Secrets};
 use cutwater_topology::{Catalog, Revision, RevisionId};
 
@@ -23,6 +26,8 @@ const MAX_SKEW: Duration = Duration::from_secs(1);
 const CACHED_HEADERS: usize = 256;
 /// How many cuts below the floor are kept, on disk, for watches that are catching up. That is five hours' worth at full load.
 const MAX_CUTS_BELOW_FLOOR: u64 = 1 << 22;
+/// For so many moves of the registry below the floor, it is remembered at which cuts they were.
+const REGISTRY_MOVES: usize = 1 << 18;
 
 /// All that an event says of its cut. It is made once for the thousands of events that share it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +77,10 @@ pub(super) struct Cuts {
     headers: Vec<Option<Arc<EventHeader>>>,
     /// Those that the catalog has dropped, each with the latest cut at that time.
     revisions: BTreeMap<RevisionId, (Cut, Revision)>,
+    /// The cuts below the floor at which the registry has moved, with its positions. A slow reader may yet ask about an event of then.
+    registry_moves: VecDeque<(Cut, Position)>,
+    /// The first cut that those do not cover.
+    registry_moves_end: Cut,
     pub(super) holds: Holds,
 }
 
@@ -79,15 +88,48 @@ impl Cuts {
     pub(super) fn new(mut follower: CutFollower, secrets: &Secrets) -> Self {
         follower.kept_from = Cut(0);
         let (key, headers) = (CursorKey::new(secrets), vec![None; CACHED_HEADERS]);
-        Cuts { follower, key, headers, revisions: BTreeMap::new(), holds: Holds::default() }
+        Cuts {
+            follower,
+            key,
+            headers,
+            revisions: BTreeMap::new(),
+            registry_moves: VecDeque::new(),
+            registry_moves_end: Cut(0),
+            holds: Holds::default(),
+        }
     }
 
     /// Forgets what lies below the floor, but for what the watches need from a cut on.
     pub(super) fn forget_below_floor(&mut self, needed: Option<Cut>) {
         let floor = self.follower.floor();
         let kept_from = needed.unwrap_or(floor).clamp(Cut(floor.0.saturating_sub(MAX_CUTS_BELOW_FLOOR)), floor);
+        self.note_registry_moves(kept_from);
         self.follower.kept_from = kept_from.max(self.follower.kept_from);
         self.revisions.retain(|_, (dropped_by, _)| *dropped_by > kept_from);
+    }
+
+    fn note_registry_moves(&mut self, end: Cut) {
+        let Cuts { follower, registry_moves: moves, registry_moves_end: from, .. } = self;
+        // A gateway that was cut off has never had some cuts.
+        if follower.at(*from).is_none() {
+            moves.clear();
+        }
+        while let Some(cut) =
+            follower.first_from(*from, |it| moves.back().is_none_or(|&(_, last)| it.registry() > last))
+            && let Some(vector) = follower.at(cut).filter(|_| cut < end)
+        {
+            if moves.len() == REGISTRY_MOVES {
+                moves.pop_front();
+            }
+            moves.push_back((cut, vector.registry()));
+            *from = cut.next();
+        }
+        *from = end.max(*from);
+    }
+
+    pub(super) fn forgotten_registry(&self, cut: Cut) -> Option<Position> {
+        let last = self.registry_moves.partition_point(|&(at, _)| at <= cut).checked_sub(1)?;
+        (cut < self.registry_moves_end).then(|| self.registry_moves[last].1)
     }
 
     /// Keeps the revisions that a later catalog lacks, for the watches below the floor.
@@ -136,8 +178,8 @@ impl Cuts {
     }
 
     /// The cut that a cursor names, if that is `tip` or leads to it. The gateway may have yet to hear of it.
-    pub(super) fn resolve(&self, tip: &Tip, cursor: Cursor) -> Result<Cut, Refusal> {
-        self.key.resolve(tip, cursor)
+    pub(super) fn resolve(&self, tip: &Tip, cursor: Cursor, of: Option<&Summary>) -> Result<Cut, Refusal> {
+        self.key.resolve(tip, cursor, of)
     }
 
     /// The cursor of a cut that has been heard of.

@@ -142,7 +142,8 @@ impl Examinations {
             }
             _ => {}
         }
-        let resolve = |tip: log::Tip| entry.request.cursor.map_or(Ok(tip.cut), |it| shared.cuts.resolve(&tip, it));
+        let resolve =
+            |tip: log::Tip| entry.request.cursor.map_or(Ok(tip.cut), |it| shared.cuts.resolve(&tip, it, None));
         match shared.confirm(reply).and_then(resolve) {
             Ok(cut) => {
                 entry.stage = Stage::AskingForCatalog(cut);

@@ -3,7 +3,7 @@
 //! Most requests are one call to one log's leader, whose state machine decides the outcome; so every gateway gives the
 //! same answer, and none has anything to catch up with. Only watches and examinations keep state here.
 //!
-//! A request that is not cancelled always gets a reply. A gateway that receives no cuts has no watches. No watch opens and
+//! A request that is not cancelled always gets a reply. A gateway that receives no cuts, or has no [lease], has no watches. No watch opens and
 //! no acknowledgement is answered until, after the registry's reply, the cut log has confirmed the gateway's history.
 
 mod calls;
@@ -12,22 +12,24 @@ mod cuts;
 mod evaluators;
 mod examinations;
 mod holds;
+mod lease;
 mod profiles;
 mod progress_timers;
 mod request;
 mod shedding;
 mod stoppage;
 mod subscription_changes;
+mod subscription_lookups;
 mod wait_queue;
 mod watch;
 mod watches;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{Client, CutFollower, Reporter};
 use cutwater_protocol::{
-    BehindDigest, Cut, Epoch, Position, log,
+    Epoch, log,
     log::{Command, Tip, subscriptions::Action},
     report::{Progress, Report},
 };
@@ -38,15 +40,19 @@ use self::{
     calls::{CallTag, Purpose, TIMEOUT},
     cuts::Cuts,
     examinations::Examinations,
+    lease::CatalogLease,
     profiles::Profiles,
     shedding::LoadShedder,
     stoppage::Stoppage,
     subscription_changes::SubscriptionChanges,
+    subscription_lookups::SubscriptionLookups,
+    watch::{Ack, AckTarget},
     watches::Watches,
 };
 pub(crate) use self::{
-    calls::{leased, unknown_subscription},
+    calls::{fenced, leased, no_lease, unknown_subscription},
     examinations::EXAMINER_LINKS,
+    lease::LEASE_TERM,
 };
 pub use self::{
     cuts::{EventHeader, TenantBehind},
@@ -59,8 +65,6 @@ use crate::Refusal;
 /// Gateways hear of an election, or of one another's health, within this time of each other.
 const REACH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A gateway that has heard of a revocation serves for no longer than this without the catalog that has it.
-pub(crate) const REVOCATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A gateway whose host stops takes requests for this long after it has begun to fail `/readyz`, which busy clients have seen by then.
 const STOPPING_NOTICE: Duration = Duration::from_millis(300);
 /// And it lasts for this long after its last reply, which is then written.
@@ -86,14 +90,9 @@ pub struct Gateway {
     receives_cuts: bool,
     /// While it stops, when it last took requests or had one under way.
     last_busy: Instant,
-    /// The version of a catalog with a revocation that it lacks, and since when it has known of that.
-    missed_revocation: Option<(u64, Instant)>,
-}
-
-struct Ack {
-    tenant: String,
-    queries: Vec<String>,
-    behind: BehindDigest,
+    lease: CatalogLease,
+    /// Whether that was running, at the last poll.
+    has_lease: bool,
 }
 
 /// What all requests are served with: the cuts so far, and a client of the logs.
@@ -101,9 +100,8 @@ struct Shared {
     catalog: Arc<Catalog>,
     cuts: Cuts,
     logs: Client<CallTag>,
-    /// The acknowledgements whose cursors have been checked, and whose cuts this gateway may have yet to receive.
-    checked_acks: BTreeMap<(Cut, RequestId), Ack>,
     subscription_changes: SubscriptionChanges,
+    subscription_lookups: SubscriptionLookups,
     replies: Vec<(RequestId, Reply)>,
 }
 
@@ -123,13 +121,14 @@ impl Gateway {
             out_of_reach_since: None,
             receives_cuts: false,
             last_busy: Instant::START,
-            missed_revocation: None,
+            lease: CatalogLease::default(),
+            has_lease: false,
             shared: Shared {
                 catalog,
                 cuts,
                 logs: Client::new(io, layout),
-                checked_acks: BTreeMap::new(),
                 subscription_changes: SubscriptionChanges::default(),
+                subscription_lookups: SubscriptionLookups::default(),
                 replies: Vec::new(),
             },
         })
@@ -145,9 +144,24 @@ impl Gateway {
         self.shared.cuts.follower.epoch()
     }
 
+    /// Its latest cut.
+    pub(crate) fn seen(&self) -> Option<cutwater_protocol::SeenCut> {
+        self.shared.cuts.follower.seen()
+    }
+
+    /// The furthest write of each source that has been confirmed since the last call.
+    pub fn take_confirmed(&mut self) -> impl Iterator<Item = cutwater_protocol::ConfirmedWrite> + use<> {
+        self.shared.logs.take_confirmed().into_values()
+    }
+
     /// Whether it can take writes and queries.
     pub fn is_ready(&self) -> bool {
-        self.receives_cuts && self.has_discovered_all
+        self.receives_cuts && self.has_lease && self.has_discovered_all
+    }
+
+    /// Until when its catalog is known to have every revocation that has succeeded. Its caller checks tokens by that.
+    pub fn leased_until(&self) -> Instant {
+        self.lease.until
     }
 
     /// Where its clients could go, and which should. It ends their streams itself; redirecting writes is left to its caller.
@@ -182,12 +196,11 @@ impl Gateway {
 
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
         let (ready, is_cut_off) = (self.is_ready(), self.is_partly_cut_off(io.now()));
-        self.check_revocations(io.now())?;
         let shared = &mut self.shared;
         let stopping_for = self.shedder.stopping_since.map(|since| io.now() - since);
         match request {
-            Request::CheckRevocations if self.receives_cuts => shared.replies.push((request_id, Reply::Done)),
-            Request::CheckRevocations => return Err(self.stoppage.refusal()),
+            Request::HearsCuts if self.receives_cuts => shared.replies.push((request_id, Reply::Done)),
+            Request::HearsCuts => return Err(self.stoppage.refusal()),
             _ if stopping_for.is_some_and(|time| {
                 matches!(request, Request::Ready | Request::Watch(_)) || time >= STOPPING_NOTICE
             }) =>
@@ -200,7 +213,10 @@ impl Gateway {
                 let timeout = calls::timeout(&batch);
                 shared.logs.submit(io, call, log::Request::Write { source, batch }, timeout);
             }
-            Request::Write { .. } => return Err(self.stoppage.refusal()),
+            Request::CheckFence(source) if self.receives_cuts || shared.can_reach(source) => {
+                shared.call(io, request_id, Purpose::Source, log::Request::CheckFence(source, shared.catalog.stamp()));
+            }
+            Request::Write { .. } | Request::CheckFence(_) => return Err(self.stoppage.refusal()),
             Request::Read { source, from, limit, bytes } => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Read { source, from, limit, bytes });
             }
@@ -216,8 +232,14 @@ impl Gateway {
             }
             Request::Epoch(source) => shared.call(io, request_id, Purpose::Source, log::Request::Epoch(source)),
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
+            Request::Fence(source, stamp) => {
+                shared.call(io, request_id, Purpose::Source, log::Request::Fence(source, stamp))
+            }
             Request::Waiting => self.stoppage.ask(io, &shared.catalog.layout, request_id),
             _ if !self.receives_cuts => return Err(self.stoppage.refusal()),
+            Request::Ready | Request::Watch(_) | Request::ReadSubscription(..) if !self.has_lease => {
+                return Err(no_lease());
+            }
             Request::Ready if self.shedder.since.is_some() => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is slower than the others"));
             }
@@ -246,13 +268,13 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Registry, log::Request::List { tenant, after, bytes });
             }
             Request::Acknowledge { tenant, queries, cursor } => {
-                self.watches.check_ack(
-                    io,
-                    shared,
-                    request_id,
-                    Ack { tenant, queries, behind: cursor.behind() },
-                    cursor,
-                );
+                let target = AckTarget::Queries(queries, Vec::new());
+                self.watches.acknowledge(io, shared, request_id, Ack { tenant, cursor, target });
+            }
+            Request::AcknowledgeSubscription { record, cursor, unchanged_since, lease } => {
+                let tenant = record.summary.name.0.clone();
+                let target = AckTarget::Subscription { record, unchanged_since, lease };
+                self.watches.acknowledge(io, shared, request_id, Ack { tenant, cursor, target });
             }
             Request::Watch(watch) => {
                 self.shedder.rush.arrivals += u32::from(!matches!(watch.begin, WatchStart::Answer { .. }));
@@ -269,6 +291,9 @@ impl Gateway {
                 let has_cursor = matches!(action, Action::Acknowledge(Some(_), _) | Action::Release(..));
                 let purpose = if has_cursor { Purpose::Acknowledge } else { Purpose::Registry };
                 shared.call(io, request_id, purpose, calls::change_subscription(name, action));
+            }
+            Request::ForgottenRegistry(cut) => {
+                shared.replies.push((request_id, Reply::Position(shared.cuts.forgotten_registry(cut))));
             }
             Request::ConfirmedTip => shared.call(io, request_id, Purpose::Tip, log::Request::Tip),
             Request::FirstCut(position) => {
@@ -292,28 +317,20 @@ impl Gateway {
                 shared.replies.push((request_id, Reply::Position(position)));
             }
             Request::CatalogVersion => shared.ask_for_catalog_version(io, request_id, Purpose::Catalog),
+            Request::RecordIssue(subject, time) => {
+                shared.call(
+                    io,
+                    request_id,
+                    Purpose::Catalog,
+                    log::Request::Change(Command::RecordIssue { subject, time }),
+                );
+            }
             Request::SetCatalog(change) => {
                 shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));
             }
             Request::Export(export) => shared.call(io, request_id, Purpose::Source, log::Request::Export(export)),
         }
         Ok(())
-    }
-
-    /// Sends the acknowledgements whose cuts are known. The registry needs its own position there, to tell a query
-    /// that is younger than the cursor.
-    fn send_acks(&mut self, io: &mut dyn Io) {
-        let shared = &mut self.shared;
-        while let Some(ack) = shared.checked_acks.first_entry().filter(|ack| shared.cuts.has_reached(ack.key().0)) {
-            let ((cut, request_id), Ack { tenant, queries: names, behind }) = ack.remove_entry();
-            let epoch = shared.cuts.epoch();
-            let registry = shared.cuts.follower.at(cut).map_or(Position(0), |vector| vector.registry());
-            let command = match behind.is_nobody() {
-                true => Command::Acknowledge { tenant, names, epoch, cut, registry },
-                false => Command::AcknowledgePartial { tenant, names, cursor: (epoch, cut, behind), registry },
-            };
-            shared.call(io, request_id, Purpose::Acknowledge, log::Request::Change(command));
-        }
     }
 
     /// Sends a report if one is due. Returns when the next is.
@@ -333,33 +350,30 @@ impl Gateway {
         if received && !self.receives_cuts {
             tracing::warn!("no cut has come for a while; closing all streams");
             self.watches.end_all(io, &mut self.shared, &self.stoppage.refusal());
-            for (_, request_id) in std::mem::take(&mut self.shared.checked_acks).into_keys() {
-                self.shared.replies.push((request_id, Reply::Refused(self.stoppage.refusal())));
-            }
         } else if self.receives_cuts && !received {
             tracing::info!("hearing cuts");
         }
         if self.receives_cuts { until } else { Instant::NEVER }
     }
 
-    /// Refuses if it cannot tell which tokens are void, as when its host's supervisor hangs.
-    fn check_revocations(&mut self, now: Instant) -> Result<(), Refusal> {
-        let (own, needed) = (self.shared.catalog.version, self.shedder.pinger.revoked_in);
-        let still_missed = self.missed_revocation.filter(|&(version, _)| version > own);
-        self.missed_revocation = still_missed.or((needed > own).then_some((needed, now)));
-        if self.missed_revocation.is_some_and(|(_, since)| now - since >= REVOCATION_TIMEOUT) {
-            return Err(Refusal::new(ErrorCode::Unavailable, "this gateway lacks the latest revocations; try another"));
+    /// Renews the lease, and ends all watches when it has run out. Returns when to do so again.
+    fn keep_lease(&mut self, io: &mut dyn Io) -> Instant {
+        if io.now() >= self.lease.due() {
+            self.lease.on_asked(io.now());
+            self.shared.call(io, RequestId(0), Purpose::Lease, log::Request::RequiredCatalog);
         }
-        Ok(())
+        let had_lease = std::mem::replace(&mut self.has_lease, io.now() < self.lease.until);
+        if had_lease && !self.has_lease {
+            tracing::warn!("the registry has not confirmed this gateway's catalog for a while; closing all streams");
+            self.watches.end_all(io, &mut self.shared, &no_lease());
+        }
+        self.lease.due().min(if self.has_lease { self.lease.until } else { Instant::NEVER })
     }
 
     /// Sheds load while this gateway is slow. Returns when to check again.
     fn shed(&mut self, io: &mut dyn Io) -> Instant {
         if !self.has_discovered_all || io.now() >= self.shedder.pinger.due() {
             self.check_reach(io.now());
-            if let Err(refusal) = self.check_revocations(io.now()) {
-                self.watches.end_all(io, &mut self.shared, &refusal);
-            }
         }
         if self.shedder.poll(io, self.is_ready() && self.out_of_reach_since.is_none())
             && let Some(since) = self.shedder.since
@@ -390,6 +404,14 @@ impl Gateway {
                     self.watches.on_changes(&mut self.shared, reply);
                     progressed = true;
                 }
+                Purpose::Record(number) => {
+                    self.watches.on_record(io, &mut self.shared, number, reply);
+                    progressed = true;
+                }
+                Purpose::Lease => {
+                    self.lease.on_reply(&reply, self.shared.catalog.version);
+                    progressed = true;
+                }
                 Purpose::Unanswered => {}
                 Purpose::Tip => {
                     let reply = self.shared.confirm(reply).map_or_else(Reply::Refused, Reply::Tip);
@@ -411,7 +433,7 @@ impl Gateway {
         let sources = sources.map(|(source, _)| Publisher::Source(SourceId(source)));
         let logs = sources.chain([Publisher::Registry, Publisher::Cuts]);
         let leaderless = logs.filter(|&log| !self.shared.logs.has_leader(log)).count();
-        if !self.has_discovered_all && leaderless == 0 && self.watches.can_be_served() {
+        if !self.has_discovered_all && leaderless == 0 && self.has_lease && self.watches.can_be_served() {
             self.has_discovered_all = true;
             self.reporter.expedite();
         }
@@ -438,6 +460,7 @@ impl Reconfigure for Gateway {
         self.shared.catalog = catalog.clone();
         self.shared.logs.reconfigure(catalog.layout.clone());
         self.reporter.reconfigure(catalog);
+        self.lease.on_catalog(catalog.version);
         self.watches.wake_for_catalog();
         self.watches.follow_evaluators(io, &mut self.shared);
         Ok(())
@@ -480,10 +503,10 @@ impl Role for Gateway {
         let next = next.min(self.stoppage.poll(io, &mut self.shared, self.receives_cuts));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
+            let next = next.min(self.keep_lease(io));
             let next = next.min(self.examinations.poll(io, &mut self.shared));
             let next = next.min(self.profiles.poll(io, &mut self.shared));
             let next = next.min(self.watches.poll(io, &mut self.shared));
-            self.send_acks(io);
             let next = next.min(self.shared.logs.poll(io));
             self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {

@@ -12,12 +12,12 @@ use cutwater_protocol::{
         backup::{Export, Exported},
         batch::Batch,
         pages::{Page, PageToken},
-        subscriptions::{Action, Outcome, Question, SubscriptionName},
+        subscriptions::{Action, Outcome, Question, Record, SubscriptionName},
     },
     watch::Piece,
 };
 use cutwater_runtime::NodeId;
-use cutwater_topology::{Network, Shard, SourceId};
+use cutwater_topology::{CatalogStamp, Network, Shard, SourceId};
 
 use super::{EventHeader, Examine};
 use crate::{Cursor, Refusal};
@@ -33,8 +33,12 @@ pub struct RequestId(pub u64);
 pub enum Request {
     /// Asks whether the gateway can take writes and queries: [`Reply::Done`].
     Ready,
-    /// Asks whether it would have heard of any revocation of tokens: [`Reply::Done`]. This precedes an answer that needs no other request.
-    CheckRevocations,
+    /// Asks whether cuts are coming: [`Reply::Done`]. A refusal says what the cluster waits for.
+    HearsCuts,
+    /// Has a source's log refuse the gateways that have an earlier catalog: [`Reply::Done`].
+    Fence(SourceId, CatalogStamp),
+    /// Asks a source's log whether this gateway's catalog passes its fence: [`Reply::Done`].
+    CheckFence(SourceId),
     /// Appends to a source: [`Reply::Written`].
     Write {
         /// The source.
@@ -140,6 +144,8 @@ pub enum Request {
     Position(SourceId),
     /// Asks for the version of the catalog, which the gateway may have yet to get: [`Reply::CatalogVersion`].
     CatalogVersion,
+    /// Records a time of issue of a subject's tokens, in milliseconds since 1970: [`Reply::LatestIssue`].
+    RecordIssue(String, u64),
     /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
     SetCatalog(CatalogChange),
     /// Reads a log's state for a backup: [`Reply::Exported`].
@@ -150,6 +156,19 @@ pub enum Request {
     Subscriptions(Question),
     /// Changes one: [`Reply::Subscriptions`] or [`Reply::Done`].
     ChangeSubscription(SubscriptionName, Action),
+    /// The registry's position at a cut below the floor, if the gateway still knows that: [`Reply::Position`].
+    ForgottenRegistry(Cut),
+    /// As [`Request::Acknowledge`], for a named subscription.
+    AcknowledgeSubscription {
+        /// What a lookup has found of it, after the client sent the cursor.
+        record: Box<Record>,
+        /// The cursor.
+        cursor: Cursor,
+        /// The reader has had only progress since this one.
+        unchanged_since: Cursor,
+        /// The number of its lease, which is renewed.
+        lease: Option<u64>,
+    },
     /// As [`Request::Tip`], but refused unless this gateway's cuts lead to that.
     ConfirmedTip,
     /// Asks for the first cut that this gateway knows to include a position of the registry: [`Reply::Cuts`].
@@ -203,6 +222,8 @@ pub struct Reading {
     pub lease: Option<u64>,
     /// The lease's duration, if the gateway is to renew it.
     pub renews: Option<Duration>,
+    /// The stream's part of the quota `watched_queries`. It follows the subscription, and the stream ends if it cannot grow.
+    pub watched: Option<crate::QuotaShare>,
 }
 
 /// The queries of a named subscription, from one event on.
@@ -307,6 +328,8 @@ pub enum Reply {
     Position(Option<Position>),
     /// The version of the registry's catalog.
     CatalogVersion(u64),
+    /// The latest time of issue that has been recorded for the subject.
+    LatestIssue(u64),
     /// The change was not made, or was made by an earlier attempt.
     CatalogIsStale,
     /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.

@@ -3,22 +3,28 @@
 //! A watch is looked at only when something has come for it, the cuts have reached what it waits for, or its time is
 //! up. So a cut costs nothing for the watches that it does not concern.
 
+use std::sync::Arc;
+
 use cutwater_api::ErrorCode;
-use cutwater_protocol::{Cut, log, watch};
+use cutwater_protocol::{
+    Cut, log,
+    log::subscriptions::{Outcome, Question},
+    watch,
+};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode_positional};
 use cutwater_topology::{Layout, Publisher, SourceId};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
 use super::{
-    Ack, Reading, RedirectPolicy, Reply, RequestId, Shared, Watch,
-    calls::Purpose,
+    Reading, RedirectPolicy, Reply, RequestId, Shared, Watch,
+    calls::{self, Purpose},
     evaluators::{EvaluatorEvent, Evaluators},
     progress_timers::ProgressTimers,
     wait_queue::WaitQueue,
-    watch::{Context, LogPosition, Progress, Wait, WatchEnd, WatchState},
+    watch::{Ack, Context, LogPosition, Progress, Wait, WatchEnd, WatchState},
 };
-use crate::{Cursor, Refusal};
+use crate::Refusal;
 
 pub(super) struct Watches {
     evaluators: Evaluators,
@@ -68,17 +74,10 @@ impl Watches {
         self.watches.insert(request_id, Box::new(WatchState::new(context, request_id, watch, reading)));
     }
 
-    /// Checks the cursor of an acknowledgement as a watch's would be. One that passes joins `Shared::checked_acks`.
-    pub(super) fn check_ack(
-        &mut self,
-        io: &mut dyn Io,
-        shared: &mut Shared,
-        request_id: RequestId,
-        ack: Ack,
-        cursor: Cursor,
-    ) {
+    /// Checks an acknowledgement, and sends it to the registry if it passes.
+    pub(super) fn acknowledge(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, ack: Ack) {
         let context = &mut Context { io, shared, evaluators: &mut self.evaluators };
-        self.watches.insert(request_id, Box::new(WatchState::for_ack(context, request_id, ack, cursor)));
+        self.watches.insert(request_id, Box::new(WatchState::for_ack(context, request_id, ack)));
     }
 
     pub(super) fn credit(&mut self, io: &mut dyn Io, request_id: RequestId, weight: usize) {
@@ -126,6 +125,17 @@ impl Watches {
 
     pub(super) fn on_lookup(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         self.update(io, shared, request_id, |watch, context| watch.on_lookup(context, reply));
+    }
+
+    /// Gives the reply to a lookup of a subscription to its readers.
+    pub(super) fn on_record(&mut self, io: &mut dyn Io, shared: &mut Shared, number: u64, reply: log::Reply) {
+        let record = match reply {
+            log::Reply::Subscriptions(Outcome::Found(record)) => Ok(Arc::from(record)),
+            refused => Err(calls::refusal(Purpose::Record(number), refused)),
+        };
+        for request_id in shared.subscription_lookups.on_reply(number) {
+            self.update(io, shared, request_id, |watch, context| watch.on_record(context, record.clone()?));
+        }
     }
 
     /// The registry has said which subscriptions have changed.
@@ -193,6 +203,10 @@ impl Watches {
                 Progress::NoneKnown => self.progress.await_watermark(request_id),
             }
         }
+        for (number, name) in shared.subscription_lookups.poll(|reader| self.watches.contains_key(reader)) {
+            let lookup = log::Request::Subscriptions(Question::Lookup(name));
+            shared.call(io, RequestId(u64::MAX), Purpose::Record(number), lookup);
+        }
         let next = self.progress.next(self.watches.len()).min(self.deadlines.first().unwrap_or(Instant::NEVER));
         let latest = shared.cuts.follower.epoch().zip(shared.cuts.follower.latest());
         self.evaluators.poll(io, latest).min(next)
@@ -254,10 +268,7 @@ impl Watches {
         let opened = self.remove(io, shared, request_id).is_some_and(|watch| watch.opened);
         let reply = match over {
             WatchEnd::Answered => return,
-            WatchEnd::Checked(cut, ack) => {
-                shared.checked_acks.insert((cut, request_id), ack);
-                return;
-            }
+            WatchEnd::Checked(request) => return shared.call(io, request_id, Purpose::Acknowledge, *request),
             WatchEnd::Refused(refusal) if opened && refusal.code == ErrorCode::Unavailable => Reply::Interrupted,
             WatchEnd::Refused(refusal) => Reply::Refused(refusal),
         };

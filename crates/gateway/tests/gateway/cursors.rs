@@ -100,14 +100,23 @@ fn the_quota_of_history_spares_an_acknowledged_cursor() {
 }
 
 #[test]
-fn a_cursor_that_the_quota_of_history_has_taken_can_be_resumed_from_but_not_acknowledged() {
+fn a_cursor_that_the_quota_of_history_has_taken_can_be_resumed_from_and_acknowledged() {
     let (mut cluster, cursor) = start("forgetful");
     cluster.insert("forgetful", 0..1000);
     cluster.world.run_for(RETENTION - Duration::from_secs(1));
     let request_id = cluster.submit(watch("forgetful", WatchStart::After(cursor)));
     assert_eq!(cluster.next(request_id), Reply::Opened(vec![NORTH]));
     assert_eq!(cluster.event(request_id), Ok((PieceKind::Merged, 1000)));
-    assert!(is_gone(cluster.call(acknowledge("forgetful", cursor))));
+    cluster.cancel(request_id);
+    assert_eq!(cluster.call(acknowledge("forgetful", cursor)), Reply::Done);
+    // Before its answer is saved, then beyond the retention, and then without the evaluators' disks.
+    for (restarts, wait) in [(false, Duration::ZERO), (false, 3 * RETENTION), (true, RETENTION)] {
+        cluster.evaluators().into_iter().filter(|_| restarts).for_each(|copy| cluster.world.restart_empty(copy));
+        cluster.world.run_for(wait);
+        let request_id = resume(&mut cluster, "forgetful");
+        assert_eq!(cluster.event(request_id), Ok((PieceKind::Merged, 1000)));
+        cluster.cancel(request_id);
+    }
 }
 
 #[test]

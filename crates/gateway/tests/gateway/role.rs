@@ -81,7 +81,8 @@ fn a_watch_that_loses_its_copy_within_an_event_is_interrupted_and_one_between_ev
 fn a_watch_within_an_event_waits_for_a_busy_copy_but_not_for_ever() {
     let mut cluster = Cluster::start();
     cluster.register("ann", MANY);
-    let (request_id, busy) = (cluster.follow("ann"), cluster.evaluators()[0]);
+    // Each event is larger than this window, so the copy cannot have sent all of it before it is paused.
+    let (request_id, busy) = (cluster.follow_with_window("ann", WINDOW / 4), cluster.evaluators()[0]);
     let fall_silent_within_an_event = |cluster: &mut Cluster, items| {
         cluster.insert("ann", items);
         let Reply::Piece(_, first) = cluster.next(request_id) else { panic!("no diff") };

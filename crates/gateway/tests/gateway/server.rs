@@ -103,6 +103,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
                 tls: Some(tls),
                 identity_provider: None,
                 audit_file: None,
+                on_seen: std::sync::Arc::new(drop),
                 dir: dir.join(&node.name),
             },
         )

@@ -212,7 +212,14 @@ impl Cluster {
 
     /// A watch of `q` that has had its snapshot.
     pub fn follow(&mut self, tenant: &str) -> RequestId {
-        let request_id = self.submit(watch(tenant, WatchStart::Snapshot { at_least: Vec::new() }));
+        self.follow_with_window(tenant, WINDOW)
+    }
+
+    pub fn follow_with_window(&mut self, tenant: &str, window: usize) -> RequestId {
+        let Request::Watch(usual) = watch(tenant, WatchStart::Snapshot { at_least: Vec::new() }) else {
+            unreachable!()
+        };
+        let request_id = self.submit(Request::Watch(Watch { window, ..usual }));
         assert_eq!(self.next(request_id), Reply::Opened(vec![NORTH]));
         assert!(matches!(self.event(request_id), Ok((PieceKind::Snapshot, _))));
         request_id

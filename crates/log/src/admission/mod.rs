@@ -33,6 +33,8 @@ pub(crate) use self::space::{Neighbours, Reserve, Usage};
 /// The most that a byte of a request takes from what is available, at one replica: in the write-ahead log, the archive, the stream,
 /// two snapshots, and the stream again when it is deleted.
 const AMPLIFICATION: u64 = 6;
+/// A subscription's acknowledgement counts as if it had named each query, in so many bytes.
+const MEMBER_BYTES: usize = 16;
 /// So many replicas of a log may be on one volume.
 const REPLICAS: u64 = 3;
 /// A write that releases a source leaves this part of the low watermark, for the cuts.
@@ -62,6 +64,10 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
         Request::Change(Command::SaveGapAnswer(piece, note)) => {
             let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
             Command::SaveGapAnswer(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece }, note)
+        }
+        Request::Change(Command::SaveRows(piece)) => {
+            let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
+            Command::SaveRows(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece })
         }
         Request::Change(Command::Subscription(command)) => {
             let quotas = network.quotas.of(&command.name.0);
@@ -216,8 +222,7 @@ fn tenant_of(request: &Request) -> Option<&String> {
         Request::Change(
             Command::RegisterWithin { registration: Registration { tenant, .. }, .. }
             | Command::RegisterAt { registration: Registration { tenant, .. }, .. }
-            | Command::Acknowledge { tenant, .. }
-            | Command::AcknowledgePartial { tenant, .. }
+            | Command::AcknowledgeCursor { tenant, .. }
             | Command::Subscription(SubscriptionCommand { name: (tenant, _), .. })
             | Command::Delete { tenant, .. }
             | Command::DeleteAt { tenant, .. },
@@ -235,11 +240,13 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
         Request::Change(Command::SealQueries { .. } | Command::Postpone(_) | Command::DropGapAnswers { .. }) => None,
-        Request::Change(Command::SaveGapAnswer(piece, _)) => {
+        Request::Change(Command::SaveGapAnswer(piece, _) | Command::SaveRows(piece)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
         }
         // It may be what lets programs stop, or the floor rise.
         Request::Change(Command::SetCatalog(_) | Command::ResumeCatalog(_)) => None,
+        // Nothing may keep a token from being revoked.
+        Request::Change(Command::RecordIssue { .. }) => None,
         Request::Change(Command::Delete { tenant, name } | Command::DeleteAt { tenant, name, .. })
             if registry.is_some_and(|all| all.has(tenant, name)) =>
         {
@@ -250,6 +257,11 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         {
             None
         }
+        Request::Change(Command::Subscription(SubscriptionCommand {
+            name,
+            action: Action::AcknowledgeCursor { .. },
+            ..
+        })) => Some((request.size() + MEMBER_BYTES * registry.map_or(0, |registry| registry.members_of(name))) as u64),
         Request::Change(Command::GrantWithin { size, quota, .. }) if *size == 0 || size > quota => None,
         Request::Change(Command::GrantWithin { answer, size, .. }) => rest(answer).or(Some(*size)),
         Request::Change(Command::Save { answer, piece, .. }) => rest(answer).or(Some(piece.len() as u64)),
@@ -260,7 +272,37 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use cutwater_protocol::{Epoch, Position, log::subscriptions::Acknowledged};
+
     use super::*;
+
+    #[test]
+    fn acknowledging_a_subscription_needs_as_much_room_as_naming_its_queries() {
+        let (mut registry, mut position, tenant) = (Registry::default(), Position(0), || "t".to_owned());
+        let on = |action| {
+            Command::Subscription(SubscriptionCommand {
+                name: (tenant(), "s".into()),
+                action,
+                now: 0,
+                quotas: (1000, 1000),
+            })
+        };
+        let names = Vec::from_iter((0..1000).map(|n| format!("query-{n}")));
+        let register = |name: &String| Command::RegisterWithin {
+            registration: Registration { tenant: tenant(), name: name.clone(), text: String::new(), views: Vec::new() },
+            quota: 1000,
+        };
+        let define = on(Action::Define { queries: None, hold_above: None, version: registry.version("t", "") });
+        for command in names.iter().map(register).chain([define]) {
+            registry.apply(command, &mut position, &mut Default::default());
+        }
+        let (cursor @ (epoch, cut), behind) = ((Epoch { began: 1, nonce: 1 }, Cut(1)), Default::default());
+        let acked = Acknowledged { cursor, position, time: 0, unchanged_since: cut, behind: [behind; 2] };
+        let needed = |command| space_needed(&Request::Change(command), Some(&registry));
+        let named =
+            Command::AcknowledgeCursor { tenant: tenant(), names, cursor: (epoch, cut, behind), registry: position };
+        assert!(needed(on(Action::AcknowledgeCursor { acked, macs: [0; 2], lease: None })) >= needed(named));
+    }
 
     #[test]
     fn three_leaders_on_one_volume_together_leave_its_watermark() {

@@ -12,6 +12,7 @@ use super::tenure::Tenure;
 use crate::storage::small_file;
 
 pub(super) const FILE: &str = "branches";
+const BRANCHED: &str = "branched-mates";
 
 /// The branches in a log server's folder, and its seats, without its logs.
 pub fn read_history(disk: &dyn Disk) -> History {
@@ -34,12 +35,16 @@ pub(super) struct OwnHistory {
     pub(super) history: History,
     /// The latest that a process has had in this folder. It is saved before any peer hears of it.
     pub(super) last_tenure: Option<Tenure>,
+    /// The mates that it has heard to have branches in their folders, before any was taken.
+    pub(super) branched: BTreeMap<NodeId, Incarnation>,
     /// The server whose tenure that was.
     ran_last: NodeId,
     /// Those that it has heard of while it has no file. It does not claim to have all until it has heard both its mates.
     heard: Branches,
     /// Those that this process has given up. Two mates would otherwise go on taking one from each other.
     given_up: BTreeSet<BranchId>,
+    /// Whether its branches may have changed since this was last cleared.
+    pub(super) has_changed: bool,
     me: NodeId,
 }
 
@@ -49,9 +54,11 @@ impl OwnHistory {
         OwnHistory {
             history,
             last_tenure,
+            branched: small_file::read(disk, BRANCHED).ok().flatten().unwrap_or_default(),
             ran_last: ran_last.unwrap_or(me),
             heard: Branches::new(),
             given_up: BTreeSet::new(),
+            has_changed: true,
             me,
         }
     }
@@ -102,6 +109,19 @@ impl OwnHistory {
         self.save(disk)
     }
 
+    /// A mate has a tenure, and so has saved its branches. It may commit with the third before this server has any entry of theirs, and
+    /// only this then shows that a copy of its folder from before there were branches is outdated.
+    pub(super) fn note_branched(&mut self, disk: &dyn Disk, mate: NodeId, incarnation: Incarnation) -> io::Result<()> {
+        let mut branches = self.history.branches.iter().flatten();
+        let is_needed = self.history.logs.values().any(|log| log.end.index > 0)
+            && !branches.any(|(_, branch)| branch.is_taken && branch.seats.contains_key(&mate));
+        if is_needed && self.branched.get(&mate) < Some(&incarnation) {
+            self.branched.insert(mate, incarnation);
+            small_file::write(disk, BRANCHED, &self.branched)?;
+        }
+        Ok(())
+    }
+
     fn change(&mut self, disk: &dyn Disk, added: Vec<(BranchId, Branch)>, removed: &[BranchId]) -> io::Result<bool> {
         if added.is_empty() && removed.is_empty() {
             return Ok(false);
@@ -113,7 +133,8 @@ impl OwnHistory {
         self.save(disk).map(|()| true)
     }
 
-    fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+    fn save(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.has_changed = true;
         let History { branches, seats, .. } = &self.history;
         branches
             .iter()

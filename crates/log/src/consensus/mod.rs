@@ -12,7 +12,6 @@
 //! - A replica may restart with an empty or an old disk, because it runs the [`recovery`] protocol after every start.
 //!   One with the disk of another cluster is kept out by its [`identity`], and one of another history by its [`branches`].
 //!   If more than one disk has gone back, their [`seal`]s or the [`roll_call`] show it, and the servers wait.
-//! - Recovery needs both other replicas. So while one is down, the other two shut it out as a [`pair`], and need only each other.
 //! - Election timeouts are staggered in a fixed order, and not random.
 //! - A snapshot is pulled by the follower, and not pushed by the leader: see [`transfer`].
 //!
@@ -20,11 +19,11 @@
 //! server share one link to each of its [`Peers`].
 
 mod branches;
+mod confirmed;
 mod fence;
 mod group;
 mod identity;
 mod members;
-mod pair;
 mod peers;
 mod preference;
 mod raft_store;
@@ -35,17 +34,20 @@ mod slow_peers;
 mod stalls;
 mod tenure;
 mod transfer;
+mod witnesses;
 
 pub(crate) use branches::is_of_another_server;
 pub use branches::read_history;
+pub(crate) use confirmed::{ConfirmedWrites, Witness};
 pub(crate) use group::{Conditions, ConfirmedRead, Group, TICK};
 pub use identity::identify;
 pub(crate) use identity::{Identity, cluster_of};
 pub(crate) use members::Members;
-pub(crate) use pair::{Ends, Logs};
 pub(crate) use peers::{Envelope, Gossip, PeerEvent, PeerMessage, Peers};
 pub(crate) use roll_call::{Holdings, Lack, Loss, Obstacle, Testimony};
 pub use seal::{Seal, reseal};
 pub(crate) use slow_peers::SlowPeers;
 pub(crate) use tenure::check_not_retired;
 pub use tenure::has_run_since;
+pub(crate) use witnesses::HostWitnesses;
+pub use witnesses::Waiver;

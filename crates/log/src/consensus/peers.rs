@@ -4,7 +4,6 @@
 //! servers, and not with its square.
 //!
 //! A link joins one process to one process and never reopens, so it fences off whatever a peer sent before it
-//! restarted: only the newest link to a peer is read. The server with the lower id dials, and sends nothing but hello
 //! until that is answered. So a dead process's link that is accepted late carries nothing, and at worst makes the
 //! running one dial again.
 //!
@@ -12,15 +11,15 @@
 //! before its [`admission`].
 
 mod admission;
-mod pairing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    time::Duration,
 };
 
 use bytes::Bytes;
-use cutwater_protocol::{EntryId, Offer};
+use cutwater_protocol::{ConfirmedWrite, EntryId, Offer};
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -30,10 +29,10 @@ use serde::{Deserialize, Serialize};
 
 use self::admission::{Greeted, Phase, Standing};
 use super::{
+    ConfirmedWrites, HostWitnesses, Witness,
     branches::OwnHistory,
     fence::Fence,
     identity::Identity,
-    pair::{Pairing, Stance},
     roll_call::{Holdings, Loss, Testimony},
     seal::Sealer,
     tenure::{self, Tenures},
@@ -49,6 +48,8 @@ const FRAME_BYTES: usize = cutwater_runtime::kib(256);
 const USUAL_FRAME_BYTES: usize = 4 << 10;
 /// A link is closed if its peer leaves this much unread.
 const UNSENT_BYTES: usize = cutwater_runtime::mib(512);
+/// A mate gossips at each tick, so one that has sent nothing for this long is not heard.
+const UNHEARD_AFTER: Duration = Duration::from_secs(2);
 
 /// From one server to another. Any may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,8 +72,10 @@ pub(crate) enum Envelope {
     Neighbours(Neighbours),
     /// To mates: the tenures that the sender's disk has.
     Saved(Tenures),
-    /// To mates, ahead of any message of recovery.
-    Stance(Stance),
+    /// To mates: what rows the sender's replica of a source has.
+    Claim(Publisher, crate::replica::Claim),
+    /// To the cut log's servers: a write that the sender is about to confirm.
+    Confirmed(ConfirmedWrite),
 }
 
 /// From one replica of a log to another.
@@ -104,6 +107,10 @@ pub(crate) enum PeerMessage {
     Synced {
         leaver: u64,
     },
+    /// At each tick: I am loading the snapshot at this index, or have yet to get the entries after it.
+    KeepSnapshot {
+        index: u64,
+    },
 }
 
 /// What a server tells its peers: at each tick those that share a log with it or hold the cut log, and the others when
@@ -134,8 +141,9 @@ pub(crate) struct Peers {
     identity: Identity,
     /// Those of every log.
     servers: BTreeMap<Publisher, Vec<NodeId>>,
-    started: Instant,
     phase: Phase,
+    /// Whether its mates knew only of its predecessor's tenures when it took its own.
+    has_first_tenure: bool,
     sealer: Sealer,
     /// The logs of which its folder has lost entries, until it has caught up.
     damaged: BTreeSet<Publisher>,
@@ -147,11 +155,9 @@ pub(crate) struct Peers {
     /// Those of its mates.
     tenures: Tenures,
     tenures_file: Writer<Tenures>,
-    pairing: Pairing,
-    /// Whether it has taken its tenure on its partner's word alone.
-    does_without_third: bool,
-    /// The logs in which an earlier process may have made promises, if the roll call has shown them all.
-    earlier_logs: Option<BTreeSet<Publisher>>,
+    /// Until its roll call is over, if that is to hear the hosts.
+    pub(crate) hosts: Option<HostWitnesses>,
+    pub(crate) confirmed: ConfirmedWrites,
     may_found: bool,
     is_confirmed: bool,
     /// Since the last warnings.
@@ -215,8 +221,6 @@ impl Peers {
         let tenures = Tenures::recover(&*io.disk());
         let peers = BTreeMap::from_iter(layout.nodes.keys().copied().filter_map(peer));
         let own = OwnHistory::recover(&*io.disk(), me);
-        let has_run_here = own.history.seats.get(&me) == Some(&layout.node(me).incarnation);
-        let pairing = Pairing::recover(&*io.disk(), |id| has_run_here && peers.get(&id).is_some_and(|it| it.is_mate))?;
         let mut peers = Peers {
             peers,
             me,
@@ -224,19 +228,18 @@ impl Peers {
             fence: Fence::recover(io)?,
             identity: identity.with_entries(has_entries),
             servers: BTreeMap::new(),
-            started: io.now(),
             phase: Phase::Starting { obstacle: None, since: io.now(), is_undone: false },
+            has_first_tenure: false,
             sealer: Sealer::recover(io, has_entries)?,
             damaged,
             own,
             holdings: Holdings::default(),
             testimony: Testimony::default(),
+            confirmed: ConfirmedWrites::default(),
             told_loss: None,
             tenures_file: Writer::new(tenure::FILE, tenures.clone()),
             tenures,
-            pairing,
-            does_without_third: false,
-            earlier_logs: None,
+            hosts: None,
             may_found,
             is_confirmed: false,
             ticks: 0,
@@ -278,6 +281,12 @@ impl Peers {
     /// Takes an [`Envelope::Moved`].
     pub(crate) fn on_moved(&mut self, io: &mut dyn Io, moved: &AddressBook) -> io::Result<()> {
         self.learn(io, moved)
+    }
+
+    /// The mates that have no link with this server, or are silent on it.
+    pub(crate) fn unheard_mates(&self, now: Instant) -> Vec<NodeId> {
+        let is_heard = |peer: &Peer| peer.admitted.is_some() && now < peer.heard + UNHEARD_AFTER;
+        self.peers.iter().filter(|(_, peer)| peer.is_mate && !is_heard(peer)).map(|(&id, _)| id).collect()
     }
 
     /// The log servers that are known to have moved.
@@ -330,6 +339,15 @@ impl Peers {
     /// Queues an envelope, if there is a link.
     pub(crate) fn send(&mut self, to: NodeId, envelope: &Envelope) {
         self.peers.get_mut(&to).expect("a log server").send(envelope);
+    }
+
+    /// Sends the cut log's servers a write that is about to be confirmed, ahead of its answer. Those without a link hear of it on the next.
+    pub(crate) fn tell_confirmed(&mut self, io: &mut dyn Io, write: ConfirmedWrite) {
+        self.hear_confirmed(&Witness::Server(self.me), &write);
+        let envelope = Envelope::Confirmed(write);
+        self.peers.values_mut().filter(|peer| peer.holds_cuts).for_each(|peer| peer.send(&envelope));
+        self.flush(io);
+        io.flush();
     }
 
     /// Queues gossip for the peers that want it at each tick, or for all.
@@ -443,7 +461,7 @@ mod tests {
                 for envelope in envelopes {
                     match envelope {
                         Envelope::Moved(moved) => self.0.on_moved(io, &moved)?,
-                        Envelope::Saved(_) | Envelope::Stance(_) => {}
+                        Envelope::Saved(_) => {}
                         other => self.1.push(other),
                     }
                 }

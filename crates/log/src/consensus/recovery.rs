@@ -19,8 +19,6 @@
 //! Objects Without Stable Storage", 2017) show that such a protocol is unsafe if what a replica said before it lost its
 //! state still counts towards a quorum. Guards 1 and 2 are for that case.
 //!
-//! In a [pair](super::pair) the partner knows all, and its answer is enough.
-//!
 //! That is safe while one disk of three has gone back. The [roll call](super::roll_call) is for more.
 
 use std::collections::BTreeMap;
@@ -33,8 +31,6 @@ use raft::prelude::{Message, MessageType};
 pub(super) struct Recovery {
     /// The last entry of each peer's log.
     answers: BTreeMap<u64, EntryId>,
-    /// The peer whose answer is enough.
-    partner: Option<u64>,
 }
 
 impl Recovery {
@@ -49,17 +45,11 @@ impl Recovery {
 
     pub(super) fn forget_answer(&mut self, peer: u64) {
         self.answers.remove(&peer);
-        self.partner.take_if(|partner| *partner == peer);
-    }
-
-    /// Makes do with the answer that a peer has just given.
-    pub(super) fn rely_on(&mut self, partner: u64) {
-        self.partner = Some(partner);
     }
 
     /// The log to catch up with, once that is known.
     pub(super) fn target(&self) -> Option<EntryId> {
-        self.answers.values().max().copied().filter(|_| self.answers.len() == 2 || self.partner.is_some())
+        self.answers.values().max().copied().filter(|_| self.answers.len() == 2)
     }
 
     /// Whether only this peer has a log that reaches the target, given this replica's own last entry.

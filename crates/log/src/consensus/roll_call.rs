@@ -1,33 +1,31 @@
 //! The roll call: what a log server makes sure of after its start, before it takes part in anything.
 //!
 //! History never goes back within one cluster. A server that finds that it has, or may have, changes nothing and waits. Nothing
-//! times out: it goes on once the right folders are back. There are two checks.
+//! times out: it goes on once the right folders are back. There are four checks.
 //!
 //! 1. Two of each log's three folders are [sealed](super::seal), and have been found to lack nothing. Between them they have every write.
-//! 2. Unless both its mates have caught up since their own starts, seals are not enough, as snapshots of volumes keep them. The
-//!    server then hears two sealed servers of the cut log, and one of those hears two of every set. The logs must have every entry
+//! 2. Unless two of the three [remember](RollCall::two_remember) all that they have promised, seals are not enough, as snapshots
+//!    of volumes keep them. The server then hears two sealed servers of the cut log, and one of those hears two of every set. The logs must have every entry
 //!    that a cut names, and the cut log and the registry every cut and catalog that any of them knows, and each set
 //!    every branch that it has taken. The cut log's servers go
 //!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
 //!    word of its host, a [`Succession`], stands in for its answer.
-//!
-//! A server hears both its mates, unless it and one of them have sealed folders with the same [pair](super::pair). The third is then *excused*.
-//! One that has answered is still a witness. But unless its logs go beyond the partners', their recovery does not wait for it.
+//! 3. In that case the cut log's servers also hear [every host](super::witnesses), and must have the latest cut that any has seen.
+//! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet.
 //!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_protocol::{Branch, Cut, EntryId, History, Position, Succession};
+use cutwater_protocol::{Branch, ConfirmedWrite, Cut, EntryId, History, Position, SeenCut, Succession};
 use cutwater_runtime::{Incarnation, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Seal,
+    ConfirmedWrites, HostWitnesses, Seal, Witness,
     identity::FolderId,
-    pair::Pair,
     tenure::{Tenure, Tenures},
 };
 
@@ -35,7 +33,7 @@ use super::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holdings {
     /// The last cut in its replica of the cut log.
-    pub(crate) cut: Cut,
+    pub(crate) cut: Option<SeenCut>,
     /// The version of the last catalog in its replica of the registry.
     pub(crate) catalog: u64,
     /// Whether it has the files of a source that its host's catalog lacks.
@@ -74,11 +72,14 @@ pub(super) struct Answer<'a> {
     pub(super) damaged: &'a BTreeSet<Publisher>,
     pub(super) incarnation: Incarnation,
     pub(super) stage: Stage,
+    /// Whether its process has taken the first tenure of its incarnation.
+    pub(super) has_first_tenure: bool,
     /// The latest that its folder knows of its own seat, and those of its mates.
     pub(super) last_tenure: Option<Tenure>,
     pub(super) known: &'a Tenures,
-    pub(super) pair: Option<Pair>,
     pub(super) history: &'a History,
+    /// The mates that it has heard to have branches in their folders, before any was taken.
+    pub(super) branched: &'a BTreeMap<NodeId, Incarnation>,
     pub(super) holdings: Holdings,
     /// Its first on this link. A later one may be ahead of what the others have last said that they hold.
     pub(super) testimony: &'a Testimony,
@@ -89,6 +90,12 @@ pub(super) struct Answer<'a> {
 pub(crate) enum Obstacle {
     /// These have yet to answer; or, if they are no mates, to answer from a sealed folder or to go on themselves.
     Unheard(BTreeSet<NodeId>),
+    /// These hosts have yet to say which cuts they have seen.
+    UnheardHosts(Vec<String>),
+    /// The hosts of these have yet to get a catalog with all the logs of their set.
+    OldCatalogs(BTreeSet<NodeId>),
+    /// A host that it does not know of may yet dial.
+    Listening,
     /// It takes other folders, or the operator.
     Loss(Loss),
 }
@@ -100,6 +107,8 @@ pub(crate) enum Loss {
     Unsealed(Vec<(NodeId, Seal)>),
     /// None of some servers has what a witness knows.
     Behind { servers: Vec<NodeId>, witness: NodeId, lacks: Lack },
+    /// None of the cut log's servers has a cut that a host has seen.
+    BehindHost { servers: Vec<NodeId>, host: String, lacks: Lack },
     /// None of the registry's servers has the catalog of the host that a server has moved to.
     Moved { servers: Vec<NodeId>, server: NodeId, host: String },
     /// The folders of two servers have different histories.
@@ -131,21 +140,21 @@ pub(super) struct RollCall<'a> {
     pub(super) servers: &'a BTreeMap<Publisher, Vec<NodeId>>,
     /// With its own.
     pub(super) answers: BTreeMap<NodeId, Answer<'a>>,
+    pub(super) hosts: Option<&'a HostWitnesses>,
+    pub(super) confirmed: &'a ConfirmedWrites,
 }
 
 impl RollCall<'_> {
     /// Whether the server may go on.
     pub(super) fn check(&self) -> Result<(), Obstacle> {
         let cut_servers = &self.servers[&Publisher::Cuts];
-        let mut members = BTreeSet::from_iter(self.own_logs().flat_map(|(_, servers)| servers).copied());
-        self.excused().inspect(|third| _ = members.remove(third));
-        let members = Vec::from_iter(members);
+        let members = Vec::from_iter(BTreeSet::from_iter(self.own_logs().flat_map(|(_, servers)| servers).copied()));
         require_none(members.iter().filter(|server| !self.answers.contains_key(server)))?;
         if let Some((&log, servers)) = self.own_logs().find(|&(&log, servers)| !self.has_two_sealed(log, servers)) {
             let seals = self.heard(servers).map(|(server, answer)| (server, self.seal(log, server, answer)));
             return Err(Obstacle::Loss(Loss::Unsealed(seals.collect())));
         }
-        if members.iter().all(|&server| server == self.me || self.answers[&server].stage == Stage::CaughtUp) {
+        if self.two_remember() {
             return Ok(());
         }
         let holds_cuts = cut_servers.contains(&self.me);
@@ -155,32 +164,98 @@ impl RollCall<'_> {
         if let Some(loss) = self.find_loss(&members, cut_servers) {
             return Err(Obstacle::Loss(loss));
         }
+        self.hosts.map_or(Ok(()), |hosts| self.check_hosts(hosts, cut_servers))?;
         let may_go_on = holds_cuts || self.heard(cut_servers).any(|(_, answer)| answer.stage > Stage::Starting);
-        require_none(cut_servers.iter().filter(|_| !may_go_on))
+        require_none(cut_servers.iter().filter(|_| !may_go_on))?;
+        // The cut log's servers may get no later catalog before they go on. Their sources go back only with cuts that the hosts have seen.
+        if !holds_cuts {
+            self.check_catalogs(cut_servers)?;
+        }
+        self.check_confirmed()
     }
 
-    /// The mate that has not answered, and need not.
-    pub(super) fn excused(&self) -> Option<NodeId> {
-        let pair = self.answers[&self.me].pair?;
-        let mut members = self.own_logs().flat_map(|(_, servers)| servers).copied();
-        members.find(|server| !self.answers.contains_key(server)).filter(|_| self.is_enough(pair))
+    /// A server says where a log ends only once its catalog has that log, and no check comes after the roll call.
+    fn check_catalogs(&self, cut_servers: &[NodeId]) -> Result<(), Obstacle> {
+        let named = self.heard(cut_servers).flat_map(|(_, answer)| answer.testimony.heads.keys());
+        let named = BTreeSet::from_iter(named.chain(self.confirmed.iter().map(|(_, write)| &write.log)));
+        let lacking = |log| {
+            let servers = self.servers.get(log).map_or(std::slice::from_ref(&self.me), Vec::as_slice);
+            self.heard(servers).filter(move |(_, it)| !it.history.logs.contains_key(log)).map(|(server, _)| server)
+        };
+        let behind = BTreeSet::from_iter(named.into_iter().flat_map(lacking));
+        if behind.is_empty() { Ok(()) } else { Err(Obstacle::OldCatalogs(behind)) }
     }
 
-    /// Whether both partners have sealed folders with a pair, and the third has shown no entry beyond theirs.
-    pub(super) fn is_enough(&self, pair: Pair) -> bool {
-        let partners = [self.me, pair.partner];
-        let end = |log, servers| self.heard(servers).filter_map(|(_, it)| Some(it.history.logs.get(&log)?.end)).max();
-        self.answers.get(&pair.partner).is_some_and(|partner| partner.pair == Some(pair.mirrored(self.me)))
-            && self
-                .own_logs()
-                .all(|(&log, all)| self.has_two_sealed(log, &partners) && end(log, all) == end(log, &partners))
+    /// Whether two processes of each of its logs have all that was ever promised from their seats, whatever their disks were at their
+    /// starts. A process that has caught up does. So does the first after a move, as the handover leaves nothing to its seat.
+    fn two_remember(&self) -> bool {
+        self.own_logs().all(|(_, servers)| {
+            let caught_up = Vec::from_iter(self.heard(servers).filter(|(_, it)| it.stage == Stage::CaughtUp));
+            let [(_, mate)] = caught_up[..] else { return caught_up.len() > 1 };
+            self.heard(servers).any(|(server, it)| match it.stage {
+                // No process takes part before both its mates know of its tenure.
+                Stage::Starting => mate.known.incarnation(server).is_some_and(|last| last < it.incarnation),
+                Stage::CatchingUp => it.has_first_tenure,
+                Stage::Undone | Stage::CaughtUp => false,
+            })
+        })
     }
 
-    /// The logs that the server or a mate has, unless one of them has files of a log that its catalog lacks.
-    pub(super) fn logs_of_set(&self) -> Option<BTreeSet<Publisher>> {
-        let answers = BTreeMap::from_iter(self.own_logs().flat_map(|(_, servers)| self.heard(servers)));
-        let logs = answers.values().flat_map(|answer| answer.history.logs.keys().copied());
-        answers.values().all(|answer| !answer.holdings.has_parked_logs).then(|| logs.collect())
+    fn check_hosts(&self, hosts: &HostWitnesses, cut_servers: &[NodeId]) -> Result<(), Obstacle> {
+        // A cluster that has yet to take its first cut needs only its log hosts.
+        let Some(last) = self.heard(cut_servers).filter_map(|(_, it)| it.holdings.cut).max() else { return Ok(()) };
+        // Another set may have gone on without it, though the cut log has taken no cut since.
+        let is_leftover = |host: &str| self.successions().any(|it| it.address.host == host && self.is_undone(it));
+        if let Some((host, seen)) = hosts.ahead_of(last).find(|(host, _)| !is_leftover(host)) {
+            let (servers, lacks) = (cut_servers.to_vec(), Lack::Cuts { has: last.cut, known: seen.cut });
+            return Err(Obstacle::Loss(Loss::BehindHost { servers, host: host.to_owned(), lacks }));
+        }
+        // Its logs may have confirmed writes before it saw any cut of theirs.
+        for (server, answer) in self.heard(cut_servers) {
+            if let Some(host) = hosts.without_move(server, answer.history).find(|host| !is_leftover(host)) {
+                let (servers, host) = (cut_servers.to_vec(), host.to_owned());
+                return Err(Obstacle::Loss(Loss::BehindHost { servers, host, lacks: Lack::Branch }));
+            }
+        }
+        match hosts.unheard() {
+            unheard if !unheard.is_empty() => Err(Obstacle::UnheardHosts(unheard)),
+            _ if hosts.is_listening() => Err(Obstacle::Listening),
+            _ => Ok(()),
+        }
+    }
+
+    /// Only its own logs stand still, so that what their servers have last said of them can be held against a write.
+    fn check_confirmed(&self) -> Result<(), Obstacle> {
+        let ends = |log, servers| self.heard(servers).filter_map(move |(_, it)| Some(it.history.logs.get(&log)?.end));
+        for (witness, write) in self.confirmed.iter() {
+            let ConfirmedWrite { log, entry, position, .. } = *write;
+            let Some(servers) = self.servers.get(&log).filter(|servers| servers.contains(&self.me)) else { continue };
+            if !self.is_held(servers, log, entry) && !self.answers.values().any(|it| write.is_undone_by(it.history)) {
+                let (servers, lacks) = (servers.clone(), Lack::Entries { log, position });
+                return Err(Obstacle::Loss(match witness.clone() {
+                    Witness::Server(witness) => Loss::Behind { servers, witness, lacks },
+                    Witness::Host(host) => Loss::BehindHost { servers, host, lacks },
+                }));
+            }
+        }
+        let has_begun = || self.own_logs().any(|(&log, servers)| ends(log, servers).any(|end| end.index > 0));
+        if self.confirmed.is_listening() && has_begun() { Err(Obstacle::Listening) } else { Ok(()) }
+    }
+
+    /// Whether one of a log's servers has an entry that was committed, or may have it among its parked logs.
+    fn is_held(&self, servers: &[NodeId], log: Publisher, named: EntryId) -> bool {
+        self.heard(servers).any(|(_, answer)| match answer.history.logs.get(&log) {
+            Some(own) => own.end >= named && own.end.index >= named.index,
+            None => answer.holdings.has_parked_logs,
+        })
+    }
+
+    fn successions(&self) -> impl Iterator<Item = &Succession> {
+        self.answers.values().flat_map(|answer| &answer.testimony.successions)
+    }
+
+    fn is_undone(&self, succession: &Succession) -> bool {
+        self.answers.values().any(|answer| succession.is_undone_by(answer.history))
     }
 
     fn own_logs(&self) -> impl Iterator<Item = (&Publisher, &Vec<NodeId>)> {
@@ -189,13 +264,10 @@ impl RollCall<'_> {
 
     /// The branch that the server is to begin once it may go on, for the logs of which another server is starting too.
     pub(super) fn branch(&self) -> Option<Branch> {
-        // One that is excused may have moved meanwhile, and would not be of another history for that.
-        let seats = BTreeMap::from_iter(self.excused().map(|third| (third, Incarnation(u32::MAX))));
-        let (present, mut branch) = (3 - seats.len(), Branch { starts: BTreeMap::new(), seats, is_taken: false });
+        let mut branch = Branch { starts: BTreeMap::new(), seats: BTreeMap::new(), is_taken: false };
         for &log in self.answers[&self.me].history.logs.keys() {
             let replicas = || self.answers.iter().filter(|(_, answer)| answer.history.logs.contains_key(&log));
-            if replicas().count() == present
-                && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
+            if replicas().count() == 3 && replicas().filter(|(_, answer)| answer.stage <= Stage::Starting).count() >= 2
             {
                 let ends = || replicas().map(|(_, answer)| answer.history.logs[&log]);
                 let (term, furthest) = ends().map(|it| it.term).max().zip(ends().map(|it| it.end).max())?;
@@ -208,17 +280,13 @@ impl RollCall<'_> {
 
     /// A log that its own catalog lacks is taken to be of the `members` of its set. Only the cut log's servers hear of others.
     fn find_loss(&self, members: &[NodeId], cut_servers: &[NodeId]) -> Option<Loss> {
-        let cut = self.heard(cut_servers).map(|(_, answer)| answer.holdings.cut).max()?;
+        let cut = self.heard(cut_servers).map(|(_, answer)| answer.holdings.cut.map_or(Cut(0), |it| it.cut)).max()?;
         let catalog = self.heard(cut_servers).map(|(_, answer)| answer.holdings.catalog).max()?;
         let servers_of = |log| self.servers.get(&log).map_or(members, Vec::as_slice);
         let is_held = |log, named: EntryId| {
             // Its catalog is behind, and that log's servers check it.
             let is_unknown = cut_servers.contains(&self.me) && !self.servers.contains_key(&log);
-            is_unknown
-                || self.heard(servers_of(log)).any(|(_, answer)| match answer.history.logs.get(&log) {
-                    Some(own) => own.end >= named && own.end.index >= named.index,
-                    None => answer.holdings.has_parked_logs,
-                })
+            is_unknown || self.is_held(servers_of(log), log, named)
         };
         // A server that has only heard of a branch may have it by now, but nothing that came after it.
         let is_lost = |branch: &&Branch| {
@@ -251,9 +319,9 @@ impl RollCall<'_> {
         });
         // Only the cut log's servers hear every set, and so every branch that shows a caller to be a leftover.
         let lost_move = || {
-            let is_undone = |it: &Succession| self.answers.values().any(|answer| it.is_undone_by(answer.history));
-            let mut told = self.answers.values().flat_map(|answer| &answer.testimony.successions);
-            let lost = told.find(|it| cut_servers.contains(&self.me) && it.catalog > catalog && !is_undone(it))?;
+            let lost = self
+                .successions()
+                .find(|it| cut_servers.contains(&self.me) && it.catalog > catalog && !self.is_undone(it))?;
             let servers = self.heard(cut_servers).map(|(server, _)| server).collect();
             Some(Loss::Moved { servers, server: lost.server, host: lost.address.host.clone() })
         };
@@ -278,7 +346,7 @@ impl RollCall<'_> {
     }
 
     /// Whether a server is known to have run in another folder since it ran in this one, as in a copy that was resealed. One of an
-    /// earlier format does not say when that was, but lacks the branch that its server has taken since. Nor does it name its
+    /// earlier format does not say when that was, but lacks the branch that its server has begun since. Nor does it name its
     /// server, so of two with one id only one counts.
     pub(super) fn is_outdated(&self, server: NodeId) -> bool {
         let Answer { last_tenure, incarnation, folder, .. } = self.answers[&server];
@@ -287,12 +355,13 @@ impl RollCall<'_> {
         if last_tenure.is_none() && self.answers.iter().any(has_same_id) {
             return true;
         }
-        self.answers.values().any(|&Answer { known, history, .. }| {
+        self.answers.values().any(|&Answer { known, history, branched, .. }| {
             // The witness may have stopped between its first entry in a branch and marking that as taken.
             let is_used = |branch: &Branch| branch.is_taken || history.is_beyond(branch);
             let is_its = |branch: &Branch| is_used(branch) && branch.seats.get(&server) == Some(&incarnation);
             match last_tenure {
                 Some(_) => known.of(server) > last_tenure,
+                None if branched.get(&server) == Some(&incarnation) => true,
                 None => history.branches.iter().flat_map(|all| all.values()).any(is_its),
             }
         })
@@ -311,44 +380,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pair_is_enough_unless_a_partner_is_unsealed_or_the_third_has_more() {
-        let [me, partner, third] = [0, 1, 2].map(NodeId);
-        let (pair, servers) =
-            (Pair { partner, own: 1, theirs: 2 }, [(Publisher::Cuts, vec![me, partner, third])].into());
-        let (damaged, known, testimony) = Default::default();
-        let history = |index| {
-            let end = LogEnd { end: EntryId { term: 1, index }, committed: 0, term: 1 };
-            History { logs: [(Publisher::Cuts, end)].into(), ..History::default() }
-        };
-        for (ends, seal, is_enough) in
-            [([4, 5, 5], Seal::Intact, true), ([4, 5, 6], Seal::Intact, false), ([4, 5, 3], Seal::Missing, false)]
-        {
-            let (histories, pairs) = (ends.map(history), [Some(pair), Some(pair.mirrored(me)), None]);
-            let answer = |server: NodeId| Answer {
-                folder: FolderId(server.0 as _),
-                seal: if server == partner { seal } else { Seal::Intact },
-                damaged: &damaged,
-                incarnation: Incarnation(0),
-                stage: Stage::Starting,
-                last_tenure: None,
-                known: &known,
-                pair: pairs[server.0],
-                history: &histories[server.0],
-                holdings: Holdings::default(),
-                testimony: &testimony,
-            };
-            let answers = [me, partner, third].map(|server| (server, answer(server))).into();
-            assert_eq!(RollCall { me, servers: &servers, answers }.is_enough(pair), is_enough, "{ends:?}");
-        }
-    }
-
-    #[test]
     fn a_folder_of_an_earlier_format_is_outdated_once_a_mate_has_an_entry_in_their_branch() {
         let [old, witness] = [0, 1].map(NodeId);
         let start = EntryId { term: 1, index: 5 };
         let seats = BTreeMap::from([old, witness].map(|server| (server, Incarnation(0))));
         let branch = Branch { starts: [(Publisher::Cuts, start)].into(), seats: seats.clone(), is_taken: false };
-        let (damaged, known, testimony, servers, none) = Default::default();
+        let (damaged, known, testimony, servers, none, branched) = Default::default();
         for (end, is_outdated) in [(start, false), (EntryId { term: 2, index: 6 }, true)] {
             let logs = [(Publisher::Cuts, LogEnd { end, committed: 5, term: end.term })].into();
             let history =
@@ -359,15 +396,18 @@ mod tests {
                 damaged: &damaged,
                 incarnation: Incarnation(0),
                 stage: Stage::Starting,
+                has_first_tenure: false,
+                branched: &branched,
                 last_tenure: None,
                 known: &known,
-                pair: None,
                 history,
                 holdings: Holdings::default(),
                 testimony: &testimony,
             };
             let answers = [(old, answer(0, &none)), (witness, answer(1, &history))].into();
-            assert_eq!(RollCall { me: old, servers: &servers, answers }.is_outdated(old), is_outdated);
+            let roll_call =
+                RollCall { me: old, servers: &servers, answers, hosts: None, confirmed: &ConfirmedWrites::default() };
+            assert_eq!(roll_call.is_outdated(old), is_outdated);
         }
     }
 }

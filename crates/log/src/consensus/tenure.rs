@@ -41,10 +41,11 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    /// A tenure for this process, unless the `latest` is that of a later incarnation.
-    pub(super) fn after(io: &mut dyn Io, latest: Option<Tenure>) -> Option<Tenure> {
+    /// A tenure for this process, unless the `latest` is that of a later incarnation. It is also above the folder's `own`
+    /// last one, of which the mates may yet hear. They would then take the folder for an outdated copy.
+    pub(super) fn after(io: &mut dyn Io, latest: Option<Tenure>, own: Option<Tenure>) -> Option<Tenure> {
         let clock = io.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let number = latest.map_or(clock, |latest| clock.max(latest.number + 1));
+        let number = latest.into_iter().chain(own).map(|earlier| earlier.number + 1).fold(clock, u64::max);
         Some(Tenure { incarnation: io.incarnation(), number, nonce: io.random() }).filter(|&new| Some(new) > latest)
     }
 }

@@ -60,8 +60,7 @@ impl Transfer {
         self.next = chunk.next;
         if self.next.is_none() {
             let (snapshot, heap) = (self.snapshot.clone(), Heap::new(self.files.clone(), io.random()));
-            self.loading =
-                Some(Job::start(io, move || snapshot.sync().and_then(|()| Ok(snapshot.read(Some(heap))?.state))));
+            self.loading = Some(Job::start(io, move || snapshot.sync().and_then(|()| Ok(snapshot.load(heap)?.state))));
         }
         Ok(true)
     }

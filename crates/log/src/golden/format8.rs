@@ -42,6 +42,7 @@ pub(super) fn commands() -> Vec<Command> {
 pub(super) fn cuts() -> Vec<CutEntry> {
     let failure = Failure {
         tenant: None,
+        others: [].into(),
         epoch: EPOCH,
         cut: Cut(3),
         relation: "depth".into(),

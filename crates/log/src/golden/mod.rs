@@ -30,14 +30,15 @@ use cutwater_protocol::{
 use cutwater_rows::{ChangesBuilder, Sign, Type, Value};
 use cutwater_runtime::{Disk, simulated::SimulatedDisk};
 use cutwater_topology::{
-    Declaration, FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RelationTable, RevisionId,
-    SourceId, ViewId,
+    CatalogStamp, Declaration, FORMAT, OLDEST_FORMAT, OLDEST_SPOKEN_FORMAT, ProgramId, Publisher, RelationTable,
+    RevisionId, SourceId, ViewId,
 };
 
 use crate::{
     heap::Heap,
     machine::{
-        Begins, CutEntry, Effects, Head, LogEntry, State, declaration, decode_entry, encode_entry, mark_entry, slices,
+        Begins, CutEntry, Effects, Head, LogEntry, State, declaration, decode_entry, encode_entry, fence_entry,
+        mark_entry, slices,
     },
     storage::{Checkpoint, Entry, EntryRange, Image, LogFiles, LogStore, Snapshot, Vote, Wal},
 };
@@ -47,6 +48,7 @@ const LOGS: [(&str, Publisher); 3] =
 const VOTE: Vote = Vote { term: 300, candidate: 2 };
 const EPOCH: Epoch = Epoch { began: 1_800_000_000_000, nonce: u64::MAX - 1 };
 const MARK_ENTRY: [u8; 5] = [5, 0x4d, 0x3c, 0x2b, 0x1a];
+const STAMP: CatalogStamp = CatalogStamp { cluster: [0xc1, 0xc2, 0xc3, 0xc4], version: 300 };
 const WAL: &str = "all.00000000000000000000.ahead";
 const ARCHIVE: &str = "log.00000000000000000001.entries";
 const ROWS: &str = "log.00000000000000000001.rows";
@@ -135,6 +137,13 @@ fn conditional() -> Batch {
     batch.finish(Header::default())
 }
 
+fn stamped() -> Batch {
+    let mut batch = BatchBuilder::default();
+    batch.catalog = Some(STAMP);
+    batch.end_transaction();
+    batch.finish(Header::default())
+}
+
 /// The transactions, each in the form of format 3, and then the batches.
 fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
     let old = |each: Transaction| {
@@ -146,6 +155,8 @@ fn source_entries(format: u32) -> impl Iterator<Item = Bytes> {
         of_an_instance().into_parts().1,
         with_notes().into_parts().1,
         conditional().into_parts().1,
+        stamped().into_parts().1,
+        fence_entry(STAMP),
     ])
 }
 
@@ -212,7 +223,7 @@ fn commands(format: u32) -> Vec<Command> {
         commands.extend(format8::commands());
     }
     if format >= 10 {
-        commands.extend(subscriptions::commands());
+        commands.extend(subscriptions::commands(format));
     }
     commands
 }
@@ -222,6 +233,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     let heads = vec![(0, head(200)), (1, head(300))];
     let failure = Failure {
         tenant: None,
+        others: [].into(),
         epoch: EPOCH,
         cut: Cut(2),
         relation: "depth".into(),
@@ -238,6 +250,7 @@ fn cuts(format: u32) -> Vec<CutEntry> {
             lagging: true,
             expectations: None,
             is_earlier: false,
+            marks_11: false,
         },
         CutEntry { begins: Begins::Branch(BranchId(u64::MAX - 2)), time: EPOCH.began + 36, ..CutEntry::default() },
         CutEntry { begins: Begins::Failure(ProgramId(300), failure), ..CutEntry::default() },
@@ -252,6 +265,9 @@ fn cuts(format: u32) -> Vec<CutEntry> {
     if format >= 10 {
         let cause = cutwater_protocol::Cause { source: SourceId(0), meta: Some(r#"{"user":"Zoë"}"#.into()) };
         cuts.push(CutEntry { begins: Begins::Alone(cause), heads: vec![(1, head(301))], ..CutEntry::default() });
+    }
+    if format >= 11 {
+        cuts.push(CutEntry { begins: Begins::Permit(ProgramId(300), 2, Cut(3)), ..CutEntry::default() });
     }
     cuts
 }
@@ -379,13 +395,14 @@ fn entries_of_every_format_decode_to_the_same_values() {
             assert_same(decode_entry::<T>(entry), &samples[number]);
         }
     }
-    for stored in golden() {
-        let newer = [of_an_instance(), with_notes(), conditional()];
+    for (format, stored) in (OLDEST_FORMAT..).zip(golden()) {
+        let newer = [of_an_instance(), with_notes(), conditional(), stamped()];
         let samples = Vec::from_iter(transactions().into_iter().map(Batch::from).chain(batches(FORMAT)));
         for (number, entry) in entries_of(&stored, "source").enumerate() {
             match samples.get(number) {
                 Some(batch) => assert_same(Batch::decode(entry.clone()).unwrap().transactions(), batch.transactions()),
                 None if entry[0] == MARK_ENTRY[0] => assert_eq!(entry[..], MARK_ENTRY),
+                None if *entry == fence_entry(STAMP) => {}
                 None if number > samples.len() => {
                     assert_eq!(Batch::decode(entry.clone()).unwrap(), newer[number - samples.len() - 2])
                 }
@@ -393,7 +410,7 @@ fn entries_of_every_format_decode_to_the_same_values() {
             }
         }
         check(&stored, "registry", commands(FORMAT));
-        let is_earlier = golden().last().is_some_and(|latest| latest != stored);
+        let is_earlier = format < 10;
         check(&stored, "cuts", cuts(FORMAT).into_iter().map(|entry| CutEntry { is_earlier, ..entry }).collect());
     }
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use cutwater_protocol::{
-    Cut, Position,
+    Cut, Position, QueryId,
     log::{
-        Command, QueryVersion, Registration,
+        AnswerId, Command, GapAnswerPiece, QueryVersion, Registration,
         subscriptions::{Acknowledged, Action, SubscriptionCommand},
     },
 };
@@ -13,7 +13,7 @@ use cutwater_protocol::{
 use super::EPOCH;
 
 /// They leave one with a lease, a cursor, a held diff and a query that has been deleted.
-pub(super) fn commands() -> Vec<Command> {
+pub(super) fn commands(format: u32) -> Vec<Command> {
     let (tenant, name) = (|| "beta".to_owned(), || "q".to_owned());
     let on = |name: &str, action| {
         Command::Subscription(SubscriptionCommand {
@@ -31,7 +31,7 @@ pub(super) fn commands() -> Vec<Command> {
         unchanged_since: Cut(8000),
         behind: [0, u64::MAX - 4].map(cutwater_protocol::BehindDigest),
     };
-    vec![
+    let mut commands = vec![
         Command::RegisterWithin {
             registration: Registration { tenant: tenant(), name: name(), text: name(), views: Vec::new() },
             quota: 10,
@@ -45,5 +45,31 @@ pub(super) fn commands() -> Vec<Command> {
         on("kept", Action::Release(EPOCH, Cut(9001))),
         on("kept", Action::Hold(EPOCH, Cut(9002))),
         Command::SealAbove { epoch: EPOCH, cut: Cut(600), floor: Position(4) },
-    ]
+    ];
+    if format >= 11 {
+        let acked = Acknowledged { cursor: (EPOCH, Cut(9001)), ..acked };
+        let positions = vec![(Cut(600), Position(4)), (Cut(900), Position(300))];
+        commands.push(on("kept", Action::AcknowledgeCursor { acked, macs: [u64::MAX - 5, 6], lease: None }));
+        let cursor = (EPOCH, Cut(9001), acked.behind[1]);
+        commands.push(Command::AcknowledgeCursor {
+            tenant: tenant(),
+            names: vec![name()],
+            cursor,
+            registry: Position(300),
+        });
+        commands.push(Command::SealCuts { epoch: EPOCH, cut: Cut(900), floor: Position(4), positions });
+        commands.push(Command::RecordIssue { subject: "tenant:acme".to_owned(), time: 1_800_000_000_000 });
+        let answer = AnswerId { tenant: tenant(), query: QueryId(1), epoch: EPOCH, cut: Cut(950) };
+        let piece = GapAnswerPiece {
+            answer,
+            since: Cut(940),
+            size: 4,
+            offset: 0,
+            bytes: "rows".into(),
+            quota: 1000,
+            capacity: 1000,
+        };
+        commands.push(Command::SaveGapAnswer(piece, "note".into()));
+    }
+    commands
 }

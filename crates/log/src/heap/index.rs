@@ -20,6 +20,7 @@ struct Part {
 }
 
 fn slot(hash: u64, id: RowId) -> u64 {
+    debug_assert!(id.0 + 1 < 1 << ID_BITS, "no segment has a number that large");
     hash >> ID_BITS << ID_BITS | (id.0 + 1)
 }
 

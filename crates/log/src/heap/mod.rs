@@ -12,6 +12,8 @@
 //! The replicas of a log have the same rows, but not in the same order.
 
 mod index;
+mod loading;
+mod repair;
 mod segment;
 mod segments;
 #[cfg(test)]
@@ -25,11 +27,15 @@ use foldhash::quality::RandomState;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::segment::{SEGMENT_BLOCKS, SavedSegment, Segment};
 use self::{
     index::Index,
     segment::{SEGMENT_BYTES, records},
     segments::{RowId, Segments},
+};
+pub(crate) use self::{
+    loading::Loader,
+    repair::{Fate, Hidden, Suspects},
+    segment::{SavedSegment, Segment},
 };
 use crate::storage::LogFiles;
 
@@ -124,6 +130,24 @@ impl Table {
     fn hash(&mut self, row: Row<'_>) -> u64 {
         self.hasher.hash_one(identity(&self.key, row, &mut self.keys[0]))
     }
+
+    /// Finds the row with the same [identity] as one that has this hash, and shows its record to `take`.
+    fn find<T>(
+        &mut self,
+        segments: &mut Segments,
+        hash: u64,
+        row: Row<'_>,
+        take: impl FnOnce(&[u8]) -> T,
+    ) -> io::Result<Option<(RowId, T)>> {
+        let Table { key, index, keys: [own, other], .. } = self;
+        for candidate in index.candidates(hash) {
+            let record = segments.read(candidate)?;
+            if identity(key, row_in(record), other) == identity(key, row, own) {
+                return Ok(Some((candidate, take(record))));
+            }
+        }
+        Ok(None)
+    }
 }
 
 /// What no two rows of a table share: the key, or without one the whole row.
@@ -165,24 +189,26 @@ impl Heap {
         mut changed: impl FnMut(Sign, Row<'_>),
     ) -> io::Result<()> {
         let id = TableId::new(relation, key);
-        let Table { key, index, rows, hasher, keys: [own, other] } =
-            self.tables.entry(id).or_insert_with(|| Table::new(key, 0));
-        let sought = identity(key, row, own);
-        let (hash, mut gone) = (hasher.hash_one(sought), None);
-        for candidate in index.candidates(hash) {
-            let record = self.segments.read(candidate)?;
-            let (old, bytes) = (row_in(record), record.len());
-            if identity(key, old, other) != sought {
-                continue;
+        let table = self.tables.entry(id).or_insert_with(|| Table::new(key, 0));
+        let hash = table.hash(row);
+        let found = table.find(&mut self.segments, hash, row, |record| {
+            let old = row_in(record);
+            let goes = if sign == Sign::Insert { old != row } else { key.is_none() || matches(old) };
+            goes.then(|| {
+                changed(Sign::Delete, old);
+                (id.digest(old), record.len())
+            })
+        })?;
+        let Table { index, rows, .. } = table;
+        let gone = match found {
+            None => None,
+            Some((_, None)) => return Ok(()),
+            Some((old, Some((digest, bytes)))) => {
+                (self.digest, *rows) = (self.digest.wrapping_sub(digest), *rows - 1);
+                self.segments.remove(old, bytes);
+                Some(old)
             }
-            if if sign == Sign::Insert { old == row } else { key.is_some() && !matches(old) } {
-                return Ok(());
-            }
-            changed(Sign::Delete, old);
-            (self.digest, *rows, gone) = (self.digest.wrapping_sub(id.digest(old)), *rows - 1, Some(candidate));
-            self.segments.remove(candidate, bytes);
-            break;
-        }
+        };
         match (sign, gone) {
             (Sign::Delete, None) => {}
             (Sign::Delete, Some(old)) => index.remove(hash, old),
@@ -210,6 +236,17 @@ impl Heap {
         Ok(())
     }
 
+    /// Inserts all rows of another heap.
+    pub(crate) fn insert_all(&mut self, other: &Heap) -> io::Result<()> {
+        for run in other.segments.iter().flat_map(|(_, segment)| segment.clone().runs(RUN_BYTES)) {
+            for (table, row, _) in records(&run?.records) {
+                self.change((table.relation(), other.tables[&table].key.as_ref()), Sign::Insert, row, |_, _| {})?;
+            }
+            self.tidy(0)?;
+        }
+        Ok(())
+    }
+
     /// Gives a relation that has no rows its key.
     pub(crate) fn add_table(&mut self, (relation, key): (usize, Key<'_>)) {
         self.tables.insert(TableId::new(relation, key), Table::new(key, 0));
@@ -226,6 +263,7 @@ impl Heap {
         // An entry before this one may yet replace the table.
         if let Some(table) = self.tables.get_mut(&id).filter(|table| table.key.as_ref() == key) {
             self.announced.push((id, table.hash(row)));
+            self.segments.announced_bytes += row.as_bytes().len();
         }
         if self.announced.len() == LOOKUP_BATCH {
             self.would_wait = !self.prefetch();
@@ -288,33 +326,6 @@ impl Heap {
         Frozen { contents: Contents { tables, bytes: self.bytes(), digest: self.digest }, segments: segments.collect() }
     }
 
-    /// Readies an empty heap for the rows of a snapshot.
-    pub(crate) fn expect(&mut self, contents: &Contents) {
-        self.tables = contents.tables.iter().map(|(&id, (key, rows))| (id, Table::new(key.as_ref(), *rows))).collect();
-    }
-
-    /// Copies in some of those.
-    pub(crate) fn load(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let ids = Vec::from_iter(records(bytes).map(|(table, row, _)| self.segments.append(table, row)));
-        self.index_all(bytes, ids.into_iter());
-        self.tidy(0)
-    }
-
-    /// Takes some of those where they lie.
-    pub(crate) fn adopt(&mut self, segment: Segment) -> io::Result<()> {
-        let number = self.segments.add(segment);
-        for run in self.segments.get(number).clone().runs(RUN_BYTES) {
-            let run = run?;
-            self.index_all(&run.records, run.places.iter().map(|&place| RowId::new(number, place)));
-        }
-        let small = self.segments.iter().filter(|(_, segment)| segment.size() < SMALL_SEGMENT_BYTES);
-        let small = Vec::from_iter(small.map(|(number, _)| (number, 0)));
-        if small.len() > SMALL_SEGMENTS {
-            self.cleaning = small;
-        }
-        Ok(())
-    }
-
     /// The rows that are wanted, as inserts, a few of one relation at a time.
     pub(crate) fn rows(
         &self,
@@ -344,20 +355,6 @@ impl Heap {
 
     pub(crate) fn digest(&self) -> u64 {
         self.digest
-    }
-
-    fn index_all(&mut self, bytes: &[u8], ids: impl Iterator<Item = RowId>) {
-        let (rows, mut hashes) = (Vec::from_iter(records(bytes).zip(ids)), Vec::new());
-        for batch in rows.chunk_by(|one, other| one.0.0 == other.0.0).flat_map(|same| same.chunks(LOOKUP_BATCH)) {
-            let table = self.tables.get_mut(&batch[0].0.0).expect("a snapshot lists the tables of its rows");
-            hashes.splice(.., batch.iter().map(|&((_, row, _), _)| table.hash(row)));
-            table.index.touch(hashes.iter().copied());
-            for (&((table_id, row, _), id), &hash) in batch.iter().zip(&hashes) {
-                table.index.insert(hash, id);
-                self.digest = self.digest.wrapping_add(table_id.digest(row));
-            }
-            table.rows += batch.len() as u64;
-        }
     }
 
     fn write(&mut self) -> io::Result<()> {

@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{RUN_BYTES, TableId};
-use crate::storage::{LogFiles, RowFile, malformed};
+use crate::storage::{LogFiles, RowFile, is_damage, malformed};
 
 /// A block ends with so many rows, or with the one that takes it to this size. To find a row is to read and check its block.
 pub(super) const BLOCK_ROWS: usize = u16::BITS as usize;
 const BLOCK_BYTES: usize = if IS_CRAMPED { 32 } else { kib(1) };
 /// A segment ends with so many blocks, or with the one that takes it to this size.
-pub(crate) const SEGMENT_BLOCKS: usize = 1 << 15;
+pub(super) const SEGMENT_BLOCKS: usize = if IS_CRAMPED { 8 } else { SEGMENT_BYTES / BLOCK_BYTES };
 pub(super) const SEGMENT_BYTES: usize = if IS_CRAMPED || cfg!(test) { kib(256) } else { mib(32) };
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 
@@ -52,6 +52,13 @@ pub(crate) struct SavedSegment {
     dead_bytes: u64,
 }
 
+impl SavedSegment {
+    /// As [`Segment::is_oversized`].
+    pub(crate) fn is_oversized(&self) -> bool {
+        self.blocks.len() > SEGMENT_BLOCKS
+    }
+}
+
 /// The live rows of some consecutive blocks.
 #[derive(Default)]
 pub(crate) struct Run {
@@ -60,6 +67,18 @@ pub(crate) struct Run {
     pub(super) places: Vec<usize>,
     /// The next block that has any.
     pub(crate) next: Option<usize>,
+}
+
+impl Run {
+    /// Whether its rows lie beyond those that ids can name. No run has both kinds.
+    pub(crate) fn is_hidden(&self) -> bool {
+        self.reach() > 0
+    }
+
+    /// How many segments further the id of its last row would point.
+    pub(crate) fn reach(&self) -> usize {
+        self.places.last().map_or(0, |place| place / BLOCK_ROWS / SEGMENT_BLOCKS)
+    }
 }
 
 /// The table and the row of each of some records, and the record itself.
@@ -77,6 +96,28 @@ impl Segment {
 
     /// Fails with `InvalidData` if its file is missing or cut short.
     pub(crate) fn open(files: &LogFiles, saved: SavedSegment) -> io::Result<Segment> {
+        let segment = Segment::open_unchecked(files, saved)?;
+        match &segment.file {
+            Some((shared, file)) if file.size() < segment.written as u64 => {
+                Err(malformed(format!("{} is missing or cut short", shared.name)))
+            }
+            _ => Ok(segment),
+        }
+    }
+
+    /// The same without the rows of the blocks that are damaged or missing.
+    pub(crate) fn open_remains(files: &LogFiles, saved: SavedSegment) -> io::Result<Segment> {
+        let mut segment = Segment::open_unchecked(files, saved)?;
+        let size = segment.file.as_ref().map_or(0, |(_, file)| file.size());
+        for block in 0..segment.ends.len() {
+            if u64::from(segment.ends[block]) > size || segment.read_block(block).is_err() {
+                segment.live[block] = 0;
+            }
+        }
+        Ok(segment)
+    }
+
+    fn open_unchecked(files: &LogFiles, saved: SavedSegment) -> io::Result<Segment> {
         let SavedSegment { id, blocks, live_bytes, dead_bytes } = saved;
         let ends = Vec::from_iter(blocks.iter().scan(0, |end, (length, _)| {
             *end += length;
@@ -85,9 +126,6 @@ impl Segment {
         let live = blocks.iter().map(|&(_, bits)| u16::from_le_bytes(bits)).collect();
         let (shared, written) = (files.row_file(id), ends.last().map_or(0, |&end| end as usize));
         let file = files.disk.open(&shared.name)?;
-        if file.size() < written as u64 {
-            return Err(malformed(format!("{} is missing or cut short", shared.name)));
-        }
         Ok(Segment { file: Some((shared, file)), ends, live, written, live_bytes, dead_bytes, ..Segment::new(id) })
     }
 
@@ -110,7 +148,12 @@ impl Segment {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.open_rows == 0 && (self.ends.len() == SEGMENT_BLOCKS || self.size() >= SEGMENT_BYTES)
+        self.open_rows == 0 && (self.ends.len() >= SEGMENT_BLOCKS || self.size() >= SEGMENT_BYTES)
+    }
+
+    /// Whether it has more blocks than ids can name, as version 0.6.0 may have left it.
+    pub(super) fn is_oversized(&self) -> bool {
+        self.ends.len() > SEGMENT_BLOCKS
     }
 
     /// Adds a row. Gives its place, and the size of its record.
@@ -201,6 +244,18 @@ impl Segment {
         Ok(Run { records: kept, places, next })
     }
 
+    /// The records of the dead rows of a written block, by their places. Damage among dead rows is no error, and gives none.
+    pub(super) fn dead_records(&self, block: usize) -> io::Result<[Vec<u8>; BLOCK_ROWS]> {
+        let bytes = match (block < self.ends.len()).then(|| self.read_block(block)) {
+            Some(Err(error)) if is_damage(&error) => Bytes::new(),
+            read => read.transpose()?.unwrap_or_default(),
+        };
+        let mut records = records(&bytes);
+        Ok(std::array::from_fn(|row| {
+            records.next().filter(|_| self.live[block] >> row & 1 == 0).map_or_else(Vec::new, |it| it.2.to_vec())
+        }))
+    }
+
     /// Fails with `InvalidData` if a block with a live row is damaged.
     pub(crate) fn check(&self) -> io::Result<()> {
         let mut next = Some(0);
@@ -217,13 +272,18 @@ impl Segment {
         let Some(first) = next_live(from) else { return Ok(None) };
         let start = self.span(first).start;
         let end = self.live.len().min(self.ends.partition_point(|&end| (end as usize) < start + bytes) + 1);
+        let end = if first < SEGMENT_BLOCKS { end.min(SEGMENT_BLOCKS) } else { end };
         let in_file = start..self.span(end - 1).end.min(self.written);
-        let read = if in_file.is_empty() { Bytes::new() } else { self.read(in_file)? };
+        // If that fails, the blocks are read one by one, as a bad sector among dead rows must not matter.
+        let read = if in_file.is_empty() { None } else { self.read(in_file).ok() };
         for block in (first..end).filter(|&block| self.live[block] != 0) {
             let span = self.span(block);
-            match self.unwritten_block(block) {
-                Some(records) => visit(block, records),
-                None => visit(block, &self.checked(block, read.slice(span.start - start..span.end - start))?),
+            match (self.unwritten_block(block), &read) {
+                (Some(records), _) => visit(block, records),
+                (None, Some(read)) => {
+                    visit(block, &self.checked(block, read.slice(span.start - start..span.end - start))?)
+                }
+                (None, None) => visit(block, &self.read_block(block)?),
             }
         }
         Ok(next_live(end))

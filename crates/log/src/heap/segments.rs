@@ -15,6 +15,8 @@ use crate::storage::LogFiles;
 /// So many bits hold an id plus one. They suffice for 4 TiB of rows.
 pub(super) const ID_BITS: u32 = 36;
 const SEGMENT_ROWS: usize = SEGMENT_BLOCKS * BLOCK_ROWS;
+/// No more is prefetched than this, beyond the size of the changes themselves. The other rows are read as they change.
+const PREFETCHED_BYTES: usize = cutwater_runtime::mib(8);
 
 /// The number of a segment, and a place in it. A number is used again once its segment is gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +24,7 @@ pub(super) struct RowId(pub(super) u64);
 
 impl RowId {
     pub(super) fn new(segment: usize, place: usize) -> RowId {
+        assert!(place < SEGMENT_ROWS, "a row's id would be one of the next segment");
         RowId((segment * SEGMENT_ROWS + place) as u64)
     }
 
@@ -46,7 +49,7 @@ impl RowId {
 pub(super) struct Segments {
     /// By their numbers. A checkpoint shares each until it changes.
     all: Vec<Option<Arc<Segment>>>,
-    /// The one that takes new rows.
+    /// The one that takes new rows, unless it is full.
     open: Option<usize>,
     next_file: u64,
     pub(super) live_bytes: u64,
@@ -55,6 +58,8 @@ pub(super) struct Segments {
     pub(super) appended_bytes: usize,
     /// The records that have been prefetched, and where each lies among them.
     prefetched: (Vec<u8>, HashMap<RowId, Range<usize>>),
+    /// The size of the changes that they are for.
+    pub(super) announced_bytes: usize,
     /// The block that was read last, as rows that came together often go together.
     last_block: Option<((usize, usize), Bytes)>,
 }
@@ -107,13 +112,12 @@ impl Segments {
     }
 
     pub(super) fn append(&mut self, table: TableId, row: Row<'_>) -> RowId {
-        let number = self.open.unwrap_or_else(|| {
+        let number = self.open.filter(|&open| !self.get(open).is_full()).unwrap_or_else(|| {
             self.next_file = self.next_file.wrapping_add(1);
             self.add(Segment::new(self.next_file))
         });
-        let segment = self.get_mut(number);
-        let (place, bytes) = segment.append(table, row);
-        self.open = (!segment.is_full()).then_some(number);
+        let (place, bytes) = self.get_mut(number).append(table, row);
+        self.open = Some(number);
         self.live_bytes += bytes as u64;
         self.appended_bytes += bytes;
         RowId::new(number, place)
@@ -124,6 +128,13 @@ impl Segments {
         self.get_mut(id.segment()).remove(id.place(), bytes);
         self.live_bytes -= bytes as u64;
         self.dead_bytes += bytes as u64;
+    }
+
+    /// Corrects a segment that has counted so many of its dead bytes as live.
+    pub(super) fn count_as_dead(&mut self, number: usize, bytes: u64) {
+        let segment = self.get_mut(number);
+        (segment.live_bytes, segment.dead_bytes) = (segment.live_bytes - bytes, segment.dead_bytes + bytes);
+        (self.live_bytes, self.dead_bytes) = (self.live_bytes - bytes, self.dead_bytes + bytes);
     }
 
     /// The record of a row.
@@ -140,11 +151,14 @@ impl Segments {
         Ok(id.record_in(&self.last_block.insert((id.block(), records)).1))
     }
 
-    /// Keeps a row at hand if that takes no wait for the disk. Otherwise it asks the disk for it, and returns false.
+    /// Keeps a row at hand if there is room and that takes no wait for the disk, which it otherwise asks. Returns whether it has.
     pub(super) fn prefetch(&mut self, id: RowId) -> bool {
         let block = id.block().1;
         if self.get(id.segment()).unwritten_block(block).is_some() || self.prefetched.1.contains_key(&id) {
             return true;
+        }
+        if self.prefetched.0.len() > PREFETCHED_BYTES + self.announced_bytes {
+            return false;
         }
         if self.last_block.as_ref().is_none_or(|(last, _)| *last != id.block()) {
             self.last_block = self.get(id.segment()).cached_block(block).map(|records| (id.block(), records));
@@ -157,7 +171,7 @@ impl Segments {
     }
 
     pub(super) fn forget_reads(&mut self) {
-        (self.prefetched, self.last_block) = Default::default();
+        (self.prefetched, self.announced_bytes, self.last_block) = Default::default();
     }
 
     /// Writes all whole blocks, and returns whether there was room. What finds none stays in memory.

@@ -12,7 +12,10 @@ use cutwater_runtime::{Disk, Instant, simulated::SimulatedDisk};
 use cutwater_topology::{FORMAT, Publisher, SourceId};
 use fastrand::Rng;
 
-use super::{Heap, SLACK_BYTES};
+use super::{
+    Heap, SLACK_BYTES,
+    segment::{BLOCK_ROWS, SEGMENT_BLOCKS, SEGMENT_BYTES},
+};
 use crate::{
     machine::State,
     storage::{Checkpoint, LogFiles, LogStore, Snapshot, is_damage},
@@ -99,6 +102,19 @@ impl Replica {
             assert!(changed.into_iter().eq(expected.into_iter().flatten()));
         }
         heap.tidy(50 * count)
+    }
+
+    /// Changes some rows of one size, each of which must take effect.
+    fn change_each(&mut self, sign: Sign, numbers: std::ops::Range<usize>, bytes: usize) {
+        for number in numbers {
+            let (row, mut changes) = (Row::encode([(number as i64).into(), Value::Symbol(&vec![b'c'; bytes])]), 0);
+            self.state.heap_mut().unwrap().change((0, None), sign, Row::from_bytes(&row), |_, _| changes += 1).unwrap();
+            assert_eq!(changes, 1, "{sign:?} of row {number}");
+            match sign {
+                Sign::Insert => self.model.insert((0, row.clone()), row),
+                Sign::Delete => self.model.remove(&(0, row)),
+            };
+        }
     }
 
     fn clear(&mut self, relation: usize) -> io::Result<()> {
@@ -263,4 +279,47 @@ fn rows_that_found_no_room_need_none_once_they_are_deleted() {
     assert!(replica.store.checkpoints().is_empty());
     (0..3).try_for_each(|relation| replica.clear(relation)).and_then(|()| replica.checkpoint()).unwrap();
     assert_eq!(replica.store.checkpoints().len(), 1);
+}
+
+/// Bug 292. Short rows fill a segment's blocks, and long ones its bytes.
+#[test]
+fn a_checkpoint_a_compaction_and_a_restart_may_come_anywhere_near_the_end_of_a_segment() {
+    for (bytes, edge) in [(1, SEGMENT_BLOCKS * BLOCK_ROWS), (200, SEGMENT_BYTES / 209)] {
+        for (rows, restarts) in (edge - 20..edge + 20).flat_map(|rows| [(rows, false), (rows, true)]) {
+            let mut replica = Replica::new(0);
+            replica.change_each(Sign::Insert, 0..rows, bytes);
+            replica.checkpoint().and_then(|()| replica.promote(u64::MAX)).unwrap();
+            restarts.then(|| replica.restart());
+            replica.change_each(Sign::Insert, rows..2 * rows + 99, bytes);
+            replica.change_each(Sign::Delete, rows - 50..rows + 50, bytes);
+            replica.checkpoint().and_then(|()| replica.promote(u64::MAX)).and_then(|()| replica.transfer()).unwrap();
+            replica.restart();
+            replica.change_each(Sign::Delete, rows + 50..2 * rows, bytes);
+        }
+    }
+}
+
+#[test]
+fn a_bad_sector_matters_only_under_a_live_row() {
+    let mut replica = Replica::new(0);
+    replica.change_each(Sign::Insert, 0..100, 2000);
+    replica.change_each(Sign::Delete, 40..60, 2000);
+    replica.checkpoint().and_then(|()| replica.promote(u64::MAX)).unwrap();
+    let name = replica.disk.list().unwrap().into_iter().find(|name| name.ends_with(".rows")).unwrap();
+    for (row, matters) in [(50, false), (70, true)] {
+        replica.disk.spoil_sector(&name, row * 2000);
+        let checked = replica.store.snapshot().unwrap().read(None);
+        assert_eq!([checked.is_err(), assert_has(&replica.state, &replica.model).is_err()], [matters; 2]);
+    }
+}
+
+#[test]
+fn a_checkpoint_keeps_anchors_of_several_pages() {
+    for count in [(1 << 15) - 1, 1 << 15, (1 << 16) + 1] {
+        let mut replica = Replica::new(0);
+        let anchors = Vec::from_iter((0..count).map(|index| (cutwater_protocol::Position(index / 2), index)));
+        let (image, published) = (replica.state.freeze().unwrap().unwrap(), (Epoch { began: 1, nonce: 1 }, Cut(1)));
+        let checkpoint = Checkpoint::write(&replica.store.files, FORMAT, image, published, &anchors).unwrap();
+        assert!(checkpoint.open().unwrap().read(None).unwrap().anchors == anchors);
+    }
 }

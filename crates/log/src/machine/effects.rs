@@ -35,6 +35,8 @@ pub(crate) struct Effects {
     /// The last index at which a cut may end, and the size of the rows since then and since the last spill.
     stable: u64,
     unspilled_bytes: usize,
+    /// The size of the rows that the latest entry has deleted.
+    pub(super) deleted_bytes: usize,
     spills: VecDeque<Spill>,
 }
 
@@ -70,6 +72,7 @@ impl Effects {
     pub(super) fn push(&mut self, relation: usize, sign: Sign, row: Row<'_>) {
         self.count += 1;
         self.unspilled_bytes += row.as_bytes().len();
+        self.deleted_bytes += if sign == Sign::Delete { row.as_bytes().len() } else { 0 };
         self.in_memory.push(relation, sign, row);
     }
 
@@ -91,6 +94,13 @@ impl Effects {
     /// Whether they are on the disk, or are about to be.
     pub(crate) fn need_the_disk(&self) -> bool {
         self.unspilled_bytes >= SPILL_BYTES || !self.spills.is_empty()
+    }
+
+    /// For use within an entry, as changes by key may be far smaller than the rows that they delete.
+    pub(super) fn spill_if_entry_is_large(&mut self) {
+        if self.deleted_bytes >= SPILL_BYTES {
+            self.spill_if_large();
+        }
     }
 
     pub(crate) fn spill_if_large(&mut self) {

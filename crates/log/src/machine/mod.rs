@@ -4,12 +4,14 @@
 //! and deleted.
 
 mod effects;
+mod fence;
 mod marks;
 mod pipelines;
 pub(crate) mod positional;
 mod relations;
 pub(crate) mod slices;
 mod source;
+mod write_digest;
 
 use std::{borrow::Cow, io};
 
@@ -24,6 +26,7 @@ use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
 use cutwater_topology::{Publisher, RelationTable};
 pub(crate) use effects::{Effects, Pieces, Taken};
+pub(crate) use fence::fence_entry;
 pub(crate) use marks::mark_entry;
 pub(crate) use relations::declaration;
 use serde::{Deserialize, Serialize};
@@ -87,6 +90,13 @@ impl State {
         if let StateMachine::Source(source) = &mut self.machine { Some(&mut source.heap) } else { None }
     }
 
+    /// Has a source take its latest transaction for one that changed a row.
+    pub(crate) fn assume_changed(&mut self) {
+        if let StateMachine::Source(source) = &mut self.machine {
+            source.unchanged = 0;
+        }
+    }
+
     /// A source's state as it is, with all its rows in files, unless the disk has no room for them.
     pub(crate) fn freeze(&mut self) -> io::Result<Option<Image>> {
         let StateMachine::Source(source) = &mut self.machine else { panic!("only a source has checkpoints") };
@@ -116,6 +126,7 @@ impl State {
         assert_eq!(end.index, self.head.end.index + 1, "entries are applied in order");
         self.head.end = end;
         effects.in_memory.begin_entry(self.head.ordinal());
+        effects.deleted_bytes = 0;
         let Some(data) = &Part::assemble(&mut self.partial_entry, data) else { return Ok(Reply::Done) };
         Ok(match &mut self.machine {
             _ if data.is_empty() => Reply::Done,
@@ -145,6 +156,7 @@ impl State {
             let sliced = matches!(Part::of(data), Part::EndMarker(_)).then(|| self.partial_entry.clone());
             let before = self.head.position;
             self.apply(end, data, &mut effects)?;
+            effects.drop_through(self.head.ordinal());
             applied(self, (self.head.position > before).then(|| sliced.as_deref().unwrap_or(data)));
         }
         self.heap_mut().map_or(Ok(()), |heap| heap.tidy(range.weight()))

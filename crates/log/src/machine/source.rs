@@ -18,8 +18,8 @@ use std::{
 use cutwater_protocol::{
     Mark, Position, Stop,
     log::{
-        LatestWrite, Reply,
-        batch::{Change, Header, Lists, Note, Preamble},
+        LatestWrite, Overload, Reply,
+        batch::{Change, Header, Lists, Preamble},
     },
 };
 use cutwater_rows::{Changes, ChangesBuilder, Row, Sign, Tally};
@@ -27,9 +27,11 @@ use cutwater_topology::{Declaration, RelationTable};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Effects, Head, marks, marks::Marks, pipelines::Pipelines, relations};
+use super::{
+    Effects, Head, fence, fence::Fence, marks, marks::Marks, pipelines::Pipelines, relations, write_digest::digest,
+};
 use crate::{heap::Heap, storage::unreadable};
 
 /// About what a producer takes of a snapshot, less its checkpoint.
@@ -54,6 +56,8 @@ pub(crate) struct Source {
     /// How many of the latest transactions have changed no row. Those before format 10 never count, as its snapshots do not tell.
     #[serde(default)]
     pub(super) unchanged: u64,
+    #[serde(default, skip_serializing_if = "Fence::is_unset")]
+    pub(crate) fence: Fence,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -135,11 +139,18 @@ impl Source {
             self.marks.begin(head.position, mark);
             return Ok(Reply::Done);
         }
+        if let [fence::TAG, stamp @ ..] = entry {
+            self.fence.raise(stamp);
+            return Ok(Reply::Done);
+        }
         if let [relations::TAG, table @ ..] = entry {
             let table = RelationTable::decode(table);
             return Ok(self.declare(table.unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)))));
         }
         let batch = Preamble::decode(entry).unwrap_or_else(|why| panic!("{}", unreadable("an entry of a log", why)));
+        if let Err(fenced) = self.fence.check(batch.catalog) {
+            return Ok(Reply::Overloaded(fenced));
+        }
         let end = Position(head.position.0 + batch.count as u64);
         let is_behind = self.holders.keep_out(&batch.header);
         let was_held = !self.holders.names.is_empty();
@@ -147,13 +158,15 @@ impl Source {
         let has_changed = batch.if_position.is_some_and(|position| !as_it_is.contains(&position));
         if let Some(idempotency_key) = &batch.header.idempotency_key {
             let producer = xxh3_128(idempotency_key.producer.as_bytes());
-            let seq = idempotency_key.seq + (batch.count as u64 - 1);
-            let write = LastWrite { seq, digest: digest(&batch, entry), position: end };
+            let seq = idempotency_key.seq.saturating_add(batch.count as u64 - 1);
+            let write = LastWrite { seq, digest: digest(&batch, entry, batch.catalog.is_some()), position: end };
             let may_reuse_seq = batch.is_release && self.holders.names.contains(&idempotency_key.producer);
             let is_used = |last: &&LastWrite| idempotency_key.seq <= last.seq && !may_reuse_seq;
             if let Some(last) = self.producers.get(&producer).filter(is_used) {
                 let last = self.pipelines.earlier(producer).iter().find(|it| it.seq == write.seq).unwrap_or(last);
-                let is_retry = write.seq == last.seq && write.digest == last.digest;
+                // The first attempt may be from before format 11.
+                let is_retry = write.seq == last.seq
+                    && (write.digest == last.digest || digest(&batch, entry, false) == last.digest);
                 return Ok(if is_retry {
                     Reply::Written(last.position, self.marks.of(last.position))
                 } else {
@@ -161,6 +174,10 @@ impl Source {
                 });
             }
             let skips = idempotency_key.skips_after(self.producers.get(&producer).map(|last| last.seq));
+            // Its predecessor had its turn, but was refused, and may come again.
+            if skips && batch.pipelined.is_some_and(|place| place.unanswered > 0) {
+                return Ok(Reply::Overloaded(Overload::OutOfTurn));
+            }
             if batch.is_consecutive && skips || !self.pipelines.admit(producer, batch.pipelined, !skips) {
                 return Ok(Reply::Conflict);
             }
@@ -192,7 +209,7 @@ impl Source {
 
     /// Tells the heap which rows an entry will change.
     pub(super) fn announce(&mut self, entry: &[u8]) {
-        if !matches!(entry, [] | [marks::TAG | relations::TAG, ..])
+        if !matches!(entry, [] | [marks::TAG | relations::TAG | fence::TAG, ..])
             && let Ok(batch) = Preamble::decode(entry)
         {
             batch.for_each_change(entry, |_, Change { relation, row, .. }| {
@@ -212,7 +229,7 @@ impl Source {
         let may_stop = (batch.has_notes || batch.are_changes_alone) && self.holders.names.is_empty();
         let (mut clears, mark) = (batch.clears.iter().peekable(), self.marks.of(Position(head.position.0 + 1)));
         for (number, (note, lists)) in batch.transactions(entry).enumerate() {
-            let (before, count) = (head, effects.count);
+            let (before, count, digest) = (head, effects.count, self.heap.digest());
             head = Head { position: Position(head.position.0 + 1), mark, ..head };
             if may_stop {
                 effects.mark_stable(before.ordinal());
@@ -223,7 +240,9 @@ impl Source {
             }
             self.apply_lists(batch, lists, effects)?;
             let is_change = effects.count > count;
-            self.unchanged = if is_change || mark == Mark::NONE { 0 } else { self.unchanged + 1 };
+            // Entries before format 11 name no catalog, and their snapshots count a row that is taken out and put back.
+            let is_net_change = is_change && (batch.catalog.is_none() || self.heap.digest() != digest);
+            self.unchanged = if is_net_change || mark == Mark::NONE { 0 } else { self.unchanged + 1 };
             // All of a batch that ends a hold is the last part of its transaction, unless the batch itself says otherwise.
             let is_by_source = batch.are_changes_alone && if was_held { number + 1 == batch.count } else { is_change };
             if may_stop && (note.alone || is_by_source) {
@@ -252,6 +271,7 @@ impl Source {
                 }
                 None => self.heap.change(table, sign, row, changed),
             };
+            effects.spill_if_entry_is_large();
         });
         outcome
     }
@@ -273,6 +293,7 @@ impl Source {
             table: self.table.clone(),
             pipelines: self.pipelines.clone(),
             unchanged: self.unchanged,
+            fence: self.fence,
         }
     }
 
@@ -323,42 +344,18 @@ impl Source {
     }
 }
 
-/// Tells a retry from another write. It ignores the order within a transaction, as JSON does that of an object's members.
-///
-/// Snapshots hold digests, so this may never change. For a transaction that format 3 could hold, it is that format's.
-fn digest(batch: &Preamble, entry: &[u8]) -> u64 {
-    let checkpoint = batch.header.checkpoint.as_ref().map_or(0, |text| xxh3_64_with_seed(text.as_bytes(), u64::MAX));
-    let mut sum = checkpoint.wrapping_add(batch.count as u64 - 1);
-    if batch.header.continued {
-        sum = sum.wrapping_add(xxh3_64_with_seed(b"continued", u64::MAX - 1));
-    }
-    sum = sum.wrapping_add(batch.instance.map_or(0, u64::from));
-    for &(number, relation) in &batch.clears {
-        let clear = ((number as u64) << 32) + relation as u64;
-        sum = sum.wrapping_add(xxh3_64_with_seed(&clear.to_le_bytes(), u64::MAX - 2));
-    }
-    if batch.has_notes {
-        for (number, (Note { alone, meta }, _)) in batch.transactions(entry).enumerate() {
-            let seed = u64::MAX - 3 - 2 * number as u64 - u64::from(alone);
-            sum = sum.wrapping_add(xxh3_64_with_seed(meta.unwrap_or_default().as_bytes(), seed));
-        }
-    }
-    batch.for_each_change(entry, |number, Change { relation, sign, row }| {
-        let seed = ((number as u64) << 32) + 2 * relation as u64 + u64::from(sign == Sign::Insert);
-        sum = sum.wrapping_add(xxh3_64_with_seed(row.as_bytes(), seed));
-    });
-    sum
-}
-
 #[cfg(test)]
 mod tests {
     use cutwater_protocol::log::{
         IdempotencyKey, Transaction,
         batch::{Batch, BatchBuilder},
     };
+    use cutwater_rows::Value;
+    use cutwater_runtime::simulated::SimulatedDisk;
     use cutwater_topology::{Definition, Network};
 
     use super::*;
+    use crate::{machine::Taken, storage::LogFiles};
 
     #[test]
     fn a_delete_finds_a_row_whether_or_not_either_spells_its_default_out() {
@@ -387,6 +384,32 @@ mod tests {
             let outcomes = rows.map(|inserted| rows.map(|deleted| is_deleted(has_key, inserted, deleted)));
             assert_eq!(outcomes, [[true, true, false], [true, true, false], [false, false, true]]);
         }
+    }
+
+    #[test]
+    fn a_small_write_that_deletes_long_rows_by_their_keys_keeps_few_in_memory() {
+        let files = LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned());
+        let (mut source, mut head, mut effects) = (Source::default(), Head::default(), Effects::default());
+        for (sign, text) in [(Sign::Insert, Value::Symbol(&vec![b'a'; 1 << 20])), (Sign::Delete, Value::NULL)] {
+            let rows = Vec::from_iter((0..50).map(|key: i64| Row::encode([key.into(), text])));
+            let list = [(0, Changes::from_iter(rows.iter().map(|row| (sign, Row::from_bytes(row)))))];
+            let (mut batch, (deletes, inserts)) =
+                (BatchBuilder::default(), list.split_at((sign == Sign::Delete).into()));
+            batch.declare_key(0, &[0]);
+            batch.push_transaction(deletes, inserts);
+            effects = Effects::new(files.clone(), 0);
+            effects.in_memory.begin_entry(1);
+            source.apply(&batch.finish(Header::default()).into_parts().1, &mut head, &mut effects).unwrap();
+        }
+        assert!(source.rows() == 0 && effects.weight() < 17 << 20);
+        let Taken::InPieces(mut pieces) = effects.take_through(1) else { panic!("nothing was spilled") };
+        let (mut growth, mut is_last) = (0, false);
+        while !is_last {
+            let piece;
+            (piece, is_last) = pieces.take_next().unwrap();
+            growth += piece.iter().map(|(_, changes)| changes.growth()).sum::<i64>();
+        }
+        assert_eq!(growth, -50);
     }
 
     #[test]

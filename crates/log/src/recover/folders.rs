@@ -8,15 +8,16 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_protocol::{ClusterId, Cut, EntryId, History, LogEnd};
+use cutwater_protocol::{Branch, ClusterId, ConfirmedWrite, Cut, EntryId, History, LogEnd};
 use cutwater_runtime::Disk;
 use cutwater_topology::{Catalog, Publisher, RelationTable, SourceId};
 
-use super::{Finding, RecoveryError};
+use super::{Finding, RecoveryError, mending};
 use crate::{
     consensus::{Seal, cluster_of, read_history},
+    latest_cut::LatestCut,
+    noted_writes::NotedWrites,
     recorded_relations::RecordedRelations,
-    server::waiting::latest_cut,
     startup::{self, CUTS, REGISTRY, SOURCE},
     storage::{ArchiveIndex, LogFiles, LogStore, SourceNames, Wal, damaged, read_source_names, survey},
 };
@@ -34,6 +35,8 @@ pub struct Folder {
     pub catalog: Option<Catalog>,
     /// Whether the original [`is_whole`], and is the one folder that counts for its server.
     pub is_whole: bool,
+    /// Whether its server has sent it, and waited for nothing.
+    pub is_serving: bool,
 }
 
 /// Whether nothing says that a folder lacks what its server has promised. Ask of the original, as a copy breaks the seal.
@@ -49,7 +52,14 @@ struct Opened {
     history: History,
     /// Those that have entries, by name.
     logs: BTreeMap<String, LogStore>,
+    /// Those that have lost entries or have files that are of no use.
+    damaged: BTreeSet<String>,
+    /// Those that have been given what other folders have.
+    mended: BTreeSet<String>,
 }
+
+/// By the name of a log, the replicas that it is to take entries from.
+type Lenders = BTreeMap<String, Vec<LogFiles>>;
 
 /// The folders of one history.
 pub(super) struct Survivors(Vec<Opened>);
@@ -67,7 +77,8 @@ impl Survivors {
         chosen: &[String],
         findings: &mut Vec<Finding>,
     ) -> Result<Self, RecoveryError> {
-        let mut all = folders.into_iter().map(Opened::new).collect::<io::Result<Vec<_>>>()?;
+        let mut all =
+            folders.into_iter().map(|folder| Opened::new(folder, &Lenders::new())).collect::<io::Result<Vec<_>>>()?;
         for choice in chosen {
             let kept = all.swap_remove(find(&all, choice)?);
             for other in all.extract_if(.., |other| kept.fork_with(other).is_some()) {
@@ -81,12 +92,10 @@ impl Survivors {
                 return Err(RecoveryError::Forked { log: log.to_owned(), sides: [other.describe(), one.describe()] });
             }
         }
-        let survivors = Survivors(all);
+        let survivors = Survivors(mend(all)?);
         let logs = BTreeSet::from_iter(survivors.logs());
         for &log in logs.iter().filter(|&&log| log != CUTS) {
-            if let replicas @ ..MAJORITY =
-                survivors.0.iter().filter(|it| it.folder.is_whole && it.logs.contains_key(log)).count()
-            {
+            if let replicas @ ..MAJORITY = survivors.0.iter().filter(|it| it.vouches_for(log)).count() {
                 findings.push(Finding::FewReplicas { log: log.to_owned(), replicas });
             }
         }
@@ -102,9 +111,30 @@ impl Survivors {
         self.0.iter().filter_map(|opened| opened.folder.catalog.as_ref())
     }
 
+    /// Those that the cut log's servers have heard of.
+    pub(super) fn noted_writes(&self) -> impl Iterator<Item = ConfirmedWrite> {
+        self.0.iter().flat_map(|opened| NotedWrites::recover(&*opened.folder.disk).1)
+    }
+
+    /// How many rows a repair has found missing at any replica of a log. One that was refilled lacks the same, and has no note of it.
+    pub(super) fn noted_missing(&self, log: &str) -> io::Result<Option<u64>> {
+        let mut replicas = self.0.iter().filter_map(|opened| opened.logs.get(log));
+        replicas.try_fold(None, |most, store| Ok(most.max(store.files.noted_missing()?)))
+    }
+
+    pub(super) fn are_of(&self, cluster: ClusterId) -> bool {
+        self.0.iter().any(|opened| opened.cluster == Some(cluster))
+    }
+
+    /// Whether a log was being served from whole folders. What other folders know beyond its copies has then come since.
+    pub(super) fn is_served(&self, log: &str) -> bool {
+        self.0.iter().filter(|it| it.folder.is_serving && it.vouches_for(log)).count() >= MAJORITY
+    }
+
     /// Whether a server knows of a later cut or catalog than these.
     pub(super) fn know_beyond(&self, cut: Cut, version: u64) -> bool {
-        self.0.iter().any(|it| latest_cut(&*it.folder.disk) > cut) || self.catalogs().any(|it| it.version > version)
+        self.0.iter().any(|it| LatestCut::recover(&*it.folder.disk).cut > cut)
+            || self.catalogs().any(|it| it.version > version)
     }
 
     /// By Raft's rule for elections (§5.4.1), it has every committed entry that any of them has.
@@ -112,6 +142,26 @@ impl Survivors {
         let replicas = self.0.iter().filter_map(|it| Some(Furthest { folder: &it.folder, store: it.logs.get(log)? }));
         replicas.max_by_key(|replica| replica.store.end())
     }
+}
+
+/// Opens the folders again whose logs are damaged at too many replicas, with what the others of their history have whole.
+fn mend(mut all: Vec<Opened>) -> io::Result<Vec<Opened>> {
+    for at in 0..all.len() {
+        let mut lenders = Lenders::new();
+        for log in all[at].damaged.iter().filter(|log| all.iter().filter(|it| it.vouches_for(log)).count() < MAJORITY) {
+            let files = |it: &Opened| LogFiles::new(it.folder.disk.clone(), log.clone());
+            let replicas = Vec::from_iter(all.iter().filter(|it| it.has_branches_of(&all[at])).map(files));
+            if log.starts_with(SOURCE) {
+                mending::mend_snapshot(&files(&all[at]), &replicas)?;
+            }
+            lenders.insert(log.clone(), replicas);
+        }
+        if !lenders.is_empty() {
+            let Opened { folder, .. } = all.remove(at);
+            all.insert(at, Opened::new(folder, &lenders)?);
+        }
+    }
+    Ok(all)
 }
 
 fn find(all: &[Opened], choice: &str) -> Result<usize, RecoveryError> {
@@ -131,9 +181,17 @@ pub(super) fn lacks(store: &LogStore, entry: EntryId) -> bool {
 }
 
 impl Opened {
-    fn new(mut folder: Folder) -> io::Result<Opened> {
+    fn new(mut folder: Folder, lenders: &Lenders) -> io::Result<Opened> {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", folder.name));
-        let (ids, logs) = read_logs(&folder).map_err(named)?;
+        let (ids, mut logs) = read_logs(&folder, lenders).map_err(named)?;
+        let mut damaged = BTreeSet::new();
+        let is_wal_damaged = LogFiles::new(folder.disk.clone(), Wal::NAME.to_owned()).has_damaged_files()?;
+        for (name, store) in &logs {
+            damaged.extend(
+                (is_wal_damaged || store.has_lost_entries() || store.files.has_damaged_files()?).then(|| name.clone()),
+            );
+        }
+        logs.retain(|_, store| store.end().index > 0);
         let sources = ids.iter().map(|(&id, name)| (Publisher::Source(id), &**name));
         let ends =
             sources.chain([(Publisher::Cuts, CUTS), (Publisher::Registry, REGISTRY)]).filter_map(|(log, name)| {
@@ -144,7 +202,23 @@ impl Opened {
         let cluster = cluster_of(&*folder.disk).map_err(named)?;
         folder.is_whole &=
             survey::refilling(&*folder.disk)?.is_empty() && !logs.values().any(LogStore::has_lost_entries);
-        Ok(Opened { cluster, history, folder, logs })
+        Ok(Opened { cluster, history, folder, logs, damaged, mended: lenders.keys().cloned().collect() })
+    }
+
+    /// Whether the two are of one history, however little is left of their logs to show it.
+    fn has_branches_of(&self, other: &Opened) -> bool {
+        let knows = |one: &History, other: &History| {
+            let is_own =
+                |branch: &Branch| branch.is_taken && branch.seats.keys().any(|it| other.seats.contains_key(it));
+            let mut taken = other.branches.iter().flatten().filter(|(_, branch)| is_own(branch));
+            taken.all(|(id, _)| one.branches.as_ref().is_some_and(|known| known.contains_key(id)))
+        };
+        self.cluster == other.cluster && knows(&self.history, &other.history) && knows(&other.history, &self.history)
+    }
+
+    /// Whether it has all that its server has promised of a log.
+    fn vouches_for(&self, log: &str) -> bool {
+        self.folder.is_whole && self.logs.contains_key(log) && !self.mended.contains(log)
     }
 
     /// A log of which the two have different histories, if there is one.
@@ -194,8 +268,11 @@ fn kind_of(log: &str) -> Publisher {
     }
 }
 
-/// The ids by which a folder knows its sources; and every log that has entries, also one that its server's catalog lacks.
-fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, BTreeMap<String, LogStore>)> {
+/// The ids by which a folder knows its sources; and every log, also one that its server's catalog lacks.
+fn read_logs(
+    Folder { disk, catalog, .. }: &Folder,
+    lenders: &Lenders,
+) -> io::Result<(SourceNames, BTreeMap<String, LogStore>)> {
     let mut ids = read_source_names(&**disk)?;
     for (id, catalog) in catalog.iter().flat_map(|catalog| catalog.source_ids().map(move |id| (id, catalog))) {
         ids.entry(id).or_insert_with(|| startup::name(catalog, Publisher::Source(id)));
@@ -209,6 +286,7 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
         ArchiveIndex::remove(&files)?;
         let (mut store, _) = startup::read_log(kind_of(name), files.clone())?;
         store.bridge_damage()?;
+        lenders.get(name).map_or(Ok(()), |replicas| store.extend_from(replicas))?;
         let id = ids.iter().find(|(_, known)| *known == name).map(|(&id, _)| id);
         for parked in id.map(|id| LogFiles::of_unnamed(disk.clone(), id)).into_iter().chain([files]) {
             parked.replay_parked(|vote, range| store.replay(vote, range))?;
@@ -216,17 +294,27 @@ fn read_logs(Folder { disk, catalog, .. }: &Folder) -> io::Result<(SourceNames, 
         logs.insert(name.to_owned(), store);
     }
     let wal = Wal::recover(disk.clone(), |log, vote, range| {
-        let name = match log {
-            Publisher::Cuts => Some(CUTS),
-            Publisher::Source(id) => ids.get(&id).map(String::as_str),
-            _ => Some(REGISTRY),
-        };
-        let store = name.and_then(|name| logs.get_mut(name));
+        let store = name_of(log, &ids).and_then(|name| logs.get_mut(name));
         let unnamed = || io::Error::other("it does not name its sources; start `up` on it once, which makes it do so");
         store.ok_or_else(unnamed)?.replay(vote, range);
         Ok(())
     })?;
     wal.note_damage(true)?;
-    logs.retain(|_, store| store.end().index > 0);
+    for (name, store) in &mut logs {
+        let mut ranges = Vec::new();
+        for replica in lenders.get(name).into_iter().flatten() {
+            let ids = read_source_names(&*replica.disk)?;
+            ranges.extend(damaged::ranges_written_ahead(replica, |log| name_of(log, &ids) == Some(name))?);
+        }
+        store.extend_by(ranges);
+    }
     Ok((ids, logs))
+}
+
+fn name_of(log: Publisher, ids: &SourceNames) -> Option<&str> {
+    match log {
+        Publisher::Cuts => Some(CUTS),
+        Publisher::Source(id) => ids.get(&id).map(String::as_str),
+        _ => Some(REGISTRY),
+    }
 }

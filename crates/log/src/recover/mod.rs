@@ -7,12 +7,14 @@
 
 mod findings;
 mod folders;
+mod mending;
 mod replay;
 
-use std::{collections::BTreeSet, io, io::Write, time::SystemTime};
+use std::{collections::BTreeSet, io, io::Write};
 
 use cutwater_log_client::cut_follower::slot;
 use cutwater_protocol::{
+    ConfirmedWrite, Seen,
     catalog::{CatalogChange, StoredCatalog},
     log::{Command, backup::Header},
 };
@@ -39,10 +41,12 @@ pub struct Recovery<'a> {
     pub network: &'a Network,
     /// The names of folders whose history is to be kept, where replicas have forked.
     pub chosen: &'a [String],
+    /// The catalogs of the hosts on this machine, which may be later than any folder's.
+    pub host_catalogs: &'a [Catalog],
+    /// What the hosts on this machine had noted as witnesses before the folders were copied.
+    pub seen: &'a [Seen],
     /// A random number, which tells the backup from every other.
     pub id: u64,
-    /// The time of day.
-    pub now: SystemTime,
 }
 
 /// What a backup has, and what it lacks.
@@ -113,27 +117,29 @@ impl Recovery<'_> {
     /// Writes the backup.
     pub fn run(&self, folders: Vec<Folder>, out: impl Write) -> Result<Recovered, RecoveryError> {
         let mut findings = Vec::new();
+        // Also those of a history that is left out: a token that has leaked is no safer for that.
+        let catalogs = folders.iter().flat_map(|folder| &folder.catalog).chain(self.host_catalogs);
+        let revocations = Vec::from_iter(catalogs.map(|catalog| catalog.revocations.clone()));
         let survivors = Survivors::read(folders, self.chosen, &mut findings)?;
         let state_of = |name, log| survivors.furthest(name).map_or(Ok(State::new(log)), |it| replay::to_end(log, it));
         let (mut registry, mut cuts) = (state_of(REGISTRY, Publisher::Registry)?, state_of(CUTS, Publisher::Cuts)?);
         let latest = self.latest_catalog(&survivors, &registry, &mut findings)?;
-        let recover = |(id, name): (usize, String)| {
-            let furthest = survivors.furthest(&format!("{SOURCE}{name}"));
-            replay::source(SourceId(id), name, furthest, self.network)
-        };
+        let recover =
+            |(id, name): (usize, String)| replay::source(SourceId(id), name, &survivors, self.network, latest.as_ref());
         let names = self.source_names(latest.as_ref(), &survivors);
         let (sources, pages): (Vec<_>, Vec<_>) =
             names.into_iter().enumerate().map(recover).collect::<io::Result<_>>()?;
-        report_losses(&survivors, (as_cuts(&cuts), &registry), &sources, &mut findings);
+        report_losses(self, &survivors, (as_cuts(&cuts), &registry), &sources, &mut findings);
         sources.iter().for_each(|source| source.report(&sources, self.network, &mut findings));
 
-        let time = self.now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.id), time, ..CutEntry::default() });
+        // It keeps the time of the cut before, as no one machine's clock may advance that.
+        append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.id), ..CutEntry::default() });
         let at = (as_cuts(&cuts).epoch.expect("one has just begun"), as_cuts(&cuts).cut);
         let StateMachine::Registry(machine) = &mut registry.machine else { panic!("the registry's state") };
         let tables: Vec<RelationTable> = sources.iter().map(|source| source.table.clone()).collect();
         let version = machine.catalog.stored.tag.version + 1;
-        let catalog = Catalog::recovered(self.network, tables, latest.as_ref(), (version, at))?;
+        let mut catalog = Catalog::recovered(self.network, tables, latest.as_ref(), (version, at))?;
+        revocations.iter().for_each(|revocations| catalog.add_revocations(revocations));
         let network = catalog.network();
         let (queries, broken) = machine.bind_views(registry.head.position, |tenant, text| {
             let is_operator = tenant == Shard::OPERATOR;
@@ -162,14 +168,22 @@ impl Recovery<'_> {
         let known = Vec::from_iter(survivors.catalogs().chain(&stored));
         let Some(&latest) = known.iter().max_by_key(|it| (it.present().number, it.version)) else { return Ok(None) };
         let revision = latest.present().number;
+        // A host's may be of a history that is left out, so it lends no ids.
+        let all = || known.iter().copied().chain(self.host_catalogs);
         // An old folder may have a revision staged that has since been discarded.
-        let is_outdated = |catalog: &Catalog| known.iter().any(|later| later.continues(catalog));
-        let mut peers = known.iter().filter(|it| it.present().number == revision && !is_outdated(it));
-        if let Some(view) = peers.find_map(|it| it.view_exposed_by(self.network)) {
-            return Err(RecoveryError::Exposes(view.to_owned(), revision));
+        let is_outdated = |catalog: &Catalog| all().any(|later| later.continues(catalog));
+        for peer in all().filter(|it| it.present().number >= revision && !is_outdated(it)) {
+            if let Some(view) = peer.view_exposed_by(self.network) {
+                return Err(RecoveryError::Exposes(view.to_owned(), peer.present().number));
+            }
         }
-        if !latest.present().is_like(self.network) {
-            findings.push(Finding::OtherNetwork { revision });
+        let present = Network::check(&latest.network().definition).expect("its catalog has been compiled");
+        let differences = self.network.all_differences(&present);
+        if !differences.is_empty() {
+            findings.push(Finding::OtherNetwork { revision, differences });
+        }
+        if latest.staged.as_ref().is_some_and(|staged| !staged.revision.network.definition.describes(self.network)) {
+            findings.push(Finding::StagedLost { revision: revision + 1 });
         }
         Ok(Some(latest.clone()))
     }
@@ -193,27 +207,42 @@ fn stored_catalog(state: &State) -> &StoredCatalog {
     &registry.catalog.stored
 }
 
-/// Compares each log with the last cut that is left, and the registry with what other servers have heard of.
+/// Compares each source with the last cut that is left and the writes that hosts have confirmed, and the registry with what others have heard of.
 fn report_losses(
+    Recovery { host_catalogs, seen, .. }: &Recovery,
     survivors: &Survivors,
     (cuts, registry): (&Cuts, &State),
     sources: &[RecoveredSource],
     findings: &mut Vec<Finding>,
 ) {
     let named = cuts.head(slot(Publisher::Registry)).position;
-    let has_gone_back =
-        named > registry.head.position || survivors.know_beyond(cuts.cut, stored_catalog(registry).tag.version);
+    let version = stored_catalog(registry).tag.version;
+    let is_overtaken = named > registry.head.position || survivors.know_beyond(cuts.cut, version);
+    let has_gone_back = is_overtaken && !survivors.is_served(REGISTRY)
+        || seen.iter().any(|it| matches!(it, Seen::Cut(it) if Some(it.epoch) == cuts.epoch && it.cut > cuts.cut))
+        || host_catalogs.iter().any(|catalog| catalog.version > version);
     if survivors.furthest(REGISTRY).is_none() || has_gone_back {
         findings.push(Finding::QueriesLost { all: survivors.furthest(REGISTRY).is_none() });
     }
+    let of_hosts =
+        seen.iter().filter_map(|seen| if let Seen::Write(write) = seen { Some(write.clone()) } else { None });
+    let of_hosts = Vec::from_iter(of_hosts.filter(|write| survivors.are_of(write.ancestry.cluster)));
+    let of_folders = Vec::from_iter(survivors.noted_writes());
     for (id, source) in sources.iter().enumerate() {
-        let (name, named) = (&source.table.source, cuts.head(slot(Publisher::Source(SourceId(id)))));
-        let furthest = survivors.furthest(&format!("{SOURCE}{name}"));
-        if named.position > source.position {
-            let (first, last) = (source.position.0 + 1, named.position.0);
-            findings.push(Finding::WritesLost { source: name.clone(), first, last });
-        } else if furthest.is_some_and(|Furthest { store, .. }| folders::lacks(store, named.end)) {
-            findings.push(Finding::WritesReplaced { source: name.clone(), through: named.position.0 });
+        let (name, log) = (&source.table.source, Publisher::Source(SourceId(id)));
+        let place = |write: &ConfirmedWrite| (write.log == log).then_some((write.position, write.entry));
+        let (named, stored_as) = (cuts.head(slot(log)), format!("{SOURCE}{name}"));
+        let mut known = BTreeSet::from_iter(of_folders.iter().filter_map(place).chain([(named.position, named.end)]));
+        let furthest = survivors.furthest(&stored_as);
+        if let Some(Furthest { store, .. }) = furthest.filter(|_| survivors.is_served(&stored_as)) {
+            known.retain(|&(_, entry)| entry <= store.end());
+        }
+        known.extend(of_hosts.iter().filter_map(place));
+        let lacks = |entry| furthest.is_some_and(|Furthest { store, .. }| folders::lacks(store, entry));
+        if let Some((last, _)) = known.last().filter(|&&(last, _)| last > source.position) {
+            findings.push(Finding::WritesLost { source: name.clone(), first: source.position.0 + 1, last: last.0 });
+        } else if let Some((through, _)) = known.iter().rfind(|&&(_, entry)| lacks(entry)) {
+            findings.push(Finding::WritesReplaced { source: name.clone(), through: through.0 });
         } else if furthest.is_none() {
             findings.push(Finding::NoLog { source: name.clone() });
         }

@@ -2,13 +2,13 @@
 //!
 //! A task that is large, or may wait for the files of a source's rows, takes the applier with it to another thread.
 
-use std::io;
+use std::{collections::VecDeque, io};
 
 use cutwater_protocol::{Cut, Epoch, Stop, log::Reply};
 use cutwater_rows::{Changes, STREAM_CHUNK_BYTES};
 use cutwater_stream::{Delta, Draft, FirstSnapshot, Payload};
 
-use super::boundaries::CutBoundary;
+use super::{boundaries::CutBoundary, comparison::Fingerprint};
 use crate::{
     heap::Heap,
     machine::{Effects, Head, Pieces, State, StateMachine, Taken},
@@ -17,6 +17,8 @@ use crate::{
 
 /// A task on another thread compresses each list of a source's rows that has this size.
 const COMPRESSED_BYTES: usize = if cutwater_runtime::IS_CRAMPED { 1 } else { cutwater_runtime::kib(2) };
+/// A task ends early once its effects come to this size, as small changes by key may delete long rows.
+const TASK_EFFECTS_BYTES: usize = cutwater_runtime::mib(16);
 
 pub(super) struct Applier {
     pub(super) state: State,
@@ -51,6 +53,8 @@ pub(super) struct Outcome {
     pub(super) replies: Vec<(Head, usize, Reply)>,
     /// The last of those heads at which a cut may end.
     pub(super) last_stable: Option<Head>,
+    /// Of a source's rows, after some of the entries and the last.
+    pub(super) fingerprints: VecDeque<Fingerprint>,
     /// Where cuts must end.
     pub(super) stops: Vec<Stop>,
     /// The cuts that the entries made, if this is the cut log.
@@ -85,7 +89,7 @@ impl Applier {
         Ok(outcome)
     }
 
-    pub(super) fn execute(&mut self, task: Task) -> io::Result<Outcome> {
+    pub(super) fn execute(&mut self, mut task: Task) -> io::Result<Outcome> {
         let mut outcome = Outcome::default();
         let mut freeze = |state: &mut State| {
             if task.freezes && outcome.frozen.is_none() && state.is_stable() {
@@ -94,9 +98,16 @@ impl Applier {
             io::Result::Ok(())
         };
         freeze(&mut self.state)?;
+        let most = self.effects.weight() + TASK_EFFECTS_BYTES;
         for ((end, data), entry) in task.range.iter().zip(&task.range.entries) {
+            if self.effects.weight() >= most {
+                task.publication.take_if(|it| it.snapshot.is_some() && task.resume.end.index >= end.index);
+                task.publication.iter_mut().for_each(|it| it.boundaries.retain(|cut| cut.head.end.index < end.index));
+                break;
+            }
             let reply = self.state.apply(end, data, &mut self.effects)?;
             outcome.replies.push((self.state.head, entry.weight(), reply));
+            Fingerprint::of(&self.state).into_iter().for_each(|it| it.push_to(&mut outcome.fingerprints));
             freeze(&mut self.state)?;
             if self.state.is_stable() {
                 outcome.last_stable = Some(self.state.head);
@@ -167,5 +178,54 @@ fn compress(delta: &mut Delta<Payload>) {
         let parts =
             if rows.size() < COMPRESSED_BYTES { vec![rows] } else { Payload::compress(&[rows.into_changes()], None) };
         delta.changes.extend(parts.into_iter().map(|part| (relation, part)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cutwater_protocol::log::batch::{BatchBuilder, Header};
+    use cutwater_rows::{Row, Sign, Value};
+    use cutwater_runtime::simulated::SimulatedDisk;
+    use cutwater_topology::{Publisher, SourceId};
+
+    use super::*;
+    use crate::storage::Entry;
+
+    #[test]
+    fn a_task_applies_only_some_of_many_small_writes_that_delete_long_rows_by_their_keys() {
+        let entries = |sign, text: Value| {
+            Vec::from_iter((0..50).map(|key: i64| {
+                let list = [(0, Changes::from_iter([(sign, Row::from_bytes(&Row::encode([key.into(), text])))]))];
+                let (mut batch, (deletes, inserts)) =
+                    (BatchBuilder::default(), list.split_at((sign == Sign::Delete).into()));
+                batch.declare_key(0, &[0]);
+                batch.push_transaction(deletes, inserts);
+                Entry { term: 1, data: batch.finish(Header::default()).into_parts().1 }
+            }))
+        };
+        let mut state = State::new(Publisher::Source(SourceId(0)));
+        let inserts = entries(Sign::Insert, Value::Symbol(&vec![b'a'; 1 << 20]));
+        state.replay(&EntryRange { after: state.head.end, entries: inserts }, |_, _| {}).unwrap();
+        let deletes = EntryRange { after: state.head.end, entries: entries(Sign::Delete, Value::NULL) };
+        let mut applier = Applier::new(state, LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned()));
+        let (first, mut deltas) = (applier.state.head, Vec::new());
+        let cut_after = |count: u64| {
+            let mut head = first;
+            (head.end.index, head.position.0) = (head.end.index + count, head.position.0 + count);
+            CutBoundary { cut: Cut(count), head }
+        };
+        while applier.state.rows() > 0 {
+            let boundaries = (deltas.len() as u64 + 1..=10).map(|cut| cut_after(5 * cut)).collect();
+            let (range, before) =
+                (deletes.clone().between(applier.state.head.end.index, u64::MAX), applier.state.rows());
+            let publication = Some(Publication { snapshot: None, boundaries });
+            let outcome = applier.execute(Task { range, resume: applier.published, publication, freezes: false });
+            deltas.extend(outcome.unwrap().deltas);
+            assert!((1..=16).contains(&(before - applier.state.rows())));
+        }
+        let growth = |delta: Delta<Payload>| delta.changes.into_iter().map(|(_, it)| it.into_changes().growth()).sum();
+        assert_eq!(Vec::<i64>::from_iter(deltas.into_iter().map(growth)), [-5; 10]);
     }
 }

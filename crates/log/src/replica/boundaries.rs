@@ -15,6 +15,8 @@ use crate::machine::Head;
 const MAX_BOUNDARIES: usize = 1 << 18;
 /// How many pages of the latest boundaries stay in memory. The others wait on the disk.
 const PAGES_IN_MEMORY: usize = 1;
+/// A seal tells of no more moves than this. A cursor among the others outlasts the floor only if its subscription did not change there.
+const MAX_SEALED_MOVES: usize = 1 << 14;
 
 /// A cut, and the last entry of the log that it holds.
 #[derive(Clone, Copy, Debug)]
@@ -116,6 +118,21 @@ impl CutBoundaries {
         Ok(later.map(|read| read.map(|(cut, (head, _))| CutBoundary { cut, head })))
     }
 
+    /// The positions at the floor, at the moves after it, and at a cut; or at the last before that cut which can be told.
+    pub(super) fn positions_through(&self, cut: Cut) -> io::Result<Vec<(Cut, Position)>> {
+        let (last, mut known) = (cut.min(self.upper).max(self.floor.cut), vec![self.floor]);
+        for boundary in self.after(self.floor.cut)?.take(MAX_SEALED_MOVES) {
+            match boundary? {
+                boundary if boundary.cut < last => known.push(boundary),
+                _ => break,
+            }
+        }
+        if known.len() <= MAX_SEALED_MOVES {
+            known.push(self.at(last)?);
+        }
+        Ok(known.into_iter().map(|boundary| (boundary.cut, boundary.head.position)).collect())
+    }
+
     /// Forgets what lies below the floor, as far as the stream has passed it.
     pub(super) fn trim(&mut self, published: Option<(Epoch, Cut)>) -> io::Result<()> {
         let needed = published.filter(|&(epoch, _)| epoch == self.epoch && self.moves.count() < MAX_BOUNDARIES);
@@ -142,6 +159,20 @@ mod tests {
     use cutwater_runtime::{paged::PAGE_ITEMS, simulated::SimulatedDisk};
 
     use super::*;
+
+    #[test]
+    fn a_stream_that_is_too_far_below_the_floor_begins_afresh_there() {
+        for (count, resumes_at) in [(MAX_BOUNDARIES - 1, 5), (MAX_BOUNDARIES, 1000)] {
+            let (disk, head) = (SimulatedDisk::new(0), |cut| Head { position: Position(cut), ..Head::default() });
+            let mut boundaries = CutBoundaries::new(Epoch { began: 1, nonce: 1 }, Cut(0), head(0));
+            (1..count as u64).for_each(|cut| boundaries.extend(&disk, Cut(cut), head(cut), cut));
+            let published = Some((boundaries.epoch, Cut(5)));
+            boundaries.raise_floor(Cut(1000)).and_then(|()| boundaries.trim(published)).unwrap();
+            let ResumePoint { boundary, needs_snapshot } =
+                boundaries.resume_point(published, head(5)).unwrap().unwrap();
+            assert_eq!((boundary.head, needs_snapshot), (head(resumes_at), resumes_at == 1000));
+        }
+    }
 
     #[test]
     fn few_boundaries_are_in_memory_while_the_floor_is_held() {

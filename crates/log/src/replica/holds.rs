@@ -14,8 +14,8 @@ use std::{collections::BTreeMap, time::Duration};
 use cutwater_protocol::{
     Position,
     log::{
-        IdempotencyKey,
-        batch::{Batch, Header},
+        FOLLOWS_TIMEOUT, IdempotencyKey,
+        batch::{Batch, Header, Pipelined},
     },
 };
 use cutwater_runtime::Instant;
@@ -28,17 +28,27 @@ use crate::machine::Holders;
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 /// Once so much waits behind a hold, further rows are refused. A write without rows may be what lets the holder go on.
 const BYTES_BEHIND: u64 = 1 << 30;
+/// So many writes of a holder are remembered, which is as many as a pipeline may have in flight.
+const AWAITED_WRITES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Holds {
     /// As of the last task.
     holders: Holders,
-    /// What the latest write of each holder follows.
-    awaited: BTreeMap<String, Vec<(SourceId, Position)>>,
+    /// What each holder's writes in flight follow, in the order of their `seq`.
+    awaited: BTreeMap<String, Vec<Awaited>>,
     /// When a new hold was first refused, since one was last let in.
     refused_since: Option<Instant>,
     /// How many have been let in since the source was last free.
     exceptions: u32,
+}
+
+struct Awaited {
+    seq: u64,
+    pipeline: Option<u64>,
+    follows: Vec<(SourceId, Position)>,
+    /// When the write's first attempt came.
+    since: Instant,
 }
 
 impl Holds {
@@ -82,15 +92,27 @@ impl Holds {
         is_exception
     }
 
-    /// Notes what a write follows.
-    pub(super) fn note_follows(&mut self, header: &Header) {
-        if let Some(producer) = self.holder_of(header) {
-            self.awaited.insert(producer.clone(), header.follows.clone());
-        }
+    /// Notes what a write follows, and says how long it may wait for that. A holder's attempts share one wait, as only its end
+    /// shows a deadlock.
+    pub(super) fn note_follows(&mut self, now: Instant, header: &Header, place: Option<Pipelined>) -> Duration {
+        let key = self.holder_of(header).and(header.idempotency_key.as_ref());
+        let Some(&IdempotencyKey { ref producer, seq }) = key else { return FOLLOWS_TIMEOUT };
+        let (writes, pipeline) = (self.awaited.entry(producer.clone()).or_default(), place.map(|place| place.id));
+        let same = writes.iter().find(|it| !it.follows.is_empty() && it.follows == header.follows);
+        let since = same.map_or(now, |it| it.since);
+        // Another write in the place of one gives up those that were behind it.
+        let is_other = writes.iter().any(|it| it.seq == seq && it.follows != header.follows);
+        writes
+            .retain(|it| pipeline.is_some() && it.pipeline == pipeline && (it.seq < seq || it.seq > seq && !is_other));
+        let before = writes.partition_point(|it| it.seq < seq);
+        writes.insert(before, Awaited { seq, pipeline, follows: header.follows.clone(), since });
+        writes.drain(..before.saturating_sub(place.map_or(0, |place| place.unanswered.into())));
+        writes.truncate(AWAITED_WRITES);
+        FOLLOWS_TIMEOUT.saturating_sub(now - since)
     }
 
     pub(super) fn awaited(&self) -> Vec<(SourceId, Position)> {
-        self.awaited.values().flatten().copied().collect()
+        self.awaited.values().flatten().flat_map(|it| &it.follows).copied().collect()
     }
 }
 
@@ -112,6 +134,24 @@ mod tests {
         let idempotency_key = producer.map(|(producer, seq)| IdempotencyKey { producer: producer.into(), seq });
         Transaction { idempotency_key, continued, deletes: vec![(0, changes.finish())], ..Transaction::default() }
             .into()
+    }
+
+    /// Bug 332.
+    #[test]
+    fn each_write_of_a_holders_pipeline_keeps_its_wait_until_it_is_replaced() {
+        let (mut holds, followed) = (Holds::default(), [(SourceId(1), Position(5))]);
+        holds.update(Holders { names: std::sync::Arc::new(["p".to_owned()].into()), ..Holders::default() }, false);
+        let mut send = |seconds, seq, unanswered, follows: &[_]| {
+            let idempotency_key = Some(IdempotencyKey { producer: "p".into(), seq });
+            let header = Header { idempotency_key, follows: follows.to_vec(), ..Header::default() };
+            let (now, place) = (Instant::START + Duration::from_secs(seconds), Pipelined { id: 7, unanswered });
+            (holds.note_follows(now, &header, Some(place)).as_secs(), holds.awaited().len())
+        };
+        assert_eq!([send(0, 2, 0, &followed), send(1, 3, 1, &[])], [(30, 1), (30, 1)]);
+        assert_eq!([send(20, 2, 0, &followed), send(31, 2, 0, &[])], [(10, 1), (30, 0)]);
+        assert_eq!([send(32, 3, 1, &followed), send(33, 4, 0, &[])], [(30, 1), (30, 0)]);
+        let given_up = [send(34, 5, 0, &followed), send(34, 6, 1, &followed), send(65, 5, 0, &[])];
+        assert_eq!(given_up, [(30, 1), (30, 2), (30, 0)]);
     }
 
     #[test]

@@ -42,6 +42,8 @@ pub(super) struct Housekeeping {
     job: Option<Job<io::Result<Done>>>,
     /// Whether the applier is to freeze the next state that is stable.
     pub(super) wants_image: bool,
+    /// Whether its rows were repaired as they were loaded, so that a checkpoint is due however little has been written since.
+    pub(super) has_repaired: bool,
     /// One that waits for a cut to take in its last entry.
     pub(super) image: Option<Image>,
     /// When the last checkpoint was asked for, and the part of each limit at which the next is.
@@ -94,7 +96,7 @@ impl Replica {
         Ok(self.is_housekeeping())
     }
 
-    fn is_housekeeping(&self) -> bool {
+    pub(super) fn is_housekeeping(&self) -> bool {
         self.housekeeping.job.is_some()
     }
 
@@ -181,8 +183,9 @@ impl Replica {
         let (entries, heap) = (store.bytes_after(index), applier.state.heap().expect("a source's state"));
         // The last checkpoint before a lull comes after the cleaning, or it would keep what that frees.
         let is_time = now - asked >= interval.mul_f64(share) && !heap.is_cleaning();
-        let is_due = entries as f64 >= share * CHECKPOINT_BYTES.max(CHECKPOINT_RATIO * size) as f64
-            || is_time && is_worth_writing(size, entries + row_bytes.saturating_sub(heap.bytes()));
+        let is_due = std::mem::take(&mut own.has_repaired)
+            || entries as f64 >= share * CHECKPOINT_BYTES.max(CHECKPOINT_RATIO * size) as f64
+            || is_time && is_worth_writing(size, entries.saturating_add(row_bytes.saturating_sub(heap.bytes())));
         if is_due {
             (own.wants_image, own.schedule, self.idle_at) = (true, None, None);
         }
@@ -239,5 +242,5 @@ fn random_share(io: &mut dyn Io) -> f64 {
 }
 
 fn is_worth_writing(size: u64, saved: u64) -> bool {
-    saved * COMPACTION_RATIO >= size
+    saved.saturating_mul(COMPACTION_RATIO) >= size
 }

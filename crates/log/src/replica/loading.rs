@@ -12,7 +12,7 @@ use super::{ApplierSlot, Replica};
 use crate::{
     heap::Heap,
     machine::State,
-    storage::{Checkpoint, Loaded, is_damage},
+    storage::{Checkpoint, Loaded, Trust, is_damage},
 };
 
 impl Replica {
@@ -26,7 +26,7 @@ impl Replica {
         match checkpoint.map(Checkpoint::open).transpose()?.or_else(|| store.snapshot().cloned()) {
             Some(snapshot) => {
                 let ordinal = checkpoint.map(|checkpoint| checkpoint.head.ordinal());
-                self.applier = ApplierSlot::Loading(Job::start(io, move || snapshot.read(Some(heap))), ordinal);
+                self.applier = ApplierSlot::Loading(Job::start(io, move || snapshot.load(heap)), ordinal);
             }
             None => self.start_from(State::new(self.log).with_heap(heap)),
         }
@@ -40,9 +40,16 @@ impl Replica {
         read: io::Result<Loaded>,
         checkpoint: Option<u64>,
     ) -> io::Result<()> {
+        if let Ok(Loaded { suspects, .. }) = &read
+            && !suspects.is_empty()
+        {
+            (self.comparison.trust, self.housekeeping.has_repaired) = (Trust::after(suspects), true);
+            // The later checkpoints may have gone on from these rows as they were before their repair.
+            self.group.store_mut().remove_checkpoints(|it| Some(it.head.ordinal()) > checkpoint)?;
+        }
         let Some(ordinal) = checkpoint else { return read.map(|loaded| self.start_from(loaded.state)) };
         match read {
-            Ok(Loaded { state, anchors }) if self.group.commit_if_present(state.head.end) => {
+            Ok(Loaded { state, anchors, .. }) if self.group.commit_if_present(state.head.end) => {
                 let positions = self.positions.with_anchors(&*io.disk(), anchors, state.head);
                 self.start_from(state);
                 self.positions = positions;

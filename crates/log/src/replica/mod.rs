@@ -12,6 +12,7 @@
 
 mod applier;
 mod boundaries;
+mod comparison;
 mod declared;
 mod exports;
 mod holds;
@@ -28,9 +29,10 @@ mod turns;
 use std::io;
 
 pub(crate) use boundaries::CutBoundaries;
+pub(crate) use comparison::Claim;
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    Cut, Epoch,
+    Cut, EntryId, Epoch, Position,
     log::{Command, Hold, Overload, Reply, Request, batch, subscriptions::SubscriptionCommand},
     report::SourceReport,
 };
@@ -42,6 +44,7 @@ pub(crate) use requests::ReplyTo;
 use self::{
     applier::{Applier, Outcome, Publication, Task},
     boundaries::CutBoundary,
+    comparison::Comparison,
     exports::Exports,
     holds::Holds,
     housekeeping::Housekeeping,
@@ -54,7 +57,7 @@ use self::{
 use crate::{
     consensus::Group,
     heap::Heap,
-    machine::{Head, State, StateMachine, declaration, encode_entry},
+    machine::{Head, State, StateMachine, declaration, encode_entry, fence_entry},
     storage::Loaded,
 };
 
@@ -94,6 +97,7 @@ pub(crate) struct Replica {
     idle_at: Option<u64>,
     housekeeping: Housekeeping,
     exports: Exports,
+    comparison: Comparison,
 }
 
 /// Where the applier is.
@@ -110,7 +114,7 @@ enum ApplierSlot {
 
 impl Replica {
     /// A replica whose state is that of its group's snapshot. A source's is without its rows, and stands in until those are loaded.
-    pub(crate) fn new(log: Publisher, group: Group, state: State) -> Self {
+    pub(crate) fn new(log: Publisher, group: Group, state: State) -> io::Result<Self> {
         let mut replica = Replica {
             log,
             group,
@@ -128,12 +132,15 @@ impl Replica {
             idle_at: None,
             housekeeping: Housekeeping::default(),
             exports: Exports::default(),
+            comparison: Comparison::default(),
         };
         replica.start_from(state);
         if replica.is_source() {
             replica.applier = ApplierSlot::Unloaded(None);
+            replica.comparison.start_from(None);
+            replica.comparison.trust = replica.group.store().files.trust()?;
         }
-        replica
+        Ok(replica)
     }
 
     fn is_source(&self) -> bool {
@@ -211,17 +218,17 @@ impl Replica {
         match request {
             Request::Write { batch, .. } => {
                 let (table, widths, turn) = (batch.table(), batch.widths().clone(), turns::Turn::of(&batch));
-                let is_pipelined = turn.is_some();
+                let (is_pipelined, place) = (turn.is_some(), batch.pipelined());
                 let (mut header, entry) = batch.into_parts();
                 // Any cut that has this write has all before it in its own source, so it need not wait for those.
                 header.follows.retain(|&(id, at)| self.log != Publisher::Source(id) || at > self.head().position);
-                self.holds.note_follows(&header);
+                let follows_timeout = self.holds.note_follows(io.now(), &header, place);
                 if self.requests.admit(io, reply_to, entry.len(), self.holds.holder_of(&header).is_some()) {
                     self.requests.write(
                         io,
                         reply_to,
                         entry,
-                        Needs { follows: header.follows, table, widths, turn },
+                        Needs { follows: header.follows, follows_timeout, table, widths, turn },
                         latest,
                     );
                 }
@@ -235,6 +242,7 @@ impl Replica {
             }
             Request::Declare { table, .. } if self.requests.declared.covers(&table) => reply_to.reply(io, Reply::Done),
             Request::Declare { table, .. } => self.requests.command(io, reply_to, declaration(&table)),
+            Request::Fence(_, stamp) => self.requests.command(io, reply_to, fence_entry(stamp)),
             read => self.requests.read(io, reply_to, read),
         }
     }
@@ -244,7 +252,9 @@ impl Replica {
         match command {
             Command::SealAndExpire { epoch, cut } => {
                 let floor = self.boundaries.as_ref().map(|it| it.floor.head.position).unwrap_or_default();
-                Command::SealAbove { epoch, cut, floor }
+                let boundaries = self.boundaries.as_ref().filter(|it| it.epoch == epoch);
+                let positions = boundaries.and_then(|it| it.positions_through(cut).ok()).unwrap_or_default();
+                Command::SealCuts { epoch, cut, floor, positions }
             }
             Command::Subscription(command) => {
                 Command::Subscription(SubscriptionCommand { now: milliseconds(io), ..command })
@@ -270,11 +280,13 @@ impl Replica {
     /// been driven. Returns whether there may be more to do at once.
     pub(crate) fn advance(&mut self, io: &mut dyn Io, outlet: &mut Outlet, may_replay: bool) -> Result<bool, Fatal> {
         self.trim_stops();
+        self.withhold_if_in_doubt(io, outlet);
         if let Some(state) = self.group.install()? {
             self.requests.applied(io, state.head.end, Reply::Unknown);
-            if std::mem::take(&mut self.is_within_cut) {
+            if std::mem::take(&mut self.is_within_cut) || self.is_in_doubt() {
                 outlet.stream_mut(self.log).discard()?;
             }
+            self.comparison.trust = self.group.store().files.trust()?;
             self.start_from(state);
             return Ok(true);
         }
@@ -322,6 +334,14 @@ impl Replica {
         Ok(true)
     }
 
+    /// Answers the writes that [`Replica::advance`] has applied, once `tell` has been shown the last of them.
+    pub(crate) fn confirm_writes(&mut self, io: &mut dyn Io, tell: impl FnOnce(&mut dyn Io, EntryId, Position)) {
+        if let Some((entry, position)) = self.requests.last_unconfirmed() {
+            tell(io, entry, position);
+            self.requests.confirm_writes(io);
+        }
+    }
+
     fn trim_stops(&mut self) {
         self.boundaries.iter().for_each(|boundaries| self.stops.trim(boundaries.latest().position));
     }
@@ -331,6 +351,7 @@ impl Replica {
         (self.holds, self.housekeeping.wants_image, self.housekeeping.image) = Default::default();
         state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
         self.rows = state.rows();
+        self.comparison.start_from(Some(&state));
         (self.sizes.rows, self.sizes.effects) = (state.row_bytes(), 0);
         let applier = Box::new(Applier::new(state, self.group.store().files.clone()));
         if let Some((epoch, boundary)) = applier.latest_cut() {
@@ -428,6 +449,7 @@ impl Replica {
         self.last_stable = outcome.last_stable.unwrap_or(self.last_stable);
         self.group.store_mut().add_compressed(outcome.blocks);
         self.stops.extend(outcome.stops);
+        self.comparison.extend(outcome.fingerprints);
         self.trim_stops();
         if let ApplierSlot::Local(applier) = &self.applier {
             if let Some(holders) = applier.state.holders() {
@@ -503,6 +525,7 @@ impl Replica {
                     Request::Read { .. }
                     | Request::List { .. }
                     | Request::Scan { .. }
+                    | Request::ScanDeleted { .. }
                     | Request::Fetch { .. }
                     | Request::Lookup { .. }
                     | Request::Subscriptions(_)
@@ -518,7 +541,9 @@ impl Replica {
                 (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
                     Reply::Reach(source.reach(mark, self.head().position))
                 }
-                (Request::Epoch(_), _) => Reply::Epoch(self.boundaries.as_ref().map(|boundaries| boundaries.epoch)),
+                (Request::CheckFence(_, stamp), Some(StateMachine::Source(source))) => {
+                    source.fence.check(Some(stamp)).map_or_else(Reply::Overloaded, |()| Reply::Done)
+                }
                 (Request::Hold(_), _) => {
                     Reply::Hold(Hold { stable: self.last_stable.position, awaited: self.holds.awaited() })
                 }
@@ -535,6 +560,9 @@ impl Replica {
                     registry.list(&tenant, after, bytes)
                 }
                 (Request::Scan { from, bytes }, Some(StateMachine::Registry(registry))) => registry.scan(from, bytes),
+                (Request::ScanDeleted { from, bytes }, Some(StateMachine::Registry(registry))) => {
+                    registry.scan_deleted(from, bytes)
+                }
                 (Request::Fetch { answer, offset }, Some(StateMachine::Registry(registry))) => {
                     registry.fetch(&answer, offset)
                 }
@@ -543,6 +571,9 @@ impl Replica {
                 }
                 (Request::CatalogVersion, Some(StateMachine::Registry(registry))) => {
                     Reply::CatalogVersion(registry.catalog.stored.tag.version)
+                }
+                (Request::RequiredCatalog, Some(StateMachine::Registry(registry))) => {
+                    Reply::CatalogVersion(registry.catalog.required_version())
                 }
                 (Request::Tip, Some(StateMachine::Cuts(cuts))) => cuts.tip(),
                 (Request::Export(export), _) => self.export(io, export)?,

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    EntryId, Position,
-    log::{FOLLOWS_TIMEOUT, Overload, Reply, Request, envelope::Notice},
+    EntryId, Mark, Position,
+    log::{Overload, Reply, Request, envelope::Notice},
 };
 use cutwater_runtime::{Instant, Io, Link};
 use cutwater_topology::{SourceId, TableDigest};
@@ -71,6 +71,8 @@ pub(super) struct Requests {
     /// By index and term, each with the size of its entry.
     proposed: BTreeMap<(u64, u64), (ReplyTo, usize)>,
     applied_term: u64,
+    /// The writes that have been applied, and wait for [`Requests::confirm_writes`].
+    unconfirmed: Vec<(ReplyTo, EntryId, Position, Mark)>,
     /// In the order of their rounds. Those of the round `self.round` have yet to be asked for.
     reads: VecDeque<Read>,
     round: u64,
@@ -87,6 +89,8 @@ struct WaitingWrite {
 /// What must be there before a write is proposed.
 pub(super) struct Needs {
     pub(super) follows: Vec<(SourceId, Position)>,
+    /// How long it waits for those.
+    pub(super) follows_timeout: Duration,
     pub(super) table: TableDigest,
     pub(super) widths: std::collections::BTreeMap<usize, usize>,
     pub(super) turn: Option<Turn>,
@@ -110,6 +114,12 @@ impl Requests {
         self.bytes
     }
 
+    /// The writes and commands that have yet to be answered.
+    pub(super) fn unanswered(&self) -> impl Iterator<Item = ReplyTo> {
+        let waiting = self.waiting.iter().map(|write| write.reply_to);
+        waiting.chain(self.queued.iter().map(|it| it.0)).chain(self.proposed.values().map(|it| it.0))
+    }
+
     /// Takes an entry that has been [admitted](Requests::admit), to be proposed once it has what it needs.
     pub(super) fn write(
         &mut self,
@@ -119,7 +129,7 @@ impl Requests {
         needs: Needs,
         latest: Option<&CutVector>,
     ) {
-        let timeout = if needs.follows.is_empty() { DECLARATION_TIMEOUT } else { FOLLOWS_TIMEOUT };
+        let timeout = if needs.follows.is_empty() { DECLARATION_TIMEOUT } else { needs.follows_timeout };
         let write = WaitingWrite { reply_to, entry, needs, deadline: io.now() + timeout };
         if self.is_ready(&write, latest) {
             self.queue(io.now(), write);
@@ -155,10 +165,7 @@ impl Requests {
             io,
             reply_to,
             0,
-            matches!(
-                request,
-                Request::Hold(_) | Request::LatestWrite { .. } | Request::Reach { .. } | Request::Epoch(_)
-            ),
+            matches!(request, Request::Hold(_) | Request::LatestWrite { .. } | Request::Reach { .. }),
         ) {
             self.reads.push_back(Read { round: self.round, reply_to, request });
         }
@@ -211,7 +218,10 @@ impl Requests {
     pub(super) fn applied(&mut self, io: &mut dyn Io, end: EntryId, reply: Reply) {
         if let Some((reply_to, size)) = self.proposed.remove(&(end.index, end.term)) {
             self.bytes -= REQUEST_BYTES + size;
-            reply_to.reply(io, reply);
+            match reply {
+                Reply::Written(position, mark) => self.unconfirmed.push((reply_to, end, position, mark)),
+                reply => reply_to.reply(io, reply),
+            }
         }
         let passed = self.proposed.first_key_value().is_some_and(|(&(index, _), _)| index <= end.index);
         if passed || std::mem::replace(&mut self.applied_term, end.term) < end.term {
@@ -221,6 +231,18 @@ impl Requests {
                 self.bytes -= REQUEST_BYTES + size;
                 if index < end.index { reply_to.reply(io, Reply::Unknown) } else { reply_to.refuse_as_deposed(io) }
             }
+        }
+    }
+
+    /// The last write that has been applied, unless it has been answered.
+    pub(super) fn last_unconfirmed(&self) -> Option<(EntryId, Position)> {
+        self.unconfirmed.last().map(|&(_, entry, position, _)| (entry, position))
+    }
+
+    /// Answers the writes that have been applied.
+    pub(super) fn confirm_writes(&mut self, io: &mut dyn Io) {
+        for (ReplyTo { link, id }, entry, position, mark) in self.unconfirmed.drain(..) {
+            io.send(link, &Notice::Written { id, entry, position, mark });
         }
     }
 

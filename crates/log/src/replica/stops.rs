@@ -4,35 +4,35 @@
 //! all that wait before its head, and a change of either leader loses none. The leader offers each stop once, as soon as it can.
 //! Gossip repeats them, which makes up for a lost message.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use cutwater_protocol::{Head, Offer, Position, Stop};
+use cutwater_protocol::{
+    Head, Offer, Position, Stop,
+    log::batch::{ALONE_BACKLOG, Batch},
+};
 use cutwater_runtime::IS_CRAMPED;
 use cutwater_topology::Publisher;
 
-use super::Replica;
+use super::{Replica, ReplyTo};
+use crate::machine::StateMachine;
 
 /// An offer reaches no further than so many stops beyond the latest cut.
 const WINDOW: usize = if IS_CRAMPED { 4 } else { 256 };
 /// Nor beyond so much `meta`, as gossip repeats the offers of all sources at every tick.
 const WINDOW_BYTES: usize = cutwater_runtime::kib(32);
-/// While so many wait, writes that would add more are refused. They take about half a minute to get their cuts.
-const MAX_WAITING: usize = 1 << 15;
 
 #[derive(Default)]
 pub(crate) struct Stops {
     /// See [`Offer::has_heartbeats`].
     has_heartbeats: bool,
     waiting: VecDeque<Stop>,
+    /// The batches that it has admitted and may have yet to apply, each with how many it may add.
+    coming: Vec<(ReplyTo, usize)>,
     /// The head of the last offer that it has made as the leader.
     offered: Head,
 }
 
 impl Stops {
-    pub(crate) fn is_full(&self) -> bool {
-        self.waiting.len() >= MAX_WAITING
-    }
-
     /// Adds later ones. The stop before a transaction may be the one after its predecessor.
     pub(super) fn extend(&mut self, stops: Vec<Stop>) {
         for stop in stops {
@@ -78,6 +78,28 @@ impl Stops {
 }
 
 impl Replica {
+    /// Whether the backlog has room for a write, which then keeps that room until it is answered.
+    pub(crate) fn admit_to_backlog(&mut self, reply_to: ReplyTo, batch: &Batch) -> bool {
+        let count @ 1.. = batch.count_alone() else { return true };
+        let Stops { waiting, coming, .. } = &mut self.stops;
+        if !coming.is_empty() {
+            let unanswered = BTreeSet::from_iter(self.requests.unanswered().map(|it| (it.link, it.id)));
+            coming.retain(|(it, _)| unanswered.contains(&(it.link, it.id)));
+        }
+        let has_room = waiting.len() + coming.iter().map(|(_, count)| count).sum::<usize>() + count <= ALONE_BACKLOG;
+        // Single transactions in flight are bounded by their connections.
+        coming.extend((has_room && count > 1).then_some((reply_to, count)));
+        has_room || self.has_used_seq(batch)
+    }
+
+    /// Such a write adds nothing to the backlog, however large it is.
+    fn has_used_seq(&self, batch: &Batch) -> bool {
+        let (Some(key), Some(StateMachine::Source(source))) = (&batch.header().idempotency_key, self.machine()) else {
+            return false;
+        };
+        source.latest_write(&key.producer).is_some_and(|latest| latest.has_used(key.seq))
+    }
+
     /// Has its offers tell that its source gets heartbeats.
     pub(crate) fn note_heartbeat(&mut self) {
         self.stops.has_heartbeats = true;

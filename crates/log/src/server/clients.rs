@@ -1,8 +1,11 @@
 //! What a log server does with its clients' requests: each is checked against its limits, and queued at the log that it leads.
 
-use cutwater_protocol::log::{
-    Overload, Reply, Request,
-    envelope::{Call, Notice},
+use cutwater_protocol::{
+    Ancestry,
+    log::{
+        Command, Overload, Reply, Request, USUAL_LEAD,
+        envelope::{Call, Notice},
+    },
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
 
@@ -25,6 +28,7 @@ impl LogServer {
                     io.close(older);
                 }
                 self.clients.insert(link, client);
+                self.ancestry.iter().for_each(|it| io.send(link, &Notice::Ancestry(Ancestry::clone(it))));
                 io.send(link, &Notice::Leading(self.leading()));
             }
             Call::Ask { id, term, request } => self.handle_request(io, ReplyTo { link, id }, term, request),
@@ -32,23 +36,41 @@ impl LogServer {
         Ok(())
     }
 
-    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, request: Request) {
+    /// Tells the clients which history its logs are of, if that has changed. Call it before any write is answered.
+    pub(super) fn name_ancestry(&mut self, io: &mut dyn Io) {
+        let Some(cluster) = self.peers.cluster().filter(|_| self.peers.take_branches_changed()) else { return };
+        let ancestry = Ancestry::new(cluster, self.me, self.peers.history());
+        if self.ancestry.as_deref() != Some(&ancestry) {
+            let notice = Notice::Ancestry(Ancestry::clone(self.ancestry.insert(ancestry.into())));
+            self.clients.keys().for_each(|&link| io.send(link, &notice));
+        }
+    }
+
+    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, mut request: Request) {
         let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
             return reply_to.refuse_as_deposed(io);
         };
         if let (Request::Status, Some(cutter)) = (&request, &self.cutter) {
             let status = cutter.status(io.now(), &self.replicas[at], &self.cut_dispatcher);
             reply_to.reply(io, status);
-        } else if let (Request::HoldFloor, Some(cutter)) = (&request, &mut self.cutter) {
-            let held = cutter.hold_floor(io.now(), &self.replicas[at]);
+        } else if let (Request::HoldFloor | Request::HoldFloorAt(_), Some(cutter)) = (&request, &mut self.cutter) {
+            let cut = if let Request::HoldFloorAt(cut) = request { Some(cut) } else { None };
+            let held = cutter.hold_floor(io.now(), &self.replicas[at], cut);
             reply_to.reply(io, held);
+        } else if let Request::Epoch(_) = request {
+            let epoch = self.cut_dispatcher.seen().map(|seen| seen.epoch).or(self.latest_cut.epoch);
+            reply_to.reply(io, Reply::Epoch(epoch));
         } else if let Request::Declare { source, table } = &request
             && let Some(own) = self.catalog.source_name(*source).filter(|&own| own != table.source)
         {
             // Its files go by that name.
             reply_to.reply(io, Reply::Contradicted(format!("it is the log of `{own}`")));
         } else {
-            match self.admit(io.now(), at, request) {
+            if let (Request::Change(Command::RecordIssue { time, .. }), Some(cutter)) = (&mut request, &self.cutter) {
+                let present = cutter.sequencer.clocks.time(io.now(), cutwater_sequencer::own_clock(io));
+                *time = (*time).max(present + USUAL_LEAD.as_millis() as u64);
+            }
+            match self.admit(io.now(), at, reply_to, request) {
                 Ok(request) => {
                     if let Request::Write { .. } = request
                         && let layout = &self.catalog.layout
@@ -64,15 +86,26 @@ impl LogServer {
     }
 
     /// Checks a request against this server's limits, and gives it as it is to be logged.
-    fn admit(&mut self, now: Instant, at: usize, request: Request) -> Result<Request, Overload> {
+    fn admit(&mut self, now: Instant, at: usize, reply_to: ReplyTo, request: Request) -> Result<Request, Overload> {
         let is_change = matches!(
             request,
-            Request::Write { .. } | Request::Declare { .. } | Request::Change(_) | Request::BeginSaving { .. }
+            Request::Write { .. }
+                | Request::Declare { .. }
+                | Request::Fence(..)
+                | Request::Change(_)
+                | Request::BeginSaving { .. }
         );
         if is_change && self.announcer.is_halted() {
             return Err(Overload::Halted);
         }
         let replica = &mut self.replicas[at];
+        // The state machine decides. But a write that it is sure to refuse should take no room, nor its turn in a pipeline.
+        if let (Request::Write { batch, .. }, Some(StateMachine::Source(source))) = (&request, replica.machine()) {
+            source.fence.check(batch.catalog())?;
+        }
+        if matches!(&request, Request::Write { batch, .. } if !replica.admit_to_backlog(reply_to, batch)) {
+            return Err(Overload::Backlog);
+        }
         if let Request::Write { batch, .. } = &request
             && !replica.holds.admit(now, batch)
         {
@@ -92,7 +125,6 @@ impl LogServer {
             if let Some(StateMachine::Registry(registry)) = replica.machine() { Some(registry) } else { None };
         match request {
             Request::Write { .. } if self.wal.is_full() => Err(Overload::InFlight),
-            Request::Write { batch, .. } if replica.stops.is_full() && batch.may_be_alone() => Err(Overload::Backlog),
             Request::Write { .. } if self.cut_dispatcher.is_lagging() => Err(Overload::Lag),
             request => self.disk.admit(now, with_quota(request, self.catalog.network()), (room, hold), registry),
         }

@@ -1,51 +1,21 @@
 //! What a log server does with the messages of other log servers, and when one of them comes, goes or moves.
 
-use std::{collections::BTreeMap, io};
+use std::io;
 
-use cutwater_protocol::{EntryId, Offer};
+use cutwater_protocol::Offer;
 use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 
 use super::LogServer;
 use crate::{
-    consensus::{Ends, Envelope, Logs, PeerEvent, PeerMessage},
+    consensus::{Envelope, PeerEvent, PeerMessage, Witness},
     replica::Replica,
 };
 
 /// A Raft message without entries is no larger than this.
 const HEARTBEAT_BYTES: usize = 128;
 
-impl Logs for Vec<Replica> {
-    fn promised(&self) -> BTreeMap<Publisher, Option<EntryId>> {
-        self.iter().map(|replica| (replica.log, replica.group.promised())).collect()
-    }
-
-    fn have_saved(&self, ends: &Ends) -> bool {
-        let has = |replica: &Replica| ends.get(&replica.log).is_some_and(|&end| replica.group.durable_end() >= end);
-        self.iter().filter(|replica| has(replica)).count() == ends.len()
-    }
-}
-
 impl LogServer {
-    /// The mate with which it has [paired](crate::Settings::pair_after), while the third is away.
-    pub fn partner(&self) -> Option<NodeId> {
-        self.peers.partner()
-    }
-
-    pub(super) fn tick_pair(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let before = self.partner();
-        self.peers.tick_pair(io, self.settings.pair_after, &self.replicas)?;
-        let name = |partner| &self.catalog.layout.node(partner).name;
-        match (before, self.partner()) {
-            (None, Some(partner)) => {
-                tracing::warn!("has paired with {}, as their third server is silent", name(partner))
-            }
-            (Some(partner), None) => tracing::info!("ends its pair with {}", name(partner)),
-            _ => {}
-        }
-        Ok(())
-    }
-
     pub(super) fn handle_peer(&mut self, io: &mut dyn Io, link: Link, event: Event) -> Result<(), Fatal> {
         // A link that has closed is dialed again at once, and the testimony in that hello is the one that counts.
         if self.peers.needs_logs(link) || matches!(event, Event::Closed) {
@@ -73,7 +43,7 @@ impl LogServer {
             let replica = self.find(log).expect("a server keeps its logs");
             let [one, other] = self.replicas[replica].group.members.other_than(self.me);
             let third = if one == peer { other } else { one };
-            if !self.peers.is_saved(io.now(), peer, third) || !self.peers.agrees_on_pair(peer) {
+            if !self.peers.is_saved(io.now(), peer, third) {
                 self.recovery_messages.insert((peer, log, is_request), message);
                 continue;
             }
@@ -142,6 +112,7 @@ impl LogServer {
             self.slow_peers.on_link_change(peer, true);
             self.peers.send(peer, &Envelope::Usage(self.disk.space.usage()));
             for replica in &mut self.replicas {
+                replica.forget_claim(peer);
                 replica.group.on_connect(peer, &mut self.peers)?;
             }
         }
@@ -199,9 +170,23 @@ impl LogServer {
             }
             Envelope::Neighbours(neighbours) => self.disk.space.on_neighbours(io.now(), peer, neighbours),
             Envelope::Saved(tenures) => self.peers.on_saved(peer, tenures),
-            Envelope::Stance(stance) => self.peers.on_stance(peer, stance),
+            Envelope::Claim(log, claim) => {
+                if let Some(replica) = self.find(log) {
+                    self.replicas[replica].on_claim(io.now(), peer, claim);
+                }
+            }
+            Envelope::Confirmed(write) => self.peers.hear_confirmed(&Witness::Server(self.me), &write),
             Envelope::Ping => self.peers.send(peer, &Envelope::Pong),
             Envelope::Pong => self.slow_peers.on_pong(io.now(), peer),
+        }
+        Ok(())
+    }
+
+    pub(super) fn compare_rows(&mut self, io: &dyn Io) -> Result<(), Fatal> {
+        let is_recovering = self.replicas_in_use().any(|replica| replica.group.is_recovering());
+        let is_whole = self.peers.has_caught_up() && !is_recovering && self.catalog.leaving.is_empty();
+        for replica in &mut self.replicas {
+            replica.compare_rows(io.now(), (self.me, is_whole), &mut self.peers, &mut self.outlet)?;
         }
         Ok(())
     }

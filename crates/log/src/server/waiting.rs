@@ -3,52 +3,21 @@
 use std::{collections::BTreeSet, io, time::Duration};
 
 use cutwater_log_client::cut_follower::slot;
-use cutwater_protocol::{Cut, Succession, Waiting};
-use cutwater_runtime::{Disk, Event, Instant, Io, Link, NodeId};
+use cutwater_protocol::{ConfirmedWrite, SeenCut, Succession, Waiting};
+use cutwater_runtime::{Event, Instant, Io, Link, NodeId};
 use cutwater_topology::{Catalog, Publisher, SourceId};
 
 use super::LogServer;
 use crate::{
     consensus::{Holdings, Lack, Loss, Obstacle, Seal, Testimony},
-    cut_dispatcher::CutDispatcher,
     replica::Replica,
-    storage::small_file::{self, Writer},
 };
 
-const LATEST_CUT_FILE: &str = "latest-cut";
 /// How often it logs why it waits.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The hosts of a cluster start within about this time of each other, which is not worth a warning.
 const USUAL_START: Duration = Duration::from_secs(10);
 const RECOVER: &str = "run `cutwater recover`, which says what is lost, and restore its backup as a new cluster";
-
-/// The latest cut that a server without the cut log has heard of, through its restarts. Its streams are not synced.
-pub(super) struct LatestCut {
-    file: Writer<Cut>,
-    wanted: Cut,
-}
-
-/// That in a folder. A file that is damaged counts as missing.
-pub(crate) fn latest_cut(disk: &dyn Disk) -> Cut {
-    small_file::read(disk, LATEST_CUT_FILE).ok().flatten().unwrap_or_default()
-}
-
-impl LatestCut {
-    pub(super) fn recover(disk: &dyn Disk) -> Self {
-        let wanted = latest_cut(disk);
-        LatestCut { file: Writer::new(LATEST_CUT_FILE, wanted), wanted }
-    }
-
-    /// Begins to save it, unless that is under way.
-    pub(super) fn save(&mut self, io: &mut dyn Io, cuts: &CutDispatcher) -> io::Result<()> {
-        self.wanted = self.with(cuts);
-        self.file.poll(io, &self.wanted).map(drop)
-    }
-
-    fn with(&self, cuts: &CutDispatcher) -> Cut {
-        cuts.progress().map_or(self.wanted, |known| known.cut.max(self.wanted))
-    }
-}
 
 /// Tells the log and the gateways why a server waits.
 #[derive(Default)]
@@ -115,7 +84,9 @@ impl LogServer {
         self.replicas.iter_mut().try_for_each(Replica::look_ahead)?;
         let cuts = self.replicas[0].last_cut();
         let holdings = Holdings {
-            cut: cuts.map_or(Cut(0), |cuts| cuts.cut),
+            cut: cuts.and_then(|it| {
+                Some(SeenCut { epoch: it.epoch?, time: it.time, cut: it.cut, branch: it.lineage.branch_at(it.cut) })
+            }),
             catalog: self.replicas.iter().flat_map(Replica::catalogs_ahead).map(|it| it.version).max().unwrap_or(0),
             has_parked_logs: self.has_parked_logs,
         };
@@ -127,7 +98,7 @@ impl LogServer {
         let heads = sources.map(Publisher::Source).chain([Publisher::Registry]).filter_map(head).collect();
         let testimony = Testimony {
             heads,
-            cut: self.latest_cut.with(&self.cut_dispatcher),
+            cut: self.cut_dispatcher.seen().map(|seen| seen.cut).unwrap_or_default().max(self.latest_cut.cut),
             catalog: self.catalog.version,
             successions: self.successions.clone(),
         };
@@ -136,12 +107,36 @@ impl LogServer {
         Ok(())
     }
 
+    /// Notes the confirmed writes that it has heard of, but for those of its own logs, which would go back with the notes.
+    pub(super) fn note_writes(&mut self, io: &mut dyn Io, ticked: bool) {
+        let is_of_another_set =
+            |write: &ConfirmedWrite| self.replicas.binary_search_by_key(&write.log, |it| it.log).is_err();
+        let mut new = self.peers.confirmed.take_news();
+        new.retain(is_of_another_set);
+        let all = self.peers.confirmed.iter().map(|(_, write)| write).filter(|write| is_of_another_set(write));
+        self.noted_writes.note(&*io.disk(), new, all);
+        if ticked {
+            self.noted_writes.sync(io);
+        }
+    }
+
     pub(super) fn announce_waiting(&mut self, io: &mut dyn Io) {
         let (catalog, now) = (&*self.catalog, io.now());
         let waiting = match (self.peers.loss(now), self.peers.obstacle(now)) {
             (Some(loss), _) => Some(Waiting::ForOperator(describe(catalog, loss))),
             (None, Some(Obstacle::Unheard(servers))) => Some(Waiting::ForServers(format!(
                 "{} waits to hear from {}",
+                name(catalog, self.me),
+                names(catalog, servers),
+            ))),
+            (None, Some(Obstacle::UnheardHosts(hosts))) => Some(Waiting::ForServers(format!(
+                "{} waits to hear from every host, as any may know of writes that its folder lacks, and has yet to hear {} (if \
+                 those cannot be started, and no folder has gone back, run `cutwater do-without` on its host)",
+                name(catalog, self.me),
+                hosts.join(", "),
+            ))),
+            (None, Some(Obstacle::OldCatalogs(servers))) => Some(Waiting::ForServers(format!(
+                "{} waits for the latest catalog to reach {}",
                 name(catalog, self.me),
                 names(catalog, servers),
             ))),
@@ -171,23 +166,9 @@ fn describe(catalog: &Catalog, loss: &Loss) -> String {
                 Vec::from_iter(seals.iter().map(describe)).join("; "),
             )
         }
-        Loss::Behind { servers, witness, lacks } => {
-            let lacks = match *lacks {
-                Lack::Entries { log: Publisher::Source(source), position } => {
-                    let source = catalog.source_name(source).map_or(format!("number {}", source.0), str::to_owned);
-                    format!("entries of the source {source}, up to position {}, that they lack", position.0)
-                }
-                Lack::Entries { .. } => "entries of the registry that they lack".to_owned(),
-                Lack::Branch => "a later start of theirs, and they lack all since".to_owned(),
-                Lack::Cuts { has, known } => format!("cut {}, and their cut log ends at cut {}", known.0, has.0),
-                Lack::Catalog { has, known } => format!("version {known} of the catalog, and their registry has {has}"),
-            };
-            format!(
-                "history has gone back: {} are behind {}, which knows of {lacks}. Nothing has been changed. Start the hosts on \
-                 their latest folders. If those are gone, {RECOVER}",
-                names(catalog, servers),
-                name(catalog, *witness),
-            )
+        Loss::Behind { servers, witness, lacks } => describe_lack(catalog, servers, &name(catalog, *witness), *lacks),
+        Loss::BehindHost { servers, host, lacks } => {
+            describe_lack(catalog, servers, &format!("the host {host}"), *lacks)
         }
         Loss::Moved { servers, server, host } => format!(
             "history has gone back: {} has moved to {host}, and {} are from before that. Nothing has been changed. Start the \
@@ -203,6 +184,24 @@ fn describe(catalog: &Catalog, loss: &Loss) -> String {
             name(catalog, *one.max(other)),
         ),
     }
+}
+
+fn describe_lack(catalog: &Catalog, servers: &[NodeId], witness: &str, lacks: Lack) -> String {
+    let lacks = match lacks {
+        Lack::Entries { log: Publisher::Source(source), position } => {
+            let source = catalog.source_name(source).map_or(format!("number {}", source.0), str::to_owned);
+            format!("entries of the source {source}, up to position {}, that they lack", position.0)
+        }
+        Lack::Entries { .. } => "entries of the registry that they lack".to_owned(),
+        Lack::Branch => "a later start of theirs, and they lack all since".to_owned(),
+        Lack::Cuts { has, known } => format!("cut {}, and their cut log ends at cut {}", known.0, has.0),
+        Lack::Catalog { has, known } => format!("version {known} of the catalog, and their registry has {has}"),
+    };
+    format!(
+        "history has gone back: {} are behind {witness}, which knows of {lacks}. Nothing has been changed. Start the hosts on \
+         their latest folders. If those are gone, {RECOVER}",
+        names(catalog, servers),
+    )
 }
 
 fn names<'a>(catalog: &Catalog, servers: impl IntoIterator<Item = &'a NodeId>) -> String {

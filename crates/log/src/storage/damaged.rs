@@ -5,15 +5,17 @@
 
 use std::{io, sync::MutexGuard};
 
+use bytes::Bytes;
 use cutwater_runtime::{Disk, File, record};
+use cutwater_topology::Publisher;
 
-use super::{EntryRange, LogFiles, archive};
+use super::{EntryRange, LogFiles, Wal, archive, wal, wal_file};
 
 /// What their names begin with. The file's size follows, and then the name that it had.
 pub(super) const PREFIX: &str = "damaged.";
 /// What follows that if it is only the end of the file.
 const TAIL: &str = ".tail";
-/// No record of an archive is longer, which bounds the search for the next one.
+/// No record of an archive is longer, and hardly one of a snapshot, which bounds the search for the next one.
 const LONGEST_RECORD: usize = 1 << 20;
 
 impl LogFiles {
@@ -39,12 +41,22 @@ impl LogFiles {
         self.newly_set_aside().drain(..).try_for_each(|name| self.disk.remove(&name))
     }
 
+    /// Whether any of its files has been set aside.
+    pub(crate) fn has_damaged_files(&self) -> io::Result<bool> {
+        Ok(self.disk.list()?.iter().any(|name| original(name).and_then(|it| it.split('.').next()) == Some(&self.log)))
+    }
+
     /// The parts of its archive that have been set aside, in order.
     pub(super) fn damaged_archives(&self) -> io::Result<Vec<String>> {
-        let is_own =
-            |it: &str| it.split('.').next() == Some(&self.log) && it.trim_end_matches(TAIL).ends_with(archive::KIND);
-        let mut names = Vec::from_iter(self.disk.list()?.into_iter().filter(|name| original(name).is_some_and(is_own)));
-        names.sort_by(|one, other| original(one).cmp(&original(other)));
+        Ok(self.list_with_damaged(archive::KIND)?.into_iter().filter(|name| name.starts_with(PREFIX)).collect())
+    }
+
+    /// Its files of one kind, with those that have been set aside, in order.
+    pub(super) fn list_with_damaged(&self, kind: &str) -> io::Result<Vec<String>> {
+        let plain = |name: &String| original(name).unwrap_or(name).to_owned();
+        let is_own = |it: String| it.split('.').next() == Some(&self.log) && it.trim_end_matches(TAIL).ends_with(kind);
+        let mut names = Vec::from_iter(self.disk.list()?.into_iter().filter(|name| is_own(plain(name))));
+        names.sort_by_key(plain);
         Ok(names)
     }
 
@@ -53,15 +65,50 @@ impl LogFiles {
     }
 }
 
+/// Shows `take` every whole range in some replicas' archives, again and again until it takes none.
+pub(crate) fn offer_archives(
+    replicas: &[LogFiles],
+    mut take: impl FnMut(EntryRange) -> io::Result<bool>,
+) -> io::Result<()> {
+    let mut has_taken = true;
+    while std::mem::take(&mut has_taken) {
+        for files in replicas {
+            for name in files.list_with_damaged(archive::KIND)? {
+                for range in whole_ranges(&*files.disk.open(&name)?)? {
+                    has_taken |= take(range)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Every range of a log that is whole in a replica's write-ahead log. They need not have been committed.
+pub(crate) fn ranges_written_ahead(
+    replica: &LogFiles,
+    is_its: impl Fn(Publisher) -> bool,
+) -> io::Result<Vec<EntryRange>> {
+    let (files, mut ranges) = (LogFiles::new(replica.disk.clone(), Wal::NAME.to_owned()), Vec::new());
+    for name in files.list_with_damaged(wal::KIND)? {
+        let records = whole_records(&*files.disk.open(&name)?)?.filter_map(|it| wal_file::decode(&name, &it).ok());
+        ranges.extend(records.filter(|(log, ..)| is_its(*log)).map(|(.., range)| range));
+    }
+    Ok(ranges)
+}
+
 /// Every range of entries that is whole in a file, whatever lies between them.
 pub(super) fn whole_ranges(file: &dyn File) -> io::Result<impl Iterator<Item = EntryRange> + use<>> {
+    Ok(whole_records(file)?.filter_map(|payload| Some(archive::decode(payload).ok()?.0)))
+}
+
+/// Likewise the payload of every record.
+pub(super) fn whole_records(file: &dyn File) -> io::Result<impl Iterator<Item = Bytes> + use<>> {
     let mut rest = file.read(0, file.size() as usize)?;
-    let payloads = std::iter::from_fn(move || {
+    Ok(std::iter::from_fn(move || {
         let found = |at| Some(at).zip(record::check(&rest[at..], LONGEST_RECORD).ok()?);
         let (at, length) = (0..rest.len()).find_map(found)?;
         Some(rest.split_to(at + length).slice(at + record::HEADER_BYTES..))
-    });
-    Ok(payloads.filter_map(|payload| Some(archive::decode(payload).ok()?.0)))
+    }))
 }
 
 /// Gives the whole files their names again, in a copy of a folder.

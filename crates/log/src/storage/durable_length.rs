@@ -1,24 +1,26 @@
 //! How much of each file of the write-ahead log was durable, recorded outside that file.
 //!
 //! By itself, a file whose end was zeroed looks like one that a loss of power has torn. So after each sync, and before
-//! anything is acknowledged, its length is appended to a second file. That one is synced only now and then, off the commit path.
-//! Whatever is left of it never claims too much: after the end of a process it is exact, and after a loss of power it is at most
-//! [`SYNC_INTERVAL`] and one sync behind.
+//! anything is acknowledged, its length is appended to a second file. That is synced too.
+//!
+//! The two syncs cannot overlap. A length that reached the disk first would make a torn batch pass for damage, and a loss of power at
+//! two servers would then stop their set.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use cutwater_runtime::{File, decode_positional, record};
 
 use super::{LogFiles, number_of};
 
 pub(super) const KIND: &str = "length";
-pub(super) const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Records a length that is durable.
-pub(super) fn append(lengths: &dyn File, length: u64) -> io::Result<()> {
+/// Records a length that is durable, and waits until that record is.
+pub(super) fn commit(lengths: &dyn File, length: u64) -> io::Result<()> {
     let mut bytes = Vec::new();
     record::put_value(&mut bytes, &length);
-    lengths.append(&bytes)
+    lengths.prepare_for(bytes.len())?;
+    lengths.append(&bytes)?;
+    lengths.sync()
 }
 
 /// An empty record for the file with this number.

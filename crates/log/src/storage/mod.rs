@@ -22,12 +22,14 @@ mod archive_index;
 pub(crate) mod damaged;
 mod durable_length;
 mod entries;
+mod note_files;
 mod row_files;
 pub(crate) mod small_file;
 mod snapshot;
 mod source_names;
 mod store;
 pub(crate) mod survey;
+mod suspect_rows;
 mod wal;
 mod wal_file;
 
@@ -43,10 +45,14 @@ use bytes::Bytes;
 pub(crate) use cutwater_runtime::is_damage;
 use cutwater_runtime::{Disk, File, record::Corruption, segment};
 pub(crate) use entries::{Entry, EntryRange};
+pub(crate) use note_files::NoteFiles;
 pub(crate) use row_files::RowFile;
-pub(crate) use snapshot::{Anchor, Assembler, Checkpoint, Image, Loaded, Page, Snapshot, SnapshotChunk, read_unpaged};
-pub(crate) use source_names::{Parking, SourceNames, read_source_names, write_source_names};
+pub(crate) use snapshot::{
+    Anchor, Assembler, Checkpoint, Image, Loaded, Page, Remains, Snapshot, SnapshotChunk, read_unpaged,
+};
+pub(crate) use source_names::{NAMES_DRAFT, Parking, SourceNames, read_source_names, write_source_names};
 pub(crate) use store::{LogStore, Vote};
+pub(crate) use suspect_rows::Trust;
 pub(crate) use wal::{Lsn, Wal};
 
 /// The files of one log.

@@ -47,10 +47,6 @@ impl<T: Clone + PartialEq + Serialize + Send + 'static> Writer<T> {
         &self.durable
     }
 
-    pub(crate) fn is_writing(&self) -> bool {
-        self.writing.is_some()
-    }
-
     /// For how long a write has been under way.
     pub(crate) fn waited(&self, now: Instant) -> Duration {
         self.writing.as_ref().map_or(Duration::ZERO, |&(_, began)| now - began)

@@ -15,7 +15,8 @@ use cutwater_topology::SourceId;
 use super::{EntryRange, LogFiles, Vote, unreadable, valid_blocks};
 
 const TABLE: &str = "source-names";
-const DRAFT: &str = "source-names.new";
+/// It begins like the files of a source that is called `names`.
+pub(crate) const NAMES_DRAFT: &str = "source-names.new";
 
 /// What the files of each source's log begin with.
 pub(crate) type SourceNames = BTreeMap<SourceId, String>;
@@ -89,9 +90,9 @@ impl LogFiles {
 }
 
 fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let file = disk.create(DRAFT)?;
+    let file = disk.create(NAMES_DRAFT)?;
     file.append(bytes)?;
     file.sync()?;
-    disk.rename(DRAFT, name)?;
+    disk.rename(NAMES_DRAFT, name)?;
     disk.sync_names()
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ArchiveIndex, Block, Checkpoint, Entry, EntryRange, LogFiles, Snapshot,
     archive::{Archive, CompressedRange},
-    damaged, read_entries,
+    damaged, read_entries, snapshot, survey,
 };
 
 /// A block ends with the entry that takes it to this size, and one is written once the tail holds two.
@@ -42,6 +42,8 @@ pub(crate) struct LogStore {
     compressed: VecDeque<CompressedRange>,
     /// The furthest entry that a record has named, and that was missing when that was replayed.
     missed: EntryId,
+    /// The latest entry of a record that did not fit when it was replayed.
+    skipped: EntryId,
 }
 
 impl LogStore {
@@ -72,6 +74,7 @@ impl LogStore {
             tail_bytes: 0,
             compressed: VecDeque::new(),
             missed: EntryId::default(),
+            skipped: EntryId::default(),
         })
     }
 
@@ -94,11 +97,13 @@ impl LogStore {
         if self.contains(range.after) {
             self.append(range);
         } else {
-            let (log, first, last) = (&self.files.log, range.after.index + 1, range.end().index);
-            tracing::warn!(
-                "{log}: entries {first} to {last} follow one that is lost, and must come from other replicas"
-            );
+            self.skipped = self.skipped.max(range.end());
         }
+    }
+
+    /// The last entry that the replay has had to leave out, unless a later record has brought it, or a later term has replaced it.
+    pub(crate) fn skipped(&self) -> Option<EntryId> {
+        Some(self.skipped).filter(|&skipped| skipped > self.end())
     }
 
     /// Whether the replay has shown that entries are gone. Those that the archive has replaced with a later term's are not missed.
@@ -110,11 +115,19 @@ impl LogStore {
         self.snapshot.as_ref()
     }
 
-    /// Removes the checkpoints whose last entries it lacks, and the rows that only a process had. Call it once all has been replayed.
-    /// If entries are lost, it [sets them aside](super::damaged) instead.
+    /// Removes the checkpoints that are suspect or whose last entries it lacks, and the rows that only a process had. Call it once all
+    /// has been replayed. If entries are lost, it [sets them aside](super::damaged) instead.
     pub(crate) fn remove_leftovers(&mut self, is_wal_damaged: bool) -> io::Result<()> {
         let is_within = |end: EntryId| end > self.base() && self.contains(end);
-        let kept = Vec::from_iter(self.checkpoints.iter().map(|it| it.head.end).filter(|&end| is_within(end)));
+        if self.checkpoints.iter().any(|it| it.is_suspect) {
+            tracing::error!(
+                "{}: version 0.6.0 may have ignored recent deletes, which are applied again. See \"Rows that 0.6.0 failed to \
+                 delete\" in docs/upgrading.md",
+                self.files.log
+            );
+        }
+        let sound = self.checkpoints.iter().filter(|it| !it.is_suspect);
+        let kept = Vec::from_iter(sound.map(|it| it.head.end).filter(|&end| is_within(end)));
         self.checkpoints.extract_if(.., |it| !kept.contains(&it.head.end)).try_for_each(Checkpoint::set_aside)?;
         self.files.take_unheld_row_files().iter().try_for_each(|file| self.files.set_aside(&file.name))?;
         if self.has_lost_entries() || is_wal_damaged {
@@ -122,6 +135,14 @@ impl LogStore {
         } else {
             self.files.remove_newly_set_aside()
         }
+    }
+
+    /// Has the next start do without its snapshot and its checkpoints, as after damage. The process must then end.
+    pub(crate) fn give_up_states(&mut self) -> io::Result<()> {
+        survey::note_damage(&*self.files.disk, &self.files.log)?;
+        self.remove_checkpoints(|_| true)?;
+        self.files.list(snapshot::KIND)?.iter().try_for_each(|name| self.files.set_aside(name))?;
+        self.files.disk.sync_names()
     }
 
     /// For `recover`: goes on beyond damage from the latest checkpoint that is whole, with the entries that were set aside.
@@ -138,6 +159,25 @@ impl LogStore {
             damaged::whole_ranges(&*self.files.disk.open(&name)?)?.for_each(|range| self.replay(self.vote, range));
         }
         Ok(())
+    }
+
+    /// For `recover`: goes on with whatever fits of the archives of some replicas of its history. They have only committed entries.
+    pub(crate) fn extend_from(&mut self, replicas: &[LogFiles]) -> io::Result<()> {
+        damaged::offer_archives(replicas, |range| {
+            let before = self.end();
+            self.replay(self.vote, range);
+            Ok(self.end() > before)
+        })
+    }
+
+    /// Likewise with ranges that may have been replaced. As in an election, the later end wins.
+    pub(crate) fn extend_by(&mut self, mut ranges: Vec<EntryRange>) {
+        ranges.sort_by_key(EntryRange::end);
+        for range in ranges {
+            if range.end() > self.end() && self.contains(range.after) {
+                self.replay(self.vote, range);
+            }
+        }
     }
 
     pub(crate) fn checkpoints(&self) -> &[Checkpoint] {
@@ -419,6 +459,18 @@ mod tests {
             store.append(EntryRange { after: EntryId::default(), entries });
             store.replay(Vote::default(), EntryRange::empty(EntryId { term: 1, index: 2 }));
             assert_eq!(store.has_lost_entries(), is_lost);
+        }
+    }
+
+    #[test]
+    fn a_record_that_does_not_fit_is_missed_only_if_no_later_term_has_replaced_it() {
+        let range = |after, term| EntryRange { after, entries: vec![Entry { term, data: Default::default() }] };
+        for (term, index, is_missed) in [(1, 1, false), (1, 2, false), (2, 2, true), (3, 1, true)] {
+            let files = LogFiles::new(Arc::new(SimulatedDisk::new(0)), "log".to_owned());
+            let mut store = LogStore::recover(files, None).unwrap();
+            store.append(range(EntryId::default(), 2));
+            store.replay(Vote::default(), range(EntryId { term, index }, term));
+            assert_eq!(store.skipped().is_some(), is_missed);
         }
     }
 

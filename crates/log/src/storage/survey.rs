@@ -9,7 +9,7 @@ use std::io;
 
 use cutwater_runtime::{Disk, File};
 
-use super::{Wal, archive, archive_index, damaged, row_files, snapshot, wal};
+use super::{Wal, archive, archive_index, damaged, row_files, snapshot, suspect_rows, wal};
 
 /// What the names of streams' files begin with. Those are derived, and rebuilt when in doubt.
 pub(crate) const STREAM: &str = "stream-";
@@ -25,8 +25,21 @@ pub(crate) const UNIDENTIFIED: &str = "unidentified-";
 /// And of one whose log gave way to another history, before format 10.
 const SUPERSEDED: &str = "superseded-";
 /// The files that count as missing if they cannot be read, and are written anew.
-const DISPENSABLE: [&str; 9] =
-    ["branches", "cut-ages", "cuts-finished", "founders", "label", "latest-cut", "pages", "pair", "tenures"];
+const DISPENSABLE: [&str; 13] = [
+    "branched-mates",
+    "branches",
+    "cut-ages",
+    "cuts-finished",
+    "founders",
+    "label",
+    "latest-cut",
+    "pages",
+    "recent-cuts",
+    "recent-cuts-2",
+    "recent-writes",
+    "recent-writes-2",
+    "tenures",
+];
 const READ_BYTES: u64 = 1 << 20;
 const SECTOR_BYTES: u64 = 512;
 
@@ -76,7 +89,7 @@ fn survey_files(disk: &dyn Disk, reads_all: bool) -> io::Result<Vec<BadFile>> {
 fn is_relied_on(name: &str) -> bool {
     is_worth_copying(name)
         && !DISPENSABLE.contains(&name)
-        && !name.starts_with(damaged::PREFIX)
+        && ![damaged::PREFIX, suspect_rows::PREFIX].iter().any(|start| name.starts_with(start))
         && ![snapshot::CHECKPOINT_KIND, archive_index::KIND].iter().any(|kind| name.ends_with(kind))
 }
 
@@ -86,6 +99,11 @@ pub fn is_worth_copying(name: &str) -> bool {
     let is_ignored =
         [STREAM, SEAL, REFILLING, SET_ASIDE, UNIDENTIFIED, SUPERSEDED].iter().any(|start| name.starts_with(start));
     !(is_draft || is_ignored)
+}
+
+/// Whether a file ends in zeros that its server goes on to fill.
+pub fn is_padded(name: &str) -> bool {
+    name.split('.').next() == Some(Wal::NAME)
 }
 
 fn read_through(file: &dyn File) -> io::Result<()> {

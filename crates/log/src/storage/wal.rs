@@ -24,7 +24,7 @@ use super::{
     wal_file::{self, WalFile},
 };
 
-const KIND: &str = "ahead";
+pub(super) const KIND: &str = "ahead";
 /// The file of a start's checkpoint, until it is durable. So however many starts fail, they leave one file.
 pub(super) const DRAFT: &str = "all.draft";
 /// The file that the next checkpoint will take.
@@ -54,9 +54,6 @@ pub(crate) struct Wal {
     /// The file and the record of its durable length, once the first checkpoint is complete.
     file: Option<Arc<Mutex<WalFile>>>,
     lengths: Option<Arc<dyn File>>,
-    /// The sync of that record which is under way. The latest covers so much, and began then.
-    syncing_lengths: Option<Job<io::Result<()>>>,
-    lengths_synced: (Lsn, Instant),
     number: u64,
     buffer: Vec<u8>,
     /// How much has been written since the last checkpoint.
@@ -123,6 +120,9 @@ impl Wal {
         for name in files.list(KIND)? {
             let found = wal_file::replay(&*files.disk, &name, &mut replay)?;
             let has_lost_its_start = found.extent.is_none() && length_files.contains(&length_file_of(&name));
+            if found.is_damaged {
+                files.set_tail_aside(&name, &*files.disk.open(&name)?, found.valid_bytes)?;
+            }
             is_damaged |= found.is_damaged || has_lost_its_start;
             replayed.extend(number_of(&name).map(|number| (number, found.valid_bytes)));
         }
@@ -132,8 +132,6 @@ impl Wal {
             files,
             file: None,
             lengths: None,
-            syncing_lengths: None,
-            lengths_synced: (Lsn(0), Instant::START),
             number,
             buffer: Vec::new(),
             bytes_since_checkpoint: 0,
@@ -172,10 +170,12 @@ impl Wal {
         let (disk, name) = (&self.files.disk, self.files.name(self.number, KIND));
         archives.iter().try_for_each(|archive| archive.sync())?;
         let lengths = durable_length::create(&self.files, self.number)?;
+        // A start that finds no room must fail while its file is still a draft.
+        lengths.prepare_for(1)?;
         disk.rename(DRAFT, &name)?;
         disk.sync_names().inspect_err(|_| drop(disk.remove(&name)))?;
+        durable_length::commit(&*lengths, length)?;
         remove_files_before(&self.files, self.number)?;
-        durable_length::append(&*lengths, length)?;
         self.checkpoint = Checkpoint::Done(Some(WalFile::create(&**disk, NEXT)?));
         (self.file, self.lengths) = (Some(Arc::new(file.into())), Some(lengths));
         Ok(())
@@ -272,7 +272,6 @@ impl Wal {
             self.syncing = None;
             (self.last_took, self.outrun_since) = (io.now() - self.started, None);
         }
-        self.sync_lengths(io)?;
         match &mut self.checkpoint {
             Checkpoint::Rewriting(lsn, archives) if *lsn <= self.durable => {
                 let files = self.files.clone();
@@ -291,30 +290,12 @@ impl Wal {
         Ok(())
     }
 
-    fn sync_lengths(&mut self, io: &mut dyn Io) -> io::Result<()> {
-        if self.syncing_lengths.as_mut().and_then(Job::finished).transpose()?.is_some() {
-            self.syncing_lengths = None;
-        }
-        let (covered, began) = self.lengths_synced;
-        if self.syncing_lengths.is_none() && covered < self.durable && io.now() >= began + durable_length::SYNC_INTERVAL
-        {
-            let lengths = self.lengths();
-            self.lengths_synced = (self.durable, io.now());
-            self.syncing_lengths = Some(Job::start(io, move || lengths.sync()));
-        }
-        Ok(())
-    }
-
-    fn lengths(&self) -> Arc<dyn File> {
-        self.lengths.clone().expect("the first checkpoint is complete")
-    }
-
     /// Starts the next batch on its way, unless one is still under way.
     pub(crate) fn flush(&mut self, io: &mut dyn Io) {
         if self.syncing.is_some() || self.buffer.is_empty() {
             return;
         }
-        let (file, lengths) = (self.file.clone().expect("the first checkpoint is complete"), self.lengths());
+        let (file, lengths) = self.file.clone().zip(self.lengths.clone()).expect("the first checkpoint is complete");
         let batch = std::mem::replace(&mut self.buffer, Vec::with_capacity(USUAL_BATCH_BYTES));
         let lsn = self.written;
         let disk = self.files.disk.clone();
@@ -325,7 +306,7 @@ impl Wal {
                 disk.sync_names()?;
             }
             let length = file.lock().expect("no panic under the lock").commit(batch)?;
-            durable_length::append(&*lengths, length).map(|()| lsn)
+            durable_length::commit(&*lengths, length).map(|()| lsn)
         }));
     }
 }

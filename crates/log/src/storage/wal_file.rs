@@ -8,6 +8,7 @@
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
 use cutwater_protocol::EntryId;
 use cutwater_runtime::{Disk, File, record};
 use cutwater_topology::Publisher;
@@ -90,9 +91,7 @@ pub(super) fn replay(
     for scanned in valid_blocks(&file, name, 0) {
         let (block, payload) = scanned?;
         end = block.end();
-        let ((log, vote), rest): ((_, Vote), _) =
-            postcard::take_from_bytes(&payload).map_err(|why| unreadable(name, why))?;
-        let range = EntryRange::decode(&payload.slice_ref(rest)).map_err(|why| unreadable(name, why))?;
+        let (log, vote, range) = decode(name, &payload)?;
         if vote.term > 0 || !range.entries.is_empty() {
             each(log, vote, range)?;
         } else if (ROOM_BYTES..MARKER).contains(&vote.candidate) {
@@ -103,6 +102,11 @@ pub(super) fn replay(
     }
     found.is_damaged = found.extent > Some(file.size()) || has_marker_after(&*file, end)?;
     Ok(found)
+}
+
+pub(super) fn decode(name: &str, payload: &Bytes) -> io::Result<(Publisher, Vote, EntryRange)> {
+    let ((log, vote), rest) = postcard::take_from_bytes(payload).map_err(|why| unreadable(name, why))?;
+    Ok((log, vote, EntryRange::decode(&payload.slice_ref(rest)).map_err(|why| unreadable(name, why))?))
 }
 
 /// A record of nothing, which no other equals.

@@ -62,7 +62,7 @@ fn grace() -> Duration {
 }
 
 fn is_saved(cluster: &mut Cluster, answer: &AnswerId) -> bool {
-    matches!(cluster.ask(Request::Fetch { answer: answer.clone(), offset: 0 }), Reply::Fetched(_))
+    matches!(cluster.ask(Request::Fetch { answer: answer.clone(), offset: 0 }), Reply::Fetched(..))
 }
 
 fn leave_free(cluster: &mut Cluster, bytes: u64) {

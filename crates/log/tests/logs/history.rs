@@ -107,7 +107,7 @@ fn written(bytes: &[u8]) -> usize {
     bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
 }
 
-/// Bug 263. A loss of power may leave the file of lengths empty.
+/// Bug 263. The file of lengths may be damaged too.
 #[test]
 fn a_write_ahead_log_that_is_cut_short_shows_without_its_file_of_lengths() {
     let cuts: [Change; 3] = [
@@ -128,6 +128,27 @@ fn a_write_ahead_log_that_is_cut_short_shows_without_its_file_of_lengths() {
         assert_waits(&mut cluster, &OF_CUTS, "damaged");
         cluster.roll_back(&latest);
         assert_eq!(cluster.write(SOURCE), Position(21));
+    }
+}
+
+/// Bug 263.
+#[test]
+fn a_write_ahead_log_whose_end_is_zeroed_shows_after_a_loss_of_power() {
+    for writes in 1..8 {
+        let (mut cluster, [damaged, lost, behind]) = (Cluster::small(), OF_CUTS);
+        cluster.world.kill(behind);
+        (0..writes).for_each(|_| _ = cluster.write(SOURCE));
+        let last = cluster.send_write(SOURCE, 5000);
+        cluster.reply(last);
+        cluster.world.cut_power(damaged);
+        stop(&mut cluster, &[lost]);
+        spoil(cluster.world.disk(damaged), ".ahead", |bytes| {
+            let start = written(bytes).saturating_sub(4000);
+            bytes[start..].fill(0);
+        });
+        cluster.restart_on(lost, None);
+        [damaged, behind].into_iter().for_each(|server| cluster.world.start(server));
+        assert_waits(&mut cluster, &OF_CUTS, "damaged");
     }
 }
 
@@ -183,6 +204,27 @@ fn copies_from_before_an_upgrade_are_not_sealed_beside_a_folder_that_has_gone_on
     let mut copies = others.map(|server| cluster.world.disk(server).image());
     copies.iter_mut().for_each(|copy| copy.retain(|name, _| !name.starts_with("seal") && name != "branches"));
     cluster.world.kill(behind);
+    cluster.write(SOURCE);
+    let latest = stop(&mut cluster, &others);
+    others.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
+    cluster.world.start(behind);
+    assert_waits(&mut cluster, &OF_CUTS, "outdated");
+    cluster.roll_back(&latest);
+    assert_eq!(cluster.write(SOURCE), Position(2));
+}
+
+/// Bug 256. The third has let the others recover, and has no entry that they have made since.
+#[test]
+fn nor_are_they_beside_one_that_has_stopped_just_after_the_upgrade() {
+    let (mut cluster, [first, second, behind]) = (Cluster::small(), OF_CUTS);
+    let others = [first, second];
+    cluster.world.run_for(SECOND);
+    stop(&mut cluster, &OF_CUTS);
+    OF_CUTS.into_iter().for_each(|server| remove(cluster.world.disk(server), &["seal", "branche"]));
+    let copies = others.map(|server| cluster.world.disk(server).image());
+    OF_CUTS.into_iter().for_each(|server| cluster.world.start(server));
+    cluster.world.run_until(|world| others.iter().all(|&server| Cluster::has_recovered(world, server)));
+    cluster.world.cut_power(behind);
     cluster.write(SOURCE);
     let latest = stop(&mut cluster, &others);
     others.into_iter().zip(copies).for_each(|(server, copy)| cluster.restart_on(server, Some(copy)));
@@ -371,6 +413,32 @@ fn a_set_whose_volumes_have_gone_back_is_found_out_by_the_other() {
             assert_waits(&mut cluster, &set, words);
             assert_goes_on(&mut cluster, &latest, 5);
         }
+    }
+}
+
+/// Bug 331.
+#[test]
+fn a_set_that_loses_power_still_knows_the_cuts_of_its_last_second() {
+    for phase in 0..8 {
+        let mut cluster = cluster(600 * SECOND);
+        // Each earlier loss of power changes how the last one tears the files.
+        for _ in 0..phase {
+            cluster.world.cut_power(OF_SOURCE[0]);
+            cluster.world.start(OF_SOURCE[0]);
+            cluster.settle();
+        }
+        cluster.world.run_for(LINKS_CLOSE + SECOND * phase / 8);
+        let old = cluster.snapshot(&OF_CUTS);
+        cluster.write(APART);
+        cluster.world.run_for(SECOND / 4);
+        let latest = stop(&mut cluster, &OF_CUTS);
+        OF_SOURCE.into_iter().for_each(|server| cluster.world.cut_power(server));
+        // One witness is enough.
+        OF_SOURCE[1..].iter().for_each(|&server| remove(cluster.world.disk(server), &["recent-cuts"]));
+        cluster.roll_back(&old);
+        OF_SOURCE.into_iter().for_each(|server| cluster.world.start(server));
+        assert_waits(&mut cluster, &OF_CUTS, "their cut log ends at");
+        assert_goes_on(&mut cluster, &latest, 3);
     }
 }
 

@@ -3,6 +3,7 @@
 //! `cluster`, `client` and `checker` are the harness. Besides what a test asserts, the checker checks every reply, cut
 //! and delta.
 
+mod absence;
 mod admission;
 mod batches;
 mod checker;
@@ -18,7 +19,6 @@ mod floor;
 mod history;
 mod identity;
 mod moves;
-mod pairs;
 mod parking;
 mod pipelines;
 mod random;
@@ -27,6 +27,7 @@ mod recovery;
 mod registry;
 mod slowness;
 mod stories;
+mod tenures;
 mod writes;
 
 use cutwater_protocol::{Mark, Position, log::Reply};

@@ -13,7 +13,6 @@ use cutwater_topology::SourceId;
 use crate::{
     client::TestClient,
     cluster::{Cluster, SECOND, idempotency_key, padding, rows},
-    pairs::is_paired,
 };
 
 const SOURCES: usize = 3;
@@ -110,11 +109,11 @@ impl Run {
         }
     }
 
-    /// Takes a server away for long enough that the others may pair, and troubles those before, during and after its return.
-    /// Returns how often a server has started with a pair.
+    /// Takes a server away for long, and troubles the others before, during and after its return.
+    /// Returns how often one has started in its absence.
     fn inject_absence(&mut self) -> usize {
         let (absent, kind, steps) = (self.draw(3), self.draw(3), 15 + self.draw(50));
-        let (machine, mut paired_starts) = (self.cluster.servers[absent], 0);
+        let (machine, mut starts) = (self.cluster.servers[absent], 0);
         match kind {
             0 => self.cluster.world.cut_power(machine),
             1 => self.cluster.world.pause(machine),
@@ -125,20 +124,20 @@ impl Run {
             self.write();
             let seat = (absent + 1 + self.draw(2)) % 3;
             let server = self.cluster.servers[seat];
-            // A restart before that would keep the pair from forming.
-            if self.draw(if is_paired(&self.cluster.world, server) || step >= steps { 5 } else { 40 }) == 0 {
+            // At first the others are mostly left to commit what it lacks.
+            if self.draw(if step >= 10 { 5 } else { 40 }) == 0 {
                 let fault = [0, 0, 1, 2, 7, 9, 9, 10, 10, 10, 11, 12][self.draw(12)];
                 let other = self.draw(4) | usize::from(self.draw(4) > 0);
                 self.inflict(fault, server, other);
                 self.cluster.world.start(server);
-                paired_starts += usize::from([0, 1, 10].contains(&fault) && is_paired(&self.cluster.world, server));
+                starts += usize::from([0, 1, 10].contains(&fault) && step < steps);
             }
             let longest = if step < steps { 400 } else { 100 };
             let pause = Duration::from_millis(self.draw(longest) as u64);
             self.cluster.world.run_for(pause);
         }
         self.heal();
-        paired_starts
+        starts
     }
 
     fn heal(&mut self) {
@@ -219,25 +218,24 @@ fn nor_does_any_while_servers_move_and_their_predecessors_run_on() {
 }
 
 #[test]
-fn nor_while_pairs_form_restart_and_end() {
-    let mut paired_starts = 0;
+fn nor_while_one_server_is_absent_and_the_others_restart() {
+    let mut starts = 0;
     for seed in seeds() {
         let retention = SECOND * [2, 10, 600][seed as usize % 3];
-        let cluster =
-            Cluster::of(seed, 3, SOURCES, Settings { retention, pair_after: 2 * SECOND, ..Settings::default() });
+        let cluster = Cluster::of(seed, 3, SOURCES, Settings { retention, ..Settings::default() });
         let mut run = Run { cluster, backups: BTreeMap::new(), damaged: None, replaced: Vec::new() };
         run.cluster.world.set_latencies(if seed.is_multiple_of(2) { Latencies::ROUGH } else { Latencies::CALM });
         let with_moves = seed % 4 < 2;
         for _ in 0..8 {
-            paired_starts += run.inject_absence();
+            starts += run.inject_absence();
             (0..3).filter(|_| with_moves).for_each(|_| run.inject_move());
             let calm = Duration::from_millis(run.draw(4000) as u64);
             run.cluster.world.run_for(calm);
         }
         converge(run, with_moves);
     }
-    assert!(paired_starts >= seeds().count() / 2, "only {paired_starts} servers have started with a pair");
-    println!("{paired_starts} servers have started with a pair");
+    assert!(starts >= seeds().count() / 2, "only {starts} servers have started in an absence");
+    println!("{starts} servers have started in an absence");
 }
 
 #[test]

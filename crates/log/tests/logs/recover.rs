@@ -1,6 +1,6 @@
 //! `recover` makes a backup from copies of the servers' folders.
 
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 
 use cutwater_log::{Backup, Finding, Folder, Recovered, Recovery, RecoveryError, Settings, is_whole};
 use cutwater_protocol::{
@@ -26,6 +26,7 @@ fn copy(cluster: &Cluster, server: NodeId) -> Folder {
         disk: Arc::new(disk),
         catalog: None,
         is_whole: is_whole(cluster.world.disk(server)),
+        is_serving: false,
     }
 }
 
@@ -40,7 +41,7 @@ fn network() -> Network {
 
 pub fn recover(folders: Vec<Folder>, chosen: &[&str]) -> Result<(Recovered, Vec<u8>), RecoveryError> {
     let (chosen, mut file) = (Vec::from_iter(chosen.iter().map(|&name| name.to_owned())), Vec::new());
-    let recovery = Recovery { network: &network(), chosen: &chosen, id: 1, now: SystemTime::UNIX_EPOCH };
+    let recovery = Recovery { network: &network(), chosen: &chosen, host_catalogs: &[], seen: &[], id: 1 };
     Ok((recovery.run(folders, &mut file)?, file))
 }
 
@@ -124,9 +125,11 @@ fn a_source_that_is_held_is_restored_with_its_hold_and_all_writes_behind_it() {
     let catalog = backup.catalog.next();
     backup.restore(&catalog, |_| vec![disk.clone() as Arc<dyn Disk>]).unwrap();
     disk.lose_power();
-    let (again, _) =
-        recover(vec![Folder { name: "restored".to_owned(), disk, catalog: Some(catalog), is_whole: true }], &[])
-            .unwrap();
+    let (again, _) = recover(
+        vec![Folder { name: "restored".to_owned(), disk, catalog: Some(catalog), is_whole: true, is_serving: false }],
+        &[],
+    )
+    .unwrap();
     let held = Finding::Held { source: "s0".to_owned(), after: 1, producers: vec!["loader".to_owned()] };
     assert!(again.findings.contains(&held), "{again:?}");
     assert_eq!(position(&again, SOURCE), 3);

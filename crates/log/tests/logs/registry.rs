@@ -4,7 +4,7 @@ use cutwater_log_client::registry::{QueryAttribute, RELATIONS, RegistryRow};
 use cutwater_protocol::{
     Cut, Position, QueryId,
     catalog::{CatalogChange, CatalogTag, StoredCatalog},
-    log::{AnswerId, Command, Query, Registration, Reply, Request},
+    log::{AnswerId, Command, GapAnswerPiece, Query, Registration, Reply, Request},
 };
 use cutwater_runtime::simulated::Latencies;
 use cutwater_topology::{Limits, Publisher, Quota, QuotaExceeded, Quotas, RevisionId, ViewId};
@@ -45,7 +45,12 @@ pub fn awaited(cluster: &mut Cluster, tenants: &[&str]) -> Vec<AnswerId> {
     cluster.settle();
     let (epoch, cut) = cluster.client().cut_follower.epoch().zip(cluster.client().cut_follower.latest()).unwrap();
     for (tenant, name, id) in queries.clone() {
-        let ack = Command::Acknowledge { tenant, names: vec![name], epoch, cut, registry: Position::from(id) };
+        let ack = Command::AcknowledgeCursor {
+            tenant,
+            names: vec![name],
+            cursor: (epoch, cut, Default::default()),
+            registry: Position::from(id),
+        };
         assert_eq!(cluster.ask(Request::Change(ack)), Reply::Done);
     }
     cluster.until(|client| seal(client) > Some(cut));
@@ -70,7 +75,12 @@ pub fn acknowledge_as(cluster: &mut Cluster, tenant: &str, names: &[&str], cut: 
     let (epoch, registry) =
         (cut_follower.epoch().unwrap(), cut_follower.at(cut).map_or(Position(0), |point| point.registry()));
     let (tenant, names) = (tenant.to_owned(), names.iter().map(|&name| name.to_owned()).collect());
-    cluster.ask(Request::Change(Command::Acknowledge { tenant, names, epoch, cut, registry }))
+    cluster.ask(Request::Change(Command::AcknowledgeCursor {
+        tenant,
+        names,
+        cursor: (epoch, cut, Default::default()),
+        registry,
+    }))
 }
 
 fn lookup(cluster: &mut Cluster, tenant: &str, name: &str) -> Option<Query> {
@@ -111,7 +121,7 @@ fn a_query_is_known_by_its_registration_and_belongs_to_its_tenant() {
     let (id, failure) = (QueryId(3), Some("too large".to_owned()));
     assert_eq!(
         lookup(&mut cluster, TENANT, "a"),
-        Some(Query { id, views: vec![ViewId(3)], acked: None, failure, acked_behind: Default::default() })
+        Some(Query { id, views: vec![ViewId(3)], acked: None, failure, acked_behind: Default::default(), ended: None })
     );
     let rows = [QueryAttribute::Registered { name: "a", text: "two" }, QueryAttribute::Failed("too large")];
     cluster.until(|client| facts(client) == rows.map(|about| RegistryRow::Query { tenant: TENANT, id, about }));
@@ -214,7 +224,7 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
         (save(&answer, 0, b"abc"), Reply::Conflict),
         (save(&answer, 3, b"de"), Reply::Conflict),
         (fetch(0), Reply::Gone),
-        (begin(&answer, 5), Reply::Saving(2)),
+        (begin(&answer, 5), begun(b"ab")),
         (save(&answer, 2, b"cde"), Reply::Done),
     ];
     for (request, reply) in steps {
@@ -237,7 +247,7 @@ fn the_floor_passes_an_acknowledged_cut_only_once_its_answer_is_saved_whole() {
     let is_saved = |fact: &&RegistryRow| matches!(fact, RegistryRow::Query { about: QueryAttribute::Saved(..), .. });
     assert_eq!(facts(cluster.client()).iter().filter(is_saved).count(), 1);
     for (offset, piece) in [(0, "ab"), (2, "cde")] {
-        assert_eq!(cluster.ask(fetch(offset)), Reply::Fetched(piece.into()));
+        assert_eq!(cluster.ask(fetch(offset)), Reply::Fetched(piece.into(), 5));
     }
     assert_eq!(acknowledge(&mut cluster, &["a"], cut), Reply::Done);
 
@@ -372,7 +382,12 @@ fn an_acknowledgement_that_was_sent_twice_is_not_refused_for_a_query_that_has_go
     let mut cluster = Cluster::small();
     let [_, (id, cut)] = ["a", "b"].map(|name| create(&mut cluster, name));
     let (epoch, names) = (cluster.client().cut_follower.epoch().unwrap(), vec!["a".into(), "b".into()]);
-    let ack = Request::Change(Command::Acknowledge { tenant: TENANT.into(), names, epoch, cut, registry: id.into() });
+    let ack = Request::Change(Command::AcknowledgeCursor {
+        tenant: TENANT.into(),
+        names,
+        cursor: (epoch, cut, Default::default()),
+        registry: id.into(),
+    });
     assert_eq!(first_reply_after_a_failover(&mut cluster, vec![ack.clone(), delete("b")]), Reply::Unknown);
     assert_eq!(cluster.ask(ack), Reply::NoSuchQuery("b".into()));
 }
@@ -414,4 +429,29 @@ fn an_attempt_that_comes_late_undoes_no_request_that_was_answered_since() {
     assert_eq!(now(cluster, register("a", "two")), Reply::Created(QueryId(3)));
     assert_eq!(cluster.ask(late_deletion), Reply::NoSuchQuery("a".into()));
     assert_eq!(lookup(cluster, TENANT, "a").unwrap().id, QueryId(3));
+}
+
+/// Bug 396.
+#[test]
+fn no_evaluator_is_told_to_go_on_with_an_answer_that_is_unlike_its_own() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    let acked = awaited(&mut cluster, &[TENANT]).remove(0);
+    assert_eq!(cluster.ask(begin(&acked, 4)), Reply::Saving(0));
+    assert_eq!(cluster.ask(save(&acked, 0, b"ab")), Reply::Saving(2));
+    assert_eq!([0, 5, 4].map(|size| cluster.ask(begin(&acked, size))), [Reply::Stale, Reply::Stale, begun(b"ab")]);
+
+    let answer = AnswerId { cut: Cut(u64::MAX), ..acked };
+    let mut first_piece = |size: u64, note: &'static str| {
+        let (answer, bytes) = (answer.clone(), vec![1; size as usize / 2].into());
+        let piece = GapAnswerPiece { answer, since: Cut(0), size, offset: 0, bytes, quota: 0, capacity: 0 };
+        cluster.ask(Request::Change(Command::SaveGapAnswer(piece, note.into())))
+    };
+    assert_eq!(first_piece(4, "lacks a"), Reply::Saving(2));
+    assert_eq!(first_piece(0, "lacks a"), Reply::Stale);
+    assert_eq!(first_piece(4, "lacks b"), Reply::Stale);
+    assert_eq!(first_piece(4, "lacks a"), begun(&[1, 1]));
+}
+
+fn begun(bytes: &[u8]) -> Reply {
+    Reply::Begun(cutwater_protocol::log::SavedPart::of([bytes]))
 }

@@ -7,7 +7,7 @@ use cutwater_protocol::{
     Position,
     log::{Request, Transaction},
 };
-use cutwater_runtime::{NodeId, simulated::World};
+use cutwater_runtime::{Disk, NodeId, simulated::World};
 use cutwater_topology::Publisher;
 
 use crate::cluster::{Cluster, LOG, SECOND, SOURCE};
@@ -290,6 +290,31 @@ fn a_follower_whose_disk_hangs_fetches_no_snapshot_while_it_is_syncing_another()
     assert!((1..=2).contains(&fetched.len()), "{fetched:?}");
     cluster.world.delay_jobs(hung, Duration::ZERO);
     cluster.world.run_for(200 * SECOND);
+    cluster.settle();
+}
+
+/// Bug 322.
+#[test]
+fn a_snapshot_that_takes_long_to_load_is_fetched_once() {
+    let mut cluster = Cluster::keeping(2 * SECOND);
+    cluster.world.run_for(10 * SECOND);
+    let [_, slow, _] = cluster.leader_first(LOG);
+    cluster.world.isolate(&[slow]);
+    let mut fetched = BTreeSet::new();
+    for tenth in 0..800 {
+        if tenth == 150 {
+            cluster.world.delay_jobs(slow, 15 * SECOND);
+            cluster.world.heal();
+        } else if !fetched.is_empty() && tenth % 30 == 29 {
+            cluster.world.delay_jobs(slow, Duration::ZERO);
+        }
+        cluster.send_write(SOURCE, 5_000);
+        cluster.world.run_for(SECOND / 10);
+        // Only the name of one that is fetched has a nonce.
+        let files = cluster.world.disk(slow).list().unwrap().into_iter().filter(|name| name.split('.').count() == 4);
+        fetched.extend(files.filter(|name| name.starts_with("source-") && name.ends_with(".state")));
+    }
+    assert_eq!(fetched.len(), 1, "{fetched:?}");
     cluster.settle();
 }
 

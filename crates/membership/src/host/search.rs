@@ -6,7 +6,7 @@ use std::{net::IpAddr, time::Duration};
 
 use cutwater_protocol::{ClusterId, History};
 use cutwater_runtime::{AddressBook, Instant, Io};
-use cutwater_topology::{NodeKind, Placement};
+use cutwater_topology::NodeKind;
 
 use super::Host;
 use crate::{Environment, State, calls::Announcement, registry::Replica};
@@ -125,7 +125,7 @@ impl<E: Environment> Host<E> {
 
     /// No other machine can have joined a cluster on the loopback address.
     pub(super) fn is_local(&self) -> bool {
-        self.state.catalog().layout.hosts.iter().map(|member| &member.host).eq(&Placement::default().hosts)
+        self.state.catalog().layout.is_local()
     }
 
     pub(super) fn has_listened(&self, now: Instant) -> bool {

@@ -23,13 +23,16 @@ use cutwater_rows::{
     Changes, Row, Sign,
     packed::{self, Packer},
 };
-use cutwater_topology::{Source, SourceId, TableDigest};
+use cutwater_topology::{CatalogStamp, Source, SourceId, TableDigest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
     Position,
     log::{IdempotencyKey, Transaction},
 };
+
+/// So many of a source's transactions may wait for cuts of their own. They take about half a minute to get them.
+pub const ALONE_BACKLOG: usize = 1 << 15;
 
 /// The first byte of an entry.
 const TAG: u8 = 2;
@@ -94,6 +97,8 @@ enum Attribute {
     IfPosition(Position),
     /// From format 10 on.
     Heartbeat,
+    /// From format 11 on.
+    Catalog(CatalogStamp),
 }
 
 /// Whether an entry of a source's log clears a relation.
@@ -128,6 +133,8 @@ pub struct Preamble {
     pub has_notes: bool,
     /// Whether its writer will go on writing, even if nothing changes. This is not read back.
     pub is_heartbeat: bool,
+    /// The catalog by which its gateway has checked and encoded it. It applies only if that passes the fence. This is not read back, and a retry may differ.
+    pub catalog: Option<CatalogStamp>,
     /// Where the ends are. The transactions follow them.
     ends: Range<usize>,
 }
@@ -162,6 +169,7 @@ impl Preamble {
                 Attribute::Instance(instance) => preamble.instance = Some(instance),
                 Attribute::Pipelined(place) => preamble.pipelined = Some(place),
                 Attribute::Heartbeat => preamble.is_heartbeat = true,
+                Attribute::Catalog(stamp) => preamble.catalog = Some(stamp),
                 Attribute::Notes => preamble.has_notes = true,
                 Attribute::ChangesAlone => preamble.are_changes_alone = true,
                 Attribute::IfPosition(position) => preamble.if_position = Some(position),
@@ -190,6 +198,7 @@ impl Preamble {
             self.are_changes_alone.then_some(Attribute::ChangesAlone),
             self.if_position.map(Attribute::IfPosition),
             self.is_heartbeat.then_some(Attribute::Heartbeat),
+            self.catalog.map(Attribute::Catalog),
         ];
         put(&mut front, &(Vec::from_iter(attributes.into_iter().flatten()), count));
         front
@@ -290,6 +299,11 @@ impl Batch {
         self.preamble.is_heartbeat
     }
 
+    /// See [`Preamble::catalog`].
+    pub fn catalog(&self) -> Option<CatalogStamp> {
+        self.preamble.catalog
+    }
+
     /// What is said of it as a whole.
     pub fn header(&self) -> &Header {
         &self.preamble.header
@@ -337,9 +351,14 @@ impl Batch {
         self.preamble.pipelined
     }
 
-    /// Whether any of its transactions may need a cut of its own.
-    pub fn may_be_alone(&self) -> bool {
-        self.preamble.are_changes_alone || self.has_alone()
+    /// How many of its transactions may need a cut of their own.
+    pub fn count_alone(&self) -> usize {
+        match self.preamble {
+            _ if self.header().continued => 0,
+            Preamble { are_changes_alone: true, count, .. } => count,
+            Preamble { has_notes: false, .. } => 0,
+            _ => self.preamble.transactions(&self.entry).filter(|(note, _)| note.alone).count(),
+        }
     }
 
     /// Whether any of its transactions says that it is `alone`.
@@ -445,6 +464,8 @@ pub struct BatchBuilder {
     notes: BTreeMap<usize, Note>,
     /// See [`Preamble::is_heartbeat`].
     pub is_heartbeat: bool,
+    /// See [`Preamble::catalog`].
+    pub catalog: Option<CatalogStamp>,
     /// That of the open transaction.
     pub note: Note,
     /// The lists of the open transaction, in the order in which they came, and their rows end to end.
@@ -577,6 +598,7 @@ impl BatchBuilder {
             if_position: self.if_position,
             has_notes,
             is_heartbeat: self.is_heartbeat,
+            catalog: self.catalog,
             ..Preamble::default()
         };
         let front = preamble.encode();

@@ -7,7 +7,7 @@ use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, History,
+    Ancestry, ClusterId, ConfirmedWrite, EntryId, History, Mark, Position, SeenCut,
     catalog::ProbeResult,
     log::{Reply, Request},
 };
@@ -52,4 +52,23 @@ pub enum Notice {
     Cluster(ClusterId, History),
     /// For a supervisor too: the answer to its probe of this number.
     Probed(u64, ProbeResult),
+    /// And the answer to its heartbeat: the latest cut.
+    LatestCut(SeenCut),
+    /// And, at most once, to its testimony: the cluster has gone on without this cut.
+    Undone(SeenCut),
+    /// Or without this write.
+    WriteUndone(ConfirmedWrite),
+    /// For a client: that of the writes which it confirms from now on.
+    Ancestry(Ancestry),
+    /// The answer [`Reply::Written`], with its entry.
+    Written {
+        /// The request's number.
+        id: u64,
+        /// The entry that has been committed for it.
+        entry: EntryId,
+        /// The position of its last transaction.
+        position: Position,
+        /// That under which the position was written.
+        mark: Mark,
+    },
 }

@@ -6,27 +6,27 @@ pub mod backup;
 pub mod batch;
 pub mod envelope;
 pub mod pages;
+mod registry;
+mod status;
 pub mod subscriptions;
+mod transaction;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use cutwater_rows::Changes;
-use cutwater_runtime::NodeId;
-use cutwater_topology::{ProgramId, Publisher, QuotaExceeded, RelationTable, SourceId, ViewId};
+use cutwater_topology::{CatalogStamp, Publisher, QuotaExceeded, RelationTable, SourceId};
 use serde::{Deserialize, Serialize};
 
+pub use self::{registry::*, status::*, transaction::*};
 use crate::{
-    BehindDigest, Cut, Epoch, Lineage, Mark, Position, QueryId,
-    catalog::{BrokenQueries, CatalogChange, StoredCatalog},
+    Cut, Epoch, Lineage, Mark, Position, QueryId,
+    catalog::{BrokenQueries, StoredCatalog},
     log::{
         backup::{Export, Exported},
-        batch::{Batch, Note},
+        batch::Batch,
         pages::{Page, PageToken},
         subscriptions::{Action, Outcome, Question, SubscriptionCommand},
     },
-    report::HostStatus,
-    report::{Failure, Report},
 };
 
 /// How long a write waits for the positions that it follows.
@@ -106,6 +106,13 @@ pub enum Request {
         /// How large the page may be, unless it has only one query.
         bytes: usize,
     },
+    /// Lists the deleted queries that are still evaluated for a subscription, by tenant and id: [`Reply::Scanned`], without `next`. The last page is empty.
+    ScanDeleted {
+        /// The first that is wanted, which need not exist.
+        from: (String, QueryId),
+        /// How large the page may be, unless it has only one query.
+        bytes: usize,
+    },
     /// Asks for the catalog, with every change that was answered before: [`Reply::Catalog`].
     Catalog,
     /// Reads a log's state for a backup: [`Reply::Exported`] or [`Reply::Gone`].
@@ -123,6 +130,8 @@ pub enum Request {
     Hold(SourceId),
     /// Keeps the floor, for one retention, from passing the cut at which it is due now: [`Reply::FloorHeld`].
     HoldFloor,
+    /// The same at an earlier cut, unless that has been sealed.
+    HoldFloorAt(Cut),
     /// Asks up to which position a source is as it was under a mark, with every write that was answered before: [`Reply::Reach`].
     Reach {
         /// The source.
@@ -141,10 +150,13 @@ pub enum Request {
     },
     /// Asks about named subscriptions.
     Subscriptions(Question),
+    /// Asks for the earliest catalog by which a gateway may serve, with every change that was answered before: [`Reply::CatalogVersion`].
+    RequiredCatalog,
+    /// Has a source's log refuse the writes of any earlier catalog from now on: [`Reply::Done`].
+    Fence(SourceId, CatalogStamp),
+    /// Asks whether a catalog passes a source's fence, with every fence that was answered before: [`Reply::Done`].
+    CheckFence(SourceId, CatalogStamp),
 }
-
-/// A tenant, and the name of one of its queries.
-pub type QueryName = (String, String);
 
 impl Request {
     /// The log whose leader answers.
@@ -156,6 +168,8 @@ impl Request {
             | Request::Declare { source, .. }
             | Request::Reach { source, .. }
             | Request::Epoch(source)
+            | Request::Fence(source, _)
+            | Request::CheckFence(source, _)
             | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
@@ -164,10 +178,12 @@ impl Request {
             | Request::Version { .. }
             | Request::List { .. }
             | Request::Scan { .. }
+            | Request::ScanDeleted { .. }
             | Request::Catalog
             | Request::CatalogVersion
+            | Request::RequiredCatalog
             | Request::Fetch { .. } => Publisher::Registry,
-            Request::Status | Request::Tip | Request::HoldFloor => Publisher::Cuts,
+            Request::Status | Request::Tip | Request::HoldFloor | Request::HoldFloorAt(_) => Publisher::Cuts,
             Request::Export(export) => export.log,
         }
     }
@@ -191,308 +207,6 @@ impl Request {
             _ => true,
         }
     }
-}
-
-/// A transaction by itself, as a page has it: the fields of a [`Header`](crate::log::batch::Header), and then its changes. The
-/// [`Parser`](crate::log::pages::Parser) knows their order. To be written, it is made a [`Batch`] of one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Transaction {
-    /// Makes a retry safe.
-    pub idempotency_key: Option<IdempotencyKey>,
-    /// Keeps it out of every cut that lacks these positions.
-    pub follows: Vec<(SourceId, Position)>,
-    /// What its producer wanted kept with it.
-    pub checkpoint: Option<String>,
-    /// Keeps it out of every cut until its producer writes without this.
-    pub continued: bool,
-    /// The indexes in the source of the relations that it empties first.
-    pub clears: Vec<usize>,
-    /// Its `alone` and its `meta`.
-    pub note: Note,
-    /// Each relation's index, with rows to delete. These apply before the inserts, whatever their sign.
-    pub deletes: Vec<(usize, Changes)>,
-    /// The same, with rows to insert.
-    pub inserts: Vec<(usize, Changes)>,
-}
-
-/// A producer's name and sequence number, by which a retry is recognised, as with Kafka's idempotent producer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdempotencyKey {
-    /// The producer's name.
-    pub producer: String,
-    /// Rises with each of its transactions.
-    pub seq: u64,
-}
-
-impl IdempotencyKey {
-    /// Whether it leaves a gap after its producer's latest `seq`. That counts as 0 for a producer that has not written.
-    pub fn skips_after(&self, latest: Option<u64>) -> bool {
-        self.seq.saturating_sub(latest.unwrap_or(0)) > 1
-    }
-}
-
-/// Where a producer left off.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LatestWrite {
-    /// That of its last transaction.
-    pub seq: u64,
-    /// That transaction's position.
-    pub position: Position,
-    /// The mark under which it was written.
-    pub mark: Mark,
-    /// The same three of the writes that were unanswered when it was sent, in order.
-    pub earlier: Vec<(u64, Position, Mark)>,
-    /// What came with it.
-    pub checkpoint: Option<String>,
-    /// Whether it was `continued`, so that the producer holds its source.
-    pub continued: bool,
-}
-
-/// A query, as its tenant makes it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Registration {
-    /// Whose.
-    pub tenant: String,
-    /// Its name.
-    pub name: String,
-    /// Its rules, which have been checked.
-    pub text: String,
-    /// The views that it names. Builds before 0.4.0 left out those that its answer does not need.
-    pub views: Vec<ViewId>,
-}
-
-/// What a client knew of a query's name, when it set out to register or delete it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct QueryVersion {
-    /// How many such requests of its tenant the registry had answered.
-    pub requests: u64,
-    /// The query that had the name.
-    pub query: Option<QueryId>,
-}
-
-/// Names a query's answer at its acknowledged cut, or at the last cut before a gap.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AnswerId {
-    /// Whose.
-    pub tenant: String,
-    /// Which.
-    pub query: QueryId,
-    /// The cursor's epoch.
-    pub epoch: Epoch,
-    /// Its cut.
-    pub cut: Cut,
-}
-
-/// A piece of a query's answer at the last cut before a gap.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GapAnswerPiece {
-    /// Which answer.
-    pub answer: AnswerId,
-    /// The query has had that answer from this cut on.
-    pub since: Cut,
-    /// How many bytes the whole has.
-    pub size: u64,
-    /// Where the piece begins.
-    pub offset: u64,
-    /// About [`PAGE_BYTES`] at most.
-    pub bytes: Bytes,
-    /// How many bytes its tenant's gap answers may have together. The leader sets it.
-    pub quota: u64,
-    /// And all tenants'. The leader sets it too.
-    pub capacity: u64,
-}
-
-/// How large all tenants' saved answers could be together, in format 3.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Format3Allowance {
-    /// For those that the registry has.
-    pub memory: u64,
-    /// For those, and the ones that it has lately dropped.
-    pub disk: u64,
-}
-
-/// A transaction on the registry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Command {
-    /// Makes a query: [`Reply::Created`], [`Reply::Same`], [`Reply::Conflict`], [`Reply::QuotaExceeded`] or
-    /// [`Reply::NoSuchView`]. The leader logs it as a [`Command::RegisterWithin`].
-    Register(Registration),
-    /// Deletes a query: [`Reply::Done`] or [`Reply::NoSuchQuery`].
-    Delete {
-        /// Whose.
-        tenant: String,
-        /// Its name.
-        name: String,
-    },
-    /// Moves the acknowledged cut of all these queries or of none: [`Reply::Done`], [`Reply::NoSuchQuery`], or
-    /// [`Reply::Gone`] if the cut is below the seal or older than one of them. An older cut changes nothing.
-    Acknowledge {
-        /// Whose.
-        tenant: String,
-        /// Which.
-        names: Vec<String>,
-        /// The cursor's epoch.
-        epoch: Epoch,
-        /// The cursor's cut.
-        cut: Cut,
-        /// The registry's position at that cut; 0 if the cut is below the floor.
-        registry: Position,
-    },
-    /// Records that a query has failed, unless that is known or the query is gone: [`Reply::Done`].
-    Fail {
-        /// Whose.
-        tenant: String,
-        /// Which.
-        id: QueryId,
-        /// Why.
-        reason: String,
-    },
-    /// Only in logs of format 3: as [`Command::GrantWithin`], but an answer beyond its tenant's share ends its query.
-    Grant {
-        /// Which.
-        answer: AnswerId,
-        /// How many bytes it has.
-        size: u64,
-        /// What the share is of.
-        allowance: Format3Allowance,
-    },
-    /// Saves the next piece of an answer: the replies of [`Command::GrantWithin`], or [`Reply::Conflict`] if it is
-    /// not the next. Any copy of the evaluator may go on where another has stopped, so all must have the same bytes.
-    Save {
-        /// Which.
-        answer: AnswerId,
-        /// Where the piece begins.
-        offset: u64,
-        /// About [`PAGE_BYTES`] at most. It may end within a row.
-        piece: Bytes,
-    },
-    /// From the cut log: refuses acknowledgements below a cut from now on. [`Reply::Sealed`].
-    Seal {
-        /// The cut's epoch.
-        epoch: Epoch,
-        /// The floor to be.
-        cut: Cut,
-    },
-    /// What a leader makes of [`Command::Register`].
-    RegisterWithin {
-        /// The query.
-        registration: Registration,
-        /// How many its tenant may have.
-        quota: u64,
-    },
-    /// What a leader makes of [`Request::BeginSaving`]: [`Reply::Saving`]; or [`Reply::Done`] if the answer is whole, or the floor
-    /// does not wait for it. If it does not fit, its cursor expires: [`Reply::QuotaExceeded`], or [`Reply::Gone`] for lack of space.
-    GrantWithin {
-        /// Which.
-        answer: AnswerId,
-        /// How many bytes it has.
-        size: u64,
-        /// How many its tenant's answers may have together.
-        quota: u64,
-        /// And all tenants'.
-        capacity: u64,
-    },
-    /// Lets a cursor expire, as its answer cannot be saved: [`Reply::Gone`], or [`Reply::Done`] if the floor does not wait
-    /// for that answer.
-    Expire(AnswerId),
-    /// Replaces the catalog: [`Reply::Done`]; [`Reply::Conflict`] if another version has come first; or [`Reply::WouldBreak`].
-    SetCatalog(CatalogChange),
-    /// As [`Command::Register`], but in place of making a query at a version that has passed, [`Reply::Stale`].
-    RegisterAt {
-        /// The query.
-        registration: Registration,
-        /// That of its name.
-        version: QueryVersion,
-        /// How many its tenant may have. The leader sets it.
-        quota: u64,
-        /// How many bytes their texts may have together. The leader sets it too.
-        memory: u64,
-    },
-    /// As [`Command::Delete`], but [`Reply::NoSuchQuery`] if the version's query is gone, whatever has its
-    /// name now. In place of deleting a query at a version that has passed, [`Reply::Stale`].
-    DeleteAt {
-        /// Whose.
-        tenant: String,
-        /// Its name.
-        name: String,
-        /// That of the name.
-        version: QueryVersion,
-    },
-    /// As [`Command::Seal`], which only logs before format 8 have. The cursors of an earlier epoch expire, where that forgets them.
-    SealAndExpire {
-        /// The cut's epoch.
-        epoch: Epoch,
-        /// The floor to be.
-        cut: Cut,
-    },
-    /// As [`Command::Seal`], for some queries whose diffs are to be dropped ahead of the floor.
-    SealQueries {
-        /// Whose.
-        tenant: String,
-        /// The cuts' epoch.
-        epoch: Epoch,
-        /// Each query, with the last cut whose diff it is to lose.
-        cuts: Vec<(QueryId, Cut)>,
-    },
-    /// Lets the floor pass an answer that is to be saved later: [`Reply::Done`]. The leader refuses it, with
-    /// [`Reply::Overloaded`], while the logs have room for the floor to wait.
-    Postpone(AnswerId),
-    /// Only in logs of formats 8 and 9: a [`Command::SaveGapAnswer`] without a note.
-    SaveBareGapAnswer(GapAnswerPiece),
-    /// Drops a tenant's gap answers at a cut: [`Reply::Done`].
-    DropGapAnswers {
-        /// Whose.
-        tenant: String,
-        /// The last cut before their gap.
-        cut: Cut,
-    },
-    /// Only in logs of formats 8 and 9. Nothing reads the work that it records, but it may take a position.
-    RecordWork {
-        /// Whose.
-        tenant: String,
-        /// Which.
-        id: QueryId,
-        /// How much.
-        work: u64,
-    },
-    /// As [`Command::SetCatalog`], but of any version, and only for a registry that has no catalog.
-    ResumeCatalog(CatalogChange),
-    /// Changes a named subscription.
-    Subscription(SubscriptionCommand),
-    /// What a leader makes of [`Command::SealAndExpire`].
-    SealAbove {
-        /// The cut's epoch.
-        epoch: Epoch,
-        /// The floor to be.
-        cut: Cut,
-        /// The registry's position at the present floor.
-        floor: Position,
-    },
-    /// As [`Command::Fail`], for a query that has had answers.
-    FailAfter {
-        /// Whose.
-        tenant: String,
-        /// Which.
-        id: QueryId,
-        /// Why.
-        reason: String,
-        /// The last cut at which it has one.
-        last: Cut,
-    },
-    /// Saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
-    /// A first piece that has come before is answered with where to go on. The bytes are a note, for the evaluators to read.
-    SaveGapAnswer(GapAnswerPiece, Bytes),
-    /// As [`Command::Acknowledge`], for a cursor at which some tenants are behind.
-    AcknowledgePartial {
-        /// Whose.
-        tenant: String,
-        /// Which.
-        names: Vec<String>,
-        /// The cursor.
-        cursor: (Epoch, Cut, BehindDigest),
-        /// The registry's position at that cut; 0 if the cut is below the floor.
-        registry: Position,
-    },
 }
 
 /// The answer to a [`Request`].
@@ -525,8 +239,8 @@ pub enum Reply {
     Done,
     /// The answer has been granted, and so many of its bytes are durable.
     Saving(u64),
-    /// A piece of a saved answer.
-    Fetched(Bytes),
+    /// A piece of a saved answer, and the size of the whole.
+    Fetched(Bytes, u64),
     /// The seal is durable.
     Sealed {
         /// Whether the answer of every query that is acknowledged below it has been saved.
@@ -589,6 +303,35 @@ pub enum Reply {
     Subscriptions(Outcome),
     /// Nothing was written: the source is not as it was at the batch's `if_position`. It has this position now.
     Changed(Position),
+    /// The latest time that has been recorded for the subject.
+    LatestIssue(u64),
+    /// Some copy has begun to save the answer. Only one whose own answer begins in the same way may go on.
+    Begun(SavedPart),
+}
+
+/// The first bytes of an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedPart {
+    /// How many.
+    pub size: u64,
+    checksum: u32,
+}
+
+impl SavedPart {
+    /// That of some pieces, one after the other.
+    pub fn of<'p>(pieces: impl IntoIterator<Item = &'p [u8]>) -> SavedPart {
+        pieces.into_iter().fold(SavedPart::default(), SavedPart::followed_by)
+    }
+
+    /// The same with one more piece.
+    pub fn followed_by(self, piece: &[u8]) -> SavedPart {
+        SavedPart { size: self.size + piece.len() as u64, checksum: crc32c::crc32c_append(self.checksum, piece) }
+    }
+
+    /// Whether an answer begins with it.
+    pub fn begins(self, answer: &[u8]) -> bool {
+        self == SavedPart::of(answer.get(..self.size as usize))
+    }
 }
 
 /// How far a source can be cut, and what must be in a cut before it can be cut further.
@@ -612,6 +355,9 @@ pub struct Tip {
     /// The last cut that was taken in a format before 10, if any was. Up to there, a negated `range` was served with another meaning.
     #[serde(default)]
     pub last_earlier: Option<Cut>,
+    /// The same for a format before 11. Up to there, a `count` or `sum` had a way for each number of a `range`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_before_11: Option<Cut>,
 }
 
 /// Why requests are refused for now.
@@ -633,6 +379,8 @@ pub enum Overload {
     OutOfTurn,
     /// Too many of the source's transactions wait for cuts of their own.
     Backlog,
+    /// The gateway's catalog is from before the source's [fence](Request::Fence).
+    Fenced,
 }
 
 impl std::fmt::Display for Overload {
@@ -645,89 +393,8 @@ impl std::fmt::Display for Overload {
             Overload::Held => "the producers that hold this source (its `held_by`) must first end their transactions",
             Overload::OutOfTurn => "the write before this one in its `pipeline` has not come",
             Overload::Backlog => "transactions that are `alone` come faster than they can be given cuts",
+            Overload::Fenced => "this gateway has yet to get a new revision or revocation",
             Overload::Undeclared => "the source's log has not declared the relations that this gateway has",
         })
     }
-}
-
-/// What the registry knows of a query, besides its text.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Query {
-    /// Its id.
-    pub id: QueryId,
-    /// The views that it names. Builds before 0.4.0 left out those that its answer does not need.
-    pub views: Vec<ViewId>,
-    /// Its acknowledged cursor, which may have expired, or be of an earlier epoch.
-    pub acked: Option<(Epoch, Cut)>,
-    /// Why it has failed, if it has.
-    pub failure: Option<String>,
-    /// Who is behind at its acknowledged cursor.
-    #[serde(default, skip_serializing_if = "BehindDigest::is_nobody")]
-    pub acked_behind: BehindDigest,
-}
-
-/// All that the registry knows of a query.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RegisteredQuery {
-    /// Whose it is.
-    pub tenant: String,
-    /// Its name.
-    pub name: String,
-    /// Its rules.
-    pub text: String,
-    /// The rest.
-    pub known: Query,
-}
-
-/// The cluster, as the leader of the cut log sees it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// The latest cut.
-    pub cut: Cut,
-    /// When it was taken, in milliseconds since 1970.
-    pub time: u64,
-    /// The floor.
-    pub floor: Cut,
-    /// The copies of programs and of query evaluators that the floor has to wait for.
-    pub floor_holders: Vec<NodeId>,
-    /// Whether the floor's next step is overdue, as the registry has not sealed it or lacks answers that it would pass.
-    pub seal_is_overdue: bool,
-    /// Whether writes are refused with [`Overload::Lag`].
-    pub lagging: bool,
-    /// The sources that have been silent for longer than expected.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub stale: Vec<SourceId>,
-    /// The programs that have failed, and whose gaps are open, each with the time of the cut that said so.
-    pub failures: BTreeMap<ProgramId, (Failure, u64)>,
-    /// The same for the gaps of single tenants.
-    #[serde(default)]
-    pub tenant_failures: BTreeMap<ProgramId, Vec<(Failure, u64)>>,
-    /// `None` for a node that has not been heard.
-    pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
-    /// By name.
-    pub hosts: BTreeMap<String, HostStatus>,
-    /// For how long history is kept.
-    pub retention: Duration,
-}
-
-impl Status {
-    /// A node's latest report, if it has been heard.
-    pub fn of(&self, node: NodeId) -> Option<&NodeStatus> {
-        self.nodes.get(&node)?.as_ref()
-    }
-}
-
-/// A node's latest report.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// The report.
-    pub report: Report,
-    /// How long ago. A healthy node reports every second.
-    pub age: Duration,
-    /// For how long, at the time of the report, there had been a cut that it had not reached.
-    pub lag: Duration,
-    /// The thousandths of the time for which it has lately run, or waited to.
-    pub cost: u64,
 }

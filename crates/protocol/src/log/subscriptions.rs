@@ -29,7 +29,8 @@ pub enum Question {
     Version(SubscriptionName),
     /// Which have changed after a position: [`Outcome::Changed`].
     ChangedAfter(Position),
-    /// The rules of the query that had a name in a subscription at a position, or else has it now: [`Outcome::Rules`].
+    /// The rules of the query that had a name in a subscription at a position, or else has it now: [`Outcome::Rules`], or a
+    /// `Gone` reply if that is no longer known.
     Rules(SubscriptionName, String, Option<Position>),
 }
 
@@ -75,6 +76,31 @@ pub enum Action {
     Hold(Epoch, Cut),
     /// Lets the diffs up to a cut go: a `Done` reply.
     Release(Epoch, Cut),
+    /// As [`Action::Lease`], for a reader that has had one. It is refused if a later one has been taken, even if that has ended.
+    ResumeLease {
+        /// For how long after each renewal.
+        lasts: Duration,
+        /// That of the reader's lease.
+        number: u64,
+        /// Random, so that a retry is recognised.
+        attempt: u64,
+    },
+    /// As [`Action::Acknowledge`] with a cursor, by the rule of [`Command::AcknowledgeCursor`](super::Command::AcknowledgeCursor).
+    AcknowledgeCursor {
+        /// How far the reader has come.
+        acked: Acknowledged,
+        /// See [`Summary::macs`].
+        macs: [u64; 2],
+        /// The number of its lease.
+        lease: Option<u64>,
+    },
+    /// Sets [`Summary::resnapshot`]: a `Done` reply, or [`Outcome::Leased`] unless the lease is the latest.
+    NoteResnapshot {
+        /// The new value.
+        order: Option<u32>,
+        /// The number of the sink's lease.
+        lease: u64,
+    },
 }
 
 /// How far a subscription's reader has come.
@@ -90,6 +116,13 @@ pub struct Acknowledged {
     pub unchanged_since: Cut,
     /// Who is behind at that cut, and at the cursor.
     pub behind: [crate::BehindDigest; 2],
+}
+
+impl Acknowledged {
+    /// Whether the reader had the same queries and answers at this cut.
+    pub fn covers(&self, epoch: Epoch, cut: Cut) -> bool {
+        self.cursor.0 == epoch && (self.unchanged_since..=self.cursor.1).contains(&cut)
+    }
 }
 
 /// What the registry says about subscriptions.
@@ -108,7 +141,7 @@ pub enum Outcome {
         /// `None` if that is no longer known.
         names: Option<Vec<(Position, SubscriptionName)>>,
     },
-    /// The text of a query, unless it is gone.
+    /// The text of the query, if there was one.
     Rules(Option<String>),
     /// It is as it was asked for.
     Defined {
@@ -128,6 +161,8 @@ pub enum Outcome {
 pub struct Summary {
     /// Which.
     pub name: SubscriptionName,
+    /// How many [members](Record::members) it has, past ones included.
+    pub members: usize,
     /// The position and the time at which it was made.
     pub created: (Position, u64),
     /// Whether it has all its tenant's queries.
@@ -140,6 +175,13 @@ pub struct Summary {
     pub held: Option<(Epoch, Cut)>,
     /// Its cursor, which may have expired.
     pub acked: Option<Acknowledged>,
+    /// The MACs that the reader sent with `unchanged_since`, and with the cursor. It keeps the one until its next diff, and the
+    /// other while it waits, and so perhaps for longer than the secret lasts.
+    #[serde(default)]
+    pub macs: Option<[u64; 2]>,
+    /// A digest of the `--resnapshot` of the last sink that has read it, if that had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resnapshot: Option<u32>,
     /// The number of its latest lease.
     pub lease: Option<u64>,
     /// Whether that still lasts.
@@ -155,10 +197,25 @@ pub struct Record {
     pub summary: Summary,
     /// The position at which they last changed.
     pub changed: Position,
-    /// `members` lacks none that it had from this position on, or at its acknowledged cursor.
+    /// `members` lacks none that it had from this position on, at its acknowledged cursor, or in a span of `sealed`.
     pub complete_from: Position,
     /// In the order of their ids.
     pub members: Vec<Member>,
+    /// Which queries it had at the cuts that have been sealed, in order.
+    pub sealed: Vec<SealedSpan>,
+}
+
+/// Some cuts at which a subscription had the same queries. It outlasts the floor, as a cursor from before a gap does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedSpan {
+    /// The position that gave it those queries.
+    pub position: Position,
+    /// The epoch of the cuts.
+    pub epoch: Epoch,
+    /// The first of them.
+    pub first: Cut,
+    /// The last.
+    pub last: Cut,
 }
 
 /// A query, for the time that it is in a subscription.
@@ -177,6 +234,13 @@ pub struct Member {
 }
 
 impl Record {
+    /// A position at which it had the queries of a cut, if that is acknowledged or sealed, and they are still known.
+    pub fn position_at(&self, epoch: Epoch, cut: Cut) -> Option<Position> {
+        let acked = self.summary.acked.filter(|acked| acked.cursor == (epoch, cut));
+        let sealed = self.sealed.iter().find(|span| span.epoch == epoch && (span.first..=span.last).contains(&cut));
+        acked.map(|acked| acked.position).or(sealed.map(|span| span.position))
+    }
+
     /// The queries that it has at a position.
     pub fn members_at(&self, position: Position) -> impl Iterator<Item = &Member> + Clone {
         self.members.iter().filter(move |it| it.from <= position && it.until.is_none_or(|until| position < until))

@@ -15,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+use cutwater_datalog::Plan;
 use cutwater_protocol::{Cut, StreamGaps};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Io, Job};
@@ -55,8 +56,10 @@ pub(crate) struct Backlog {
     pub(crate) registry: Cut,
     /// The last cut that may have been taken before the evaluator started. Until the cut log has said, any may.
     pub(crate) replayed: Cut,
-    /// The last cut that an earlier format has taken, if any. Until the cut log has said, it is the greatest.
+    /// The last cut that a format before 10 has taken, if any. Until the cut log has said, it is the greatest.
     pub(crate) last_earlier: Option<Cut>,
+    /// The same for a format before 11.
+    pub(crate) last_before_11: Option<Cut>,
     /// A tenant before this cut is too slow to hold the floor.
     pub(crate) released: Cut,
     /// The cut to which the floor is about to rise, or has risen.
@@ -81,7 +84,15 @@ pub(crate) struct PublicBacklog {
     pub(crate) payers: BTreeSet<(usize, TenantId)>,
 }
 
+/// The last cut that was served with some other meaning of a `range`, and whether a plan has that use of one.
+type ChangeOfMeaning = (Option<Cut>, fn(&Plan) -> bool);
+
 impl Backlog {
+    /// The earliest comes first.
+    pub(crate) fn changes_of_meaning(&self) -> [ChangeOfMeaning; 2] {
+        [(self.last_earlier, |plan| plan.negates_range), (self.last_before_11, |plan| plan.counts_range)]
+    }
+
     pub(crate) fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
         Backlog {
             spool: Spool::new(disk, "backlog", limits),
@@ -89,6 +100,7 @@ impl Backlog {
             registry: Cut(0),
             replayed: Cut(u64::MAX),
             last_earlier: Some(Cut(u64::MAX)),
+            last_before_11: Some(Cut(u64::MAX)),
             released: Cut(0),
             sealed: Cut(0),
             views: HashMap::default(),

@@ -12,6 +12,7 @@ use crate::spool::{Entry, SpoolEntryId};
 
 /// A diff is short up to this size, at which no list would be split. Its rows are copied for each reader.
 const SHORT_BYTES: usize = if cutwater_runtime::IS_CRAMPED { 96 } else { 1024 };
+const _: () = assert!(SHORT_BYTES <= u16::MAX as usize, "the size of its deletes has 16 bits");
 const INLINE_BYTES: usize = 32;
 
 /// What one cut did to one answer: the inserts, and then the deletes.

@@ -92,3 +92,37 @@ fn it_acts_like_queues_in_memory_through_losses_of_power_while_memory_and_disk_s
     }
     assert!(restarts > 10 && floor > Cut(3 * KEPT));
 }
+
+/// A diff is inline up to 32 bytes, short up to 1 KiB, fills a block at 4 KiB, and is split beyond 48 KiB. Its deletes are counted in 16 bits.
+#[test]
+fn a_diff_keeps_its_signs_at_each_size_where_it_takes_another_form() {
+    let (mut world, mut rng) = (World::new(1), fastrand::Rng::with_seed(1));
+    let node = world.add("evaluator", |io| Ok(Node(History::new(io.disk(), Limits::default()), None)));
+    let sizes = [32, 96, 1 << 10, 4 << 10, 48 << 10, 64 << 10].into_iter().flat_map(|edge| edge - 30..edge + 4);
+    let mut list = |sign, size| {
+        let (mut symbol, mut rows) = (vec![0; size], ChangesBuilder::default());
+        rng.fill(&mut symbol);
+        rows.push_values(sign, [Value::Symbol(&symbol)]);
+        rows.finish()
+    };
+    let sizes = sizes.flat_map(|size| [(size, 0), (0, size)]);
+    let diffs = Vec::from_iter(sizes.map(|(old, new)| [list(Sign::Delete, old), list(Sign::Insert, new)]));
+    let assert_kept = |Node(history, _): &Node| {
+        for (cut, [deletes, inserts]) in (1..).map(Cut).zip(&diffs) {
+            let mut found = Vec::new();
+            history.diffs.reader(QueryId(1), cut, cut).drain(|rows| found.push(rows.clone())).unwrap();
+            assert!(found.iter().flat_map(Changes::iter).eq(inserts.iter().chain(deletes.iter())), "cut {cut}");
+        }
+    };
+    world.with(node, |node: &mut Node, io| {
+        (1..)
+            .zip(&diffs)
+            .for_each(|(cut, lists)| node.0.diffs.push(QueryId(1), Cut(cut), DiffRows::new(lists.to_vec())));
+        assert_kept(node);
+        node.0.maintain(io).unwrap();
+        node.0.flush_through(Cut(diffs.len() as u64));
+    });
+    world.run_for(std::time::Duration::from_secs(10));
+    assert!(world.role::<Node>(node).0.is_flushed());
+    assert_kept(world.role::<Node>(node));
+}

@@ -1,8 +1,8 @@
 //! A tenant's rows at one cut, in a file: a record that says whose they are, and a record of the rows.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
-use cutwater_protocol::{BranchId, Cut, Epoch};
+use cutwater_protocol::{BranchId, Cut, Epoch, QueryId};
 use cutwater_runtime::{Disk, record, record::Scan};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub(super) struct KeptRows {
     pub(super) epoch: Epoch,
     pub(super) branch: Option<BranchId>,
     pub(super) cut: Cut,
+    /// It has the views that these read. A file from before format 11 does not say.
+    #[serde(skip)]
+    pub(super) queries: Option<BTreeSet<QueryId>>,
 }
 
 impl KeptRows {
@@ -25,7 +28,9 @@ impl KeptRows {
     pub(super) fn find(disk: &dyn Disk) -> io::Result<Vec<KeptRows>> {
         let mut found = Vec::new();
         for name in disk.list()?.into_iter().filter(|name| name.contains(SUFFIX)) {
-            match Scan::new(&*disk.open(&name)?).next_value::<KeptRows>() {
+            let file = disk.open(&name)?;
+            let whole = Scan::new(&*file).next_value().map(|(kept, queries)| KeptRows { queries, ..kept });
+            match whole.or_else(|_| Scan::new(&*file).next_value::<KeptRows>()) {
                 Ok(kept) if kept.name() == name => found.push(kept),
                 _ => disk.remove(&name)?,
             }
@@ -33,10 +38,14 @@ impl KeptRows {
         Ok(found)
     }
 
+    pub(super) fn is_for(&self, query: &QueryId) -> bool {
+        self.queries.as_ref().is_none_or(|queries| queries.contains(query))
+    }
+
     /// Writes the rows durably, or else leaves nothing.
     pub(super) fn write(self, disk: &dyn Disk, rows: &ViewRows) -> io::Result<KeptRows> {
         let mut bytes = Vec::new();
-        record::put_value(&mut bytes, &self);
+        record::put_value(&mut bytes, &(&self, &self.queries));
         record::put_value(&mut bytes, rows);
         disk.check_room_to_compact(bytes.len() as u64)?;
         disk.replace(&self.name(), &bytes).map(|()| self)

@@ -1,15 +1,18 @@
 //! Recomputes past answers from scratch, where no diffs lead back to them.
 //!
 //! The streams have every cut from the floor on. So a cursor whose diffs have gone to the quota `history` is still good: its
-//! answers are evaluated over the views at its cut, and the watch goes on from those with a merged diff.
+//! answers are evaluated over the views at its cut, and the watch goes on from those with a merged diff. If such a cursor is
+//! acknowledged, they are saved when the floor comes, from kept rows as below.
 //!
 //! The floor does not wait for a *postponed* answer. So before an evaluator asks for that, it [keeps](kept) the tenant's rows at
-//! the acknowledged cut on its disk. If it restarts before the tenant has come there, it saves the answer from those.
+//! the acknowledged cut on its disk, and [in the registry](transfers) if they fit. It tries at once to save the answer from those. If that takes too much
+//! work, it leaves the answer to the tenant, unless it restarts before the tenant has come there.
 //!
 //! Either reads whole views, for one tenant's sake. So a tenant has one recomputation at a time and then rests for as long as that
 //! took, and the tenants share `MAX_RUNNING` in round robin.
 
 mod kept;
+mod transfers;
 
 use std::{collections::BTreeMap, io, sync::Arc, task::Poll, time::Duration};
 
@@ -17,7 +20,7 @@ use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Event, Instant, Io, Job, Link};
 
-use self::kept::KeptRows;
+use self::{kept::KeptRows, transfers::Transfer};
 use crate::{
     events::SavedAnswer,
     ingest::{InputStreams, PastViews, Reading, ViewRows},
@@ -28,6 +31,8 @@ use crate::{
 };
 
 const MAX_RUNNING: usize = 4;
+/// The work that is spent on answers which their tenant will come to in any case: about a minute.
+const EARLY_FUEL: u64 = 2_000_000_000;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 /// A request that is not running is forgotten once it has not been repeated for so many seconds.
 const IDLE_SECONDS: u8 = 15;
@@ -48,10 +53,12 @@ enum Purpose {
     Save(Arc<[QueryId]>),
     /// From the streams to a watch.
     Watch(Arc<[QueryId]>),
+    /// As `Save`, ahead of the tenant.
+    SaveEarly(Arc<[QueryId]>),
 }
 
-/// The answers of a request's queries; `None` if they cannot be had.
-type Answers = Option<Vec<Changes>>;
+/// The answers of a request's queries, or for `SaveEarly` of some; `None` if they cannot be had.
+type Answers = Option<Vec<(QueryId, Changes)>>;
 
 /// What has been asked for. Whoever asks repeats that until it is ready.
 #[derive(Default)]
@@ -59,12 +66,19 @@ pub(crate) struct Requests {
     /// Each with its outcome, and the seconds since it was last made.
     all: BTreeMap<Request, (Poll<Answers>, u8)>,
     kept: Vec<KeptRows>,
+    transfers: BTreeMap<(TenantId, Cut), Transfer>,
 }
 
 impl Requests {
     /// The answers of some queries at a cut from the floor on.
-    pub(crate) fn answers(&mut self, tenant: TenantId, queries: &Arc<[QueryId]>, cut: Cut) -> Poll<Answers> {
-        self.ask(Request { tenant, purpose: Purpose::Watch(queries.clone()), cut })
+    pub(crate) fn answers(
+        &mut self,
+        tenant: TenantId,
+        queries: &Arc<[QueryId]>,
+        cut: Cut,
+    ) -> Poll<Option<Vec<Changes>>> {
+        let outcome = self.ask(Request { tenant, purpose: Purpose::Watch(queries.clone()), cut });
+        outcome.map(|answers| Some(answers?.into_iter().map(|(_, rows)| rows).collect()))
     }
 
     /// Has a tenant's rows at an acknowledged cut kept. Returns whether that has been done, or cannot be.
@@ -104,7 +118,8 @@ struct Running {
 }
 
 enum Stage {
-    Reading(PastViews),
+    /// The views of these queries.
+    Reading(PastViews, Arc<[QueryId]>),
     Keeping(Job<io::Result<KeptRows>>),
     Evaluating(Job<Answers>),
     Over(Answers),
@@ -119,12 +134,12 @@ impl Recomputations {
 
     /// Whether a link of `Service::Stream` is one of theirs.
     pub(crate) fn owns(&self, link: Link) -> bool {
-        self.running.values().any(|it| matches!(&it.stage, Stage::Reading(views) if views.owns(link)))
+        self.running.values().any(|it| matches!(&it.stage, Stage::Reading(views, _) if views.owns(link)))
     }
 
     pub(crate) fn handle(&mut self, io: &mut dyn Io, link: Link, event: Event) {
         for running in self.running.values_mut() {
-            if let Stage::Reading(views) = &mut running.stage
+            if let Stage::Reading(views, _) = &mut running.stage
                 && views.owns(link)
             {
                 return views.handle(io, link, event);
@@ -150,27 +165,40 @@ impl Recomputations {
         let Some(origin) = inputs.origin().filter(|_| tenants.backlog.registry >= tenants.backlog.replayed) else {
             return Ok(());
         };
+        transfers::advance(io, inputs, tenants, client);
         for kept in std::mem::take(&mut tenants.history.recomputed.kept) {
             let (cut, tenant) = (kept.cut, tenants.find(&kept.tenant).and_then(|id| tenants.get(id)));
             let is_of_this_history = (kept.epoch, kept.branch) == (origin.epoch, inputs.lineage().branch_at(cut));
             let Some(tenant) = tenant.filter(|it| is_of_this_history && unsaved(it, cut).next().is_some()) else {
+                let keeping = tenant.map(|tenant| Request { tenant: tenant.id, purpose: Purpose::Keep, cut });
+                keeping.inspect(|request| _ = tenants.history.recomputed.all.remove(request));
                 kept.remove(&*io.disk())?;
                 continue;
             };
-            let lost = Arc::from_iter(unsaved(tenant, cut).filter(|id| cut < tenant.queries[id].since));
-            let (tenant, requests) = (tenant.id, &mut tenants.history.recomputed);
-            let request = Request { tenant, purpose: Purpose::Save(lost.clone()), cut };
-            match if lost.is_empty() || client.is_saving(tenant) { Poll::Pending } else { requests.ask(request) } {
-                Poll::Pending => {}
+            let (id, has_all) = (tenant.id, unsaved(tenant, cut).all(|query| kept.is_for(&query)));
+            let own = unsaved(tenant, cut).filter(|query| kept.is_for(query));
+            let (lost, owed): (Vec<_>, Vec<_>) = own.partition(|query| cut < tenant.queries[query].since);
+            let (is_early, requests) = (lost.is_empty(), &mut tenants.history.recomputed);
+            // Another query has been acknowledged at the cut, so the rows are read again.
+            if !has_all && cut >= inputs.floor() {
+                requests.all.remove(&Request { tenant: id, purpose: Purpose::Keep, cut });
+                kept.remove(&*io.disk())?;
+                continue;
+            }
+            let queries = Arc::<[_]>::from(if is_early { owed } else { lost });
+            let purpose = if is_early { Purpose::SaveEarly } else { Purpose::Save };
+            let request = Request { tenant: id, purpose: purpose(queries.clone()), cut };
+            match if queries.is_empty() || client.is_saving(id) { Poll::Pending } else { requests.ask(request) } {
                 Poll::Ready(Some(answers)) => {
-                    for (&query, rows) in lost.iter().zip(answers) {
-                        client.save_recomputed(SavedAnswer { tenant, query, cut }, &rows);
+                    for (query, rows) in answers {
+                        client.save_recomputed(SavedAnswer { tenant: id, query, cut }, &rows);
                     }
                 }
-                Poll::Ready(None) => {
+                Poll::Ready(None) if !is_early => {
                     kept.remove(&*io.disk())?;
                     continue;
                 }
+                Poll::Ready(None) | Poll::Pending => {}
             }
             requests.kept.push(kept);
         }
@@ -207,10 +235,10 @@ impl Recomputations {
 impl Running {
     fn poll(&mut self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Instant {
         let next = match &mut self.stage {
-            Stage::Reading(views) => match views.poll(io, inputs.lineage(), inputs.floor()) {
+            Stage::Reading(views, queries) => match views.poll(io, inputs.lineage(), inputs.floor()) {
                 Reading::Pending(deadline) => return deadline,
                 Reading::Over(rows) => rows
-                    .and_then(|rows| self.request.use_rows(io, inputs, tenants, (views, rows)))
+                    .and_then(|rows| self.request.use_rows(io, inputs, tenants, queries, (views, rows)))
                     .or(Some(Stage::Over(None))),
             },
             Stage::Keeping(job) => job.finished().map(|kept| {
@@ -236,15 +264,16 @@ impl Request {
             Purpose::Keep if kept.is_some() => return None,
             Purpose::Keep => (unsaved(tenant, self.cut).collect(), [].into()),
             Purpose::Watch(queries) => (queries.clone(), tenant.lacks(queries, self.cut)),
-            Purpose::Save(queries) => {
-                let (kept, evaluate, disk) = (kept?.clone(), tenant.evaluation(queries, [].into())?, io.disk());
-                return Some(Stage::Evaluating(Job::start(io, move || evaluate(kept.read(&*disk).ok()?))));
+            Purpose::Save(queries) => return Some(evaluate_kept(io, kept?, tenant.evaluation(queries, [].into())?)),
+            Purpose::SaveEarly(queries) => {
+                return Some(evaluate_kept(io, kept?, tenant.limited_evaluation(queries, EARLY_FUEL)?));
             }
         };
         let network = inputs.network_of(tenants.revisions.id_at(self.cut))?;
         let tenant = tenants.get_mut(self.tenant)?;
         tenant.bind_failed(&queries, network);
-        inputs.read_past(&tenant.name, tenant.views_of(&queries), network, (self.cut, lacks)).map(Stage::Reading)
+        let views = inputs.read_past(&tenant.name, tenant.views_of(&queries), network, (self.cut, lacks))?;
+        Some(Stage::Reading(views, queries))
     }
 
     /// The stage after the views have been read.
@@ -253,17 +282,28 @@ impl Request {
         io: &mut dyn Io,
         inputs: &InputStreams,
         tenants: &Tenants,
+        queries: &[QueryId],
         (views, rows): (&PastViews, ViewRows),
     ) -> Option<Stage> {
         let (tenant, cut) = (tenants.get(self.tenant)?, self.cut);
-        if let Purpose::Watch(queries) = &self.purpose {
+        if let Purpose::Watch(_) = self.purpose {
             let evaluate = tenant.evaluation(queries, views.lacks.tenants().clone())?;
             return Some(Stage::Evaluating(Job::start(io, move || evaluate(rows))));
         }
         let (epoch, branch, disk) = (inputs.origin()?.epoch, inputs.lineage().branch_at(cut), io.disk());
-        let kept = KeptRows { id: io.random(), tenant: tenant.name.to_string(), epoch, branch, cut };
+        let queries = Some(queries.iter().copied().collect());
+        let kept = KeptRows { id: io.random(), tenant: tenant.name.to_string(), epoch, branch, cut, queries };
         Some(Stage::Keeping(Job::start(io, move || kept.write(&*disk, &rows))))
     }
+}
+
+fn evaluate_kept(
+    io: &mut dyn Io,
+    kept: &KeptRows,
+    evaluate: impl FnOnce(ViewRows) -> Answers + Send + 'static,
+) -> Stage {
+    let (kept, disk) = (kept.clone(), io.disk());
+    Stage::Evaluating(Job::start(io, move || evaluate(kept.read(&*disk).ok()?)))
 }
 
 /// The queries that are acknowledged at a cut, and whose answers there the registry lacks.

@@ -219,19 +219,16 @@ impl Tenants {
         ids.iter().map(|id| queries[id].saved_at(cut)?.rows.clone()).collect()
     }
 
-    /// Appends a piece to a saved answer that is being fetched. Once complete, it is kept for as long as the registry has it.
-    pub(crate) fn append_fetched(&mut self, answer: SavedAnswer, bytes: &mut Vec<u8>, piece: &[u8]) {
+    /// Keeps a saved answer for as long as the registry has it. Gives false if the registry has yet to tell of one of that size.
+    pub(crate) fn set_fetched(&mut self, answer: SavedAnswer, bytes: Vec<u8>) -> bool {
         let query = self.tenants.get_mut(&answer.tenant).and_then(|tenant| tenant.queries.get_mut(&answer.query));
-        if let Some(query) = query
-            && let Some(size) = query.unfetched(answer.cut).map(|saved| saved.size)
-        {
-            bytes.reserve_exact(size - bytes.len());
-            bytes.extend_from_slice(piece);
-            if bytes.len() == size {
-                query.set_fetched(answer.cut, &Changes::from_bytes(std::mem::take(bytes).into()));
-                self.events.push(TenantEvent::Changed(answer.query));
-            }
-        }
+        let Some(query) = query.filter(|it| it.unfetched(answer.cut).is_some_and(|saved| saved.size == bytes.len()))
+        else {
+            return false;
+        };
+        query.set_fetched(answer.cut, &Changes::from_bytes(bytes.into()));
+        self.events.push(TenantEvent::Changed(answer.query));
+        true
     }
 
     /// The registry has refused a gap answer: for the tenant's quota, or because the logs have no room.

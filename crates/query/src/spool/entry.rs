@@ -32,7 +32,7 @@ impl SpoolEntryId {
 
     /// The position of the same cut's next entry.
     pub(crate) fn next(self) -> SpoolEntryId {
-        SpoolEntryId { part: self.part + 1, ..self }
+        SpoolEntryId { part: self.part.strict_add(1), ..self }
     }
 
     /// How many entries of a queue come before it.

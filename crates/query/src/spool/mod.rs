@@ -295,8 +295,8 @@ impl Queue {
         }
         let start = out.len();
         record::put(out, &payload);
-        let offset = segment.file.size() as u32 + start as u32;
-        let length = (out.len() - start) as u32;
+        let [offset, length] = [segment.file.size() as usize + start, out.len() - start]
+            .map(|bytes| bytes.try_into().expect("a segment is far below 4 GiB"));
         self.blocks.push_back(Block { segment: segment.clone(), offset, length, saved, first: first.cut, last });
         self.resident -= freed;
         freed

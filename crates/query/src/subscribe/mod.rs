@@ -201,9 +201,15 @@ impl Watches {
         let mut cuts = BTreeMap::new();
         let keys =
             self.gateways.iter().flat_map(|(&link, it)| it.unsettled.iter().map(move |&id| WatchKey { link, id }));
-        for watch in keys.filter_map(|key| self.watches.get(&key)) {
-            let Some(cut) = watch.needs_diffs_after() else { continue };
-            for &query in watch.queries.iter() {
+        let watches = keys.filter_map(|key| self.watches.get(&key));
+        let accepted = watches.filter_map(|watch| Some((watch.needs_diffs_after()?, &*watch.queries)));
+        // The reader of a named subscription subscribes anew when its diff is released.
+        let pending = self.pending.values().filter_map(|(_, it)| match it.start {
+            Start::After(cut) if it.span.is_some() => Some((cut, &*it.queries)),
+            _ => None,
+        });
+        for (cut, queries) in accepted.chain(pending) {
+            for &query in queries {
                 cuts.entry(query).and_modify(|least| *least = cut.min(*least)).or_insert(cut);
             }
         }

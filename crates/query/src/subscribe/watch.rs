@@ -10,6 +10,7 @@
 //! No event is of a cut at which one of its queries is in a gap. The first cut after a gap brings one merged diff, even
 //! an empty one.
 
+mod merged;
 mod partial;
 mod span;
 
@@ -154,7 +155,8 @@ impl Watch {
             return Ok(Admission::Reject(EndReason::Deleted(0)));
         };
         let reached = tenants.cut_of(tenant, &subscription.queries);
-        let queries = match live(tenants, tenant, &subscription.queries, subscription.span.is_some()) {
+        let takes_ended = subscription.span.is_some() || matches!(subscription.start, Start::Check(_));
+        let queries = match live(tenants, tenant, &subscription.queries, takes_ended) {
             Ok(queries) => queries,
             Err(end_reason) => return Ok(Admission::Reject(end_reason)),
         };
@@ -195,13 +197,16 @@ impl Watch {
         let (from, is_cursor) =
             if let Start::After(cursor) = subscription.start { (cursor, true) } else { (reached.max(first), false) };
         // A subscriber at such a cut has rows that no diff leads on from. So no new one is left there.
-        if let Some(last) = tenants.backlog.last_earlier.filter(|&last| from <= last)
-            && let Some(query) = queries.iter().position(|it| it.is_reinterpreted(&tenants.revisions.at(from).network))
-        {
-            match last {
-                Cut(u64::MAX) => return Ok(Admission::Defer),
-                _ if is_cursor => return Ok(Admission::Reject(EndReason::Reinterpreted(query))),
-                _ => first = last.next(),
+        for (last, has) in tenants.backlog.changes_of_meaning() {
+            if let Some(last) = last.filter(|&last| from <= last)
+                && let Some(query) =
+                    queries.iter().position(|it| it.is_reinterpreted(&tenants.revisions.at(from).network, has))
+            {
+                match last {
+                    Cut(u64::MAX) => return Ok(Admission::Defer),
+                    _ if is_cursor => return Ok(Admission::Reject(EndReason::Reinterpreted(query))),
+                    _ => first = last.next(),
+                }
             }
         }
         let ids = watch.queries.clone();
@@ -216,7 +221,9 @@ impl Watch {
             }
             Start::Check(cut) => {
                 watch.state = State::Checking(cut);
-                return Ok(Admission::Accept(watch, Some((cut, ReadRequest::Progress(ids)))));
+                // A read would wait for whatever the tenant is busy with.
+                let read = (reached < cut.max(tenants.history.start)).then_some((cut, ReadRequest::Progress(ids)));
+                return Ok(Admission::Accept(watch, read));
             }
         };
         // The client has no answers of those that are added.
@@ -238,42 +245,12 @@ impl Watch {
         }
         if !may_read {
             return Ok(Admission::Defer);
-        } else if span.first.is_some() && queries.iter().all(|query| cursor >= query.since) {
-            watch.state = State::Reading(PieceKind::Diff);
-            return Ok(match span::last_answers(&watch, kept.len(), tenants) {
-                Poll::Ready(Ok(failed)) => Admission::Accept(
-                    watch,
-                    Some((first, ReadRequest::Change(ids.clone(), cursor, kept.len(), failed))),
-                ),
-                Poll::Ready(Err(failure)) => Admission::Reject(failure),
-                Poll::Pending => Admission::Defer,
-            });
-        } else if watch.furthest_behind().is_some() {
-            watch.state = State::Reading(PieceKind::Merged);
-            return Ok(Admission::Accept(
-                watch,
-                Some((first, ReadRequest::Change(ids, cursor, kept.len(), Vec::new()))),
-            ));
         }
-        let is_trimmed = queries.iter().any(|query| cursor < query.trimmed);
-        let has_rows = tenants.history.recomputed.has_rows(&subscription.tenant, cursor);
-        let is_saved = queries.iter().all(|it| it.has_saved(cursor) || has_rows && it.is_unsaved(cursor));
-        // A history that is at its quota loses more diffs every second, so its start would be gone before the client got there.
-        let is_at_quota = queries.iter().any(|query| query.trimmed > tenants.history.floor);
-        let first = if is_at_quota { first.max(reached) } else { first };
-        let saved = match is_saved {
-            true => tenants.saved(tenant, kept, cursor).map_or(Poll::Pending, |saved| Poll::Ready(Some(saved))),
-            false if is_trimmed && cursor >= tenants.history.floor => {
-                tenants.history.recomputed.answers(tenant, &kept.into(), cursor)
-            }
-            false => Poll::Ready(None),
-        };
-        let Poll::Ready(saved) = saved else { return Ok(Admission::Defer) };
-        let Some(saved) = saved else {
-            return Ok(Admission::Reject(if is_trimmed { EndReason::Trimmed } else { EndReason::Gone }));
-        };
-        watch.state = State::Reading(PieceKind::Merged);
-        Ok(Admission::Accept(watch, Some((first, ReadRequest::AsOf(ids, saved)))))
+        Ok(match watch.plan_merged(subscription, span, first, tenants) {
+            Poll::Ready(Ok(read)) => Admission::Accept(watch, Some(read)),
+            Poll::Ready(Err(end_reason)) => Admission::Reject(end_reason),
+            Poll::Pending => Admission::Defer,
+        })
     }
 
     /// Requests a read, in place of any earlier one.
@@ -573,11 +550,11 @@ fn live<'a>(
     tenants: &'a Tenants,
     tenant: TenantId,
     queries: &[QueryId],
-    is_of_span: bool,
+    takes_ended: bool,
 ) -> Result<Vec<&'a Query>, EndReason> {
-    let find = |(index, &query)| match tenants.query(tenant, query).filter(|it| is_of_span || !it.is_deleted) {
+    let find = |(index, &query)| match tenants.query(tenant, query).filter(|it| takes_ended || !it.is_deleted) {
         None => Err(EndReason::Deleted(index)),
-        Some(Query { failure: Some(reason), .. }) if !is_of_span => Err(EndReason::Failed(index, reason.clone())),
+        Some(Query { failure: Some(reason), .. }) if !takes_ended => Err(EndReason::Failed(index, reason.clone())),
         Some(query) => Ok(query),
     };
     queries.iter().enumerate().map(find).collect()

@@ -5,21 +5,26 @@
 //! query that is younger than the gap, the watch has no event there and waits like any other.
 //!
 //! An acknowledged cursor at which tenants are behind outlasts the history like any other. Its answers are saved as the history has them,
-//! and the gap answers from before its gaps are kept with it.
+//! and the gap answers from before its gaps are kept with it. The query for which a tenant is behind may fail or be deleted, so the answers of the
+//! others say so too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cutwater_protocol::{Behind, BehindFrom, Cut, Gaps, QueryId, SourcePositions, StreamGaps, Tenants};
-use cutwater_rows::{Changes, ChangesBuilder, Sign};
+use cutwater_protocol::{Behind, BehindDigest, BehindFrom, Cut, Gaps, QueryId, SourcePositions, StreamGaps, Tenants};
+use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Tenant,
     combination::{Lack, Version},
-    query::Saved,
+    query::{Query, Saved},
 };
 use crate::events::{SavedAnswer, TenantEvent};
+
+/// So many ways in which ended queries may have left tenants behind are compared with a cursor's digest.
+const MAX_GUESSES: usize = 256;
 
 /// What the registry keeps beside each of the operator's gap answers, for an evaluator that starts when the floor has passed its cut.
 #[derive(Serialize, Deserialize)]
@@ -40,24 +45,45 @@ pub(crate) struct Past<'a> {
     pub(crate) floor: Cut,
 }
 
-/// Takes a saved answer apart: the tenants that its [prefix](Tenant::prefix_of_acked) names, if it has one, and its rows.
-pub(super) fn split_prefix(saved: &Changes) -> (Tenants, Changes) {
+/// Takes a saved answer apart: what its [prefix](Tenant::prefix_of_acked) says, if it has one, and its rows.
+pub(super) fn split_prefix(saved: &Changes) -> (Tenants, Vec<Behind>, Changes) {
     if saved.first_sign() != Some(Sign::Delete) {
-        return (Tenants::new(), saved.clone());
+        return (Tenants::new(), Vec::new(), saved.clone());
     }
-    let names = saved.iter().take_while(|&(sign, _)| sign == Sign::Delete).flat_map(|(_, row)| row.values());
-    (
-        names.map(|name| name.to_string().into()).collect(),
-        saved.iter().filter(|&(sign, _)| sign == Sign::Insert).collect(),
-    )
+    let (mut lacks, mut others) = (Tenants::new(), BTreeMap::<_, Behind>::new());
+    for (_, row) in saved.iter().take_while(|&(sign, _)| sign == Sign::Delete) {
+        match Vec::from_iter(row.values())[..] {
+            [tenant, Value::Number(cut), Value::Number(other)] => {
+                others.entry(other).or_default().0.insert(tenant.to_string().into(), Cut(cut as u64));
+            }
+            ref names => lacks.extend(names.iter().map(|name| name.to_string().into())),
+        }
+    }
+    (lacks, others.into_values().collect(), saved.iter().filter(|&(sign, _)| sign == Sign::Insert).collect())
 }
 
 impl Tenant {
-    /// What goes before the inserts of an answer that is saved for an acknowledged cursor: a delete for each tenant that it lacks.
-    pub(crate) fn prefix_of_acked(&self, query: QueryId, cut: Cut) -> Bytes {
+    /// What goes before the inserts of an answer that is saved for an acknowledged cursor: a delete for each tenant that it lacks. Further
+    /// ones, each with a cut and a number, say who is behind for those other queries of that cursor that have other gaps.
+    pub(crate) fn prefix_of_acked(&self, query: QueryId, cut: Cut, floor: Cut) -> Bytes {
         let mut names = ChangesBuilder::default();
         for tenant in self.suspensions.marks_at(query, cut).tenants() {
             names.push_values(Sign::Delete, [(**tenant).into()]);
+        }
+        let behind = |queries: &[QueryId]| Past { tenant: self, foremost: self, queries, floor }.behind_at(cut).0;
+        let (mut seen, mut others) = (Vec::new(), BTreeSet::new());
+        for (&id, gaps) in self.suspensions.gaps.iter().take_while(|_| self.is_operator()) {
+            if !gaps.tenants.is_empty() && !seen.contains(&gaps) && self.queries[&id].acked_cuts().contains(&cut) {
+                seen.push(gaps);
+                others.insert(behind(&[query, id]));
+            }
+        }
+        others.remove(&behind(&[query]));
+        for (number, other) in (0..).zip(others) {
+            for (tenant, last) in other {
+                names
+                    .push_values(Sign::Delete, [(*tenant).into(), Value::Number(last.0 as i64), Value::Number(number)]);
+            }
         }
         names.finish().pack()
     }
@@ -68,13 +94,16 @@ impl Tenant {
         for (&id, query) in self.queries.iter().filter(|&(&id, _)| self.suspensions.column(id).is_some()) {
             for cut in query.acked_cuts() {
                 let follows_a_gap = query.gap_answers.range(..cut).next().is_some();
-                let is_partial = match query.saved_as(cut).filter(|_| cut < query.since && follows_a_gap) {
-                    Some(Saved { lacks: None, .. }) => {
+                let is_partial = match query.acked_answer(cut).filter(|_| follows_a_gap) {
+                    Some(Saved { rows: None, .. }) => {
                         events.push(TenantEvent::FetchAnswer(SavedAnswer { tenant: self.id, query: id, cut }));
                         true
                     }
-                    Some(saved) => saved.is_partial(),
-                    None => !self.suspensions.marks_at(id, cut).tenants().is_empty(),
+                    Some(saved) => saved.is_partial() || !saved.others.is_empty(),
+                    None => {
+                        query.saved_as(cut).is_some_and(Saved::is_partial)
+                            || !self.suspensions.marks_at(id, cut).tenants().is_empty()
+                    }
                 };
                 cuts.extend(is_partial.then_some(cut));
             }
@@ -135,12 +164,37 @@ impl Past<'_> {
         Behind(within.map(|(tenant, gaps)| (tenant, gaps.last_outside(cut))).collect())
     }
 
-    /// The same at a client's cursor, which may be an acknowledged one from before the history.
-    pub(crate) fn behind_at_cursor(self, cut: Cut) -> Result<Behind, Lack> {
+    /// The same at a client's cursor. Some of its queries may have ended, and what the others' answers have noted of such is only a guess
+    /// until the digest has confirmed it.
+    pub(crate) fn behind_at_cursor(self, cut: Cut, digest: BehindDigest) -> Result<Behind, Lack> {
+        let own = self.known_behind_at(cut)?;
+        if own.digest() == digest {
+            return Ok(own);
+        }
+        let mut others = BTreeSet::new();
+        for &query in self.queries {
+            let Some(saved) = self.tenant.queries[&query].acked_answer(cut) else { continue };
+            saved.rows.as_ref().ok_or(Lack::Unfetched(SavedAnswer { tenant: self.tenant.id, query, cut }))?;
+            others.extend(saved.others.iter().map(|behind| &behind.0));
+        }
+        let mut guesses = others.into_iter().powerset().take(MAX_GUESSES).map(|some| {
+            let mut all = own.clone();
+            for (tenant, &last) in some.into_iter().flatten() {
+                all.0.insert(tenant.clone(), last.min(all.cut_of(tenant, last)));
+            }
+            all
+        });
+        guesses.find(|guess| guess.digest() == digest).ok_or(Lack::Gone)
+    }
+
+    /// As far as the queries themselves tell, at a cut that may be an acknowledged one from before the history.
+    fn known_behind_at(self, cut: Cut) -> Result<Behind, Lack> {
         let mut tenants = Tenants::new();
         for (id, query) in self.queries.iter().map(|&id| (id, &self.tenant.queries[&id])) {
-            tenants.extend(if cut >= query.since {
+            tenants.extend(if self.has_answer(id, cut) {
                 self.foremost.suspensions.marks_at(id, cut).tenants().clone()
+            } else if query.failure.is_some() {
+                continue;
             } else {
                 let unfetched = Lack::Unfetched(SavedAnswer { tenant: self.tenant.id, query: id, cut });
                 query.saved_as(cut).ok_or(Lack::Gone)?.lacks.clone().ok_or(unfetched)?
@@ -155,7 +209,8 @@ impl Past<'_> {
     /// Whether a client at a cut would need rows that the queries lack there.
     pub(crate) fn is_in_gap(self, cut: Cut, behind: &Behind) -> bool {
         let gaps = self.gaps();
-        gaps.all.contains(cut) || gaps.tenants_at(cut).iter().any(|tenant| !behind.0.contains_key(tenant))
+        let is_lacked = |tenant: &str| self.queries.iter().any(|&id| !self.has_rows(id, tenant, cut));
+        gaps.all.contains(cut) || gaps.tenants_at(cut).iter().any(|it| !behind.0.contains_key(it) && is_lacked(it))
     }
 
     /// What a gateway is to know of those who are behind from a cut on.
@@ -179,9 +234,15 @@ impl Past<'_> {
         Some((youngest.0, why.to_owned()))
     }
 
+    /// Whether a query's history leads back to a cut, or has only been trimmed there, so that its answer can be recomputed.
+    pub(crate) fn has_answer(self, id: QueryId, cut: Cut) -> bool {
+        let Query { since, trimmed, first_cut, .. } = *self.tenant.queries[&id];
+        cut >= since || since == trimmed && cut >= self.floor.max(first_cut)
+    }
+
     /// Whether a query's rows of a tenant at a cut can be had.
     pub(super) fn has_rows(self, id: QueryId, tenant: &str, cut: Cut) -> bool {
-        if cut >= self.tenant.queries[&id].since {
+        if self.has_answer(id, cut) {
             self.foremost.suspensions.gaps.get(&id).is_none_or(|gaps| !gaps.lack(tenant, cut))
         } else {
             let lacks = self.tenant.queries[&id].saved_as(cut).and_then(|saved| saved.lacks.as_ref());
@@ -195,8 +256,9 @@ impl Past<'_> {
         // Before a query's history the gap may go further back, to one of its gap answers.
         let unknown = with_tenants().map(|id| &self.tenant.queries[id]).filter(|query| before < query.since);
         let saved = unknown.flat_map(|query| query.gap_answers.range(..before).map(|(&cut, _)| cut));
+        let is_forgotten = |query: &Query, cut| query.failure.is_some() && cut < query.since;
         BTreeSet::from_iter(saved.chain([before])).into_iter().rfind(|&cut| {
-            with_tenants().all(|&id| self.has_rows(id, tenant, cut))
+            with_tenants().all(|&id| self.has_rows(id, tenant, cut) || is_forgotten(&self.tenant.queries[&id], cut))
                 && (cut >= self.floor || self.positions(cut).is_some())
         })
     }

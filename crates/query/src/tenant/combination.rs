@@ -40,7 +40,7 @@ struct Term {
 }
 
 enum Rows {
-    /// The answer at a cut of the history.
+    /// The answer at a cut of the history, or at one that has been trimmed from it.
     Answer(Cut),
     /// The answer at the cut of the task.
     Present,
@@ -84,7 +84,7 @@ impl Past<'_> {
                 query: id,
                 cut,
             })),
-            None => (cut >= query.since).then_some(Rows::Answer(cut)).ok_or(Lack::Gone),
+            None => self.has_answer(id, cut).then_some(Rows::Answer(cut)).ok_or(Lack::Gone),
         };
         // Only with its rows does an acknowledged answer say whom it lacks.
         from.filter(|&(cut, _)| cut < query.since).map(|(cut, _)| answer(cut)).transpose()?;
@@ -114,7 +114,9 @@ impl Past<'_> {
         let mut classes = BTreeMap::<_, Tenants>::new();
         for tenant in &named {
             let (old, new) = (from.map(|(cut, behind)| behind.cut_of(tenant, cut)), to.1.cut_of(tenant, to.0));
-            if old > Some(new) || !old.into_iter().chain([new]).all(|cut| self.has_rows(id, tenant, cut)) {
+            if old == Some(new) {
+                continue;
+            } else if old > Some(new) || !old.into_iter().chain([new]).all(|cut| self.has_rows(id, tenant, cut)) {
                 return Err(Lack::Gone);
             }
             classes.entry((old, new)).or_default().insert(tenant.clone());
@@ -152,6 +154,14 @@ impl Tenant {
 }
 
 impl Combination {
+    /// An answer that is known already.
+    pub(crate) fn of(query: QueryId, rows: Changes) -> Combination {
+        Combination {
+            query,
+            terms: vec![Term { rows: Rows::Saved(rows), is_negative: false, class: Arc::new(Class::All) }],
+        }
+    }
+
     /// The same, for a client that has these rows already.
     pub(crate) fn less(mut self, rows: Changes) -> Combination {
         self.terms.push(Term { rows: Rows::Saved(rows), is_negative: true, class: Arc::new(Class::All) });
@@ -165,9 +175,15 @@ impl Combination {
         present.for_each(|term| term.rows = Rows::Saved(answer.clone()));
     }
 
-    /// The cuts at which it needs the query's whole answer, which only a task can give.
+    /// The cuts at which it needs the query's whole answer, which a task or a recomputation has to give.
     pub(crate) fn answers(&self) -> impl Iterator<Item = Cut> {
         self.terms.iter().filter_map(|term| if let Rows::Answer(cut) = term.rows { Some(cut) } else { None })
+    }
+
+    /// Gives it one of those.
+    pub(crate) fn supply(&mut self, cut: Cut, answer: &Changes) {
+        let terms = self.terms.iter_mut().filter(|term| matches!(term.rows, Rows::Answer(at) if at == cut));
+        terms.for_each(|term| term.rows = Rows::Saved(answer.clone()));
     }
 
     /// How many bytes it goes through besides those.

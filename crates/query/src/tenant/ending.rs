@@ -2,13 +2,13 @@
 //!
 //! As a rule neither waits for its cut. Nobody may read the query any more, so a replay skips it. But the readers of a named
 //! subscription get every diff before a failure. So the registry names the last cut at which such a query has an answer, and a copy that
-//! is behind, or replays, evaluates it up to exactly there. A failed query keeps its diffs, its gaps and its rules.
+//! is behind, or replays, evaluates it up to exactly there. A failed query keeps its diffs, its gaps with their answers, and its rules.
 
 use cutwater_engine::Patience;
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_topology::ViewId;
 
-use super::{Query, QueryText, Tenant};
+use super::{Query, QueryText, Tenant, query::Acked};
 use crate::{backlog::Backlog, events::TenantEvent, history::History};
 
 impl Tenant {
@@ -29,14 +29,36 @@ impl Tenant {
             return false;
         }
         let Some(query) = self.queries.swap_remove(&id) else { return false };
-        let Query { registered, first_cut, since, last_answered: due, failure: earlier, plan_bytes, text, .. } = *query;
+        let Query {
+            registered,
+            first_cut,
+            since,
+            last_answered: due,
+            failure: earlier,
+            plan_bytes,
+            text,
+            mut acked,
+            gap_answers,
+            ..
+        } = *query;
         let reached = self.suspensions.last_answered(id, reached);
         let last_answered = failure.and((since <= reached).then_some(reached));
         text.iter().for_each(|text| text.patience.end());
         self.plan_bytes -= plan_bytes;
         if let failure @ Some(_) = failure.map(str::to_owned) {
             let text = last_answered.and(text).map(|text| QueryText { patience: Patience::new(1), ..text });
-            let failed = Query { registered, first_cut, since, failure, last_answered, text, ..Query::default() };
+            acked.iter_mut().for_each(Acked::forget_answer);
+            let failed = Query {
+                registered,
+                first_cut,
+                since,
+                failure,
+                last_answered,
+                text,
+                acked,
+                gap_answers,
+                ..Query::default()
+            };
             self.queries.insert(id, Box::new(failed));
         }
         due.inspect(|&last| _ = self.due_failures.remove(&(last, id)));

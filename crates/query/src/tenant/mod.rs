@@ -51,6 +51,7 @@ pub(crate) use self::{
     compiled::{Compiler, QueryText},
     fork::Fork,
     frontier::Step,
+    past::sorted,
     query::Query,
     suspension::marks_for,
     task::Task,

@@ -7,7 +7,7 @@ use cutwater_rows::Changes;
 use cutwater_tenant::{Basis, Outcome, Tenant as Engine};
 use cutwater_topology::{Network, ViewId};
 
-use super::{Compiler, Tenant, budget};
+use super::{Compiler, QueryText, Tenant, budget};
 use crate::ingest::ViewRows;
 
 impl Tenant {
@@ -44,10 +44,8 @@ impl Tenant {
         &self,
         queries: &[QueryId],
         lacks: Tenants,
-    ) -> Option<impl FnOnce(ViewRows) -> Option<Vec<Changes>> + Send + use<>> {
-        let texts =
-            queries.iter().map(|&id| Some((id, self.queries.get(&id)?.text.clone()?))).collect::<Option<Vec<_>>>()?;
-        let budget = budget(self.quotas);
+    ) -> Option<impl FnOnce(ViewRows) -> Option<Vec<(QueryId, Changes)>> + Send + use<>> {
+        let (texts, budget) = (self.texts(queries)?, budget(self.quotas));
         Some(move |views: ViewRows| {
             let mut engine = Engine::new(budget);
             views.into_iter().for_each(|(view, rows)| engine.change(view.0, &rows));
@@ -55,14 +53,53 @@ impl Tenant {
             for (id, text) in &texts {
                 text.compile(usize::MAX).ok()?.start(&mut engine, *id, Some(Basis::Passed), without);
             }
-            let has_failed = engine.commit(u64::MAX)?.iter().any(|(_, outcome)| matches!(outcome, Outcome::Failed(_)));
-            (!has_failed).then(|| texts.iter().map(|&(id, _)| sorted(&engine.answer(id))).collect())
+            commits(&mut engine, u64::MAX)
+                .then(|| texts.iter().map(|&(id, _)| (id, sorted(&engine.answer(id)))).collect())
         })
+    }
+
+    /// The same for one query after the other. It gives the answers of those that can do with an equal share of the `fuel`, if any can.
+    pub(crate) fn limited_evaluation(
+        &self,
+        queries: &[QueryId],
+        fuel: u64,
+    ) -> Option<impl FnOnce(ViewRows) -> Option<Vec<(QueryId, Changes)>> + Send + use<>> {
+        let (texts, budget, share) = (self.texts(queries)?, budget(self.quotas), fuel / queries.len() as u64);
+        Some(move |views: ViewRows| {
+            let (mut texts, mut answers) = (texts.into_iter(), Vec::new());
+            // An engine whose commit was interrupted is of no more use. Filling the next is not metered, and counts by its bytes.
+            let bytes = views.iter().map(|(_, rows)| rows.size() as u64).sum::<u64>();
+            for _ in 0..=fuel / bytes.max(1) {
+                let mut engine = Engine::new(budget);
+                views.iter().for_each(|(view, rows)| engine.change(view.0, rows));
+                for (id, text) in texts.by_ref() {
+                    let Ok(compiled) = text.compile(usize::MAX) else { continue };
+                    compiled.start(&mut engine, id, Some(Basis::Passed), None);
+                    if !commits(&mut engine, share) {
+                        break;
+                    }
+                    answers.push((id, sorted(&engine.answer(id))));
+                }
+                if texts.len() == 0 {
+                    break;
+                }
+            }
+            Some(answers).filter(|answers| !answers.is_empty())
+        })
+    }
+
+    fn texts(&self, queries: &[QueryId]) -> Option<Vec<(QueryId, QueryText)>> {
+        queries.iter().map(|&id| Some((id, self.queries.get(&id)?.text.clone()?))).collect()
     }
 }
 
+/// Whether a commit ends within some fuel, and fails no query.
+fn commits(engine: &mut Engine, fuel: u64) -> bool {
+    engine.commit(fuel).is_some_and(|all| all.iter().all(|(_, outcome)| !matches!(outcome, Outcome::Failed(_))))
+}
+
 /// An answer as it is saved. One copy may go on saving where another has stopped, so the bytes must depend on the rows alone.
-pub(super) fn sorted(answer: &Changes) -> Changes {
+pub(crate) fn sorted(answer: &Changes) -> Changes {
     let mut rows = Vec::from_iter(answer.iter());
     rows.sort_unstable_by_key(|&(_, row)| row);
     rows.into_iter().collect()

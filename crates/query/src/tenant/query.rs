@@ -3,8 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Weak};
 
+use cutwater_datalog::Plan;
 use cutwater_log_client::registry::QueryAttribute;
-use cutwater_protocol::{Cut, SourcePositions, Tenants};
+use cutwater_protocol::{Behind, Cut, SourcePositions, Tenants};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::decode;
 use cutwater_topology::Network;
@@ -25,7 +26,7 @@ pub(crate) struct Query {
     pub(crate) since: Cut,
     /// The last cut whose diff was dropped for the quota of history, ahead of the floor.
     pub(crate) trimmed: Cut,
-    /// The registry waits for no answer that is acknowledged below this cut, and takes no such acknowledgement.
+    /// No answer that is acknowledged below this cut keeps the diffs from being dropped.
     pub(crate) sealed: Cut,
     pub(crate) failure: Option<String>,
     /// If it has failed, or is about to, the cut up to which its diffs stay in the history, for the readers of named subscriptions.
@@ -53,6 +54,13 @@ pub(super) struct Acked {
     saved: Option<Box<Saved>>,
 }
 
+impl Acked {
+    /// Its query has failed.
+    pub(super) fn forget_answer(&mut self) {
+        (self.is_postponed, self.saved) = (false, None);
+    }
+}
+
 /// An answer that the registry has.
 pub(crate) struct Saved {
     /// The first and the last cut at which the query had it. The registry knows it by the last.
@@ -63,6 +71,8 @@ pub(crate) struct Saved {
     pub(crate) rows: Option<Changes>,
     /// The tenants whose gaps it is in. Of an acknowledged answer, that is known only with its rows.
     pub(super) lacks: Option<Tenants>,
+    /// With the rows of an acknowledged one, who is behind for each of the other queries that were acknowledged there, if that differs.
+    pub(super) others: Vec<Behind>,
     /// Those of its cut, if it has a note.
     pub(super) positions: Option<SourcePositions>,
 }
@@ -80,17 +90,18 @@ impl Saved {
             size: size as usize,
             rows: (size == 0).then(Changes::default),
             lacks: (size == 0).then(Tenants::new),
+            others: Vec::new(),
             positions: None,
         }
     }
 }
 
 impl Query {
-    /// Whether an earlier release gave it other answers in a network.
-    pub(crate) fn is_reinterpreted(&self, network: &Network) -> bool {
+    /// Whether an earlier release gave it other answers in a network, because of a use of a `range` that a plan `has`.
+    pub(crate) fn is_reinterpreted(&self, network: &Network, has: fn(&Plan) -> bool) -> bool {
         self.text
             .as_ref()
-            .is_some_and(|text| network.depends_on_negated_range(&text.rules.join(), text.compiler.is_operator))
+            .is_some_and(|text| network.depends_on_range(&text.rules.join(), text.compiler.is_operator, has))
     }
 
     /// The acknowledged cuts whose answers have not been saved.
@@ -112,8 +123,18 @@ impl Query {
         self.is_unsaved(cut) && (self.sealed..self.trimmed).contains(&cut)
     }
 
+    /// Whether an unsaved answer was acknowledged after the quota `history` had taken the diffs that lead back to it.
+    pub(crate) fn needs_recomputing(&self, cut: Cut) -> bool {
+        self.is_unsaved(cut) && cut < self.since.min(self.sealed)
+    }
+
     pub(crate) fn is_postponed(&self, cut: Cut) -> bool {
         self.acked.iter().any(|acked| acked.cut == cut && acked.is_postponed)
+    }
+
+    /// Whether an answer was postponed before this evaluator's history began, so that only kept rows can give it.
+    pub(crate) fn needs_kept_rows(&self, cut: Cut) -> bool {
+        self.is_unsaved(cut) && self.is_postponed(cut) && cut < self.since
     }
 
     /// Whether the registry has its answer at a cut that the history has passed, or is about to show that it has.
@@ -132,7 +153,11 @@ impl Query {
 
     /// The answer that the registry knows by this cut, whomever it lacks.
     pub(super) fn saved_as(&self, cut: Cut) -> Option<&Saved> {
-        self.gap_answers.get(&cut).or_else(|| self.acked.iter().find(|acked| acked.cut == cut)?.saved.as_deref())
+        self.gap_answers.get(&cut).or_else(|| self.acked_answer(cut))
+    }
+
+    pub(super) fn acked_answer(&self, cut: Cut) -> Option<&Saved> {
+        self.acked.iter().find(|acked| acked.cut == cut)?.saved.as_deref()
     }
 
     /// The cuts of its acknowledged cursors.
@@ -151,11 +176,11 @@ impl Query {
 
     /// That answer has been fetched.
     pub(crate) fn set_fetched(&mut self, cut: Cut, rows: &Changes) {
-        let (lacks, rows) = split_prefix(rows);
+        let (lacks, others, rows) = split_prefix(rows);
         let acked = self.acked.iter_mut().filter_map(|acked| acked.saved.as_deref_mut());
         let both = acked.chain(self.gap_answers.get_mut(&cut));
         for saved in both.filter(|saved| saved.cut == cut) {
-            saved.rows = Some(rows.clone());
+            (saved.rows, saved.others) = (Some(rows.clone()), others.clone());
             saved.lacks.get_or_insert(lacks.clone());
         }
     }
@@ -169,7 +194,7 @@ impl Query {
                 self.acked.reserve_exact(1);
                 self.acked.push(Acked { cut, is_postponed: false, saved: None });
             }
-            (Sign::Insert, QueryAttribute::Saved(cut, size)) => {
+            (Sign::Insert, QueryAttribute::Saved(cut, size)) if self.failure.is_none() => {
                 acked.filter(|it| it.cut == cut).for_each(|it| it.saved = Some(Box::new(Saved::new(cut, cut, size))));
             }
             (_, QueryAttribute::Postponed(cut)) => {

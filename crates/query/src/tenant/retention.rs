@@ -149,18 +149,22 @@ impl Tenant {
         let end_of_use = |tenant: &Tenant, cut: Cut| {
             tenant.end_of_wait(cut, floor).filter(|&end| partial.range(cut.next()..end).next().is_none())
         };
+        // So does any cursor within a tenant's gap, until the floor has passed all of that.
+        let has_cursors = |&(id, cut): &(QueryId, Cut)| !self.suspensions.marks_at(id, cut.next()).tenants().is_empty();
+        let before_cursors =
+            BTreeSet::from_iter(self.suspensions.cuts_before_gaps().filter(has_cursors).map(|it| it.1));
         let is_over = |cut: Cut, end: Option<Cut>| {
             end.is_some_and(|end| {
                 let is_long_ago = present.0.saturating_sub(end.0) > GAP_ANSWER_LIFETIMES * (end.0 - cut.0);
-                if cut < floor { end == floor } else { is_long_ago }
+                if cut < floor { end == floor } else { is_long_ago && !before_cursors.contains(&cut) }
             })
         };
         let saved = BTreeSet::from_iter(self.queries.values().flat_map(|query| query.gap_answers.keys().copied()));
         let saved = BTreeMap::from_iter(saved.into_iter().map(|cut| (cut, end_of_use(self, cut))));
         self.gap_answers.are_saved = !saved.is_empty();
-        // The other copy may have a gap that this one has missed. It would save those answers again, and hold the floor each time.
-        let own = BTreeSet::from_iter(self.suspensions.cuts_before_gaps().map(|(_, cut)| cut));
-        let useless = saved.iter().filter(|&(&cut, &end)| is_over(cut, end) && (cut < floor || own.contains(&cut)));
+        // The other copy would save again what it still needs, and hold the floor each time.
+        let is_sure = |cut| cut < floor || self.is_sure_of_wait_at(cut, |end| is_over(cut, end));
+        let useless = saved.iter().filter(|&(&cut, &end)| is_over(cut, end) && is_sure(cut));
         events.extend(useless.map(|(&cut, _)| TenantEvent::DropGapAnswers(self.id, cut)));
 
         self.gap_answers.refused.retain(|&(cut, _)| cut >= floor);
@@ -190,6 +194,13 @@ impl Tenant {
         let first = due.first().map(|answer| answer.cut);
         events.extend(first.map(|_| TenantEvent::SaveAnswers(Reason::Gap, due)));
         Ok(earliest(first, awaits_room))
+    }
+
+    /// Whether the other copy can have no longer wait at a cut. It may have a gap that this one has missed, or that has begun
+    /// earlier here. So any gap that the cut is in must have an end that `is_over`.
+    pub(super) fn is_sure_of_wait_at(&self, cut: Cut, is_over: impl Fn(Option<Cut>) -> bool) -> bool {
+        self.suspensions.cuts_before_gaps().any(|(_, before)| before == cut)
+            && self.suspensions.gaps.values().all(|gaps| is_over(gaps.all.first_outside(cut)))
     }
 
     /// The cut by which every subscriber that waits at this one can go on, or the `floor` if that is later; `None` if some still wait.

@@ -45,11 +45,11 @@ pub(crate) struct Suspensions {
     pub(crate) reads: BTreeMap<(Cut, Requester), ReadRequest>,
 }
 
-/// What the marks of a view mean to a tenant. Only the operator can do without some of its rows.
+/// What the marks of a view mean to a tenant. Only the operator can do without some of its rows: those that are a tenant's.
 pub(crate) fn marks_for(tenant: &str, marks: Marks) -> Marks {
     match tenant {
-        Shard::OPERATOR => marks,
         _ if marks.include(tenant) => Marks::All,
+        Shard::OPERATOR => marks,
         _ => Marks::default(),
     }
 }
@@ -273,5 +273,18 @@ mod tests {
 
         tenant.suspensions.gaps.entry(query).or_default().all.set(Cut(900), false);
         assert_eq!(floors.map(|floor| tenant.end_of_wait(cut, floor)), [Some(Cut(900)); 2]);
+    }
+
+    /// Bug 244. The registry has refused the answer of the query whose gap the other copy has from cut 32.
+    #[test]
+    fn no_gap_answers_are_dropped_early_at_a_cut_that_is_within_another_querys_gap() {
+        let (long, short, cut) = (QueryId(1), QueryId(2), Cut(31));
+        let mut tenant = Tenant::new(TenantId(0), "ada".into(), Default::default(), Default::default());
+        tenant.suspensions.gaps.entry(long).or_default().all.set(Cut(7), true);
+        tenant.suspensions.gaps.entry(short).or_default().all.insert((cut.next(), Some(Cut(34))));
+        assert!(!tenant.is_sure_of_wait_at(cut, |end| end.is_some()));
+
+        tenant.suspensions.gaps.entry(long).or_default().all.set(Cut(40), false);
+        assert!(tenant.is_sure_of_wait_at(cut, |end| end.is_some()));
     }
 }

@@ -76,7 +76,13 @@ impl Role for Upstream {
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Sealed { settled: true } });
                 }
                 Call::Ask { id, request: log::Request::Tip, .. } => {
-                    let tip = log::Tip { epoch: EPOCH, cut: Cut(0), lineage: lineage(), last_earlier: None };
+                    let tip = log::Tip {
+                        epoch: EPOCH,
+                        cut: Cut(0),
+                        lineage: lineage(),
+                        last_earlier: None,
+                        last_before_11: None,
+                    };
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Tip(tip) });
                 }
                 Call::Ask { id, request: log::Request::Change(Command::Postpone(_)), .. } => {

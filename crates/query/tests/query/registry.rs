@@ -123,7 +123,12 @@ impl Cluster {
     fn acknowledge(&mut self) -> Cut {
         let (id, Status { epoch, cut, .. }) = (self.query().id, self.status());
         let names = vec!["q".into()];
-        let ack = Command::Acknowledge { tenant: "ann".into(), names, epoch, cut, registry: id.into() };
+        let ack = Command::AcknowledgeCursor {
+            tenant: "ann".into(),
+            names,
+            cursor: (epoch, cut, Default::default()),
+            registry: id.into(),
+        };
         assert_eq!(self.ask(Request::Change(ack)), Reply::Done);
         cut
     }
@@ -141,7 +146,7 @@ impl Cluster {
     /// The answer of `q` that the registry has saved at a cut, as far as its first page goes.
     fn saved(&mut self, cut: Cut) -> Option<Vec<u8>> {
         let answer = AnswerId { tenant: "ann".into(), query: self.query().id, epoch: self.status().epoch, cut };
-        let Reply::Fetched(bytes) = self.ask(Request::Fetch { answer, offset: 0 }) else { return None };
+        let Reply::Fetched(bytes, _) = self.ask(Request::Fetch { answer, offset: 0 }) else { return None };
         Some(bytes.to_vec())
     }
 
@@ -222,7 +227,7 @@ fn one_log_disk_that_something_else_has_filled_costs_a_cursor_only_if_that_lasts
         let Status { epoch, floor, .. } = cluster.status();
         assert!(floor > cut);
         let fetch = Request::Fetch { answer: AnswerId { tenant: "ann".into(), query, epoch, cut }, offset: 0 };
-        assert_eq!(matches!(cluster.ask(fetch), Reply::Fetched(_)), is_saved);
+        assert_eq!(matches!(cluster.ask(fetch), Reply::Fetched(..)), is_saved);
         assert_eq!(cluster.query().failure, None);
     }
     assert_eq!(cluster.world.fatal_errors(), []);
@@ -247,7 +252,7 @@ fn an_answer_that_a_quota_keeps_from_being_saved_costs_its_cursor_and_holds_no_f
 
         let cut = cluster.acknowledge();
         cluster.world.run_for(4 * RETENTION);
-        assert!(matches!(cluster.ask(fetch(cut)), Reply::Fetched(_)), "the query's next cursor lasts");
+        assert!(matches!(cluster.ask(fetch(cut)), Reply::Fetched(..)), "the query's next cursor lasts");
     }
 }
 
@@ -266,7 +271,12 @@ fn a_tenant_that_is_stuck_in_a_task_holds_the_floor_only_so_long_with_its_cursor
     cluster.write(&[], &["before".into()]);
     let Status { epoch, cut, .. } = cluster.status();
     let registry = QueryId(u64::MAX);
-    let ack = Command::Acknowledge { tenant: "ann".into(), names, epoch, cut, registry: registry.into() };
+    let ack = Command::AcknowledgeCursor {
+        tenant: "ann".into(),
+        names,
+        cursor: (epoch, cut, Default::default()),
+        registry: registry.into(),
+    };
     assert_eq!(cluster.ask(Request::Change(ack)), Reply::Done);
     cluster.write(&[], &["x".into()]);
 
@@ -336,8 +346,8 @@ fn an_answer_is_saved_between_the_runaways_of_its_own_tenant() {
     assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
 }
 
-/// A cluster with an acknowledged cut that the floor has passed, and that its tenant will reach within `tenant_lag`.
-fn with_a_postponed_answer() -> (Cluster, Cut) {
+/// A cluster with an acknowledged cut that its tenant will reach after three times `tenant_lag`.
+fn with_a_tenant_behind_its_cursor() -> (Cluster, Cut) {
     let mut cluster = Cluster::new("answer(x) :- notes(x), n = range(0, 300000 * strlen(x)), n * n = 1.");
     let lag = Limits::default().tenant_lag;
     cluster.delay_jobs(3 * lag);
@@ -346,7 +356,39 @@ fn with_a_postponed_answer() -> (Cluster, Cut) {
     cluster.write(&["first".into()], &["old".into()]);
     let cut = cluster.acknowledge();
     cluster.write(&["old".into()], &["new".into()]);
-    cluster.world.run_for(2 * lag + 10 * RETENTION);
+    (cluster, cut)
+}
+
+#[test]
+fn the_answer_of_a_tenant_that_is_far_behind_outlasts_the_disks_of_both_copies() {
+    let (mut cluster, cut) = with_a_tenant_behind_its_cursor();
+    while cluster.status().floor <= cut.next() {
+        cluster.world.run_for(RETENTION);
+    }
+    cluster.evaluators.iter().for_each(|&copy| cluster.world.restart_empty(copy));
+    cluster.world.run_for(10 * RETENTION);
+    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
+}
+
+/// Runs for so long. Once a copy has kept its tenant's rows, its jobs do not end, so that nothing is saved from those.
+fn run_with_endless_evaluations(cluster: &mut Cluster, mut left: Duration) {
+    let (step, mut without_rows) = (Duration::from_millis(50), Vec::from_iter(cluster.evaluators.iter().copied()));
+    while !without_rows.is_empty() {
+        cluster.world.run_for(step);
+        left -= step;
+        let has_rows = |copy: &mut _| cluster.world.disk(*copy).image().keys().any(|name| name.ends_with(".rows"));
+        for copy in Vec::from_iter(without_rows.extract_if(.., has_rows)) {
+            cluster.world.delay_jobs(copy, Duration::from_secs(1 << 20));
+        }
+    }
+    cluster.world.run_for(left);
+}
+
+/// A cluster with an acknowledged cut that the floor has passed, and that its tenant will reach within `tenant_lag`.
+fn with_a_postponed_answer() -> (Cluster, Cut) {
+    let (mut cluster, cut) = with_a_tenant_behind_its_cursor();
+    run_with_endless_evaluations(&mut cluster, 2 * Limits::default().tenant_lag + 10 * RETENTION);
+    cluster.delay_jobs(Duration::ZERO);
     assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_none());
     (cluster, cut)
 }
@@ -369,6 +411,27 @@ fn a_postponed_answer_is_saved_although_both_copies_restart() {
     assert_eq!(files.filter(|name| name.ends_with(".rows")).count(), 0);
 }
 
+/// Bug 132.
+#[test]
+fn a_postponed_answer_is_saved_although_both_copies_lose_their_disks() {
+    let (mut cluster, cut) = with_a_tenant_behind_its_cursor();
+    // A tenant rests for as long as its rows took to keep. In that time they are sent to the registry, and nothing is evaluated.
+    cluster.delay_jobs(2 * RETENTION);
+    while !cluster.world.disk(cluster.evaluators[0]).image().keys().any(|name| name.ends_with(".rows")) {
+        cluster.world.run_for(RETENTION / 10);
+    }
+    cluster.world.run_for(RETENTION);
+    run_with_endless_evaluations(&mut cluster, Limits::default().tenant_lag);
+    cluster.delay_jobs(Duration::ZERO);
+    assert!(cluster.status().floor > cut.next() && cluster.saved(cut).is_none());
+
+    cluster.evaluators.iter().for_each(|&copy| cluster.world.restart_empty(copy));
+    cluster.world.run_for(10 * RETENTION);
+    assert!(cluster.saved(cut).is_some_and(|bytes| bytes.ends_with(b"old") && bytes.len() == 5));
+    let answer = AnswerId { tenant: "ann".into(), query: AnswerId::ROWS, epoch: cluster.status().epoch, cut };
+    assert_eq!(cluster.ask(Request::Fetch { answer, offset: 0 }), Reply::Gone);
+}
+
 /// A cluster whose tenant has acknowledged many queries at a cut that it has reached, and has then begun a turn that does not end.
 fn with_an_endless_turn() -> (Cluster, Cut) {
     let mut cluster = Cluster::new("answer(x) :- notes(x).");
@@ -379,7 +442,12 @@ fn with_an_endless_turn() -> (Cluster, Cut) {
     cluster.write(&[], &["old".into()]);
     let Status { epoch, cut, .. } = cluster.status();
     for (tenant, names) in [("ann".into(), names), (other, vec!["q".into()])] {
-        let ack = Command::Acknowledge { tenant, names, epoch, cut, registry: QueryId(u64::MAX).into() };
+        let ack = Command::AcknowledgeCursor {
+            tenant,
+            names,
+            cursor: (epoch, cut, Default::default()),
+            registry: QueryId(u64::MAX).into(),
+        };
         assert_eq!(cluster.ask(Request::Change(ack)), Reply::Done);
     }
     cluster.delay_jobs(Duration::from_secs(1 << 20));
@@ -391,7 +459,7 @@ fn with_an_endless_turn() -> (Cluster, Cut) {
 #[test]
 fn a_tenant_that_is_stuck_after_its_cursor_holds_the_floor_only_so_long() {
     let ((mut cluster, cut), lag) = (with_an_endless_turn(), Limits::default().tenant_lag);
-    cluster.world.run_for(lag - 2 * RETENTION);
+    run_with_endless_evaluations(&mut cluster, lag - 2 * RETENTION);
     assert!(cluster.status().floor <= cut);
     cluster.world.run_for(22 * RETENTION);
     assert!(cluster.status().floor > cut);
@@ -405,11 +473,37 @@ fn a_tenant_that_is_stuck_after_its_cursor_keeps_no_other_answer_from_being_save
     let lookup = Request::Lookup { tenant: tenant.clone(), names: vec!["q".into()] };
     let Reply::Found(found) = cluster.ask(lookup) else { panic!("no lookup") };
     let answer = AnswerId { tenant, query: found[0].as_ref().unwrap().id, epoch, cut };
-    assert!(matches!(cluster.ask(Request::Fetch { answer, offset: 0 }), Reply::Fetched(_)));
+    assert!(matches!(cluster.ask(Request::Fetch { answer, offset: 0 }), Reply::Fetched(..)));
 }
 
 /// The names of other tenants of `ann`'s shard.
 fn neighbours() -> impl Iterator<Item = String> {
     let shards = |name: &String| (1..=4).all(|of| Shard::of(name.as_bytes(), of) == Shard::of(b"ann", of));
     (0..).map(|n| format!("t{n}")).filter(shards)
+}
+
+/// Bug 396.
+#[test]
+fn an_evaluator_finishes_an_answer_only_if_its_own_begins_in_the_same_way() {
+    for (begun, is_finished) in [("own rows", true), ("odd rows", false)] {
+        let mut cluster = Cluster::new("answer(x) :- notes(x).");
+        cluster.write(&[], &["own rows".into()]);
+        let (query, cut) = (cluster.query().id, cluster.acknowledge());
+        cluster.evaluators.iter().for_each(|&copy| cluster.world.kill(copy));
+        let (epoch, mut rows) = (cluster.status().epoch, ChangesBuilder::default());
+        rows.push_values(Sign::Insert, [Value::from(begun)]);
+        let (answer, bytes) = (AnswerId { tenant: "ann".into(), query, epoch, cut }, rows.finish().pack());
+        cluster.ask(Request::Change(Command::SealQueries {
+            tenant: "ann".into(),
+            epoch,
+            cuts: vec![(query, cut.next())],
+        }));
+        cluster.ask(Request::BeginSaving { answer: answer.clone(), size: bytes.len() as u64 });
+        let piece = bytes.slice(..bytes.len() - 1);
+        assert!(matches!(cluster.ask(Request::Change(Command::Save { answer, offset: 0, piece })), Reply::Saving(_)));
+
+        cluster.evaluators.iter().for_each(|&copy| cluster.world.restart(copy));
+        cluster.world.run_for(4 * RETENTION);
+        assert_eq!(cluster.saved(cut).is_some(), is_finished);
+    }
 }

@@ -193,6 +193,11 @@ impl Links {
         self.events.retain(|&(other, _)| other != link);
     }
 
+    pub(super) fn close_all(&mut self) {
+        self.connections.clear();
+        self.events.clear();
+    }
+
     pub(super) fn next_event(&mut self) -> Option<(Link, Event)> {
         self.events.pop_front()
     }

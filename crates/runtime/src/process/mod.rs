@@ -82,6 +82,8 @@ pub struct Process {
     build: Build,
     disk: Arc<FileDisk>,
     thread_pool: ThreadPool,
+    /// Each job holds a clone until it has finished.
+    job_token: Arc<()>,
     scheduler: Option<SchedulerStats>,
     waker: Waker,
     random: fastrand::Rng,
@@ -129,6 +131,7 @@ impl Process {
             build,
             disk,
             thread_pool: ThreadPool::default(),
+            job_token: Arc::default(),
             scheduler: SchedulerStats::open(),
             waker,
             random,
@@ -266,6 +269,10 @@ impl Transport for Process {
         self.links.close(link);
     }
 
+    fn close_all(&mut self) {
+        self.links.close_all();
+    }
+
     fn flush(&mut self) {
         self.links.flush();
         self.read_clock();
@@ -307,11 +314,17 @@ impl Jobs for Process {
         self.thread_pool.is_background = was_background;
     }
 
+    fn has_jobs(&self) -> bool {
+        Arc::strong_count(&self.job_token) > 1
+    }
+
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
+        let token = self.job_token.clone();
         let (waker, unpin) = (self.waker(), self.affinity.as_ref().map(Affinity::unpinning));
         self.thread_pool.run(Box::new(move || {
             unpin.into_iter().for_each(|unpin| unpin());
             work();
+            drop(token);
             waker.wake();
         }));
     }

@@ -62,6 +62,8 @@ pub(super) struct Machine {
     pub(super) clock_error: i64,
     /// What is added to the time of each of its jobs.
     pub(super) job_delay: Duration,
+    /// Each job holds a clone until it has finished.
+    job_token: Arc<()>,
     /// What is added to the time of each message that it sends.
     pub(super) message_delay: Duration,
     /// Whether its host's cores are all busy, or all idle. Without this, it cannot tell.
@@ -95,6 +97,7 @@ impl Machine {
             build: Build::default(),
             clock_error: 0,
             job_delay: Duration::ZERO,
+            job_token: Arc::default(),
             message_delay: Duration::ZERO,
             is_host_busy: None,
             deaths: 0,
@@ -203,6 +206,12 @@ impl Transport for SimulatedIo<'_> {
         self.links.close(self.scheduler, link.serial as EndId);
     }
 
+    fn close_all(&mut self) {
+        for end in self.links.open_at(self.machine.id) {
+            self.links.close(self.scheduler, end);
+        }
+    }
+
     fn flush(&mut self) {
         if self.machine.disk.lost_power() {
             return;
@@ -234,7 +243,16 @@ impl Jobs for SimulatedIo<'_> {
         CORES
     }
 
+    fn has_jobs(&self) -> bool {
+        Arc::strong_count(&self.machine.job_token) > 1
+    }
+
     fn spawn(&mut self, work: Box<dyn FnOnce() + Send>) {
+        let token = self.machine.job_token.clone();
+        let work = Box::new(move || {
+            work();
+            drop(token);
+        });
         let job = PendingJob { work, began: self.machine.disk.operations() };
         let time = self.scheduler.after(&mut self.machine.rng, |latencies| &latencies.job) + self.machine.job_delay;
         self.scheduler.schedule(time, Action::Job(self.machine.id, self.machine.deaths, job));

@@ -350,7 +350,7 @@ fn near_miss(rng: &mut Rng, answer: &Rows) -> Option<Vec<Constant>> {
     let column = rng.choice(0..row.len())?;
     row[column] = match row[column] {
         Constant::Number(number) => Constant::Number(number.wrapping_add(1)),
-        Constant::Symbol(_) => Constant::Symbol("b".into()),
+        _ => Constant::Symbol("b".into()),
     };
     (!answer.contains(&row)).then_some(row)
 }

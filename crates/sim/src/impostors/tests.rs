@@ -144,3 +144,14 @@ fn a_host_whose_logs_have_data_refuses_the_catalog_of_another_network_and_asks_t
     world.run_until(|_| folder.borrow().news.is_some());
     assert_eq!(folder.borrow().news.as_ref().unwrap().0.stored, StoredCatalog::new(&own));
 }
+
+/// Bug 399.
+#[test]
+fn a_spare_host_that_has_the_name_of_another_cluster_is_started_afresh() {
+    let cluster = &small(1);
+    cluster.hosts[5].borrow().folder.borrow_mut().state = Known::new(cluster.catalog()).of(Some(ClusterId(7))).into();
+    play(cluster, async {
+        record(cluster, &mut Rng::with_seed(0), &joining(3)).await;
+        assert!(crate::operator::settle(cluster).await.version > 0);
+    });
+}

@@ -1,4 +1,9 @@
 //! The sink's connection. Values reach Postgres only as parameters or as the data of a `COPY`, and names only quoted.
+//!
+//! It keeps the role's search path, which the user's triggers need. Others may own functions and operators on that path, so a
+//! statement either names the schema of all that it uses, or goes through [`Connection::inspect`].
+
+use std::borrow::Cow;
 
 use anyhow::{Context, Result, ensure};
 use cutwater_libpq::{Conninfo, Error, Handle, identifier};
@@ -6,27 +11,24 @@ use serde_json::Value;
 
 use crate::Setback;
 
-/// The path keeps other users' functions out of the sink's statements. An event may take any time to come.
-const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_min_messages = warning; SET jit = off;
-    SET default_transaction_isolation = 'read committed'; SET row_security = off;
+/// An event may take any time to come.
+const SETTINGS: &str = "SET client_min_messages = warning;
+    SET default_transaction_isolation = 'read committed';
     SELECT set_config(name, '0', false) FROM pg_settings
     WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout')";
+const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp; SET jit = off";
+const OWN_PATH: &str = "RESET search_path; RESET jit";
+/// `=`, whatever the search path.
+pub(super) const EQUALS: &str = "OPERATOR(pg_catalog.=)";
 /// Postgres cuts a longer name off.
-const NAME_BYTES: usize = 63;
+pub(super) const NAME_BYTES: usize = 63;
 
 pub(super) struct Connection {
     handle: Handle,
     /// That of all the sink's tables.
     pub(super) schema: String,
-    /// The statement of the `COPY` that is under way.
+    /// The table of the `COPY` that is under way.
     copying: Option<String>,
-}
-
-/// How Postgres is to join.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Join {
-    Index,
-    Hash,
 }
 
 fn explain(error: Error) -> anyhow::Error {
@@ -39,6 +41,14 @@ pub(super) fn quoted(name: &str) -> Result<String> {
     Ok(identifier(name))
 }
 
+/// A text without the one character that Postgres cannot store. Different texts stay different.
+pub(super) fn storable(text: &str) -> Cow<'_, str> {
+    if !text.contains('\0') && !text.contains('\u{ffff}') {
+        return text.into();
+    }
+    text.replace('\u{ffff}', "\u{ffff}\u{ffff}").replace('\0', "\u{ffff}0").into()
+}
+
 impl Connection {
     pub(super) fn open(conninfo: &Conninfo, schema: Option<&str>) -> Result<Connection> {
         let handle =
@@ -48,18 +58,13 @@ impl Connection {
         let current = connection.query("SELECT pg_catalog.current_schema()", &[])?.concat().concat();
         connection.schema = schema.map_or(current, str::to_owned);
         ensure!(!connection.schema.is_empty(), "no schema of the search path exists; give --schema");
-        connection.execute(SETTINGS)?;
-        connection.join_by(Join::Index)?;
+        connection.execute(&format!("{SAFE_PATH}; {SETTINGS}; {OWN_PATH}"))?;
+        let encoding = connection.query("SHOW server_encoding", &[])?.concat().concat();
+        ensure!(
+            matches!(&*encoding, "UTF8" | "SQL_ASCII"),
+            "the database's encoding, {encoding}, cannot store every symbol; use one with the encoding UTF8"
+        );
         Ok(connection)
-    }
-
-    /// Leaves the planner no choice. After a large diff its statistics are far off, and it would scan a table to delete one row.
-    pub(super) fn join_by(&mut self, join: Join) -> Result<()> {
-        let (index, hash) = (join == Join::Index, join == Join::Hash);
-        self.execute(&format!(
-            "SET enable_nestloop = {index}; SET enable_hashjoin = {hash}; SET enable_seqscan = {hash};
-            SET enable_mergejoin = off; SET enable_bitmapscan = off"
-        ))
     }
 
     /// A table's name, with its schema.
@@ -69,8 +74,13 @@ impl Connection {
 
     /// Runs statements that have no parameters.
     pub(super) fn execute(&mut self, sql: &str) -> Result<()> {
+        self.exists(sql).map(drop)
+    }
+
+    /// The same, and says whether the last has given any row.
+    pub(super) fn exists(&mut self, sql: &str) -> Result<bool> {
         self.end_copy()?;
-        self.handle.execute(sql).map(drop).map_err(explain)
+        self.handle.execute(sql).map(|rows| !rows.is_empty()).map_err(explain)
     }
 
     pub(super) fn query(&mut self, sql: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
@@ -78,16 +88,28 @@ impl Connection {
         self.handle.execute_with(sql, parameters).map_err(explain)
     }
 
-    /// Whether there is a table or an index of a [qualified](Connection::qualified) name.
-    pub(super) fn has_relation(&mut self, name: &str) -> Result<bool> {
-        Ok(!self.query("SELECT WHERE to_regclass($1) IS NOT NULL", &[name])?.is_empty())
+    /// The same for a statement that runs nothing of the user's. It finds only the system's functions, operators and types.
+    pub(super) fn inspect(&mut self, sql: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
+        self.execute(SAFE_PATH)?;
+        let rows = self.query(sql, parameters)?;
+        self.execute(OWN_PATH)?;
+        Ok(rows)
     }
 
-    /// Sends lines to a `COPY … FROM STDIN`, which stays open for more until another statement comes.
-    pub(super) fn copy(&mut self, statement: &str, lines: &str) -> Result<()> {
-        if self.copying.as_deref() != Some(statement) {
-            self.execute(statement)?;
-            self.copying = Some(statement.to_owned());
+    pub(super) fn has_rows(&mut self, table: &str) -> Result<bool> {
+        Ok(!self.query(&format!("SELECT FROM {table} LIMIT 1"), &[])?.is_empty())
+    }
+
+    /// Whether there is a table or an index of a [qualified](Connection::qualified) name.
+    pub(super) fn has_relation(&mut self, name: &str) -> Result<bool> {
+        Ok(!self.query("SELECT WHERE pg_catalog.to_regclass($1) IS NOT NULL", &[name])?.is_empty())
+    }
+
+    /// Sends lines to a table by a `COPY`, which stays open for more until another statement comes.
+    pub(super) fn copy(&mut self, table: &str, lines: &str) -> Result<()> {
+        if self.copying.as_deref() != Some(table) {
+            self.execute(&format!("COPY {table} FROM STDIN"))?;
+            self.copying = Some(table.to_owned());
         }
         self.handle.send(lines.as_bytes()).map_err(explain)
     }

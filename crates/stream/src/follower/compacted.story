@@ -19,6 +19,7 @@ heal
 wait ms=2000
 ---
 subscribe to second after cut 1
+subscribe to second after cut 1
 the reader stops: Cuts no longer has what comes next
 subscribe to second from its snapshot
 release cut=3 +c +b +a

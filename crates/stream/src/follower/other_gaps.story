@@ -16,6 +16,7 @@ kill first
 wait ms=2000
 ---
 subscribe to second after cut 2
+subscribe to second after cut 2
 the reader stops: Cuts no longer has what comes next
 subscribe to second from its snapshot
 release cut=0

@@ -19,6 +19,7 @@ impl Layout {
         staged: &Network,
         revision: RevisionId,
         next_node: &mut usize,
+        is_up: &dyn Fn(&str) -> bool,
     ) -> Result<(), PlacementError> {
         for source in (0..staged.sources.len()).map(SourceId) {
             self.add_log(Publisher::Source(source));
@@ -30,13 +31,17 @@ impl Layout {
             placer.loads.add(index(node), weight(&node.kind, present) as u64);
         }
         let replicas = self.evaluators(Shard::Operator).len();
+        let is_undrained = |host: usize| !self.hosts[host].is_draining;
+        let is_ready = |host: usize| is_undrained(host) && is_up(&hosts[host].name);
+        let are_enough = (0..hosts.len()).filter(|&host| is_ready(host)).count() >= replicas;
+        let is_open = |host: usize| if are_enough { is_ready(host) } else { is_undrained(host) };
         for (&id, program) in staged.programs.iter().filter(|(id, _)| !present.programs.contains_key(id)) {
             let is_predecessor = |(_, old): &(_, &Program)| old.name == program.name && old.workers == program.workers;
             let copies = if let Some((&old, _)) = present.programs.iter().find(is_predecessor) {
                 let hosts = Vec::from_iter(self.copies(Publisher::Program(old)).iter().map(|&it| index(self.node(it))));
                 hosts.chunks(program.workers as usize).map(Vec::from).collect()
             } else {
-                let (mut first_hosts, is_open) = (Vec::new(), |host: usize| !self.hosts[host].is_draining);
+                let mut first_hosts = Vec::new();
                 for _ in 0..replicas {
                     first_hosts.push(placer.choose(&first_hosts, colocation::weight(program), is_open));
                 }

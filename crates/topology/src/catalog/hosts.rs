@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_runtime::{Incarnation, NodeId};
 
 use super::Catalog;
-use crate::{Layout, Member, Node, NodeKind, PlacementError, Shard};
+use crate::{Layout, Member, Node, NodeKind, Placement, PlacementError, Shard};
 
 /// The most shards that tenants can be divided among.
 const MAX_SHARDS: u32 = 1024;
@@ -56,6 +56,9 @@ impl Catalog {
             HostChange::Join(member) => {
                 layout.join(member)?;
                 next.past.drained.remove(&member.host.name);
+                if !self.witnesses().any(|host| host == member.host.name) {
+                    next.past.joining.insert(member.host.name.clone());
+                }
             }
             HostChange::Drain(name) => {
                 let index = layout.host_index(name).ok_or_else(|| HostError::Unknown(name.clone()))?;
@@ -70,6 +73,26 @@ impl Catalog {
             HostChange::Gateways(_) => return Err(HostError::Gateways),
         }
         Ok((next.layout != self.layout || next.wanted_gateways != self.wanted_gateways).then_some(next))
+    }
+
+    /// The hosts that a start of the cut log waits for: those that have run since they joined, and are not drained.
+    pub fn witnesses(&self) -> impl Iterator<Item = &str> {
+        let undrained = self.layout.hosts.iter().filter(|member| !self.layout.is_drained(member));
+        undrained.map(|member| &*member.host.name).filter(|host| !self.is_joining(host))
+    }
+
+    /// Whether a host has asked to join, and has yet to be heard running. It may have failed, or have been given up.
+    pub fn is_joining(&self, host: &str) -> bool {
+        self.past.joining.contains(host)
+    }
+
+    /// Records that these hosts have been heard running. `None` if none of them is joining.
+    pub fn finish_joins(&self, hosts: &BTreeSet<String>) -> Option<Catalog> {
+        (!self.past.joining.is_disjoint(hosts)).then(|| {
+            let mut next = self.next();
+            next.past.joining = &self.past.joining - hosts;
+            next
+        })
     }
 
     /// Gives nodes their next incarnation, each on the host of some index.
@@ -165,6 +188,11 @@ impl Layout {
     pub fn unused_ports(&self, host: &str, from: u16) -> impl Iterator<Item = u16> + use<> {
         let used = BTreeSet::from_iter(self.nodes_on(host).map(|(_, node)| node.port));
         (from..=u16::MAX).filter(move |port| !used.contains(port))
+    }
+
+    /// Whether its only host is the loopback address, as without `--hosts`.
+    pub fn is_local(&self) -> bool {
+        self.hosts.iter().map(|member| &member.host).eq(&Placement::default().hosts)
     }
 
     /// Whether a host is draining, and has no node left.

@@ -15,6 +15,7 @@
 
 mod digests;
 mod extension;
+mod fencing;
 mod gateways;
 mod hosts;
 mod numbering;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use self::numbering::{NextIds, SourceTable};
 pub use self::{
+    fencing::CatalogStamp,
     hosts::{HostChange, HostError},
     revocations::{Revocations, TooManyRevocations},
 };
@@ -113,15 +115,24 @@ struct Past {
     /// For each host that is draining, the nodes that have left it since.
     #[serde(default)]
     drained: BTreeMap<String, BTreeSet<NodeId>>,
+    /// The hosts that have asked to join, and have yet to be heard running.
+    #[serde(default)]
+    joining: BTreeSet<String>,
     /// The relations of the sources that a restore of the registry took out, as version 0.4.0 noted them. Each gets them back as it is added.
     #[serde(default)]
     lost_sources: BTreeMap<String, Vec<Option<Declaration>>>,
     /// The highest quotas of the revisions that have been replaced.
     #[serde(default)]
     quotas: Option<QuotaTable>,
+    /// For each program whose `memory` was lowered without a revision, the most that it has had.
+    #[serde(default)]
+    memory: Vec<(ProgramId, u64)>,
     /// The last revisions that have been staged again, in order, each with the id that it got.
     #[serde(default)]
     restaged: VecDeque<(RevisionId, RevisionId)>,
+    /// The sources whose logs have yet to record the fence of a commit, each with that commit's version.
+    #[serde(default)]
+    unfenced: Vec<(SourceId, u64)>,
 }
 
 /// One numbered network.
@@ -149,6 +160,9 @@ pub struct Staged<N = Arc<Network>> {
     /// The version that has checked its text, unless that is known to suit the earlier ones too.
     #[serde(default)]
     pub checked_by: Option<String>,
+    /// Whether the sources that it makes `alone` are written so already. See [`Catalog::begin_alone`].
+    #[serde(default)]
+    pub has_begun_alone: bool,
 }
 
 /// The terms on which a revision is to come into force.
@@ -227,11 +241,14 @@ impl Catalog {
             sources: SourceTable::of(&network),
             previous: None,
             restaged: VecDeque::new(),
+            unfenced: Vec::new(),
             definitions: [network.definition.digest()].into(),
             outcomes: VecDeque::new(),
             is_restored: false,
             drained: BTreeMap::new(),
+            joining: BTreeSet::new(),
             quotas: None,
+            memory: Vec::new(),
             lost_sources: BTreeMap::new(),
         };
         let cluster = packed::digest(&network, &layout);
@@ -331,6 +348,29 @@ impl Catalog {
         self.past.quotas.as_ref()
     }
 
+    fn highest_quotas(&self) -> QuotaTable {
+        let present = &self.network().quotas;
+        self.former_quotas().unwrap_or(present).max(present)
+    }
+
+    /// The most `memory` under which a version of a program may have served a cut.
+    pub fn highest_memory(&self, program: ProgramId) -> u64 {
+        let former = self.past.memory.iter().find(|&&(id, _)| id == program).map(|&(_, memory)| memory);
+        former.or_else(|| Some(self.program(program)?.memory)).expect("a program of the catalog")
+    }
+
+    /// For a first catalog that takes the place of another, as when the network file has been edited between two starts.
+    /// What was served under the earlier limits has to be rebuilt under them.
+    pub fn inherit_limits(&mut self, earlier: &Catalog) {
+        let ids = BTreeMap::from_iter(earlier.network().programs.iter().map(|(&id, program)| (&program.name, id)));
+        let lowered = self.network().programs.iter().filter_map(|(&id, program)| {
+            let former = earlier.highest_memory(*ids.get(&program.name)?);
+            (former > program.memory).then_some((id, former))
+        });
+        self.past.memory = lowered.collect();
+        self.past.quotas = Some(earlier.highest_quotas()).filter(|former| *former != self.network().quotas);
+    }
+
     /// Whether a network is one that the cluster has had or is building, with the same settings. Of one that another build has
     /// collected, only the very text is sure to be recognised.
     pub fn has_had(&self, network: &Network) -> bool {
@@ -421,6 +461,17 @@ impl Catalog {
 
     /// Stages a network that has just been checked, and adds the nodes that it needs. `at` is a cut that has been taken.
     pub fn stage(&self, network: &Network, at: (Epoch, Cut), options: StageOptions) -> Result<Catalog, StageError> {
+        self.stage_on(network, at, options, &|_| true)
+    }
+
+    /// The same. New programs go to the hosts that are up, if there are enough of those.
+    pub fn stage_on(
+        &self,
+        network: &Network,
+        at: (Epoch, Cut),
+        options: StageOptions,
+        is_up: &dyn Fn(&str) -> bool,
+    ) -> Result<Catalog, StageError> {
         let latest = self.all_revisions().next_back().expect("a catalog has a revision");
         if latest.id != RevisionId::FIRST && latest.in_force_at.is_none() {
             return Err(StageError::Busy(latest.number));
@@ -431,9 +482,9 @@ impl Catalog {
         let mut next = self.next();
         let network = Arc::new(next.past.number(self.network(), network)?);
         let id = RevisionId(next.version);
-        Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut next.past.next.node)?;
+        Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut next.past.next.node, is_up)?;
         let revision = Revision { id, number: latest.number + 1, network, staged_at: Some(at), in_force_at: None };
-        next.staged = Some(Staged { revision, options, checked_by: None });
+        next.staged = Some(Staged { revision, options, checked_by: None, has_begun_alone: false });
         Ok(next)
     }
 
@@ -447,9 +498,9 @@ impl Catalog {
         let mut next = self.next();
         let Staged { revision, .. } = next.staged.take().expect("a revision is staged");
         next.past.previous = Some(self.network().definition.clone());
-        let replaced = &self.network().quotas;
-        next.past.quotas = Some(self.former_quotas().unwrap_or(replaced).max(replaced));
+        next.past.quotas = Some(self.highest_quotas());
         next.past.definitions.insert(revision.network.definition.digest());
+        next.require_fences(&revision.network);
         next.revisions.push(revision);
         next
     }
@@ -467,10 +518,11 @@ impl Catalog {
     /// Discards the staged revision and stages its text at a later cut, in one change. Its programs begin anew, under other ids.
     /// `None` if it cannot be staged now.
     pub fn restage(&self, at: (Epoch, Cut), timeout: Duration) -> Option<Catalog> {
-        let Staged { revision, options, checked_by } = self.staged.as_ref()?;
+        let Staged { revision, options, checked_by, .. } = self.staged.as_ref()?;
         let network = Network { limits: revision.network.limits, ..Network::check(&revision.network.definition).ok()? };
         let without = Catalog { version: self.version, ..self.discard("it was staged again".to_owned()) };
-        let mut next = without.stage(&network, at, StageOptions { timeout, ..*options }).ok()?;
+        let was_chosen = |host: &str| self.layout.nodes_on(host).any(|(id, _)| !without.layout.nodes.contains_key(&id));
+        let mut next = without.stage_on(&network, at, StageOptions { timeout, ..*options }, &was_chosen).ok()?;
         next.staged.as_mut()?.checked_by.clone_from(checked_by);
         if next.past.restaged.len() == OUTCOMES_KEPT {
             next.past.restaged.pop_front();
@@ -543,6 +595,7 @@ impl<N> Catalog<N> {
                 revision: revision(&staged.revision)?,
                 options: staged.options,
                 checked_by: staged.checked_by.clone(),
+                has_begun_alone: staged.has_begun_alone,
             }),
             None => None,
         };

@@ -68,6 +68,11 @@ impl Catalog {
         self.network().sources.len().max(last.map_or(0, |SourceId(id)| id + 1))
     }
 
+    /// How many of a source's relations may have rows. The others have only been staged.
+    pub fn lasting_relations(&self, SourceId(id): SourceId) -> usize {
+        self.past.sources.0.get(id).map_or(0, |known| known.lasting(self.network().sources.get(id)))
+    }
+
     /// The relations that a source has had, and those that are staged.
     pub fn relation_table(&self, source: SourceId) -> RelationTable {
         let KnownSource { name, relations, .. } = self.past.sources.0[source.0].clone();

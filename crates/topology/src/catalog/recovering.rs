@@ -1,11 +1,11 @@
 //! The catalog of a backup that `recover` makes, from the relations that the logs have declared and a network that the operator names.
 //!
 //! The registry's own may be lost, or be older than the rows. So it decides nothing, and the latest catalog that is left
-//! only lends its revision's number, its quotas and its views' earlier versions, and says who may see which view.
+//! lends what it remembers and its views' earlier versions, and says who may see which view.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Catalog, Revision, RevisionId, StageError, numbering::SourceTable};
+use super::{Catalog, Past, Revision, RevisionId, StageError, numbering::SourceTable};
 use crate::{Audience, Cut, Epoch, Layout, Network, Output, Program, Publisher, RelationTable, View};
 
 impl Catalog {
@@ -26,16 +26,58 @@ impl Catalog {
         }
         let network = Arc::new(catalog.past.number(&present, checked)?);
         catalog.past.sources.widen(&network);
-        let mut number = 1;
-        if let Some(latest) = latest {
-            number = latest.present().number + u64::from(!latest.present().is_like(checked));
-            let quotas = &latest.network().quotas;
-            catalog.past.quotas = Some(latest.former_quotas().unwrap_or(quotas).max(quotas));
-            catalog.past.definitions.extend(&latest.past.definitions);
-        }
+        let number = latest.map_or(1, |latest| catalog.inherit(latest, checked));
         let id = RevisionId(version);
         catalog.revisions = vec![Revision { id, number, network, staged_at: Some(at), in_force_at: Some(at) }];
         Ok(catalog)
+    }
+
+    /// Takes over what outlasts a restore from the `latest` catalog, and gives the number of the revision that `checked` is.
+    fn inherit(&mut self, latest: &Catalog, checked: &Network) -> u64 {
+        // Every field is named, so that a new one cannot be forgotten.
+        let Catalog {
+            revocations,
+            past,
+            // `recover` reports how the network differs from these.
+            revisions: _,
+            staged: _,
+            // These are of the old cluster and its hosts.
+            version: _,
+            cluster: _,
+            format: _,
+            builds: _,
+            retention: _,
+            layout: _,
+            leaving: _,
+            wanted_gateways: _,
+            gateways_changed_in: _,
+            is_unsaved: _,
+        } = latest;
+        let Past {
+            previous,
+            definitions,
+            quotas,
+            // The logs say which relations there are, and all else is numbered anew.
+            sources: _,
+            lost_sources: _,
+            next: _,
+            // A restore begins these anew.
+            outcomes: _,
+            is_restored: _,
+            drained: _,
+            joining: _,
+            restaged: _,
+            unfenced: _,
+            memory: _,
+        } = past;
+        let Network { definition, quotas: present_quotas, .. } = &**latest.network();
+        let is_same = definition.describes(checked);
+        self.add_revocations(revocations);
+        self.past.previous = if is_same { previous.clone() } else { Some(definition.clone()) };
+        self.past.definitions.extend(definitions);
+        self.past.definitions.extend(latest.revisions.iter().map(|revision| revision.network.digest()));
+        self.past.quotas = Some(quotas.as_ref().unwrap_or(present_quotas).max(present_quotas));
+        latest.present().number + u64::from(!is_same)
     }
 
     /// A view of which a network that has just been `checked` could show tenants more than this catalog does. Rows may have been

@@ -30,7 +30,9 @@ impl Catalog {
         next.past.next.node = layout.nodes.len();
         next.past.is_restored = true;
         next.past.drained.clear();
+        next.past.joining.clear();
         next.past.restaged.clear();
+        next.past.unfenced.clear();
         next.leaving.clear();
         next.builds.clear();
         next.retention = None;

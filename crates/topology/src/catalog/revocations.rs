@@ -30,21 +30,35 @@ pub struct Revocations {
 pub struct TooManyRevocations;
 
 impl Revocations {
+    fn add(&mut self, subject: &str, until: u64, version: u64) {
+        let known = self.until.entry(subject.to_owned()).or_default();
+        (*known, self.version) = (until.max(*known), version);
+    }
+
     /// Whether a subject's token is void. One that does not say when it was `issued` counts as older than any revocation.
     pub fn include(&self, subject: &impl ToString, issued: Option<SystemTime>) -> bool {
-        let until = || self.until.get(&subject.to_string()).map(|&time| UNIX_EPOCH + Duration::from_millis(time));
-        !self.until.is_empty() && until().is_some_and(|until| issued.is_none_or(|issued| issued <= until))
+        !self.until.is_empty() && self.until(subject).is_some_and(|until| issued.is_none_or(|issued| issued <= until))
+    }
+
+    /// The time of issue up to which a subject's tokens are void.
+    pub fn until(&self, subject: &impl ToString) -> Option<SystemTime> {
+        self.until.get(&subject.to_string()).map(|&time| UNIX_EPOCH + Duration::from_millis(time))
     }
 }
 
 impl Catalog {
-    /// Voids the tokens that a subject has been issued so far. A clock that has gone back revives none.
-    pub fn revoke(&self, subject: &str, now: SystemTime) -> Result<Catalog, TooManyRevocations> {
+    /// Voids the tokens that another catalog does too, as a part of this version.
+    pub fn add_revocations(&mut self, other: &Revocations) {
+        for (subject, &until) in &other.until {
+            Arc::make_mut(&mut self.revocations).add(subject, until, self.version);
+        }
+    }
+
+    /// Voids the tokens that a subject has been issued up to a time. A clock that has gone back revives none.
+    pub fn revoke(&self, subject: &str, until: SystemTime) -> Result<Catalog, TooManyRevocations> {
         let mut next = self.next();
         let revocations = Arc::make_mut(&mut next.revocations);
-        let until = revocations.until.entry(subject.to_owned()).or_default();
-        *until = (*until).max(now.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
-        revocations.version = next.version;
+        revocations.add(subject, until.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64, next.version);
         if revocations.until.len() > MAX_SUBJECTS { Err(TooManyRevocations) } else { Ok(next) }
     }
 }

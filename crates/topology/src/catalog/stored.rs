@@ -55,6 +55,11 @@ impl Catalog {
         Some(Catalog::decompress(bytes).ok()?.ids_digest_by(|network| &network.definition))
     }
 
+    /// The version that brought the latest revocation of a stored form. Nothing is compiled.
+    pub fn revoked_in(bytes: &[u8]) -> Option<u64> {
+        Some(Catalog::decompress(bytes).ok()?.revocations.version)
+    }
+
     /// Reads the stored form. It compiles only the revisions that a `known` catalog lacks, and takes over its limits.
     pub fn decode(bytes: &[u8], known: Option<&Catalog>) -> Result<Catalog, Fatal> {
         Catalog::compile(Catalog::decompress(bytes)?, known)

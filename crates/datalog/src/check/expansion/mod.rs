@@ -266,15 +266,41 @@ impl<'t> Expander<'_, 't, '_> {
         self.terms += AGGREGATE_TERMS;
         let outside = std::mem::take(&mut self.body);
         let target = self.expression(&written.target)?;
+        let of_target = self.body.len();
         self.conjunction(&alternatives[0])?;
         let body = std::mem::replace(&mut self.body, outside);
         let result = self.fresh("", span);
         let summary = written.summary;
-        let aggregate =
-            Aggregate { result, summary, target, body, group: BTreeSet::new(), witnesses: Vec::new(), span };
+        let existential = if summary.selects() { BTreeSet::new() } else { existential(&body[of_target..]) };
+        self.declarations.counts_range |= !existential.is_empty();
+        let aggregate = Aggregate {
+            result,
+            summary,
+            target,
+            body,
+            group: BTreeSet::new(),
+            witnesses: Vec::new(),
+            existential,
+            span,
+        };
         self.push(Literal::Aggregate(Box::new(aggregate)));
         Ok(result)
     }
+}
+
+/// The numbers of the ranges among some literals, but for those that an equation fixes, as `x = range(1, 5)` does for each `x`.
+fn existential(literals: &[Literal]) -> BTreeSet<Variable> {
+    let number = |literal: &Literal| if let Literal::Range(number, _) = literal { Some(*number) } else { None };
+    let numbers = BTreeSet::from_iter(literals.iter().filter_map(number));
+    let mut fixed = BTreeSet::new();
+    for literal in literals {
+        if let Literal::Test(Test::Equal, sides) = literal
+            && sides.iter().any(|side| side.all_variables(|it| !numbers.contains(&it)))
+        {
+            fixed.extend(sides.iter().filter_map(Expression::variable));
+        }
+    }
+    &numbers - &fixed
 }
 
 /// The test that passes where this one fails. Where a side has no value, neither passes.

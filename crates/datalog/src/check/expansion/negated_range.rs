@@ -52,7 +52,9 @@ impl<'t> Expander<'_, 't, '_> {
         let body = std::mem::replace(&mut self.body, outside);
         let (result, target) = (self.fresh("", span), number(1, span));
         let (summary, group, witnesses) = (Summary::Count, BTreeSet::new(), Vec::new());
-        self.push(Literal::Aggregate(Box::new(Aggregate { result, summary, target, body, group, witnesses, span })));
+        let existential = BTreeSet::new();
+        let count = Aggregate { result, summary, target, body, group, witnesses, existential, span };
+        self.push(Literal::Aggregate(Box::new(count)));
         Ok(Some(is_zero(Expression::new(Form::Variable(result), span))))
     }
 

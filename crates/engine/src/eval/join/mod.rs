@@ -307,7 +307,11 @@ impl<'a> Join<'a, '_> {
             Op::Present(search) => self.present(search),
             Op::Absent(search) => self.absent(search),
             Op::Fold { search, reading, result } => self.fold(search, reading, result),
-            Op::Read { path, key, trigger } => self.read(path, key, trigger)?,
+            Op::Read { path, key, trigger } => {
+                let is_last = |last| trigger >= last && !matches!(self.code.ops[at + 1], Op::Read { .. });
+                let goes_on = !self.pass.last_read.is_some_and(is_last);
+                self.read(path, key, trigger)? && goes_on
+            }
             Op::Compare { a, b, equal } => self.compare(a, b, equal),
             Op::Test { test, a, b } => self.test(test, a, b)?,
             Op::Arithmetic { functor, a, b, result } => self.arithmetic(functor, [a, b], result),

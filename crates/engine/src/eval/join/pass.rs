@@ -21,6 +21,10 @@ pub struct Pass {
     masks: [[u32; 2]; 2],
     /// Whether a query sees its views as they were before the step.
     pub is_rewound: bool,
+    /// A join from scratch may end with the reads of the stage that has this trigger's atom.
+    pub last_read: Option<u32>,
+    /// Whether a join starts from all the rows that it is given, changed or not.
+    pub takes_all: bool,
 }
 
 impl Pass {
@@ -36,7 +40,13 @@ impl Pass {
 
     /// `earlier` and `later` are the flags that a row of a lower stratum needs, before the changed atom and after it.
     pub(super) const fn new(change: i64, earlier: u32, later: u32) -> Pass {
-        Pass { change, masks: [[later, earlier], [NEW, NEW | FRONTIER]], is_rewound: false }
+        Pass {
+            change,
+            masks: [[later, earlier], [NEW, NEW | FRONTIER]],
+            is_rewound: false,
+            last_read: None,
+            takes_all: false,
+        }
     }
 
     /// The visibility mask of an atom. A row is visible if it has all of these flags but `FRONTIER`, which it must not
@@ -53,7 +63,7 @@ impl Pass {
 
     /// The flag of the rows that a table has for a join from scratch.
     #[inline]
-    fn time(&self, source: Source) -> u32 {
+    pub fn time(&self, source: Source) -> u32 {
         if self.is_rewound && matches!(source, Source::View(_)) { OLD } else { NEW }
     }
 }

@@ -135,7 +135,7 @@ impl Join<'_, '_> {
 
     /// Binds the variables of the rows that have the kind of change that this pass handles, and match. Returns whether any do.
     pub(super) fn bind_seeds(&mut self, trigger: &Trigger, rows: &[RowId]) -> bool {
-        let (change, mut undefined) = (self.pass.change, 0);
+        let (change, takes_all, mut undefined) = (self.pass.change, self.pass.takes_all, 0);
         let (table, frame) = self.table(trigger.source);
         let mut values = Buffer::default();
         let with_change = |change| {
@@ -144,7 +144,7 @@ impl Join<'_, '_> {
             is_mixed.then(|| filter(rows.len(), |at| change_of(flags[at]) == change))
         };
         let kept = match trigger.seed {
-            _ if trigger.recursive => None,
+            _ if trigger.recursive || takes_all => None,
             Seed::Present => with_change(change),
             Seed::Absent => with_change(-change),
             Seed::Fold { reading, .. } => {

@@ -8,7 +8,7 @@ mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_api::{AnswerPreview, Preview, QueryChange, Supposed};
+use cutwater_api::Supposed;
 use cutwater_protocol::{
     examine::Failure,
     log::{RegisteredQuery, Transaction},
@@ -22,7 +22,10 @@ use super::{
     live_queries,
     tenant::{TenantPreview, Waiting},
 };
-use crate::task::{Cluster, Wanted};
+use crate::{
+    document::Document,
+    task::{Cluster, Wanted},
+};
 
 /// The most rows that the transactions may change in the relations of sources and programs together, and again in the answers.
 const MAX_ROWS: usize = 500_000;
@@ -36,7 +39,7 @@ pub(crate) async fn preview_write(
     cluster: &Cluster,
     catalog: &Catalog,
     transactions: &[(SourceId, Transaction)],
-) -> Result<Vec<u8>, Failure> {
+) -> Result<Document, Failure> {
     let (network, mut differences) = (&*cluster.network, Differences::new());
     for (source, transaction) in transactions {
         differences.extend(source::effect(cluster, *source, transaction).await?);
@@ -48,16 +51,23 @@ pub(crate) async fn preview_write(
             check_size(differences.values().map(Changes::len).sum())?;
         }
     }
-    let Preview { queries, broken, .. } = compare_answers(cluster, catalog, &differences).await?.into_preview();
-    let change = |AnswerPreview { tenant, query, sample, .. }| QueryChange { tenant, query, change: sample };
+    let mut findings = compare_answers(cluster, catalog, &differences).await?;
     let sources = (0..network.sources.len()).filter(|&index| !network.sources[index].is_removed);
-    let supposed = Supposed {
+    let empty = Supposed {
         cursor: cluster.at.cursor.clone(),
         cut_info: cluster.describe_cut(sources.map(SourceId)),
-        queries: queries.into_iter().map(change).collect(),
-        broken,
+        queries: Vec::new(),
+        broken: Vec::new(),
     };
-    Ok(serde_json::to_vec(&supposed).expect("every document can be encoded"))
+    let empty = serde_json::to_vec(&empty).expect("every document can be encoded");
+    let mut document = Document::opened(&empty, r#"],"broken":[]}"#);
+    for (place, diff) in findings.take_diffs().into_iter().enumerate() {
+        document.push_json(if place > 0 { "," } else { "" });
+        document.append(diff);
+    }
+    let broken = serde_json::to_string(&findings.into_preview().broken).expect("every document can be encoded");
+    document.push_json(format!(r#"],"broken":{broken}}}"#));
+    Ok(document)
 }
 
 /// Evaluates each tenant that has a query whose views would differ. All its queries are, as they share its quotas.
@@ -95,7 +105,7 @@ async fn compare_answers(cluster: &Cluster, catalog: &Catalog, differences: &Dif
         );
     }
     drop(loaded);
-    let mut findings = Findings::with_rows_up_to(MAX_ROWS);
+    let mut findings = Findings::with_diffs();
     for own in by_tenant(&affected).into_iter().take_while(|_| cluster.patience.times() > 0) {
         TenantPreview::new((cluster, catalog), network, &views, own).step(&Waiting::default(), &mut findings).await;
         check_size(findings.rows())?;

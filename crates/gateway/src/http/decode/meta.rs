@@ -1,6 +1,6 @@
 //! A transaction's `meta`. It is kept as it was written, so that no number is rounded, but for the space between its tokens.
 
-use cutwater_api::Meta;
+use cutwater_api::parse_meta;
 use serde_json::value::RawValue;
 
 /// The longest, without that space.
@@ -27,7 +27,7 @@ pub(super) fn compact(meta: &RawValue) -> Result<String, String> {
             return Err(format!("`meta` may be {META_BYTES} bytes, and {MAX_DEPTH} levels deep"));
         }
     }
-    match serde_json::from_str::<Meta>(&text) {
+    match parse_meta(&text) {
         Ok(_) => Ok(text),
         Err(_) => Err("`meta` must be an object, with strings of Unicode and numbers within a double's range".into()),
     }

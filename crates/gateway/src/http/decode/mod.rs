@@ -17,7 +17,7 @@ use cutwater_protocol::{
     },
 };
 use cutwater_rows::{Row, Sign, Type, Value, packed::Packer};
-use cutwater_topology::{ByteSize, Network, Source, SourceId};
+use cutwater_topology::{ByteSize, CatalogStamp, Network, Source, SourceId};
 use serde::{
     Deserialize, Deserializer,
     de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor},
@@ -64,16 +64,23 @@ pub(crate) struct Write {
     pub(crate) previous: Option<String>,
 }
 
-pub(crate) fn parse(network: &Network, source: SourceId, body_kind: BodyKind, body: &[u8]) -> Result<Write, Refusal> {
+/// Reads a write to a source, by the network of the catalog that has this stamp.
+pub(crate) fn parse(
+    (network, stamp): (&Network, Option<CatalogStamp>),
+    source: &Source,
+    body_kind: BodyKind,
+    body: &[u8],
+) -> Result<Write, Refusal> {
     let refuse = |error: &dyn fmt::Display| Refusal::new(ErrorCode::BadBody, error.to_string());
     let mut json = serde_json::Deserializer::from_str(std::str::from_utf8(body).map_err(|error| refuse(&error))?);
-    let output = Output { source: &network.sources[source.0], batch: BatchBuilder::default(), row: Vec::new() };
+    let mut output = Output { source, batch: BatchBuilder::default(), row: Vec::new() };
+    output.batch.catalog = stamp;
     let write = Seed(Body { network, body_kind, output }).deserialize(&mut json);
     let write = write.and_then(|write| json.end().map(|()| write)).map_err(|error| refuse(&error))?;
     if body.len() > network.limits.row_bytes {
         check_row_sizes(&write.batch, network.limits.row_bytes)?;
     }
-    Ok(Write { batch: write.batch.for_source(&network.sources[source.0]), ..write })
+    Ok(Write { batch: write.batch.for_source(source), ..write })
 }
 
 /// A longer row may be deleted, as an earlier build may have taken it.

@@ -17,7 +17,7 @@ fn network() -> Network {
 /// The body as the log would give it back, in pages that end anywhere; or the refusal's detail.
 fn check(body: &str) -> String {
     let network = std::sync::Arc::new(network());
-    let twice = match parse(&network, SourceId(0), BodyKind::Transaction, body.as_bytes()) {
+    let twice = match parse((&network, None), &network.sources[0], BodyKind::Transaction, body.as_bytes()) {
         Ok(Write { batch, .. }) => postcard::to_stdvec(&[&batch.transactions()[0]; 2]).unwrap(),
         Err(refusal) => return refusal.detail,
     };
@@ -80,7 +80,7 @@ fn a_row_that_is_too_long_can_be_deleted_but_not_inserted() {
     let network = Network::check(&Definition::new("sources.north.schema = 's.dl'", files)).unwrap();
     let refusal = |member, bytes: usize| {
         let body = format!(r#"{{"{member}": {{"s": [["a", "b", 1], ["y", "{}", 2]]}}}}"#, "x".repeat(bytes - 1));
-        parse(&network, SourceId(0), BodyKind::Transaction, body.as_bytes())
+        parse((&network, None), &network.sources[0], BodyKind::Transaction, body.as_bytes())
             .err()
             .map(|refusal| (refusal.code, refusal.limit))
     };
@@ -91,7 +91,8 @@ fn a_row_that_is_too_long_can_be_deleted_but_not_inserted() {
 
 #[test]
 fn a_single_write_is_a_batch_of_one() {
-    let parse = |body_kind, body: &str| parse(&network(), SourceId(0), body_kind, body.as_bytes()).unwrap();
+    let parse =
+        |body_kind, body: &str| parse((&network(), None), &network().sources[0], body_kind, body.as_bytes()).unwrap();
     assert_eq!(
         parse(BodyKind::Transaction, r#"{"producer": "p", "seq": 1, "insert": {"flag": [[]]}}"#),
         parse(BodyKind::Batch, r#"{"transactions": [{"insert": {"flag": [[]]}}], "seq": 1, "producer": "p"}"#)
@@ -112,7 +113,8 @@ fn a_refused_batch_says_which_transaction_is_at_fault() {
         (with_producer(r#""seq": 18446744073709551615"#), "would not fit"),
         (with_producer(&format!(r#""seq": 1, "checkpoint": "{}""#, "x".repeat(4097))), "may be 4096 bytes"),
     ] {
-        let detail = parse(&network(), SourceId(0), BodyKind::Batch, body.as_bytes()).unwrap_err().detail;
+        let detail =
+            parse((&network(), None), &network().sources[0], BodyKind::Batch, body.as_bytes()).unwrap_err().detail;
         assert!(detail.contains(expected), "{body:.80} gave: {detail}");
     }
 }

@@ -170,6 +170,11 @@ impl EventBody {
         Ok(EventBody { receiver, encoder, expires, expiry, timer, opened, has_ended: false })
     }
 
+    /// Has each id carry the `unchanged_since` that goes with it, if there is one to begin with.
+    pub(crate) fn carry_unchanged_since(&mut self, first: Option<String>) {
+        self.encoder.unchanged_since = first;
+    }
+
     fn end(&mut self, refusal: &Refusal) -> Option<Bytes> {
         self.has_ended = true;
         self.encoder.render_error(refusal).map(Bytes::from)
@@ -191,7 +196,7 @@ impl EventBody {
         self.timer.as_mut().reset(self.expires.min(now + KEEP_ALIVE));
         Poll::Ready(match reply {
             _ if now >= self.expires => self.end(&TokenError::Expired.into()),
-            _ if self.expiry.is_newly_revoked() => self.end(&TokenError::Revoked.into()),
+            _ if let Some(refusal) = self.expiry.stream_refusal() => self.end(&refusal),
             Poll::Pending => Some(Bytes::from_static(self.encoder.comment())),
             Poll::Ready(Reply::Piece(header, piece)) => {
                 if piece.last && piece.kind == PieceKind::Diff && header.taken() > self.opened {

@@ -1,11 +1,6 @@
 //! What each subject is using of its quotas at this gateway.
-//!
-//! Whatever is counted is a semaphore, and whoever uses it holds a permit, so nothing is left counted when a client goes.
 
-use std::sync::{
-    Arc, Mutex,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::{Arc, Mutex, atomic::Ordering};
 
 use bytes::Bytes;
 use cutwater_api::{ErrorCode, Subject};
@@ -19,7 +14,7 @@ use super::{
     Capacity, max_connections,
     rate::{REQUEST_BYTES, RateLimiter},
 };
-use crate::Refusal;
+use crate::{QuotaShare, Refusal, quota_counter::QuotaCounter};
 
 /// A large window keeps a lone reader of a large event busy. A small one bounds what thousands that are not read hold.
 const LARGE_WINDOW_BYTES: usize = 1 << 20;
@@ -32,6 +27,8 @@ const LARGE_READ_WINDOWS: usize = 2;
 const FREE_GROWN_BUFFERS: usize = 64;
 /// How many pages of a subject's listings or logs are fetched at a time. A page costs far more than the request for it.
 const PAGE_FETCHES: usize = 4;
+/// So many members of a subscription count as one more request.
+const MEMBERS_PER_REQUEST: usize = 64;
 /// How much of a tenant's bodies is held at a time. Its rate does not bound that, as they may wait for minutes.
 pub(super) const SMALL_BODIES_BYTES: usize = 8 << 20;
 /// The same for a source, of the bodies that need no reservation.
@@ -78,7 +75,7 @@ impl Accounts {
                 &account.read_windows.small,
                 &account.grown_buffers.small,
             ] {
-                counter.limit.store(quotas.get(counter.quota), Ordering::Relaxed);
+                counter.set_limit(quotas);
             }
             account.requests.set_rate(quotas.requests);
         }
@@ -113,7 +110,7 @@ impl Accounts {
             capacity: self.capacity.clone(),
             connections: QuotaCounter::new(quotas, Quota::Connections),
             streams: QuotaCounter::new(quotas, Quota::Streams),
-            watched_queries: QuotaCounter::new(quotas, Quota::WatchedQueries),
+            watched_queries: QuotaCounter::new(quotas, Quota::WatchedQueries).into(),
             requests: RateLimiter::new(quotas.requests),
             small_bodies: Semaphore::new(small_bytes).into(),
             large_bodies: Semaphore::new(self.source_body_bytes),
@@ -132,7 +129,7 @@ pub(crate) struct Account {
     pub(super) capacity: Arc<Capacity>,
     connections: QuotaCounter,
     streams: QuotaCounter,
-    watched_queries: QuotaCounter,
+    watched_queries: Arc<QuotaCounter>,
     requests: RateLimiter,
     /// A permit for each byte, in both.
     pub(super) small_bodies: Arc<Semaphore>,
@@ -178,12 +175,17 @@ impl Account {
                 "this gateway has no room for more streams; try another",
             )
         };
-        let permits = vec![
-            self.streams.take(1)?,
-            self.watched_queries.take(queries)?,
-            self.capacity.admit_stream().ok_or_else(full)?,
-        ];
-        Ok(self.stream_windows.take(permits).unwrap_or_else(|(_, tiny)| tiny))
+        let (stream, watched) = (self.streams.take(1)?, Some(QuotaShare::take(&self.watched_queries, queries)?));
+        let permits = vec![stream, self.capacity.admit_stream().ok_or_else(full)?];
+        Ok(Window { watched, ..self.stream_windows.take(permits).unwrap_or_else(|(_, tiny)| tiny) })
+    }
+
+    /// Waits until the subject's rate allows work on all of a subscription's members. It counts as if the request had named them.
+    pub(crate) async fn admit_members(&self, members: usize) -> Result<(), Refusal> {
+        match members / MEMBERS_PER_REQUEST {
+            0 => Ok(()),
+            requests => self.throttle(requests * REQUEST_BYTES).await,
+        }
     }
 
     /// The window for an answer. The quota on connections bounds their number.
@@ -193,8 +195,18 @@ impl Account {
 
     /// The window for a response whose parts would not fit a tiny one: a log, a listing or an explanation.
     pub(crate) fn page_window(&self) -> Result<Window, Refusal> {
-        let refusal = |(exceeded, _)| Refusal { code: ErrorCode::TooManyRequests, ..Refusal::from(exceeded) };
-        self.read_windows.take(Vec::new()).map_err(refusal)
+        self.read_windows.take(Vec::new()).map_err(|(exceeded, _)| too_many_responses(exceeded))
+    }
+
+    /// Counts a response that was made whole, until it has been sent.
+    pub(crate) fn admit_document(&self, text: Vec<u8>) -> Result<Bytes, Refusal> {
+        if text.len() <= TINY_WINDOW_BYTES {
+            return Ok(text.into());
+        }
+        let Windows { large, small } = &self.read_windows;
+        let permit =
+            large.clone().try_acquire_owned().or_else(|_| small.take(text.len())).map_err(too_many_responses)?;
+        Ok(Bytes::from_owner(Counted(text, permit)))
     }
 
     /// Fetches a page, or the like, from a log. A log answers though the client has hung up, so the permit is held by a
@@ -205,7 +217,7 @@ impl Account {
     }
 
     /// Waits until one more page may be fetched, which it may for as long as the permit is kept.
-    async fn page_permit(&self) -> OwnedSemaphorePermit {
+    pub(crate) async fn page_permit(&self) -> OwnedSemaphorePermit {
         self.page_fetches.clone().acquire_owned().await.expect("it is never closed")
     }
 
@@ -226,25 +238,8 @@ impl Account {
     }
 }
 
-/// What is left of a quota that counts things.
-struct QuotaCounter {
-    /// It only counts: it has far more permits than any limit, which can then change.
-    permits: Arc<Semaphore>,
-    quota: Quota,
-    limit: AtomicU64,
-}
-
-impl QuotaCounter {
-    fn new(quotas: Quotas, quota: Quota) -> Self {
-        QuotaCounter { permits: Semaphore::new(Semaphore::MAX_PERMITS).into(), quota, limit: quotas.get(quota).into() }
-    }
-
-    fn take(&self, amount: usize) -> Result<OwnedSemaphorePermit, QuotaExceeded> {
-        let (permit, limit) =
-            (self.permits.clone().try_acquire_many_owned(amount as u32), self.limit.load(Ordering::Relaxed));
-        let used = Semaphore::MAX_PERMITS - self.permits.available_permits();
-        permit.ok().filter(|_| used as u64 <= limit).ok_or(QuotaExceeded { quota: self.quota, limit })
-    }
+fn too_many_responses(exceeded: QuotaExceeded) -> Refusal {
+    Refusal { code: ErrorCode::TooManyRequests, ..exceeded.into() }
 }
 
 /// The windows of one kind of a subject's responses. A few are large, the next come out of its `memory`, and the rest are tiny.
@@ -261,8 +256,12 @@ impl Windows {
     fn take(&self, permits: Vec<OwnedSemaphorePermit>) -> Result<Window, (QuotaExceeded, Window)> {
         let large = self.large.clone().try_acquire_owned().map(|permit| (LARGE_WINDOW_BYTES, permit));
         match large.or_else(|_| self.small.take(SMALL_WINDOW_BYTES).map(|permit| (SMALL_WINDOW_BYTES, permit))) {
-            Ok((bytes, permit)) => Ok(Window { bytes, permits: permits.into_iter().chain([permit]).collect() }),
-            Err(exceeded) => Err((exceeded, Window { bytes: TINY_WINDOW_BYTES, permits: permits.into() })),
+            Ok((bytes, permit)) => {
+                Ok(Window { bytes, permits: permits.into_iter().chain([permit]).collect(), watched: None })
+            }
+            Err(exceeded) => {
+                Err((exceeded, Window { bytes: TINY_WINDOW_BYTES, permits: permits.into(), watched: None }))
+            }
         }
     }
 }
@@ -274,6 +273,8 @@ impl Windows {
 pub(crate) struct Window {
     pub(crate) bytes: usize,
     permits: Arc<[OwnedSemaphorePermit]>,
+    /// A stream's part of the quota `watched_queries`.
+    pub(crate) watched: Option<QuotaShare>,
 }
 
 impl Window {
@@ -284,7 +285,7 @@ impl Window {
 
     /// A frame that keeps the permits until it has been sent, which may be long after its response has been made.
     pub(crate) fn frame(&self, text: impl AsRef<[u8]> + Send + 'static) -> Bytes {
-        Bytes::from_owner(Counted(text, self.permits.clone()))
+        Bytes::from_owner(Counted(text, (self.permits.clone(), self.watched.clone())))
     }
 }
 
@@ -383,6 +384,29 @@ mod tests {
         assert_eq!(mal.read_window().bytes, TINY_WINDOW_BYTES);
         unsent.pop();
         assert!(mal.page_window().is_ok());
+    }
+
+    #[test]
+    fn a_stream_counts_as_the_queries_that_its_subscription_has_now() {
+        let ann = account(&accounts(), "tenant:ann");
+        let [first, second] = [1; 2].map(|queries| ann.admit_stream(queries).unwrap().watched.unwrap());
+        assert!(first.resize(150_000).is_ok() && second.resize(150_000).is_err());
+        assert!(first.resize(50_000).is_ok() && second.resize(150_000).is_ok());
+        assert!(ann.admit_stream(1).is_err());
+        drop(first);
+        assert!(ann.admit_stream(50_000).is_ok());
+    }
+
+    #[test]
+    fn unread_documents_come_out_of_a_tenants_memory_but_for_a_few() {
+        let (accounts, mut table) = (accounts(), QuotaTable::default());
+        table.default.memory = 250_000;
+        accounts.set_quotas(&table);
+        let mal = account(&accounts, "tenant:mal");
+        let mut unsent = Vec::from_iter((0..10).map_while(|_| mal.admit_document(vec![0; 100_000]).ok()));
+        assert_eq!(unsent.len(), LARGE_READ_WINDOWS + 2);
+        unsent.pop();
+        assert!(mal.admit_document(vec![0; 100_000]).is_ok());
     }
 
     #[tokio::test]

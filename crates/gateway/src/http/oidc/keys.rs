@@ -184,7 +184,9 @@ fn grant(provider: &IdentityProvider, claims: &Value, now: SystemTime) -> Result
     let subject = claims[subject_claim].as_str().and_then(|value| format!("{subject_prefix}{value}").parse().ok());
     let subject = subject.ok_or_else(|| Rejection::Subject(subject_claim.clone()))?;
     let exp = claims["exp"].as_f64().ok_or(Rejection::Invalid)?;
-    let subscription = claims.get("subscription").map(|name| name.as_str().unwrap_or_default().into());
+    // Providers send `null` for an attribute that is not set. Any other value that is no name grants nothing.
+    let subscription =
+        claims.get("subscription").filter(|name| !name.is_null()).map(|name| name.as_str().unwrap_or_default().into());
     Ok(Grant {
         subscription,
         user: claims["sub"].as_str().map(Into::into),

@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, sync::Arc};
 use axum::{body::Body, extract::State, http::request::Parts, response::Response};
 use cutwater_api::{Ask, Asked, ErrorCode, Subject};
 use cutwater_protocol::{examine::Question, log::Transaction};
-use cutwater_topology::{Network, Shard, SourceId};
+use cutwater_topology::{Audience, Catalog, Network, Shard, SourceId, View};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::{inside::examine, revisions::confirm_refusal};
 use crate::{
-    Refusal,
+    Cursor, Refusal,
     http::{
         AppState, decode,
         decode::BodyKind,
@@ -49,36 +49,64 @@ pub(super) async fn ask(
     connection(&parts).count_buffer(body.len())?;
     expiry.check()?;
     let seen = app.catalog();
-    let (network, is_operator) = (seen.network().clone(), asker == Shard::OPERATOR);
-    match account.run_blocking(move || parse(&network, is_operator, &body)).await {
+    let (catalog, is_operator) = (seen.clone(), asker == Shard::OPERATOR);
+    match account.run_blocking(move || parse(&catalog, is_operator, &body)).await {
         Ok((question, cursor)) => Ok(examine(&app, (asker, &account, expiry), question, cursor).await?),
         Err(error) => Err(confirm_refusal((&app, &account), &seen, error).await),
     }
 }
 
 /// The question, and its cursor.
-fn parse(network: &Network, is_operator: bool, body: &[u8]) -> Result<(Question, Option<String>), HttpError> {
+fn parse(catalog: &Catalog, is_operator: bool, body: &[u8]) -> Result<(Question, Option<String>), HttpError> {
     let bad_body = |detail: String| Refusal::new(ErrorCode::BadBody, detail);
     let Ask { rules, suppose, cursor } = serde_json::from_slice(body).map_err(|error| bad_body(error.to_string()))?;
+    let network = &**catalog.network();
+    let then = cursor.as_deref().and_then(|cursor| network_at(catalog, cursor)).unwrap_or(network);
     let question = match (rules, suppose) {
         (Some(text), None) => {
-            network.compile_new_query(&text, is_operator).map_err(HttpError::bad_query)?;
+            // What has been taken from tenants is closed to their new queries at once, at any cut.
+            let judge = if is_operator { then } else { network };
+            judge.compile_new_query(&text, is_operator).map_err(HttpError::bad_query)?;
+            if !is_operator {
+                check_no_view_was_wider(then, network, &text)?;
+            }
             Question::Ask(text)
         }
-        (None, Some(Transactions(all))) if is_operator => Question::Suppose(
-            all.iter().map(|(name, json)| transaction(network, name, json)).collect::<Result<_, _>>()?,
-        ),
+        (None, Some(Transactions(all))) if is_operator => {
+            Question::Suppose(all.iter().map(|(name, json)| transaction(then, name, json)).collect::<Result<_, _>>()?)
+        }
         (None, Some(_)) => return Err(Refusal::new(ErrorCode::Forbidden, "only the operator may `suppose`").into()),
         _ => return Err(bad_body("give either `rules` or `suppose`".to_owned()).into()),
     };
     Ok((question, cursor))
 }
 
+fn check_no_view_was_wider(then: &Network, now: &Network, text: &str) -> Result<(), Refusal> {
+    let was_wider = |view: &&View| {
+        view.audience != Audience::Public
+            && then.views.values().any(|old| old.name == view.name && old.audience != view.audience)
+    };
+    match now.views_named_in(text, false).iter().filter_map(|id| now.views.get(id)).find(was_wider) {
+        Some(View { name, .. }) => {
+            let why = format!("a revision has since changed who may read `{name}`; ask at a later cursor");
+            Err(Refusal::new(ErrorCode::CursorGone, why))
+        }
+        None => Ok(()),
+    }
+}
+
+/// That of a cursor's cut. The cursor itself is checked later, and is good only in the present epoch.
+fn network_at<'a>(catalog: &'a Catalog, cursor: &str) -> Option<&'a Network> {
+    let (epoch, _) = catalog.present().staged_at?;
+    Some(&catalog.revision_at((epoch, cursor.parse::<Cursor>().ok()?.unchecked_cut()))?.network)
+}
+
 fn transaction(network: &Network, name: &str, json: &RawValue) -> Result<(SourceId, Transaction), Refusal> {
     let source = network.source_named(name).filter(|source| !network.sources[source.0].is_removed);
     let source =
         source.ok_or_else(|| Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`")))?;
-    let write = decode::parse(network, source, BodyKind::Transaction, json.get().as_bytes())
-        .map_err(|refusal| Refusal { detail: format!("suppose.{name}: {}", refusal.detail), ..refusal })?;
+    let write =
+        decode::parse((network, None), &network.sources[source.0], BodyKind::Transaction, json.get().as_bytes())
+            .map_err(|refusal| Refusal { detail: format!("suppose.{name}: {}", refusal.detail), ..refusal })?;
     Ok((source, write.batch.transactions().pop().expect("a batch of one")))
 }

@@ -25,7 +25,7 @@ use crate::{
 };
 
 const BODY_BYTES: usize = 4 << 10;
-/// For how long a host that has nodes waits for a log. That may be waiting for this very host.
+/// For how long a host of the cluster waits for a log. That may be waiting for this very host.
 const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Have a host join
@@ -44,21 +44,24 @@ pub(super) async fn join(
     expiry: Expiry,
     body: Body,
 ) -> Result<Json<Membership>, HttpError> {
-    let Join { zone, port } = read(&operator, &expiry, body).await?;
+    let Join { zone, port, tls } = read(&operator, &expiry, body).await?;
     let host = Host { name, zone };
     if host.to_string().parse().as_ref() != Ok(&host) || port == Some(0) {
         return Err(Refusal::new(ErrorCode::BadRequest, "that is no host's name, zone or port").into());
+    }
+    if tls.is_some_and(|tls| tls != app.redirector.tls) {
+        return Err(Refusal::new(ErrorCode::HostConflict, Join::TLS_DIFFERS).into());
     }
     let joining = |layout: &Layout| {
         let port = port.unwrap_or(layout.hosts[layout.host_index(&host.name).unwrap_or(0)].port);
         HostChange::Join(Member { host: host.clone(), port, is_draining: false })
     };
-    // A host that takes the place of one with nodes needs nothing recorded, but that a drain is off.
+    // A host that takes the place of one with nodes needs nothing recorded, but that a drain is off. Nor does one that changes
+    // nothing, and the log servers may be waiting for either.
     let own = app.catalog();
-    let has_its_place =
-        own.layout.nodes_on(&host.name).next().is_some() && own.change_hosts(&joining(&own.layout)).is_ok();
-    let catalog =
-        unless_stopped(&app, change(&app, &operator, condition, joining), has_its_place.then_some(own)).await?;
+    let has_nodes = own.layout.nodes_on(&host.name).next().is_some();
+    let has_its_place = own.change_hosts(&joining(&own.layout)).is_ok_and(|next| has_nodes || next.is_none());
+    let catalog = unless_stopped(change(&app, &operator, condition, joining), has_its_place.then_some(own)).await?;
     membership(&app, &operator, catalog).await
 }
 
@@ -76,7 +79,7 @@ pub(super) async fn read_membership(
     PathParameter(name): PathParameter<String>,
 ) -> Result<Json<Membership>, HttpError> {
     let own = Some(app.catalog()).filter(|own| own.layout.host_index(&name).is_some());
-    let catalog = unless_stopped(&app, latest_catalog(&app), own).await?;
+    let catalog = unless_stopped(latest_catalog(&app), own).await?;
     catalog.layout.host_index(&name).ok_or_else(|| refusal(HostError::Unknown(name)))?;
     membership(&app, &operator, catalog).await
 }
@@ -229,7 +232,6 @@ pub(super) async fn change_catalog(
 
 /// The catalog that the registry gives; or, if that does not answer soon, this gateway's `own`, provided that it will do.
 async fn unless_stopped(
-    app: &AppState,
     latest: impl Future<Output = Result<Arc<Catalog>, Refusal>>,
     own: Option<Arc<Catalog>>,
 ) -> Result<Arc<Catalog>, Refusal> {
@@ -237,8 +239,8 @@ async fn unless_stopped(
     match timeout(LOG_TIMEOUT, latest).await {
         Ok(Err(refusal)) if refusal.code != ErrorCode::Unavailable => Err(refusal),
         Ok(Ok(latest)) => Ok(latest),
-        // A host must be able to join a cluster that takes no cuts. But this is refused if a revocation is known to be lacking.
-        _ => super::waiting::Waits::ask(app).await.map(|_| own),
+        // A host must be able to join a cluster that takes no cuts.
+        _ => Ok(own),
     }
 }
 

@@ -186,7 +186,7 @@ impl PagedResponse for Listing {
     }
 
     fn render(&mut self, out: &mut Vec<u8>, _: usize) -> Step {
-        for RegisteredQuery { tenant, name, text, known } in self.page.drain(..) {
+        for RegisteredQuery { tenant, name, text, known, .. } in self.page.drain(..) {
             out.push(if std::mem::replace(&mut self.has_begun, true) { b',' } else { b'[' });
             let tenant = Some(tenant).filter(|tenant| tenant != Shard::OPERATOR);
             put_json(out, &TenantQuery { tenant, name, text, failure: known.failure });

@@ -28,7 +28,6 @@ use crate::http::{
 
 /// The name and the help text of each number that nodes put in their reports.
 const REPORTED: &[(&str, &str)] = &[
-    ("log_server_paired", "1 while a log server has paired with another, as their third is silent."),
     ("logs_led", "Logs of which a log server is the leader."),
     ("catalog_unsaved", "Whether the host of a log server has failed to save its catalog."),
     ("logs_taking_over", "Replicas on a log server that have yet to take over from one that is to move."),
@@ -77,8 +76,10 @@ const NODE_LABELS: [&str; 2] = ["node", "role"];
     get, path = "/metrics", tag = "operations",
     responses((status = OK, description = "Prometheus's text format", content_type = "text/plain", body = String)),
 )]
-pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) -> Response {
+pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, Observer(expiry): Observer) -> Response {
     let (cluster, reported) = (new_registry(), status::fetch(&app).await);
+    let checked = expiry.check();
+    let reported = checked.clone().and(reported);
     gauge(
         &cluster,
         "cut_log_up",
@@ -98,7 +99,7 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, _: Observer) 
         add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
     }
     // A token that may have been revoked learns only that the cut log has not answered, as anybody can from `/readyz`.
-    let own = app.role.execute(crate::Request::CheckRevocations).await.map(|()| app.metrics.registry.gather());
+    let own = checked.map(|()| app.metrics.registry.gather());
     let families = [own.unwrap_or_default(), cluster.gather()].concat();
     let text = TextEncoder::new().encode_to_string(&families).expect("a gathered family has a name and a series");
     ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response()

@@ -32,7 +32,6 @@ pub(super) async fn read_rules(
     Operator(account): Operator,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<RuleFile>>, HttpError> {
-    app.role.execute(Request::CheckRevocations).await?;
     let network = app.network();
     find(&network, &name)?;
     let files = account.run_blocking(move || network.definition.rules_of(&name)).await;

@@ -287,10 +287,11 @@ pub(super) fn describe_columns(columns: &[plan::Column]) -> Vec<Column> {
     responses((status = OK, description = "The views, in the order of their names", body = Vec<View>)),
 )]
 pub(super) async fn list_views(State(app): State<Arc<AppState>>, owner: Owner) -> Result<Response, HttpError> {
-    app.role.execute(Request::CheckRevocations).await?;
+    let catalog = owner.account.fetch(async move { super::revisions::latest_catalog(&app).await }).await?;
+    owner.expiry.check()?;
     let (window, mut text) = (owner.account.page_window()?, Vec::new());
-    let network = app.network();
+    let network = catalog.network();
     let readable = network.views.values().filter(|view| view.audience.admits(owner.tenant == Shard::OPERATOR));
-    put_json(&mut text, &Vec::from_iter(readable.map(|view| describe_view(&network, view))));
+    put_json(&mut text, &Vec::from_iter(readable.map(|view| describe_view(network, view))));
     Ok(([(header::CONTENT_TYPE, "application/json")], window.frame(text)).into_response())
 }

@@ -10,6 +10,7 @@ use cutwater_protocol::{
     catalog::{BrokenQueries, CatalogChange},
     examine::Question,
     log,
+    report::HostState,
 };
 use cutwater_runtime::Build;
 use cutwater_topology::{
@@ -22,6 +23,7 @@ use utoipa::IntoParams;
 use super::{
     hosts,
     inside::examine,
+    revocations::fence_sources,
     status::{self, MAX_LAG, REPORT_TIMEOUT},
 };
 use crate::{
@@ -103,8 +105,10 @@ pub(super) async fn apply(
         let (network, status) = (network.clone(), status::fetch(&app).await?);
         let checked_by = check_versions(&catalog, &status, &network.definition)?;
         let present = catalog.network().clone();
+        let hosts = status.hosts.clone();
+        let is_up = move |host: &str| hosts.get(host).is_some_and(|it| it.state != HostState::Silent);
         let stage = move || {
-            let mut next = catalog.stage(&network, (tip.epoch, tip.cut), options)?;
+            let mut next = catalog.stage_on(&network, (tip.epoch, tip.cut), options, &is_up)?;
             next.staged.as_mut().expect("it has just been staged").checked_by = checked_by;
             Ok((CatalogChange::guarded(&next, &next), next))
         };
@@ -329,7 +333,33 @@ async fn describe(app: &AppState, catalog: &Catalog, id: RevisionId) -> Result<R
         (None, Some(revision)) => building(catalog, revision, &status::fetch(app).await?),
         (None, None) => return Err(Refusal::new(ErrorCode::UnknownRevision, "no such rollout is remembered")),
     };
+    if matches!(state, RolloutState::InForce { .. }) {
+        confirm_fences(app, catalog).await?;
+    }
     Ok(Rollout { id: id.0, state })
+}
+
+/// Makes sure that no gateway writes as before any revision that has come into force. A log that seems down may only be cut off.
+async fn confirm_fences(app: &AppState, catalog: &Catalog) -> Result<(), Refusal> {
+    let unfenced = fence_sources(app, catalog, |source| catalog.pending_fence(source)).await;
+    if unfenced.is_empty() || status::fetch(app).await.is_ok_and(|status| is_nobody_cut_off(catalog, &status)) {
+        return Ok(());
+    }
+    let why = format!(
+        "the revision is in force, but the logs of `{}` have not confirmed it. So a gateway that is cut off with them may still \
+         write by the earlier one. Apply the same network again when those logs are in reach, or when all lost hosts are drained",
+        unfenced.join("`, `")
+    );
+    Err(Refusal::new(ErrorCode::Unavailable, why))
+}
+
+/// Whether every host is heard, and every gateway is past the pending fences. A log that is lost for good then needs none.
+fn is_nobody_cut_off(catalog: &Catalog, status: &log::Status) -> bool {
+    let needed = catalog.source_ids().filter_map(|source| catalog.pending_fence(source)).map(|it| it.version).max();
+    let has_it = |&gateway: &_| status.of(gateway).map(|last| last.report.catalog) >= needed;
+    let is_heard = |name| status.hosts.get(name).is_some_and(|it| it.state != HostState::Silent);
+    catalog.layout.gateways().iter().all(has_it)
+        && catalog.layout.hosts.iter().all(|member| catalog.layout.is_drained(member) || is_heard(&member.host.name))
 }
 
 pub(super) fn describe_staged(catalog: &Catalog, status: &log::Status) -> Option<Rollout> {
@@ -367,6 +397,7 @@ mod tests {
         let mut next = present.clone();
         next.views.retain(|_, view| view.name != "old");
         let query = |(name, rule): (&str, &str)| log::RegisteredQuery {
+            is_deleted: false,
             tenant: "t".to_owned(),
             name: name.to_owned(),
             text: format!(".decl q, unused(a: number) .output q q(a) :- kept(a). {rule}"),
@@ -376,6 +407,7 @@ mod tests {
                 acked: None,
                 failure: None,
                 acked_behind: Default::default(),
+                ended: None,
             },
         };
         let queries = [("names", "unused(a) :- old(a)."), ("mentions", "unused(old) :- kept(old).")].map(query);

@@ -1,10 +1,10 @@
 //! Writing to a source, and reading its log back.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use axum::{
     Json,
-    body::Body,
+    body::{Body, Bytes},
     extract::State,
     response::{IntoResponse, Response},
 };
@@ -13,11 +13,11 @@ use cutwater_protocol::{
     Position,
     log::{
         LatestWrite,
-        batch::{Batch, Header},
+        batch::{ALONE_BACKLOG, Batch, Header},
         pages::PageToken,
     },
 };
-use cutwater_topology::{Source, SourceId};
+use cutwater_topology::{Catalog, Source, SourceId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -33,12 +33,13 @@ use crate::{
         decode,
         decode::{BodyKind, Write},
         encode::{LogEncoder, PagedResponse, Step},
-        extract::{Caller, Expiry, PathParameter, QueryString},
+        extract::{Caller, Expiry, PathParameter, QueryString, SourceCaller},
         history,
         limits::Account,
         problem::HttpError,
         redirects::{RedirectCheck, Redirected},
     },
+    role::fenced,
 };
 
 /// The largest write, as JSON.
@@ -62,13 +63,13 @@ const DEFAULT_LIMIT: usize = 1000;
 )]
 pub(super) async fn write_transaction(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, expiry }: Caller,
+    SourceCaller(caller): SourceCaller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let source = own_source((&app, &account), &subject, &name).await?;
-    write(&app, source, BodyKind::Transaction, redirect, (&account, expiry), body).await
+    let source = own_source(&app, &caller, &name).await?;
+    write(&app, source, BodyKind::Transaction, redirect, caller, body).await
 }
 
 /// Write a batch of transactions
@@ -86,13 +87,13 @@ pub(super) async fn write_transaction(
 )]
 pub(super) async fn write_batch(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, expiry }: Caller,
+    SourceCaller(caller): SourceCaller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let source = own_source((&app, &account), &subject, &name).await?;
-    write(&app, source, BodyKind::Batch, redirect, (&account, expiry), body).await
+    let source = own_source(&app, &caller, &name).await?;
+    write(&app, source, BodyKind::Batch, redirect, caller, body).await
 }
 
 async fn write(
@@ -100,44 +101,69 @@ async fn write(
     source: SourceId,
     body_kind: BodyKind,
     redirect: RedirectCheck,
-    (account, expiry): (&Arc<Account>, Expiry),
+    Caller { account, expiry, .. }: Caller,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
+    let (mut body, _reservation) = account.read_body(body, BODY_BYTES).await?;
     expiry.check()?;
-    let seen = app.catalog();
-    let network = seen.network().clone();
-    if network.sources[source.0].is_removed {
-        let why = format!("the source `{}` has been removed, and takes no writes", network.sources[source.0].name);
-        return Err(confirm_refusal((app, account), &seen, Refusal::new(ErrorCode::UnknownSource, why)).await);
-    }
     if let Some(redirect) = redirect.target(app, source, body_kind.endpoint()) {
         return Ok(redirect.into_response());
     }
-    let batch = if body.len() <= INLINE_BYTES {
-        let batch = decode::parse(&network, source, body_kind, &body);
+    if body.len() <= INLINE_BYTES {
         // A small body is part of the connection's buffer, which can be used again only once it is let go.
-        drop(body);
-        batch
+        body = Bytes::copy_from_slice(&body);
+    }
+    loop {
+        if let Some(response) = try_write(app, source, (body_kind, &body), (&account, &expiry)).await? {
+            return Ok(response);
+        }
+    }
+}
+
+/// Writes by the gateway's catalog. `None` if a later one has come meanwhile, and the log demands that.
+async fn try_write(
+    app: &Arc<AppState>,
+    source: SourceId,
+    (body_kind, body): (BodyKind, &Bytes),
+    (account, expiry): (&Arc<Account>, &Expiry),
+) -> Result<Option<Response>, HttpError> {
+    // The write names this catalog to its log, so its token is checked by none that is earlier.
+    let seen = app.catalog();
+    expiry.check()?;
+    let parsed = if body.len() <= INLINE_BYTES {
+        parse(&seen, source, body_kind, body)
     } else {
-        account.run_blocking(move || decode::parse(&network, source, body_kind, &body)).await
+        let (seen, body) = (seen.clone(), body.clone());
+        account.run_blocking(move || parse(&seen, source, body_kind, &body)).await
     };
-    let Write { batch, history, previous } = match batch {
+    let Write { batch, history, previous } = match parsed {
         Ok(write) => write,
-        Err(refusal) => return Err(confirm_refusal((app, account), &seen, refusal).await),
+        Err((_, Some(write))) if Box::pin(has_used_seq(app, source, &write.batch)).await? => *write,
+        Err((refusal, _)) => {
+            let refusal = confirm_refusal((app, account), &seen, refusal).await;
+            expiry.check()?;
+            return Err(refusal);
+        }
     };
     check_producer_is_named(app, source, &batch).await?;
     let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
     let batch = if has_last_seq { batch.into_release() } else { batch };
-    // A staged revision counts, as it may have come into force without this gateway's knowing.
-    let is_alone = seen
-        .all_revisions()
-        .rev()
-        .take(1 + usize::from(seen.staged.is_some()))
-        .any(|revision| revision.network.sources.get(source.0).is_some_and(|source| source.is_alone));
+    let is_alone = seen.writes_alone(source);
     let expected = seen.network().sources[source.0].expect_every.unwrap_or(Source::EXPECTED_WITH_HEARTBEATS);
     let expect_every_ms = (batch.is_heartbeat() && expected != Source::NEVER).then_some(expected);
     let batch = if is_alone { batch.with_changes_alone() } else { batch };
+    if batch.count() > ALONE_BACKLOG
+        && batch.count_alone() > ALONE_BACKLOG
+        && !Box::pin(has_used_seq(app, source, &batch)).await?
+    {
+        if is_alone && !seen.network().sources[source.0].is_alone {
+            let why = "a revision is about to make this source `alone`; send the request again";
+            return Err(Refusal::at_limit(ErrorCode::Unavailable, "alone_backlog", why).into());
+        }
+        let why =
+            format!("a batch may have {ALONE_BACKLOG} transactions that are `alone`, or whose source is; divide it");
+        return Err(Refusal::at_limit(ErrorCode::BodyTooLarge, "alone_backlog", why).into());
+    }
     // Boxed, or every write would carry the room for these waits.
     if history.is_some() {
         let own = batch.if_position().map(|position| (source, position));
@@ -151,13 +177,45 @@ async fn write(
     let waiting = (!batch.header().follows.is_empty()).then(|| batch.header().clone());
     let (position, mark) = match app.role.call(Request::Write { source, batch }).await {
         Reply::Written(position, mark) => (position, mark),
+        Reply::Refused(refusal) if refusal == fenced() && app.catalog().version > seen.version => return Ok(None),
         other => return Err(explain_refusal(app, source, waiting, other.into_refusal()).await.into()),
     };
     let (position, history) = (position.0, history::of(app, history::epoch(app, source).await, source, position, mark));
-    Ok(match body_kind {
+    Ok(Some(match body_kind {
         BodyKind::Transaction => Json(Written { position, history, alone: is_alone, expect_every_ms }).into_response(),
         BodyKind::Batch => Json(BatchWritten { first: position + 1 - count, position, history }).into_response(),
+    }))
+}
+
+/// Reads a write. One that is refused only for what a revision has removed comes with its refusal, as it may be a retry.
+fn parse(
+    catalog: &Catalog,
+    source: SourceId,
+    body_kind: BodyKind,
+    body: &[u8],
+) -> Result<Write, (Refusal, Option<Box<Write>>)> {
+    let parse_by = |source: &Source| decode::parse((catalog.network(), Some(catalog.stamp())), source, body_kind, body);
+    let source = &catalog.network().sources[source.0];
+    let parsed = if source.is_removed {
+        let why = format!("the source `{}` has been removed, and takes no writes", source.name);
+        Err(Refusal::new(ErrorCode::UnknownSource, why))
+    } else {
+        parse_by(source)
+    };
+    parsed.map_err(|refusal| {
+        let as_before = || parse_by(&Source { removed_relations: BTreeSet::new(), ..source.clone() }).ok();
+        let has_lost_any = source.is_removed || !source.removed_relations.is_empty();
+        (refusal, has_lost_any.then(as_before).flatten().map(Box::new))
     })
+}
+
+/// Whether a write's producer has used its `seq`. The log then only says whether it is a retry, and never applies it.
+async fn has_used_seq(app: &AppState, source: SourceId, batch: &Batch) -> Result<bool, Refusal> {
+    let Some(key) = &batch.header().idempotency_key else { return Ok(false) };
+    match app.role.call(Request::LatestWrite { source, producer: key.producer.clone() }).await {
+        Reply::LatestWrite(latest) => Ok(latest.is_some_and(|latest| latest.has_used(key.seq))),
+        other => Err(other.into_refusal()),
+    }
 }
 
 /// Tells a producer whose write was `waiting` for what it follows if no repetition could succeed.
@@ -198,10 +256,10 @@ async fn check_producer_is_named(app: &AppState, source: SourceId, batch: &Batch
 )]
 pub(super) async fn read_producer(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, .. }: Caller,
+    SourceCaller(caller): SourceCaller,
     PathParameter((name, producer)): PathParameter<(String, String)>,
 ) -> Result<Json<ProducerState>, HttpError> {
-    let source = own_source((&app, &account), &reader(subject, &name), &name).await?;
+    let source = own_source(&app, &reader(caller, &name), &name).await?;
     match app.role.call(Request::LatestWrite { source, producer: producer.clone() }).await {
         Reply::LatestWrite(Some(LatestWrite { seq, position, mark, earlier, checkpoint, continued })) => {
             let epoch = history::epoch(&app, source).await;
@@ -226,15 +284,15 @@ pub(super) async fn read_producer(
 )]
 pub(super) async fn list_relations(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, .. }: Caller,
+    SourceCaller(caller): SourceCaller,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<Relation>>, HttpError> {
-    let reader = reader(subject, &name);
-    own_source((&app, &account), &reader, &name).await?;
+    let reader = reader(caller, &name);
+    own_source(&app, &reader, &name).await?;
     // A feed takes the list for all that it has to write, so it must not be of a gateway that has missed a revision.
     let asker = app.clone();
-    account.fetch(async move { latest_catalog(&asker).await }).await?;
-    let source = own_source((&app, &account), &reader, &name).await?;
+    reader.account.fetch(async move { latest_catalog(&asker).await }).await?;
+    let source = own_source(&app, &reader, &name).await?;
     Ok(Json(describe_relations(&app.network().sources[source.0])))
 }
 
@@ -263,27 +321,32 @@ pub(super) struct LogParameters {
 )]
 pub(super) async fn read_log(
     State(app): State<Arc<AppState>>,
-    Caller { subject, account, expiry }: Caller,
+    SourceCaller(caller): SourceCaller,
     PathParameter(name): PathParameter,
     QueryString(LogParameters { after, limit, cuts }): QueryString<LogParameters>,
 ) -> Result<Response, HttpError> {
-    let subject = reader(subject, &name);
-    let source = own_source((&app, &account), &subject, &name).await?;
+    let reader = reader(caller, &name);
+    let source = own_source(&app, &reader, &name).await?;
     let (after, limit) = (Position(after.unwrap_or(0)), limit.unwrap_or(DEFAULT_LIMIT));
     let mut encoder = LogEncoder::new(app.catalog(), source, after);
     encoder.names_all_cuts = cuts.unwrap_or_default();
     let log = Log { source, from: PageToken::after(after), limit, encoder };
-    Ok(log.respond(app, (account, expiry), "application/x-ndjson").await?)
+    Ok(log.respond(app, (reader.account, reader.expiry), "application/x-ndjson").await?)
 }
 
 /// The operator reads a source as the source itself does.
-fn reader(subject: Subject, source: &str) -> Subject {
-    if subject == Subject::Operator { Subject::Source(source.into()) } else { subject }
+fn reader(caller: Caller, source: &str) -> Caller {
+    if caller.subject == Subject::Operator {
+        Caller { subject: Subject::Source(source.into()), ..caller }
+    } else {
+        caller
+    }
 }
 
+/// The source of this name, if the caller's token is for it, and is known not to be revoked.
 async fn own_source(
-    (app, account): (&Arc<AppState>, &Account),
-    subject: &Subject,
+    app: &Arc<AppState>,
+    Caller { subject, account, expiry }: &Caller,
     name: &str,
 ) -> Result<SourceId, HttpError> {
     if !matches!(subject, Subject::Source(own) if **own == *name) {
@@ -298,7 +361,17 @@ async fn own_source(
         let unknown = Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`"));
         return Err(confirm_refusal((app, account), &seen, unknown).await);
     };
+    confirm_catalog(app, source).await?;
+    expiry.check()?;
     Ok(source)
+}
+
+/// Makes sure that this gateway has every revocation that has succeeded: by its lease, or else by asking the source's log.
+async fn confirm_catalog(app: &AppState, source: SourceId) -> Result<(), Refusal> {
+    if app.lease.is_running_at(SystemTime::now()) {
+        return Ok(());
+    }
+    app.role.execute(Request::CheckFence(source)).await
 }
 
 struct Log {
@@ -316,6 +389,7 @@ impl PagedResponse for Log {
             Reply::Page(page) => page,
             other => return Err(other.into_refusal()),
         };
+        confirm_catalog(app, source).await?;
         let ended = (page.next.position().0 - from.position().0) as usize;
         (self.from, self.limit) = (page.next, if page.bytes.is_empty() { 0 } else { limit - ended });
         self.encoder.catalog = app.catalog();

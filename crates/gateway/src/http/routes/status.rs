@@ -76,7 +76,6 @@ pub(super) async fn list_gateways(
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
-    app.role.execute(Request::CheckRevocations).await?;
     let catalog = app.catalog();
     let nodes = catalog.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
     let gateways = nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() });
@@ -94,9 +93,12 @@ fn gateway_moves(catalog: &Catalog) -> Moves {
     get, path = "/v1/status", tag = "operations",
     responses((status = OK, description = "Every node, and the network that they run", body = Status)),
 )]
-pub(super) async fn read_status(State(app): State<Arc<AppState>>, _: Observer) -> Result<Json<Status>, HttpError> {
+pub(super) async fn read_status(
+    State(app): State<Arc<AppState>>,
+    Observer(expiry): Observer,
+) -> Result<Json<Status>, HttpError> {
     let (fetched, catalog) = (fetch(&app).await, app.catalog());
-    let refusal = match fetched {
+    let refusal = match fetched.and_then(|reported| expiry.check().map(|()| reported)) {
         Ok(reported) => {
             let mut status = describe_cluster(&catalog, &reported);
             if status.nodes.iter().any(|it| it.role == "log" && matches!(it.health, Health::Loading | Health::Silent)) {
@@ -111,7 +113,11 @@ pub(super) async fn read_status(State(app): State<Arc<AppState>>, _: Observer) -
     if waiting.is_empty() {
         return Err(waits.for_servers(&catalog.layout).unwrap_or(refusal).into());
     }
-    Ok(Json(Status { waiting, ..describe_cluster(&catalog, &log::Status::default()) }))
+    let rest = match expiry.check() {
+        Ok(()) => describe_cluster(&catalog, &log::Status::default()),
+        Err(_) => Status { time: format_time(0), ..Status::default() },
+    };
+    Ok(Json(Status { waiting, ..rest }))
 }
 
 pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {
@@ -175,6 +181,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
     };
     Status {
         waiting: Vec::new(),
+        lost_history_on: status.hosts.iter().filter(|it| it.1.has_lost_history).map(|it| it.0.clone()).collect(),
         revision: catalog.present().number,
         staged: super::revisions::describe_staged(catalog, status),
         format: catalog.format,
@@ -203,6 +210,7 @@ pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Rela
         let default = |(column, value): (usize, &Constant)| match value {
             Constant::Symbol(text) => (name(&column), text[..].into()),
             Constant::Number(number) => (name(&column), (*number).into()),
+            Constant::Placeholder { .. } => unreachable!("a default is a value"),
         };
         let defaults = (source.required_columns(index)..).zip(source.defaults_of(index)).map(default).collect();
         Relation { name: relation.name.clone(), columns: describe_columns(&relation.columns), key, defaults }

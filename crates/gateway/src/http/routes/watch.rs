@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::revisions::confirm_refusal;
 use crate::{
     Reading, Refusal, Watch, WatchStart,
+    cursor::SINCE_SEPARATOR,
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
@@ -26,6 +27,8 @@ use crate::{
     },
 };
 
+/// What stands for the acknowledged cursor.
+const ACKED: &str = "acked";
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const MIN_PROGRESS_MS: u64 = 10;
 /// Without it, nginx keeps events back until some kilobytes have come.
@@ -162,6 +165,9 @@ pub(super) async fn watch_queries(
 pub(super) struct Stream {
     watch: Watch,
     coding: gzip::Coding,
+    /// Whether its address has an `unchanged_since` that goes with the header. A client that reconnects may repeat the address
+    /// beside a later id, so each id has to carry its own.
+    carries_since: bool,
 }
 
 impl StreamParameters {
@@ -181,22 +187,14 @@ impl StreamParameters {
             .into());
         }
         let at_least = confirmed_at_least(app, &owner.account, self.at_least.as_deref()).await?;
-        // A browser that reconnects repeats the address, and adds the header: so the header is the later of the two.
         let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
         let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
-        let begin = match last_event.as_deref().or(self.after.as_deref()) {
+        let begin = match self.resumption(last_event.as_deref())? {
+            Some(begin) => begin,
             None => {
                 history::check(app, &at_least, self.history.as_deref(), true).await?;
                 WatchStart::Snapshot { at_least }
             }
-            Some("acked") => WatchStart::Acked,
-            Some(cursor) => match self.unchanged_since.as_deref().filter(|_| last_event.is_none()) {
-                None => WatchStart::After(cursor.parse()?),
-                Some("acked") => WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: None },
-                Some(since) => {
-                    WatchStart::AfterProgress { cursor: cursor.parse()?, unchanged_since: Some(since.parse()?) }
-                }
-            },
         };
         let (stale_ok, notices) = (self.stale.is_some(), self.notices.unwrap_or_default());
         let (tenant, progress) = (owner.tenant.clone(), Duration::from_millis(progress_ms));
@@ -210,18 +208,41 @@ impl StreamParameters {
             progress,
             window: 0,
         };
-        Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers) })
+        let carries_since = self.unchanged_since.is_some() && self.after.is_none();
+        Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers), carries_since })
+    }
+
+    /// Where the stream resumes, if it does. A browser that reconnects repeats the address, and adds the header. So the header is
+    /// later than `after`, and what the address says of that is out of date.
+    fn resumption(&self, last_event: Option<&str>) -> Result<Option<WatchStart>, Refusal> {
+        let Some(id) = last_event.or(self.after.as_deref()) else { return Ok(None) };
+        let given = self.unchanged_since.as_deref().filter(|_| self.after.as_ref().is_none_or(|after| after == id));
+        let since = id.split_once(SINCE_SEPARATOR).map(|(_, since)| since).or(given);
+        Ok(Some(match (id, since) {
+            (ACKED, _) => WatchStart::Acked,
+            (_, None) => WatchStart::After(id.parse()?),
+            (_, Some(ACKED)) => WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: None },
+            (_, Some(since)) => {
+                WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: Some(since.parse()?) }
+            }
+        }))
     }
 }
 
 pub(super) async fn respond(
     app: Arc<AppState>,
-    Stream { watch, coding }: Stream,
+    Stream { watch, coding, carries_since }: Stream,
     reading: Option<Reading>,
     window: Window,
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
-    let body = EventBody::open(app, Watch { window: window.bytes, ..watch }, reading, window.clone(), expiry).await?;
+    let since = match watch.begin {
+        WatchStart::AfterProgress { unchanged_since, .. } => unchanged_since,
+        _ => None,
+    };
+    let mut body =
+        EventBody::open(app, Watch { window: window.bytes, ..watch }, reading, window.clone(), expiry).await?;
+    body.carry_unchanged_since(carries_since.then(|| since.map_or(ACKED.to_owned(), |since| since.to_string())));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, coding.respond(window, body)).into_response())
 }

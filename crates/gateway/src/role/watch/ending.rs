@@ -1,10 +1,4 @@
 //! What a watch does when its evaluator ends it.
-//!
-//! One copy's refusal of a cursor is not final. That copy may have restarted, or may have yet to read the acknowledgement. So the
-//! watch begins again with its lookup, which gives it a later tip, and asks the other copy.
-//!
-//! The cursor of a `progress` event expires with the retention. If both copies refuse it, the watch *falls back* to the acknowledged
-//! cursor, provided that its client has had only progress from there on.
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::watch::{EndReason, Start};
@@ -14,7 +8,6 @@ use super::{Context, Stage, WatchState};
 use crate::{
     Refusal,
     role::{
-        WatchStart,
         calls::{new_epoch, unknown_query},
         evaluators::FailoverReason,
     },
@@ -24,20 +17,7 @@ impl WatchState {
     /// The evaluator has ended the subscription. The watch ends too, unless it has somewhere to go on.
     pub(super) fn on_ended(&mut self, context: &mut Context, ending: EndReason) -> Result<(), Refusal> {
         let is_check = matches!(self.start, Start::Check(_));
-        let may_fall_back = matches!(self.request.begin, WatchStart::AfterProgress { .. })
-            && self.fell_back_from.is_none()
-            && !self.opened;
-        if let (EndReason::Gone | EndReason::Trimmed, Start::After(cut)) = (&ending, self.start)
-            && let Stage::Subscribed { handle: Some(handle), .. } = self.stage
-            && (self.refused_by.is_none() || may_fall_back)
-        {
-            match self.refused_by.take() {
-                None => self.refused_by = Some(handle.copy()),
-                Some(_) => self.fell_back_from = Some(cut),
-            }
-            self.unsubscribe(context.io, context.evaluators);
-            self.stage = Stage::LookingUp;
-            self.look_up(context);
+        if matches!(ending, EndReason::Gone | EndReason::Trimmed) && self.try_elsewhere(context) {
             return Ok(());
         }
         match ending {
@@ -51,7 +31,7 @@ impl WatchState {
                 "a program that the query reads has failed, and no earlier answer is within the retention",
             )),
             EndReason::Reinterpreted(query) => Err(gone(&format!(
-                "the cursor is from before the upgrade, and the query `{}` depends on a negated `range`, whose meaning has been corrected",
+                "the cursor is from before the upgrade, and the query `{}` depends on a negated or counted `range`, whose meaning has been corrected",
                 self.request.queries[query]
             ))),
             EndReason::Mixes(query, why) => Err(Refusal::new(ErrorCode::MixesTenants, self.not_partial(query, &why))),

@@ -83,7 +83,7 @@ impl WatchState {
                 watch::Reply::Accepted(..) => self.open(context.shared),
                 watch::Reply::Behind(_, told) => self.behind.as_mut().expect("a partial watch").later.push_back(told),
                 watch::Reply::Suspended(_, since, obstacle) => {
-                    if self.request.notices && !std::mem::replace(&mut self.is_suspended, true) {
+                    if self.request.notices && self.waits_since.replace(since).is_none() {
                         self.open(context.shared);
                         let mut notice = Waiting::for_program(since.0);
                         notice
@@ -92,7 +92,7 @@ impl WatchState {
                         context.shared.replies.push((self.request_id, Reply::Notice(notice.into())));
                     }
                 }
-                watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked()),
+                watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked(&context.shared.cuts)),
                 watch::Reply::Held(_, cut, rows) => self.on_held(context, cut, rows),
                 watch::Reply::Ended(_, ending) if self.reader.is_some() && self.end_span(context, &ending) => {}
                 watch::Reply::Ended(_, ending) => self.on_ended(context, ending)?,
@@ -141,7 +141,8 @@ impl WatchState {
             context.shared.replies.push((self.request_id, Reply::Sources(sources)));
         }
         let answered = piece.last && self.start == Start::Answer;
-        (self.is_within_event, self.is_suspended) = (!piece.last, false);
+        self.is_within_event = !piece.last;
+        self.waits_since.take_if(|since| piece.kind != PieceKind::Progress || piece.cut >= *since);
         if piece.last {
             self.pass(piece.cut);
             self.refused_by.take_if(|_| piece.cut >= self.tip);
@@ -150,7 +151,8 @@ impl WatchState {
         let (now, progress) = (context.io.now(), self.request.progress);
         self.last_advance = now;
         if piece.kind == PieceKind::Progress {
-            if progress > MAX_PROGRESS_INTERVAL && now - self.last_event < progress {
+            // A client takes any event for the end of its wait.
+            if self.waits_since.is_some() || (progress > MAX_PROGRESS_INTERVAL && now - self.last_event < progress) {
                 return Ok(());
             }
             self.outstanding_progress += piece.weight();

@@ -8,19 +8,21 @@
 //! A watch that resumes from an acknowledged cursor below the floor is *catching up*. Its merged diff ends where the floor is due, and
 //! it holds the floor at each event that it sends. So those ids are good for a retention, like the ids of a live stream.
 //!
-//! An acknowledgement's cursor is checked by a watch without events, because the registry knows neither branches nor gaps.
+//! Whether a cursor can be served is settled in [`resume`], and whether it can be acknowledged in [`acknowledge`].
 
+mod acknowledge;
 mod behind;
 mod ending;
 mod events;
 mod lookup;
 mod reader;
+mod resume;
 
 use std::{collections::VecDeque, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
-    Cut, Position, QueryId,
+    Cut, Position, QueryId, log,
     log::Query,
     watch,
     watch::{Start, Subscription},
@@ -28,12 +30,13 @@ use cutwater_protocol::{
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Publisher, RevisionId, Shard, SourceId, ViewId};
 
+pub(super) use self::acknowledge::{Ack, AckTarget};
 use self::{behind::BehindState, reader::Reader};
 use super::{
-    Ack, Reading, RequestId, Shared, Watch, WatchStart,
+    Reading, RequestId, Shared, Watch, WatchStart,
     evaluators::{Evaluators, FailoverReason, SubscriptionHandle},
 };
-use crate::{Cursor, Refusal};
+use crate::Refusal;
 
 /// How long a watch may take to open, and so how long it waits for `at_least`.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -75,8 +78,8 @@ pub(super) enum Progress {
 pub(super) enum WatchEnd {
     /// It was for an answer, and the client has all of that.
     Answered,
-    /// It was for an acknowledgement, which may go to the registry with this cut.
-    Checked(Cut, Ack),
+    /// It was for an acknowledgement, which may go to the registry as this.
+    Checked(Box<log::Request>),
     Refused(Refusal),
 }
 
@@ -92,8 +95,8 @@ enum Stage {
     /// It asks the cut log for its tip, which shows whether the gateway's history is still the present one, and so
     /// that of these queries.
     Confirming(Vec<Option<Query>>),
-    /// It is to catch up, and asks the cut log to hold the floor.
-    Holding,
+    /// It is to catch up, and asks the cut log to hold the floor: where that is due, and then perhaps at a released cut.
+    Holding { is_at_released: bool },
     /// It waits for the cuts to reach that tip, its queries and its `at_least`.
     Resolved,
     /// Without a handle, it has waited since then for a copy to answer.
@@ -110,6 +113,8 @@ pub(super) struct WatchState {
     stage: Stage,
     /// If it reads a named subscription.
     reader: Option<Box<Reader>>,
+    /// If it only checks an acknowledgement.
+    ack: Option<Box<Ack>>,
     /// If it is partial.
     behind: Option<Box<BehindState>>,
     /// From the lookup: the queries' ids, and the views that they read.
@@ -141,8 +146,8 @@ pub(super) struct WatchState {
     pub(super) opened: bool,
     /// Whether the client has part of an event.
     is_within_event: bool,
-    /// Whether the client has been told of a gap since its last event.
-    is_suspended: bool,
+    /// The first cut of a gap that the client has been told of since its last event.
+    waits_since: Option<Cut>,
     /// When the client asked.
     pub(super) began: Instant,
     /// When the client last had an event, or else when it asked.
@@ -155,9 +160,16 @@ impl WatchState {
     pub(super) fn new(context: &mut Context, request_id: RequestId, request: Watch, reading: Option<Reading>) -> Self {
         let reader = reading.map(|reading| Box::new(Reader::new(&request.tenant, reading, context.io.now())));
         reader.iter().for_each(|reader| context.shared.subscription_changes.add(reader.name.clone(), request_id));
+        let mut watch = WatchState { reader, ..WatchState::unstarted(context, request_id, request) };
+        watch.look_up(context);
+        watch
+    }
+
+    fn unstarted(context: &Context, request_id: RequestId, request: Watch) -> Self {
         let start = if matches!(request.begin, WatchStart::Answer { .. }) { Start::Answer } else { Start::Snapshot };
-        let mut watch = WatchState {
-            reader,
+        WatchState {
+            reader: None,
+            ack: None,
             behind: (request.partial_ok && request.tenant == Shard::OPERATOR)
                 .then(|| BehindState::new(Default::default())),
             request_id,
@@ -178,34 +190,11 @@ impl WatchState {
             has_timer: false,
             opened: false,
             is_within_event: false,
-            is_suspended: false,
+            waits_since: None,
             began: context.io.now(),
             last_event: context.io.now(),
             last_advance: context.io.now(),
-        };
-        watch.look_up(context);
-        watch
-    }
-
-    /// One that only checks the cursor of an acknowledgement.
-    pub(super) fn for_ack(
-        context: &mut Context,
-        request_id: RequestId,
-        Ack { tenant, queries, .. }: Ack,
-        cursor: Cursor,
-    ) -> Self {
-        let begin = WatchStart::After(cursor);
-        let request = Watch {
-            tenant,
-            queries,
-            begin,
-            stale_ok: true,
-            partial_ok: false,
-            notices: false,
-            progress: Duration::MAX,
-            window: 0,
-        };
-        WatchState { start: Start::Check(Cut(0)), ..WatchState::new(context, request_id, request, None) }
+        }
     }
 
     pub(super) fn receive(&mut self, reply: watch::Reply, evaluators: &Evaluators) {
@@ -267,12 +256,7 @@ impl WatchState {
             self.stage = Stage::Resolved;
         }
         if let Stage::Resolved = self.stage {
-            if self.reader.is_some() {
-                self.locate(&context.shared.cuts)?;
-            } else if self.ids.is_empty() {
-                return Err(self.checked());
-            }
-            position = self.subscribe(context).err();
+            position = self.go_on(context)?;
         }
         let opening = if self.opened { Instant::NEVER } else { self.last_event + OPEN_TIMEOUT };
         let deadline = opening.min(match self.stage {
@@ -314,13 +298,19 @@ impl WatchState {
         Ok(Wait { position, deadline: deadline.min(next_lookup) })
     }
 
-    fn checked(&self) -> WatchEnd {
-        let (Start::Check(cut), Watch { tenant, queries, begin: WatchStart::After(cursor), .. }) =
-            (self.start, self.request.clone())
-        else {
-            panic!("only an acknowledgement's cursor is checked")
-        };
-        WatchEnd::Checked(cut, Ack { tenant, queries, behind: cursor.behind() })
+    /// Goes on from [`Stage::Resolved`], or returns the position that the cuts have yet to reach.
+    fn go_on(&mut self, context: &mut Context) -> Result<Option<LogPosition>, WatchEnd> {
+        if let Start::Check(cut) = self.start {
+            if !context.shared.cuts.has_reached(cut) {
+                return Ok(Some((Publisher::Cuts, cut.0)));
+            }
+            self.begin_check(context.shared, cut)?;
+        } else if self.reader.is_some()
+            && let Err(refusal) = self.locate(&context.shared.cuts)
+        {
+            return if self.fall_back(context) { Ok(None) } else { Err(refusal.into()) };
+        }
+        Ok(self.subscribe(context).err())
     }
 
     fn at_least(&self) -> &[(SourceId, Position)] {

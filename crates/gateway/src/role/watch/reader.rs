@@ -12,15 +12,12 @@
 //!
 //! A span ends early where the diffs of a failed query do. The reader waits there, and its next event is merged across the rest.
 
-use std::{collections::BTreeSet, ops::ControlFlow, time::Duration};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc, time::Duration};
 
 use cutwater_api::Waiting;
 use cutwater_protocol::{
-    Cut, Position, QueryId, log,
-    log::{
-        Tip,
-        subscriptions::{Action, Member, Question, Record, SubscriptionName},
-    },
+    Cut, Position, QueryId,
+    log::subscriptions::{Action, Member, Record, SubscriptionName, Summary},
     watch,
     watch::{EndReason, PieceKind, Span, Start},
 };
@@ -29,28 +26,33 @@ use cutwater_topology::{Publisher, ViewId};
 
 use super::{Context, LogPosition, Stage, WatchState, ending};
 use crate::{
-    Refusal,
-    role::{QueryChange, Reading, Reply, calls, calls::Purpose, cuts::Cuts},
+    QuotaShare, Refusal,
+    role::{QueryChange, Reading, Reply, RequestId, calls, calls::Purpose, cuts::Cuts},
 };
 
 /// A lease is renewed so many times within its duration.
 const RENEWALS: u32 = 3;
 /// How long a reader waits for the registry to show why an evaluator has ended one of its queries, before it asks that again.
 const RETRY: Duration = Duration::from_secs(1);
+/// A stream counts as at least this fraction of the queries that its reader remembers, with those that were taken out.
+const REMEMBERED_PER_WATCHED: usize = 4;
+/// The floor is held at a released cut only until it is overdue by so many retentions. A reader may come back for it without end.
+const RELEASED_RETENTIONS: u32 = 2;
 
 pub(super) struct Reader {
     pub(super) name: SubscriptionName,
     lease: Option<u64>,
     /// If the gateway renews the lease: its duration, and when.
     renewal: Option<(Duration, Instant)>,
-    record: Option<Box<Record>>,
+    watched: Option<QuotaShare>,
+    record: Option<Arc<Record>>,
     /// The last position at which the subscription is known to have changed.
     noticed: Position,
     is_looking_up: bool,
     /// Whether the span was planned from an earlier record.
     needs_review: bool,
     /// Whether the next two have yet to be found.
-    needs_locating: bool,
+    pub(super) needs_locating: bool,
     /// The queries that the client has, and a position of their span.
     pub(super) has: Vec<(QueryId, String)>,
     has_at: Position,
@@ -86,11 +88,12 @@ enum Obstacle {
 }
 
 impl Reader {
-    pub(super) fn new(tenant: &str, Reading { name, lease, renews }: Reading, now: Instant) -> Self {
+    pub(super) fn new(tenant: &str, Reading { name, lease, renews, watched }: Reading, now: Instant) -> Self {
         Reader {
             name: (tenant.to_owned(), name),
             lease,
             renewal: renews.map(|lasts| (lasts, now + lasts / RENEWALS)),
+            watched,
             record: None,
             noticed: Position(0),
             is_looking_up: false,
@@ -108,13 +111,23 @@ impl Reader {
         }
     }
 
-    pub(super) fn lookup(&mut self) -> log::Request {
+    pub(super) fn look_up(&mut self, context: &mut Context, request_id: RequestId) {
         self.is_looking_up = true;
-        log::Request::Subscriptions(Question::Lookup(self.name.clone()))
+        context.shared.subscription_lookups.ask(&self.name, request_id);
     }
 
     fn record(&self) -> &Record {
         self.record.as_ref().expect("a reader begins with its lookup")
+    }
+
+    /// Takes up again what it has passed over for lack of diffs, as an evaluator recomputes the answers at a released cut.
+    fn return_to_released(&mut self, cuts: &Cuts, after: Option<Cut>) {
+        let is_ahead = |&(epoch, cut): &_| epoch == cuts.epoch() && after.is_some_and(|after| after < cut);
+        let Some((_, cut)) = self.record().summary.released.filter(is_ahead) else { return };
+        self.exhausted.clear();
+        if cuts.follower.at(cut).is_some_and(|vector| vector.registry() < self.position) {
+            self.position = self.has_at;
+        }
     }
 
     /// For a client that is at the cut `after`, or else wants a snapshot.
@@ -183,6 +196,18 @@ impl WatchState {
         Some(&self.reader.as_ref()?.name)
     }
 
+    pub(super) fn summary(&self) -> Option<&Summary> {
+        Some(&self.reader.as_ref()?.record().summary)
+    }
+
+    /// The cut that its subscription has released, if the client has yet to come there and the floor is `due` not far beyond it.
+    pub(super) fn released_before(&self, due: Cut, retention: Duration, cuts: &Cuts) -> Option<Cut> {
+        let (_, cut) = self.summary()?.released.filter(|&(epoch, _)| epoch == cuts.epoch())?;
+        let overdue = Duration::from_millis(cuts.follower.at(due)?.time.saturating_sub(cuts.follower.at(cut)?.time));
+        let is_kept = (cuts.follower.floor()..due).contains(&cut) && overdue <= retention * RELEASED_RETENTIONS;
+        (is_kept && self.after() < Some(cut)).then_some(cut)
+    }
+
     fn reader(&mut self) -> &mut Reader {
         self.reader.as_mut().expect("the watch of a subscription")
     }
@@ -192,7 +217,20 @@ impl WatchState {
     }
 
     /// Takes the reply to any of its lookups.
-    pub(super) fn on_record(&mut self, record: Box<Record>) -> Result<(), Refusal> {
+    pub(in crate::role) fn on_record(&mut self, context: &mut Context, record: Arc<Record>) -> Result<(), Refusal> {
+        let released = self.reader().record.as_ref().map(|known| known.summary.released);
+        self.take_record(record)?;
+        let (after, reader) = (self.after(), self.reader());
+        if released.is_some_and(|released| released != reader.record().summary.released) {
+            reader.return_to_released(&context.shared.cuts, after);
+        }
+        if let Stage::LookingUp = self.stage {
+            self.confirm(context, Vec::new());
+        }
+        Ok(())
+    }
+
+    fn take_record(&mut self, record: Arc<Record>) -> Result<(), Refusal> {
         let reader = self.reader();
         reader.is_looking_up = false;
         match &reader.record {
@@ -203,32 +241,12 @@ impl WatchState {
         if reader.lease.map_or(record.summary.is_leased, |own| record.summary.lease != Some(own)) {
             return Err(calls::leased());
         }
+        if let Some(watched) = &reader.watched {
+            let remembered = record.members.len().max(reader.has.len());
+            watched.resize(record.members_at(record.read_at).count().max(remembered / REMEMBERED_PER_WATCHED))?;
+        }
         (reader.record, reader.needs_review) = (Some(record), true);
         Ok(())
-    }
-
-    /// Settles where the watch starts. Returns the acknowledged cut.
-    pub(super) fn find_start(&mut self, cuts: &Cuts, tip: &Tip) -> Result<Option<Cut>, Refusal> {
-        let acked = self.reader().record().summary.acked;
-        let is_forgotten = |cut: &Cut| *cut < cuts.follower.floor() && cuts.follower.at(*cut).is_none();
-        let present = acked.filter(|acked| acked.cursor.0 == tip.epoch);
-        if !self.opened
-            && let Some((cut, acked)) = self.after().filter(is_forgotten).zip(present)
-        {
-            if (acked.unchanged_since..=acked.cursor.1).contains(&cut) {
-                self.start_after(acked.cursor.1, acked.behind[1])?;
-            } else {
-                self.fell_back_from = Some(cut);
-            }
-        }
-        self.use_acked(
-            cuts,
-            tip,
-            acked.map(|acked| acked.cursor),
-            acked.map(|acked| acked.behind[1]).unwrap_or_default(),
-        )?;
-        self.reader().needs_locating = !self.opened;
-        Ok(present.map(|acked| acked.cursor.1))
     }
 
     /// Finds which queries the client has, once the gateway has the tip. Until then it may have yet to hear of the client's cut.
@@ -238,17 +256,20 @@ impl WatchState {
         }
         let (after, reader) = (self.after(), self.reader());
         let record = reader.record();
-        let position = match (after, record.summary.acked.filter(|acked| acked.cursor.0 == cuts.epoch())) {
-            (None, _) => record.changed,
-            (Some(cut), Some(acked)) if cut == acked.cursor.1 => acked.position,
-            (Some(cut), _) => match cuts.follower.at(cut).map(|vector| vector.registry()) {
-                Some(position) if position >= record.complete_from => position,
-                Some(position) if position < record.summary.created.0 => {
-                    return Err(ending::gone("the cursor is older than the subscription"));
-                }
-                _ => return Err(ending::beyond_retention()),
-            },
-        };
+        let acked = record.summary.acked.map(|acked| acked.cursor);
+        let needs_record = |cut| acked == Some((cuts.epoch(), cut)) || cuts.follower.at(cut).is_none();
+        let position =
+            match (after, after.and_then(|cut| record.position_at(cuts.epoch(), cut).filter(|_| needs_record(cut)))) {
+                (None, _) => record.changed,
+                (Some(_), Some(position)) => position,
+                (Some(cut), _) => match cuts.follower.at(cut).map(|vector| vector.registry()) {
+                    Some(position) if position >= record.complete_from => position,
+                    Some(position) if position < record.summary.created.0 => {
+                        return Err(ending::gone("the cursor is older than the subscription"));
+                    }
+                    _ => return Err(ending::beyond_retention()),
+                },
+            };
         let has = record.members_at(position).filter(|_| after.is_some());
         (reader.has, reader.position) = (has.map(|member| (member.id, member.name.clone())).collect(), position);
         reader.has_at = position;

@@ -99,6 +99,7 @@ impl Group {
         self.resign_if(disk_has_stalled);
         self.resign_if_stopping();
         self.tick_handover(peers);
+        self.ask_to_keep_snapshot(peers);
         self.expire_snapshot_in_flight();
     }
 
@@ -167,13 +168,6 @@ impl Group {
             self.step(self.local(MessageType::MsgHup));
         } else if let Some((request, _)) = self.early_pre_vote.take() {
             self.on_pre_vote(request);
-        }
-    }
-
-    /// Campaigns at the next tick, unless there is a leader or an election. In a [pair](crate::consensus::pair) there is no third to wait for.
-    pub(super) fn campaign_soon(&mut self) {
-        if !self.knows_leader() && self.raft.state != StateRole::Candidate {
-            self.raft.election_elapsed = self.raft.randomized_election_timeout();
         }
     }
 

@@ -83,6 +83,7 @@ pub(crate) struct Group {
     abandoned: Option<Loading>,
     /// The ticks for which the snapshot still counts as being fetched by a follower.
     snapshot_in_flight_ticks: u32,
+    catch_up: snapshots::CatchUp,
     /// The commit index in the leader's latest append.
     leader_commit: u64,
     preference: Preference,
@@ -158,6 +159,7 @@ impl Group {
             transfer: None,
             abandoned: None,
             snapshot_in_flight_ticks: 0,
+            catch_up: Default::default(),
             leader_commit: 0,
             preference: Preference::new(Members::FIRST),
             avoided: None,
@@ -212,12 +214,6 @@ impl Group {
     /// Whether it is recovering, knows its target, and is being sent the entries up to there.
     pub(crate) fn is_catching_up(&self) -> bool {
         self.recovery.as_ref().is_some_and(|recovery| recovery.target().is_some())
-    }
-
-    /// Once it has recovered: how far another log must come to have all that this replica has acknowledged, and the last term that it has voted in.
-    pub(crate) fn promised(&self) -> Option<EntryId> {
-        let voted = EntryId { term: self.raft.term, index: 0 };
-        (!self.is_recovering()).then(|| self.end_to_recover(false).max(voted))
     }
 
     /// Whether the log has an entry that a cut names. If so, it is committed up to there, whatever the leader has said.
@@ -306,28 +302,19 @@ impl Group {
         match message {
             PeerMessage::Raft(bytes) => {
                 let message = Message::parse_from_carllerche_bytes(&bytes).map_err(Fatal::malformed::<Message>)?;
-                if (message.entries.is_empty() || !wal.is_full()) && !peers.excludes(node) {
+                if message.entries.is_empty() || !wal.is_full() {
                     self.receive(io, message, peers)?;
                 }
             }
             PeerMessage::RecoveryRequest => {
                 let end = self.end_to_recover(wal.is_slow(io.now()));
                 self.send_to(peers, from, PeerMessage::RecoveryState { term: self.raft.term, end });
-                if peers.partner() == Some(node) && !self.is_recovering() {
-                    self.campaign_soon();
-                }
             }
             PeerMessage::RecoveryState { term, end } => {
                 if self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, end))
                     && term >= self.raft.term
                 {
                     self.enter_term_as_voted(term);
-                }
-                if let Some(recovery) = self.recovery.as_mut().filter(|_| peers.answers_for_both(node, self.log)) {
-                    recovery.rely_on(from);
-                    if self.store().end() > end {
-                        self.campaign_soon();
-                    }
                 }
             }
             PeerMessage::ReadyToVote => self.peer_is_ready = self.raft.election_timeout(),
@@ -342,6 +329,7 @@ impl Group {
                     self.withdraw_offer(from, |offered| offered == index);
                 }
             }
+            PeerMessage::KeepSnapshot { index } => self.keep_snapshot(index),
             PeerMessage::SnapshotChunk { index, chunk } => {
                 if let Some(transfer) = &mut self.transfer
                     && transfer.receive(io, from, index, &chunk)?
@@ -472,7 +460,7 @@ impl Group {
         if message.msg_type == MessageType::MsgSnapshot {
             self.snapshot_in_flight_ticks = SNAPSHOT_TIMEOUT_TICKS;
         }
-        if self.shut_out() != Some(message.to) && !peers.excludes(self.members.node(message.to)) {
+        if self.shut_out() != Some(message.to) {
             let bytes = message.write_to_bytes().expect("every message can be encoded");
             self.send_to(peers, message.to, PeerMessage::Raft(bytes.into()));
         }

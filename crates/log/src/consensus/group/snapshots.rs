@@ -2,6 +2,9 @@
 //!
 //! A replica fetches one snapshot at a time. Its own log stays as it is until all of that is durable. A transfer that is
 //! abandoned counts until its sync has ended, or a disk that hangs would be filled with one snapshot after another.
+//!
+//! The leader compacts nothing while its snapshot is fetched, nor while the follower then asks it not to: until that has loaded it and
+//! got the entries since. One whose disk hangs must not fill the leader's, so it asks for a limited time, which doubles with each snapshot.
 
 use std::io;
 
@@ -11,13 +14,55 @@ use raft::{
     prelude::{Message, MessageType},
 };
 
-use super::Group;
+use super::{Group, SNAPSHOT_TIMEOUT_TICKS};
 use crate::{
-    consensus::{Members, Peers, transfer::Transfer},
+    consensus::{
+        Members, PeerMessage, Peers,
+        transfer::{Transfer, offered_index},
+    },
     machine::State,
 };
 
+/// For how long a follower may ask for its first snapshot to be kept.
+const FIRST_CATCH_UP_TICKS: u32 = 300;
+
+/// A follower's way from the last chunk of a snapshot to the end of the log.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The sender of the snapshot, and its index.
+    snapshot: (u64, u64),
+    ticks: u32,
+    allowed_ticks: u32,
+}
+
 impl Group {
+    /// Whether it is too far behind for entries, and is fetching or loading a snapshot.
+    pub(crate) fn needs_snapshot(&self) -> bool {
+        self.abandoned.is_some() || self.transfer.as_ref().is_some_and(|it| offered_index(&it.offer) > self.committed())
+    }
+
+    pub(super) fn ask_to_keep_snapshot(&mut self, peers: &mut Peers) {
+        let loading = self.transfer.as_ref().filter(|transfer| transfer.loading.is_some());
+        let loading = loading.map(|transfer| (transfer.offer.from, offered_index(&transfer.offer)));
+        if let Some(snapshot) = loading.filter(|&it| it != self.catch_up.snapshot) {
+            let allowed_ticks = self.catch_up.allowed_ticks.saturating_mul(2).max(FIRST_CATCH_UP_TICKS);
+            self.catch_up = CatchUp { snapshot, ticks: 0, allowed_ticks };
+        }
+        let CatchUp { snapshot: (sender, index), ticks, allowed_ticks } = self.catch_up;
+        if ticks < allowed_ticks {
+            self.catch_up.ticks += 1;
+            if loading.is_some() || self.raft.raft_log.last_index() < self.leader_commit {
+                self.send_to(peers, sender, PeerMessage::KeepSnapshot { index });
+            }
+        }
+    }
+
+    pub(super) fn keep_snapshot(&mut self, index: u64) {
+        if self.store().base().index == index {
+            self.snapshot_in_flight_ticks = SNAPSHOT_TIMEOUT_TICKS;
+        }
+    }
+
     /// Whether another replica is fetching the snapshot, or has just done so and needs the entries after it.
     pub(crate) fn has_snapshot_in_flight(&self) -> bool {
         self.snapshot_in_flight_ticks > 0
@@ -67,11 +112,14 @@ impl Group {
         self.abandoned.is_some()
     }
 
-    pub(super) fn fetch(&self, peers: &mut Peers) {
+    /// Asks for the next chunk, or after the last for time.
+    pub(super) fn fetch(&mut self, peers: &mut Peers) {
         if let Some(transfer) = &self.transfer
             && let Some(request) = transfer.request()
         {
             self.send_to(peers, transfer.offer.from, request);
+        } else {
+            self.ask_to_keep_snapshot(peers);
         }
     }
 

@@ -10,6 +10,13 @@ impl Group {
         self.is_stopping = true;
     }
 
+    /// Turns to this replica, if it leads and no transfer is under way.
+    pub(crate) fn resign_to(&mut self, node: cutwater_runtime::NodeId) {
+        if let Some(from) = self.members.id(node).filter(|_| self.takes_proposals()) {
+            self.step(Message { from, ..self.local(MessageType::MsgTransferLeader) });
+        }
+    }
+
     /// Turns to the follower that has most, unless a transfer is under way. Raft gives that up after an election's timeout.
     pub(super) fn resign_if_stopping(&mut self) {
         if !self.is_stopping || !self.takes_proposals() {

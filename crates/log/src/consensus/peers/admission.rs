@@ -15,17 +15,16 @@ use std::{
     time::Duration,
 };
 
-use cutwater_protocol::{ClusterId, History, LogEnd};
-use cutwater_runtime::{Address, AddressBook, Fatal, Instant, Io, Link, NodeId};
+use cutwater_protocol::{ClusterId, ConfirmedWrite, History, LogEnd};
+use cutwater_runtime::{Address, AddressBook, Fatal, Incarnation, Instant, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::phase::Phase;
 use super::{Envelope, Peer, Peers};
 use crate::consensus::{
-    Seal,
+    Seal, Witness,
     identity::{Heard, Identity},
-    pair::{Pair, Stance},
     roll_call::{Answer, Holdings, Loss, Stage, Testimony},
     tenure::{Tenure, Tenures},
 };
@@ -52,20 +51,24 @@ pub(crate) struct Standing {
     stage: Stage,
     /// That of its process, once it has one. The hello of a dialer has none.
     tenure: Option<Tenure>,
+    /// Whether that is the first since its move.
+    has_first_tenure: bool,
     /// The latest that its folder knows of its own seat.
     last_tenure: Option<Tenure>,
     /// Those that it knows of its mates.
     known: Tenures,
-    /// The one on its disk.
-    pair: Option<Pair>,
+    /// The mates that it has heard to have branches in their folders, before any was taken.
+    branched: BTreeMap<NodeId, Incarnation>,
     /// For a server that cannot be admitted before it has found those that have moved.
     moved: AddressBook,
     /// Whether it hears another process in the peer's seat.
     has_other: bool,
-    /// On an admitted link this has only the branches, and the next two are empty.
+    /// On an admitted link this has only the branches, and the next three are empty.
     history: History,
     holdings: Holdings,
     testimony: Testimony,
+    /// The [writes](crate::consensus::confirmed) that it has heard of, each with its witness.
+    confirmed: Vec<(Witness, ConfirmedWrite)>,
     /// One that it has found. A server of the cut log also passes on that of another set.
     loss: Option<Loss>,
 }
@@ -80,14 +83,11 @@ pub(super) struct Greeted {
     told: Option<Standing>,
     /// How many standings in a row have said that another process has this one's seat.
     turned_away: u32,
-    /// A mate's latest, and the latest that it was sent.
-    pub(super) stance: Option<Stance>,
-    pub(super) told_stance: Option<Stance>,
 }
 
 impl Greeted {
     pub(super) fn new(link: Link, address: Address, standing: Standing) -> Self {
-        Greeted { link, address, standing, told: None, turned_away: 0, stance: None, told_stance: None }
+        Greeted { link, address, standing, told: None, turned_away: 0 }
     }
 
     pub(super) fn on_standing(&mut self, standing: Standing) {
@@ -112,9 +112,10 @@ impl Greeted {
             damaged,
             incarnation: self.address.incarnation,
             stage,
+            has_first_tenure: self.standing.has_first_tenure,
+            branched: &self.standing.branched,
             last_tenure,
             known,
-            pair: self.standing.pair,
             history,
             holdings,
             testimony,
@@ -142,6 +143,16 @@ impl Peers {
     /// Its branches, and how far it has come.
     pub(crate) fn history(&self) -> &History {
         &self.own.history
+    }
+
+    /// Whether its branches may have changed since the last call. The first says so.
+    pub(crate) fn take_branches_changed(&mut self) -> bool {
+        std::mem::take(&mut self.own.has_changed)
+    }
+
+    /// A witness knows of this write of this cluster.
+    pub(crate) fn hear_confirmed(&mut self, witness: &Witness, write: &ConfirmedWrite) {
+        self.confirmed.hear(witness, write, &self.own.history);
     }
 
     /// Whether most of the cut log's servers have been found to be of this one's cluster and history. Until then its logs may be
@@ -209,6 +220,8 @@ impl Peers {
         }
         if self.tenure().is_none() {
             self.sealer.check(&*io.disk())?;
+            self.confirmed.tick();
+            self.hosts.iter_mut().try_for_each(|hosts| hosts.tick(&*io.disk()))?;
         }
         let is_settled = self.has_caught_up() && self.peers.values().all(|peer| peer.pending.is_none());
         let is_news = self.own.mark_taken(&*io.disk())? || self.told_loss.as_ref() != self.loss_to_tell(io.now());
@@ -267,21 +280,24 @@ impl Peers {
     pub(super) fn standing(&self, peer: NodeId) -> Standing {
         let mut testimony = self.testimony.clone();
         let concerns = |servers: &Vec<NodeId>| self.peers[&peer].holds_cuts || servers.contains(&peer);
-        testimony.heads.retain(|log, _| self.servers.get(log).is_some_and(concerns));
+        let is_wanted = |log: &Publisher| self.servers.get(log).is_some_and(concerns);
+        testimony.heads.retain(|log, _| is_wanted(log));
         Standing {
             identity: self.identity.clone(),
             seal: self.sealer.seal,
             tenure: self.tenure(),
             damaged: self.damaged.clone(),
             stage: self.stage(),
+            has_first_tenure: self.has_first_tenure,
+            branched: self.own.branched.clone(),
             last_tenure: self.own.last_tenure,
             known: self.tenures.clone(),
-            pair: self.pairing.pair(),
             moved: self.fence.moved().clone(),
             has_other: false,
             history: self.own.for_peer(peer),
             holdings: self.holdings,
             testimony,
+            confirmed: self.confirmed.iter().filter(|(_, write)| is_wanted(&write.log)).cloned().collect(),
             loss: self.told_loss.clone(),
         }
     }
@@ -337,9 +353,13 @@ impl Peers {
                 if is_with {
                     self.own.learn(&*io.disk(), &standing.history)?;
                     addresses.learn(node, &greeted.address);
+                    standing.confirmed.iter().for_each(|(by, it)| self.confirmed.hear(by, it, &self.own.history));
                 }
                 if is_with || self.identity.cluster.is_none() {
                     standing.moved.iter().for_each(|(node, address)| io.set_address(node, address));
+                }
+                if let Some(tenure) = standing.tenure.filter(|_| is_with && peer.is_mate) {
+                    self.own.note_branched(&*io.disk(), node, tenure.incarnation)?;
                 }
                 let said = |seat| if seat == node { standing.tenure } else { standing.known.of(seat) };
                 succeeded.extend(mates.iter().filter(|&&seat| is_with && self.tenures.learn(seat, said(seat))));
@@ -376,7 +396,6 @@ impl Peers {
         peer.send(&Envelope::Moved(self.fence.moved().clone()));
         if peer.is_mate {
             peer.send(&Envelope::Saved(self.tenures_file.durable().clone()));
-            peer.tell_stance(self.pairing.stance_for(node));
         }
         self.newly_admitted.push(node);
     }
@@ -389,8 +408,8 @@ impl Peers {
         }
         let pending = Standing { has_other: peer.holds_its_seat(io.now()), ..self.standing(node) };
         let history = History { branches: pending.history.branches.clone(), ..History::default() };
-        let (holdings, testimony) = Default::default();
-        let admitted = Standing { has_other: false, history, holdings, testimony, ..pending.clone() };
+        let (holdings, testimony, confirmed) = Default::default();
+        let admitted = Standing { has_other: false, history, holdings, testimony, confirmed, ..pending.clone() };
         let peer = self.peers.get_mut(&node).expect("a peer");
         for (greeted, standing) in [(&mut peer.admitted, admitted), (&mut peer.pending, pending)] {
             if let Some(greeted) = greeted.as_mut().filter(|it| it.told.as_ref() != Some(&standing)) {

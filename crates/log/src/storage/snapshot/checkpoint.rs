@@ -15,7 +15,9 @@ use crate::{
 };
 
 pub(crate) const KIND: &str = "checkpoint";
-const ANCHORS_PER_PAGE: usize = 1 << 15;
+const ANCHORS_PER_PAGE: usize = if cutwater_runtime::IS_CRAMPED { 2 } else { 1 << 15 };
+/// That of version 0.6.0, the only one that has written oversized segments.
+const FORMAT_OF_OVERSIZED_SEGMENTS: u32 = 10;
 
 /// A checkpoint's file, which is not kept open.
 pub(crate) struct Checkpoint {
@@ -29,6 +31,8 @@ pub(crate) struct Checkpoint {
     pub(crate) row_bytes: u64,
     /// When it was taken, if this process took it.
     pub(crate) taken: Option<Instant>,
+    /// Whether it has an oversized segment, and so may have rows that a replay of its entries would delete.
+    pub(in crate::storage) is_suspect: bool,
 }
 
 fn draft_name(files: &LogFiles) -> String {
@@ -63,7 +67,7 @@ impl Checkpoint {
         Checkpoint::describe(&Snapshot { name, ..draft })
     }
 
-    /// Those on the disk, in order. Only their first pages are read.
+    /// Those on the disk, in order. None of their rows are read.
     pub(in crate::storage) fn recover_all(files: &LogFiles) -> io::Result<Vec<Checkpoint>> {
         let mut found = Vec::new();
         for name in files.list(KIND)? {
@@ -80,7 +84,7 @@ impl Checkpoint {
 
     fn describe(file @ Snapshot { files, name, .. }: &Snapshot) -> io::Result<Checkpoint> {
         let mut records = file.records_from(0);
-        let (Page::Begin(.., outline), Page::Manifest(Manifest { published, row_files })) =
+        let (Page::Begin(_, format, outline), Page::Manifest(Manifest { published, row_files })) =
             (Page::decode(name, &records.next()?)?, Page::decode(name, &records.next()?)?)
         else {
             return Err(unreadable(name, "it has no manifest"));
@@ -95,6 +99,7 @@ impl Checkpoint {
             size: file.size(),
             row_bytes: outline.rows.bytes,
             taken: None,
+            is_suspect: format == FORMAT_OF_OVERSIZED_SEGMENTS && file.has_oversized_segment()?,
         })
     }
 

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod pages;
+mod remains;
 #[cfg(test)]
 mod tests;
 mod unpaged;
@@ -24,14 +25,17 @@ pub(super) use self::checkpoint::KIND as CHECKPOINT_KIND;
 pub(crate) use self::{
     checkpoint::Checkpoint,
     pages::{Anchor, Assembler, Image, Loaded, Page},
+    remains::Remains,
     unpaged::read_unpaged,
 };
 use super::{LogFiles, RowFile, is_damage, malformed};
-use crate::heap::{Heap, RUN_BYTES, SEGMENT_BLOCKS, Segment};
+use crate::heap::{Heap, Hidden, RUN_BYTES, SavedSegment, Segment, Suspects};
 
 pub(super) const KIND: &str = "state";
 /// A file is synced after each so many bytes, since the write-ahead log's fsync waits behind whatever is being synced.
 const SYNC_BYTES: u64 = cutwater_runtime::mib(8) as u64;
+/// No segment has so many blocks, not even one that is oversized.
+const BLOCK_NUMBERS: u64 = 1 << 24;
 
 /// A state's file, open.
 #[derive(Clone)]
@@ -150,6 +154,27 @@ impl Snapshot {
         read
     }
 
+    /// The same for a replica that is to go on from it, which [notes](LogFiles::note_suspects) any suspect rows.
+    pub(crate) fn load(&self, heap: Heap) -> io::Result<Loaded> {
+        let loaded = self.read(Some(heap))?;
+        if let Some(table) = loaded.state.table().filter(|_| !loaded.suspects.is_empty()) {
+            self.files.note_suspects(&loaded.suspects, table)?;
+        }
+        Ok(loaded)
+    }
+
+    fn has_oversized_segment(&self) -> io::Result<bool> {
+        self.segments_among(self.records_from(0)).try_fold(false, |has, saved| Ok(has | saved?.is_oversized()))
+    }
+
+    fn segments_among(&self, mut records: Records<'_>) -> impl Iterator<Item = io::Result<SavedSegment>> {
+        let pages = std::iter::repeat_with(move || Page::decode(&self.name, &records.next()?));
+        pages.take_while(|page| !matches!(page, Ok(Page::End))).filter_map(|page| match page {
+            Ok(Page::Segment(saved)) => Some(Ok(saved)),
+            other => other.err().map(Err),
+        })
+    }
+
     fn read_records(&self, heap: Option<Heap>) -> io::Result<Loaded> {
         let mut records = self.records_from(0);
         let first = records.next()?;
@@ -179,24 +204,38 @@ impl Snapshot {
         }
         let (state, plain_size) = read_unpaged(&self.name, value, heap)?;
         self.known.get_or_init(|| Known { plain_size, row_files: Vec::new() });
-        Ok(Loaded { state, anchors: Vec::new() })
+        Ok(Loaded { state, anchors: Vec::new(), suspects: Suspects::default() })
     }
 
     /// A chunk's number is the offset of a record, and a block of the segment that this names.
     pub(crate) fn chunk(&self, number: u64) -> io::Result<SnapshotChunk> {
         let is_paged = Page::is_begin(&self.file.read(record::HEADER_BYTES as u64, 2)?);
-        let number_of = |offset: u64, block: usize| offset * SEGMENT_BLOCKS as u64 + block as u64;
-        let mut records = self.records_from(number / SEGMENT_BLOCKS as u64);
+        let number_of = |offset: u64, block: usize| {
+            assert!((block as u64) < BLOCK_NUMBERS, "a chunk's number would be one of another record");
+            offset.strict_mul(BLOCK_NUMBERS) + block as u64
+        };
+        let mut records = self.records_from(number / BLOCK_NUMBERS);
         loop {
             let (offset, bytes) = (records.offset, records.next()?);
             let next = (records.offset < self.size()).then(|| number_of(records.offset, 0));
             return Ok(match is_paged.then(|| Page::decode(&self.name, &bytes)).transpose()? {
-                None | Some(Page::Begin(..) | Page::State(_) | Page::Rows(_)) => SnapshotChunk { number, next, bytes },
+                None | Some(Page::Begin(..) | Page::State(_) | Page::Rows(_) | Page::Hidden(_)) => {
+                    SnapshotChunk { number, next, bytes }
+                }
                 Some(Page::End) => SnapshotChunk { number, next: None, bytes },
                 Some(Page::Segment(saved)) => {
-                    let run = Segment::open(&self.files, saved)?.run(number as usize % SEGMENT_BLOCKS, RUN_BYTES)?;
-                    let next = run.next.map(|block| number_of(offset, block)).or(next);
-                    SnapshotChunk { number, next, bytes: Page::rows(&run.records).encode() }
+                    let run = Segment::open(&self.files, saved)?.run((number % BLOCK_NUMBERS) as usize, RUN_BYTES)?;
+                    let (page, block) = if run.is_hidden() {
+                        let later =
+                            self.segments_among(records).take(run.reach()).map(|it| Segment::open(&self.files, it?));
+                        let mut hidden = Hidden::default();
+                        let block = hidden.add(&run, &later.collect::<io::Result<Vec<_>>>()?)?;
+                        (Page::hidden(&hidden), block)
+                    } else {
+                        (Page::rows(&run.records), run.next)
+                    };
+                    let next = block.map(|block| number_of(offset, block)).or(next);
+                    SnapshotChunk { number, next, bytes: page.encode() }
                 }
                 Some(_) => continue,
             });

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{check_format, whole};
 use crate::{
-    heap::{Contents, Frozen, Heap, RUN_BYTES, SavedSegment, Segment, digest_of},
+    heap::{Contents, Frozen, Heap, Hidden, Loader, RUN_BYTES, SavedSegment, Segment, Suspects, digest_of},
     machine::{Head, State},
     storage::{LogFiles, unreadable},
 };
@@ -42,6 +42,8 @@ pub(crate) enum Page {
     Manifest(Manifest),
     Segment(SavedSegment),
     Anchors(Vec<Anchor>),
+    /// Some [`Hidden`] rows, compressed. They come among the `Rows` of a snapshot that version 0.6.0 took at another replica.
+    Hidden(Bytes),
 }
 
 /// A source's position after the entry with some index.
@@ -67,7 +69,7 @@ pub(crate) struct Manifest {
 impl Outline {
     /// The size of the state when it is not compressed.
     pub(super) fn plain_size(&self) -> u64 {
-        self.state_bytes + self.rows.bytes
+        self.state_bytes.saturating_add(self.rows.bytes)
     }
 }
 
@@ -79,6 +81,10 @@ impl Page {
 
     pub(super) fn rows(records: &[u8]) -> Page {
         Page::Rows(lz4::compress_prepend_size(records).into())
+    }
+
+    pub(super) fn hidden(rows: &Hidden) -> Page {
+        Page::Hidden(lz4::compress_prepend_size(&rows.0).into())
     }
 
     pub(crate) fn encode(&self) -> Bytes {
@@ -123,6 +129,7 @@ pub(crate) struct Loaded {
     pub(crate) state: State,
     /// Those of a checkpoint.
     pub(crate) anchors: Vec<Anchor>,
+    pub(crate) suspects: Suspects,
 }
 
 /// Makes a state of the pages after the first.
@@ -131,15 +138,15 @@ pub(crate) struct Assembler {
     outline: Outline,
     state: Vec<u8>,
     /// Without one, rows are only checked.
-    heap: Option<Heap>,
-    /// That of the rows which were only checked, unless they were by their blocks' checksums.
+    heap: Option<Loader>,
+    /// That of the rows which were only checked, unless they were by the checksums of their blocks or pages.
     digest: Option<u64>,
     anchors: Vec<Anchor>,
 }
 
 impl Assembler {
-    pub(crate) fn new(what: &str, outline: Outline, mut heap: Option<Heap>) -> Assembler {
-        heap.iter_mut().for_each(|heap| heap.expect(&outline.rows));
+    pub(crate) fn new(what: &str, outline: Outline, heap: Option<Heap>) -> Assembler {
+        let heap = heap.map(|heap| Loader::new(heap, &outline.rows));
         Assembler { what: what.to_owned(), outline, state: Vec::new(), heap, digest: Some(0), anchors: Vec::new() }
     }
 
@@ -148,11 +155,13 @@ impl Assembler {
         let plain = |bytes: &[u8]| lz4::decompress_size_prepended(bytes).map_err(|why| unreadable(&self.what, why));
         match (page, files, &mut self.heap) {
             (Page::State(bytes), ..) => self.state.extend(plain(&bytes)?),
-            (Page::Rows(bytes), _, Some(heap)) => heap.load(&plain(&bytes)?)?,
+            (Page::Rows(bytes), _, Some(heap)) => heap.copy(&plain(&bytes)?)?,
             (Page::Rows(bytes), _, None) => {
                 let more = digest_of(&plain(&bytes)?);
                 self.digest = self.digest.map(|sum| sum.wrapping_add(more));
             }
+            (Page::Hidden(bytes), _, Some(heap)) => heap.add_hidden(Hidden(plain(&bytes)?)),
+            (Page::Hidden(_), _, None) => self.digest = None,
             (Page::Segment(saved), Some(files), Some(heap)) => heap.adopt(Segment::open(files, saved)?)?,
             (Page::Segment(saved), Some(files), None) => {
                 Segment::open(files, saved)?.check()?;
@@ -164,14 +173,21 @@ impl Assembler {
         Ok(())
     }
 
+    /// The state with the rows that it has been given, unless anything else is missing.
+    pub(super) fn finish_with_some_rows(self) -> Option<State> {
+        let is_whole = xxh3_64(&self.state) == self.outline.state_checksum;
+        Some(is_whole.then(|| decode::<State>(&self.state))?.ok()?.with_heap(self.heap?.into_heap()))
+    }
+
     pub(crate) fn finish(self) -> io::Result<Loaded> {
-        let digest = self.heap.as_ref().map(Heap::digest).or(self.digest);
-        if xxh3_64(&self.state) != self.outline.state_checksum
-            || digest.is_some_and(|it| it != self.outline.rows.digest)
-        {
+        let rows = match self.heap {
+            Some(heap) => heap.finish(self.outline.rows.digest)?,
+            None => self.digest.is_none_or(|it| it == self.outline.rows.digest).then(Default::default),
+        };
+        let Some((heap, suspects)) = rows.filter(|_| xxh3_64(&self.state) == self.outline.state_checksum) else {
             return Err(unreadable(&self.what, "its pages do not come to the checksum in the first"));
-        }
+        };
         let state: State = decode(&self.state).map_err(|why| unreadable(&self.what, why))?;
-        Ok(Loaded { state: state.with_heap(self.heap.unwrap_or_default()), anchors: self.anchors })
+        Ok(Loaded { state: state.with_heap(heap), anchors: self.anchors, suspects })
     }
 }

@@ -4,7 +4,11 @@
 //! failed program goes on changing them. So while anybody is behind, each event is worked out as a [`Combination`], which keeps their rows
 //! still. The first cut after a tenant's gap brings one merged diff, even an empty one.
 
-use std::io;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    task::Poll,
+};
 
 use cutwater_protocol::{
     Behind, BehindFrom, Cut, Partial, QueryId,
@@ -26,7 +30,9 @@ pub(super) struct PartialState {
     untold: Option<Box<BehindFrom>>,
     /// Until it has the rows, the read that any other watch would request.
     pub(super) wanted: Option<(Cut, ReadRequest)>,
-    /// Who is behind in those.
+    /// The cut of such a read if that has been released, so that the rows are to be of no later one.
+    pub(super) released: Option<Cut>,
+    /// Who is behind in those rows.
     coming: Box<BehindFrom>,
 }
 
@@ -66,9 +72,9 @@ impl Watch {
             Partial::Digest(digest, had) => {
                 let had = Vec::from_iter(had.iter().copied().filter(|&id| tenants.query(self.tenant, id).is_some()));
                 let past = tenants.past(self.tenant, &had);
-                match past.behind_at_cursor(cursor) {
+                match past.behind_at_cursor(cursor, *digest) {
                     _ if past.foremost.cut < cursor => return Err(Admission::Defer),
-                    Ok(behind) if behind.digest() == *digest => behind,
+                    Ok(behind) => behind,
                     Err(Lack::Unfetched(answer)) => return Err(Admission::Fetch(answer)),
                     _ if kept.is_empty() => Behind::default(),
                     _ => return Err(Admission::Reject(EndReason::Gone)),
@@ -153,7 +159,10 @@ impl Watch {
         let partial = self.partial.as_mut().expect("a partial watch");
         let (past, (requested, request)) =
             (tenants.past(self.tenant, &self.queries), partial.wanted.as_ref().expect("a read that is wanted"));
-        let first = self.queries.iter().map(|id| past.tenant.queries[id].since).fold(*requested, Cut::max);
+        let kept_from = self.queries.iter().map(|id| past.tenant.queries[id].since).fold(*requested, Cut::max);
+        let is_exact =
+            partial.released == Some(*requested) && self.queries.iter().all(|&id| past.has_answer(id, *requested));
+        let first = if is_exact { *requested } else { kept_from };
         if reached < first.max(tenants.history.start) {
             return Ok(Next::AwaitCut(first.max(tenants.history.start)));
         }
@@ -176,13 +185,13 @@ impl Watch {
         partial.coming = past.describe(cut, past.behind_at(cut));
         let combination = |(index, &id): (usize, &QueryId)| {
             let versions = ((index < kept).then_some((after, &partial.behind)), (cut, &partial.coming.behind));
-            let combination = past.combination(id, versions, &tenants.history)?;
+            let combination = past.combination(id, versions, &tenants.history).map_err(|lack| (index, lack))?;
             Ok(less.get(index).cloned().into_iter().fold(combination, Combination::less))
         };
         let mut combinations: Vec<_> = match self.queries.iter().enumerate().map(combination).collect() {
             Ok(combinations) => combinations,
-            Err(Lack::Gone) => return Ok(Next::Ended(EndReason::Gone)),
-            Err(Lack::Unfetched(answer)) => {
+            Err((index, Lack::Gone)) => return Ok(self.end_for_lack_of(index, tenants)),
+            Err((_, Lack::Unfetched(answer))) => {
                 tenants.fetch_all(&self.queries, answer);
                 return Ok(Next::Nothing);
             }
@@ -192,9 +201,12 @@ impl Watch {
             let query = &past.tenant.queries[id];
             let answer = failed.iter().find(|(failed, _)| failed == id).map(|(_, answer)| &**answer);
             query.last_answered.zip(answer).into_iter().for_each(|last| combination.rebase_on(last, &tenants.history));
-            if query.failure.is_some() && combination.answers().next().is_some() {
-                return Ok(Next::Ended(EndReason::Gone));
-            }
+        }
+        match self.recompute(&mut combinations, tenants) {
+            Poll::Pending => return Ok(Next::AwaitCut(reached.next())),
+            Poll::Ready(Err(_)) if self.partial().released.take().is_some() => return Ok(Next::Again),
+            Poll::Ready(Err(index)) => return Ok(self.end_for_lack_of(index, tenants)),
+            Poll::Ready(Ok(())) => {}
         }
         // A task for each small diff would make the watch slower than its tenant, which takes many cuts in one.
         if combinations.iter().map(Combination::size).sum::<usize>() > PIECE_BYTES
@@ -208,5 +220,39 @@ impl Watch {
         }
         self.receive(cut, parts);
         Ok(Next::Again)
+    }
+
+    /// Supplies the answers that no task can give: those of failed queries, and those at trimmed cuts. An error is a query's index.
+    fn recompute(&self, combinations: &mut [Combination], tenants: &mut Tenants) -> Poll<Result<(), usize>> {
+        // Queries are evaluated together if they lack the same tenants.
+        let (past, mut groups) = (tenants.past(self.tenant, &self.queries), BTreeMap::<_, BTreeSet<usize>>::new());
+        for (index, (id, combination)) in self.queries.iter().zip(&*combinations).enumerate() {
+            let query = &past.tenant.queries[id];
+            for cut in combination.answers().filter(|&cut| cut < query.since || query.failure.is_some()) {
+                // A fork has served that cut, and the recomputation goes by the tenant's gaps.
+                if past.tenant.cut < cut {
+                    return Poll::Pending;
+                }
+                groups.entry((cut, past.tenant.lacks(&[*id], cut))).or_default().insert(index);
+            }
+        }
+        let mut outcome = Poll::Ready(Ok(()));
+        for ((cut, _), indexes) in groups {
+            let ids = indexes.iter().map(|&index| self.queries[index]).collect();
+            match tenants.history.recomputed.answers(self.tenant, &ids, cut) {
+                Poll::Pending => outcome = Poll::Pending,
+                Poll::Ready(None) => return Poll::Ready(Err(*indexes.first().expect("no group is empty"))),
+                Poll::Ready(Some(all)) => {
+                    indexes.iter().zip(&all).for_each(|(&at, it)| combinations[at].supply(cut, it))
+                }
+            }
+        }
+        outcome
+    }
+
+    /// How it ends if the rows of one of its queries cannot be had. A subscription can go on without one that has failed.
+    fn end_for_lack_of(&self, index: usize, tenants: &Tenants) -> Next {
+        let failure = tenants.query(self.tenant, self.queries[index]).and_then(|query| query.failure.clone());
+        Next::Ended(failure.map_or(EndReason::Gone, |reason| EndReason::Failed(index, reason)))
     }
 }

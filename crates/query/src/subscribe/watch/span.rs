@@ -42,12 +42,13 @@ pub(super) fn end_at_failure(
     let (kept, mut ending) = (&queries[..queries.len() - span.added], None);
     for (index, query) in queries.iter().enumerate() {
         let Some(failure) = query.failure.clone().map(|reason| EndReason::Failed(index, reason)) else { continue };
-        // None of its answers is saved, so the client must be at a cut from which all diffs lead on.
+        // None of its answers is saved, so the client must be at a cut from which all diffs lead on, or before a released one.
         let goes_on = |last: &Cut| {
             matches!(subscription.start, Start::After(cursor) if cursor < *last
                 && span.first <= Some(*last)
                 && subscription.not_before <= cursor.next()
-                && kept.iter().all(|query| query.since <= cursor))
+                && (kept.iter().all(|query| query.since <= cursor)
+                    || span.hold.is_some_and(|(_, released)| cursor < released)))
         };
         let Some(last) = query.last_answered.filter(goes_on) else {
             return Err(failure);
@@ -83,6 +84,12 @@ pub(super) fn last_answers(watch: &Watch, kept: usize, tenants: &mut Tenants) ->
 impl Watch {
     pub(super) fn until(&self) -> Option<Cut> {
         self.span.as_ref()?.0.until
+    }
+
+    /// The failure of one of its queries, if any has failed.
+    pub(super) fn failure(&self, tenants: &Tenants) -> Option<EndReason> {
+        let failure = |(index, &id)| Some(EndReason::Failed(index, tenants.query(self.tenant, id)?.failure.clone()?));
+        self.queries.iter().enumerate().find_map(failure)
     }
 
     /// How many rows an event may have. A merged diff that goes beyond a released cut has rows that nobody has released.

@@ -12,7 +12,6 @@ use cutwater_runtime::{Fatal, Incarnation, Instant, Io, NodeId};
 use super::{Greeted, Peer, Peers, TICKS_TURNED_AWAY};
 use crate::consensus::{
     Seal,
-    pair::Pair,
     roll_call::{Answer, Loss, Obstacle, RollCall, Stage},
     tenure::{Tenure, Tenures, retire},
 };
@@ -20,8 +19,6 @@ use crate::storage::{Wal, survey};
 
 /// A server tells of an obstacle once that has lasted for so long. By then no answer that it rests on is still on its way.
 const OBSTACLE_LASTS: Duration = Duration::from_secs(1);
-/// Two partners that start together listen for the third for this long. If both have gone back, it is the witness.
-const THIRD_AWAITED: Duration = Duration::from_secs(1);
 
 /// How far a process has come since its start. It never goes back to an earlier phase.
 #[derive(Clone, Debug)]
@@ -135,27 +132,25 @@ impl Peers {
         if has_entries && heard.iter().any(|greeted| greeted.turned_away >= TICKS_TURNED_AWAY) {
             return Err(retire(io));
         }
-        let roll_call = self.roll_call(io.now());
-        let is_free = heard.len() + usize::from(roll_call.excused().is_some()) >= self.mates().count()
-            && heard.iter().all(|it| !it.standing.has_other);
+        let roll_call = self.roll_call();
+        let is_free = heard.len() == self.mates().count() && heard.iter().all(|it| !it.standing.has_other);
         let obstacle = roll_call.check().err().map(|obstacle| self.explain(obstacle));
         if obstacle.is_none()
             && is_free
             // It is sealed first, as its tenure would show that it is no longer the first.
             && !self.is_first_in_seat()
             && self.identity.cluster.is_some()
-            && let Some(tenure) = Tenure::after(io, latest)
+            && let Some(tenure) = Tenure::after(io, latest, self.own.last_tenure)
         {
             let branch = roll_call.branch().map(|branch| (BranchId(io.random()), branch));
-            let earlier_logs = roll_call.logs_of_set();
-            let does_without_third = self.pairing.pair().is_some_and(|pair| roll_call.is_enough(pair));
             // Its new tenure leaves no sign of that.
             if roll_call.is_outdated(self.me) {
                 survey::note_damage(&*io.disk(), Wal::NAME)?;
                 self.damaged.extend(self.own.history.logs.keys());
             }
             self.own.run_beside(&*io.disk(), tenure, self.seats(), branch)?;
-            (self.does_without_third, self.earlier_logs) = (does_without_third, earlier_logs);
+            self.hosts = None;
+            self.has_first_tenure = latest.is_some_and(|it| it.incarnation < tenure.incarnation);
             self.enter(Phase::CatchingUp(tenure));
             return Ok(());
         }
@@ -184,31 +179,30 @@ impl Peers {
             || is_founder && self.tenures == Tenures::default() && self.mates().all(is_new)
     }
 
-    /// The pair on its disk, unless the third may yet speak up, or has been refused for its history.
-    fn pair_to_start_by(&self, now: Instant) -> Option<Pair> {
-        let pair = self.pairing.pair()?;
-        let partner = self.peers[&pair.partner].greeted().filter(|it| it.is_with(&self.identity))?;
-        let has_waited = partner.standing.stage > Stage::Starting || now - self.started >= THIRD_AWAITED;
-        (has_waited && !self.peers.values().any(|peer| peer.is_mate && peer.forked.is_some())).then_some(pair)
-    }
-
-    fn roll_call(&self, now: Instant) -> RollCall<'_> {
+    fn roll_call(&self) -> RollCall<'_> {
         let own = Answer {
             folder: self.identity.folder,
             seal: self.sealer.seal,
             incarnation: self.own_address.incarnation,
             damaged: &self.damaged,
             stage: self.stage(),
+            has_first_tenure: self.has_first_tenure,
+            branched: &self.own.branched,
             last_tenure: self.own.last_tenure,
             known: &self.tenures,
-            pair: self.pair_to_start_by(now),
             history: self.history(),
             holdings: self.holdings,
             testimony: &self.testimony,
         };
         let witnesses = self.peers.values().filter_map(Peer::greeted).filter(|it| self.is_witness(it));
         let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
-        RollCall { me: self.me, servers: &self.servers, answers }
+        RollCall {
+            me: self.me,
+            servers: &self.servers,
+            answers,
+            hosts: self.hosts.as_ref(),
+            confirmed: &self.confirmed,
+        }
     }
 
     /// A server that seems unheard may have been refused for its history. That counts unless it is one that has never had the seat.

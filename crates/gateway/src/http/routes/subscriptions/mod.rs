@@ -1,4 +1,6 @@
-//! Named subscriptions: defining, reading, acknowledging and releasing them.
+//! Named subscriptions: defining and listing them, and reading their events.
+
+mod cursors;
 
 use std::{
     sync::Arc,
@@ -8,37 +10,36 @@ use std::{
 use axum::{
     Json,
     extract::State,
-    http::{HeaderMap, StatusCode},
-    response::Response,
+    http::{HeaderMap, StatusCode, header},
+    response::{IntoResponse, Response},
 };
 use cutwater_api::{
     ErrorCode, NameVersion,
-    status::Column,
-    subscriptions::{
-        Defined, LEASE, Queries, Release, Subscription, SubscriptionAck, SubscriptionDefinition, SubscriptionState,
-    },
+    subscriptions::{Defined, LEASE, Queries, Subscription, SubscriptionDefinition, SubscriptionState},
 };
 use cutwater_log_client::CutVector;
 use cutwater_protocol::{
-    Cut, Epoch, Position,
+    Cut, Epoch,
     log::{
-        Tip,
-        subscriptions::{Acknowledged, Action, Outcome, Question, Record, SubscriptionName, Summary},
+        QueryVersion, Tip,
+        subscriptions::{Action, Outcome, Question, Record, SubscriptionName, Summary},
     },
 };
 use cutwater_topology::Shard;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::{IntoParams, ToSchema};
 
+pub(super) use self::cursors::*;
 use super::{
-    queries::{Condition, change, describe_columns, describe_version, version},
+    queries::{Condition, change, describe_version, version},
     watch::{StreamParameters, respond},
 };
 use crate::{
-    Cursor, Reading, Refusal, Reply, Request,
+    Reading, Refusal, Reply, Request,
     http::{
         AppState,
         extract::{Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
+        limits::Account,
         problem::HttpError,
     },
     role::{leased, unknown_subscription},
@@ -83,8 +84,8 @@ pub(super) async fn define_subscription(
         Queries::Named(names) => Some(names.iter().map(|name| query_name(name)).collect::<Result<_, _>>()?),
         Queries::All(_) => None,
     };
-    let define = |version| Request::ChangeSubscription(name.clone(), Action::Define { queries, hold_above, version });
-    match change(&app, Request::Subscriptions(Question::Version(name.clone())), condition?.0, define).await? {
+    let define = |version| Action::Define { queries, hold_above, version };
+    match change_subscription(&app, &owner, name, condition?.0, define).await? {
         Reply::Subscriptions(Outcome::Defined { created, since }) => {
             let (Cut(cut), _) = await_cut(&app, Request::FirstCut(since)).await?;
             Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(Defined { cut })))
@@ -107,12 +108,23 @@ pub(super) async fn delete_subscription(
     PathParameter(name): PathParameter,
     QueryString(condition): QueryString<Condition>,
 ) -> Result<StatusCode, HttpError> {
-    let name = key(&owner, &name)?;
-    let delete = |version| Request::ChangeSubscription(name.clone(), Action::Delete(version));
-    match change(&app, Request::Subscriptions(Question::Version(name.clone())), condition, delete).await? {
+    match change_subscription(&app, &owner, key(&owner, &name)?, condition, Action::Delete).await? {
         Reply::Done => Ok(StatusCode::NO_CONTENT),
         other => Err(other.into_refusal().into()),
     }
+}
+
+/// The registry's work grows with the subscription, however short the request is. So a tenant has only a few under way.
+async fn change_subscription(
+    app: &Arc<AppState>,
+    owner: &Owner,
+    name: SubscriptionName,
+    condition: Condition,
+    action: impl FnOnce(QueryVersion) -> Action,
+) -> Result<Reply, Refusal> {
+    let _turn = owner.account.page_permit().await;
+    let ask = Request::Subscriptions(Question::Version(name.clone()));
+    change(app, ask, condition, |version| Request::ChangeSubscription(name, action(version))).await
 }
 
 /// Read the version of a subscription's name
@@ -141,11 +153,17 @@ pub(super) async fn read_subscription(
     State(app): State<Arc<AppState>>,
     owner: Owner,
     PathParameter(name): PathParameter,
-) -> Result<Json<Subscription>, HttpError> {
-    let record = look_up(&app, key(&owner, &name)?).await?;
+) -> Result<Response, HttpError> {
+    let (summary, tip) = (summary(&app, key(&owner, &name)?).await?, tip(&app).await?);
+    let record = look_up(&app, &owner, &summary).await?;
     let mut queries = Vec::from_iter(record.members_at(record.read_at).map(|member| member.name.clone()));
     queries.sort_unstable();
-    Ok(Json(Subscription { queries, state: describe(&app, &tip(&app).await?, record.summary) }))
+    document(&owner.account, &Subscription { queries, state: describe(&app, &tip, summary) })
+}
+
+fn document(account: &Account, value: &impl Serialize) -> Result<Response, HttpError> {
+    let text = account.admit_document(serde_json::to_vec(value).expect("every document can be encoded"))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], text).into_response())
 }
 
 /// List the tenant's subscriptions
@@ -153,11 +171,8 @@ pub(super) async fn read_subscription(
     get, path = "/v1/subscriptions", tag = "subscriptions",
     responses((status = OK, description = "In the order of their names", body = Vec<SubscriptionState>)),
 )]
-pub(super) async fn list_subscriptions(
-    State(app): State<Arc<AppState>>,
-    owner: Owner,
-) -> Result<Json<Vec<SubscriptionState>>, HttpError> {
-    describe_all(&app, Some(&owner.tenant)).await
+pub(super) async fn list_subscriptions(State(app): State<Arc<AppState>>, owner: Owner) -> Result<Response, HttpError> {
+    describe_all(app, &owner.account, Some(owner.tenant)).await
 }
 
 /// List all tenants' subscriptions
@@ -167,9 +182,9 @@ pub(super) async fn list_subscriptions(
 )]
 pub(super) async fn list_all_subscriptions(
     State(app): State<Arc<AppState>>,
-    _: Operator,
-) -> Result<Json<Vec<SubscriptionState>>, HttpError> {
-    describe_all(&app, None).await
+    Operator(account): Operator,
+) -> Result<Response, HttpError> {
+    describe_all(app, &account, None).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -236,18 +251,18 @@ pub(super) async fn read_events(
     parameters.notices.get_or_insert(true);
     let stream = parameters.check(&app, &owner, Vec::new(), headers).await?;
     // A standby asks several times a second, which must cost neither an entry nor all the queries.
-    let summary =
-        list(&app, key.clone(), 1).await?.pop().filter(|it| it.name == key).ok_or_else(unknown_subscription)?;
+    let summary = summary(&app, key.clone()).await?;
     if summary.is_leased && summary.lease != leasing.lease_number {
         return Err(leased().into());
     }
-    let queries = look_up(&app, key.clone()).await.map(|record| record.members_at(record.read_at).count())?;
+    let queries = look_up(&app, &owner, &summary).await.map(|record| record.members_at(record.read_at).count())?;
     let window = owner.account.admit_stream(queries)?;
     let lease = match lasts {
         Some(lasts) => Some(take_lease(&app, &key, lasts, leasing.lease_number).await?),
         None => None,
     };
-    let reading = Reading { name, lease, renews: lasts.filter(|_| leasing.renew.is_none()) };
+    let reading =
+        Reading { name, lease, renews: lasts.filter(|_| leasing.renew.is_none()), watched: window.watched.clone() };
     let mut response = respond(app.clone(), stream, Some(reading), window, owner.expiry).await;
     match (&mut response, lease) {
         (Ok(response), Some(number)) => _ = response.headers_mut().insert(LEASE, number.into()),
@@ -264,7 +279,11 @@ async fn take_lease(
     lasts: Duration,
     number: Option<u64>,
 ) -> Result<u64, Refusal> {
-    let action = Action::Lease { lasts, number, attempt: fastrand::u64(..) };
+    let attempt = fastrand::u64(..);
+    let action = match number {
+        Some(number) => Action::ResumeLease { lasts, number, attempt },
+        None => Action::Lease { lasts, number, attempt },
+    };
     match app.role.call(Request::ChangeSubscription(name.clone(), action)).await {
         Reply::Subscriptions(Outcome::Granted(number)) => Ok(number),
         other => Err(other.into_refusal()),
@@ -288,108 +307,15 @@ pub(super) async fn end_lease(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Acknowledge a subscription's cursor
-///
-/// `after=acked` resumes there, beyond the retention too, and the lag is counted from there. An older cursor changes nothing.
-/// While a lease lasts, this needs its number.
-#[utoipa::path(
-    post, path = "/v1/subscriptions/{name}/acks", tag = "subscriptions",
-    params(("name" = String, Path, description = "The subscription's name")),
-    request_body = SubscriptionAck,
-    responses((status = NO_CONTENT, description = "The acknowledgement is durable")),
-)]
-pub(super) async fn acknowledge_subscription(
-    State(app): State<Arc<AppState>>,
-    name: Result<PathParameter, HttpError>,
-    OwnerWithBody(owner, body): OwnerWithBody,
-) -> Result<StatusCode, HttpError> {
-    let name = key(&owner, &name?.0)?;
-    let SubscriptionAck { cursor, unchanged_since, lease } = parse(&body)?;
-    let acked = match cursor {
-        None if lease.is_some() && unchanged_since.is_none() => None,
-        None => return Err(Refusal::new(ErrorCode::BadBody, "missing field `cursor`").into()),
-        Some(cursor) => {
-            let tip = tip(&app).await?;
-            let cut = resolve(&app, &tip, &cursor)?;
-            let own = (cut, cursor.parse::<Cursor>()?.behind());
-            let earlier =
-                |since: String| Ok::<_, Refusal>((resolve(&app, &tip, &since)?, since.parse::<Cursor>()?.behind()));
-            let since = unchanged_since.map(earlier).transpose()?.filter(|since| since.0 < cut).unwrap_or(own);
-            let (position, time) = vector_at(&app, cut).await?.map_or((Position(0), 0), |it| (it.registry(), it.time));
-            Some(Acknowledged {
-                cursor: (tip.epoch, cut),
-                position,
-                time,
-                unchanged_since: since.0,
-                behind: [since.1, own.1],
-            })
-        }
-    };
-    app.role.execute(Request::ChangeSubscription(name, Action::Acknowledge(acked, lease))).await?;
-    Ok(StatusCode::NO_CONTENT)
+async fn summary(app: &AppState, name: SubscriptionName) -> Result<Summary, Refusal> {
+    list(app, name.clone(), 1).await?.pop().filter(|it| it.name == name).ok_or_else(unknown_subscription)
 }
 
-/// Release a diff that is held for its size
-#[utoipa::path(
-    post, path = "/v1/subscriptions/{name}/release", tag = "subscriptions",
-    params(("name" = String, Path, description = "The subscription's name")),
-    request_body = Release,
-    responses((status = NO_CONTENT, description = "No diff up to this cursor is held any more")),
-)]
-pub(super) async fn release_diff(
-    State(app): State<Arc<AppState>>,
-    name: Result<PathParameter, HttpError>,
-    OwnerWithBody(owner, body): OwnerWithBody,
-) -> Result<StatusCode, HttpError> {
-    let (name, Release { cursor }) = (key(&owner, &name?.0)?, parse(&body)?);
-    let tip = tip(&app).await?;
-    let release = Action::Release(tip.epoch, resolve(&app, &tip, &cursor)?);
-    app.role.execute(Request::ChangeSubscription(name, release)).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct ColumnParameters {
-    /// The query's name.
-    query: String,
-    /// At which cut the subscription had it. By default, now.
-    cursor: Option<String>,
-}
-
-/// Read the columns of one of a subscription's queries
-#[utoipa::path(
-    get, path = "/v1/subscriptions/{name}/columns", tag = "subscriptions",
-    params(("name" = String, Path, description = "The subscription's name"), ColumnParameters),
-    responses((status = OK, description = "Those of its answer, in order", body = Vec<Column>)),
-)]
-pub(super) async fn read_columns(
-    State(app): State<Arc<AppState>>,
-    owner: Owner,
-    PathParameter(name): PathParameter,
-    QueryString(ColumnParameters { query, cursor }): QueryString<ColumnParameters>,
-) -> Result<Json<Vec<Column>>, HttpError> {
-    let position = match cursor {
-        Some(cursor) => vector_at(&app, resolve(&app, &tip(&app).await?, &cursor)?).await?.map(|it| it.registry()),
-        None => None,
-    };
-    let question = Question::Rules(key(&owner, &name)?, query_name(&query)?, position);
-    let text = match app.role.call(Request::Subscriptions(question)).await {
-        Reply::Subscriptions(Outcome::Rules(text)) => text,
-        other => return Err(other.into_refusal().into()),
-    };
-    let text =
-        text.ok_or_else(|| Refusal::new(ErrorCode::UnknownQuery, format!("the subscription has no query `{query}`")))?;
-    let (network, is_operator) = (app.network(), owner.tenant == Shard::OPERATOR);
-    let compiled = owner.account.run_blocking(move || network.compile_query(&text, is_operator)).await;
-    let broken = |_| Refusal::new(ErrorCode::QueryFailed, format!("a revision has broken the query `{query}`"));
-    let (plan, _) = compiled.map_err(broken)?;
-    let (_, answer) = plan.outputs().next().expect("a query has an output");
-    Ok(Json(describe_columns(&answer.columns)))
-}
-
-async fn look_up(app: &AppState, name: SubscriptionName) -> Result<Box<Record>, Refusal> {
-    match app.role.call(Request::Subscriptions(Question::Lookup(name))).await {
+/// Fetches all its members, which count towards the owner's rate first.
+async fn look_up(app: &Arc<AppState>, owner: &Owner, summary: &Summary) -> Result<Box<Record>, Refusal> {
+    owner.account.admit_members(summary.members).await?;
+    let (app, lookup) = (app.clone(), Request::Subscriptions(Question::Lookup(summary.name.clone())));
+    match owner.account.fetch(async move { app.role.call(lookup).await }).await {
         Reply::Subscriptions(Outcome::Found(record)) => Ok(record),
         other => Err(other.into_refusal()),
     }
@@ -419,9 +345,12 @@ pub(super) fn lag(summary: &Summary) -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH + Duration::from_millis(time)).unwrap_or_default()
 }
 
-async fn describe_all(app: &AppState, tenant: Option<&str>) -> Result<Json<Vec<SubscriptionState>>, HttpError> {
-    let (summaries, tip) = (summaries(app, tenant).await?, tip(app).await?);
-    Ok(Json(summaries.into_iter().map(|summary| describe(app, &tip, summary)).collect()))
+async fn describe_all(app: Arc<AppState>, account: &Account, tenant: Option<String>) -> Result<Response, HttpError> {
+    let states = account.fetch(async move {
+        let (summaries, tip) = (summaries(&app, tenant.as_deref()).await?, tip(&app).await?);
+        Ok::<_, Refusal>(Vec::from_iter(summaries.into_iter().map(|summary| describe(&app, &tip, summary))))
+    });
+    document(account, &states.await?)
 }
 
 fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
@@ -431,7 +360,10 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
         hold_above: summary.hold_above,
         held: summary.held.map(|held| cursor(held, Default::default())),
         acked: summary.acked.map(|acked| cursor(acked.cursor, acked.behind[1])),
-        unchanged_since: summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0])),
+        unchanged_since: crate::Cursor::kept_by(&summary)
+            .map(|[sent, _]| sent.to_string())
+            .or_else(|| summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0]))),
+        resnapshot: summary.resnapshot,
         lag_ms: lag(&summary).as_millis() as u64,
         lease: summary.lease.filter(|_| summary.is_leased),
         tenant: Some(summary.name.0).filter(|tenant| tenant != Shard::OPERATOR),
@@ -444,16 +376,6 @@ async fn tip(app: &AppState) -> Result<Tip, Refusal> {
         Reply::Tip(tip) => Ok(tip),
         other => Err(other.into_refusal()),
     }
-}
-
-fn resolve(app: &AppState, tip: &Tip, cursor: &str) -> Result<Cut, Refusal> {
-    app.cursors.resolve(tip, cursor.parse()?)
-}
-
-/// What a cut names, unless it is below the floor.
-async fn vector_at(app: &AppState, cut: Cut) -> Result<Option<Arc<CutVector>>, Refusal> {
-    let (first, vector) = await_cut(app, Request::Cuts { from: cut, limit: 1 }).await?;
-    Ok((first == cut).then_some(vector))
 }
 
 /// Asks the role for a cut until it has heard of that. As a rule it has, or will within milliseconds.

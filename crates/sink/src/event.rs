@@ -10,16 +10,22 @@ use cutwater_client::{Event, Row};
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value, json};
 
-#[derive(Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(super) enum Sign {
-    Insert,
+pub(crate) enum Sign {
     Delete,
+    Insert,
+}
+
+impl Sign {
+    pub(crate) fn name(self) -> &'static str {
+        if self == Sign::Insert { "insert" } else { "delete" }
+    }
 }
 
 /// The parts of an event, in their order.
-pub(super) enum Part<'a> {
-    /// All but its changes.
+pub(crate) enum Part<'a> {
+    /// All but its cause and its changes.
     Head(Box<Event>),
     /// The rows that follow are of this query, and have this sign.
     List(&'a str, Sign),
@@ -27,7 +33,7 @@ pub(super) enum Part<'a> {
 }
 
 /// Passes each part to `take`. It succeeds only if the event is whole.
-pub(super) fn read(data: &mut dyn Read, mut take: impl FnMut(Part<'_>) -> Result<()>) -> Result<()> {
+pub(crate) fn read(data: &mut dyn Read, mut take: impl FnMut(Part<'_>) -> Result<()>) -> Result<()> {
     let (mut json, mut failure) = (serde_json::Deserializer::from_reader(BufReader::new(data)), None);
     let take = &mut |part: Part<'_>| take(part).map_err(|error| failure = Some(error)).is_ok();
     let parsed = Walk { within: Within::Event, take }.deserialize(&mut json).and_then(|()| json.end());
@@ -94,6 +100,11 @@ impl<'de> Visitor<'de> for Walk<'_> {
                     self.pass(Part::Head(serde_json::from_value(Value::Object(members)).map_err(de::Error::custom)?))?;
                     map.next_value_seed(self.enter(Within::Changes))?;
                 }
+                // A `Value` gives one name a meaning as an object's first, and sources choose the names in these two.
+                (_, Some(members)) if key == "cause" => (head, de::IgnoredAny) = (Some(members), map.next_value()?),
+                (_, Some(members)) if key == "behind" => {
+                    _ = head.insert(members).insert(key, Value::Object(map.next_value()?))
+                }
                 (_, Some(members)) => _ = head.insert(members).insert(key, map.next_value()?),
             }
         }
@@ -106,5 +117,28 @@ impl<'de> Visitor<'de> for Walk<'_> {
             self.pass(Part::Row(row))?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 303.
+    #[test]
+    fn no_name_of_a_waiting_tenant_has_a_meaning() {
+        let tenant = "$serde_json::private::RawValue";
+        let text = format!(
+            r#"{{"cut": 7, "revision": 1, "time": "t", "positions": {{}}, "history": "",
+                "behind": {{"{tenant}": {{"cut": 3, "positions": {{}}}}}}, "changes": {{}}}}"#
+        );
+        let mut heads = Vec::new();
+        read(&mut text.as_bytes(), |part| {
+            heads.extend(if let Part::Head(head) = part { Some(*head) } else { None });
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(heads[0].cut_info.behind[tenant].cut, 3);
+        assert_eq!(heads, [serde_json::from_str::<Event>(&text).unwrap()]);
     }
 }

@@ -1,0 +1,231 @@
+//! The latest cuts that a host has seen and the latest writes that it has confirmed, with which it testifies when log servers start.
+//!
+//! `up` hears of a cut every second, and a gateway of each that it may serve. Each has a file of its own in the data
+//! folder, written by threads that nothing waits for. So a disk that hangs or is full costs only a witness.
+//! A host does not testify until it has read those files.
+//!
+//! A file has three slots. The first gets each change at once, which outlasts the process however slow a sync is. The other two take
+//! turns, and each is synced before the other is written. So whatever a loss of power tears, the last that was synced stays.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use cutwater_protocol::{ConfirmedWrite, Seen, SeenCut};
+use cutwater_runtime::record;
+use cutwater_topology::Publisher;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    data_dir::DataDir,
+    saver::{DISK_TIMEOUT, Saver},
+};
+
+const PREFIX: &str = "seen-by-";
+const SLOTS: usize = 3;
+/// A slot has every third block of this size, so it can grow and shares none with another.
+const BLOCK_BYTES: usize = 4096;
+/// A busy gateway would otherwise keep a core writing its file.
+const WRITE_INTERVAL: Duration = Duration::from_millis(2);
+/// A log's writes are kept for so many ancestries. Only the log servers can tell which of those the cluster has gone on with.
+const ANCESTRIES: usize = 3;
+
+/// What a slot has.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Notes {
+    /// Rises with each change.
+    serial: u64,
+    cut: Option<SeenCut>,
+    /// The furthest of each ancestry, in the order in which those were first seen.
+    writes: BTreeMap<Publisher, Vec<ConfirmedWrite>>,
+}
+
+impl Notes {
+    /// A replica that lags may tell of an earlier cut, and a former leader of an earlier write.
+    fn add(&mut self, seen: Seen) {
+        match seen {
+            Seen::Cut(cut) => self.cut = self.cut.filter(|had| had.is_after(cut)).or(Some(cut)),
+            Seen::Write(write) => {
+                let writes = self.writes.entry(write.log).or_default();
+                match writes.iter_mut().find(|had| had.ancestry == write.ancestry) {
+                    Some(had) if had.entry > write.entry => {}
+                    Some(had) => *had = write,
+                    None => writes.push(write),
+                }
+                writes.drain(..writes.len().saturating_sub(ANCESTRIES));
+            }
+        }
+    }
+
+    fn into_seen(self) -> impl Iterator<Item = Seen> {
+        self.cut.map(Seen::Cut).into_iter().chain(self.writes.into_values().flatten().map(Seen::Write))
+    }
+}
+
+/// Reads the files of every witness in a folder, on a thread of its own, and tries until that succeeds.
+pub struct Reader {
+    thread: Arc<Saver<()>>,
+    found: Arc<Mutex<Vec<Notes>>>,
+    /// When to warn of a read that nothing waits for, unless it has ended.
+    overdue: Option<Instant>,
+}
+
+impl Reader {
+    pub fn start(data: &DataDir) -> io::Result<Reader> {
+        let found = Arc::<Mutex<Vec<Notes>>>::default();
+        let (folder, result) = (data.0.clone(), found.clone());
+        let thread = Saver::start(move |()| {
+            let seen = read_all(&folder).context("this host cannot tell the log servers which cuts it has seen")?;
+            *result.lock().expect("no thread panics") = seen;
+            Ok(())
+        })?;
+        Ok(Reader { thread, found, overdue: None })
+    }
+
+    /// Begins a read, and waits for it as [`Saver::save`] does.
+    pub fn read(&self) {
+        self.thread.save(());
+    }
+
+    /// The cuts that the last read has found, once it has succeeded.
+    pub fn found(&self) -> Option<Vec<SeenCut>> {
+        self.thread
+            .is_saved()
+            .then(|| self.found.lock().expect("no thread panics").iter().filter_map(|it| it.cut).collect())
+    }
+
+    /// The writes that the last read to succeed has found. It begins another unless one is under way, and does not wait.
+    pub fn writes(&mut self) -> BTreeSet<ConfirmedWrite> {
+        if self.thread.is_saved() {
+            self.thread.save_later(());
+            self.overdue = Some(Instant::now() + DISK_TIMEOUT);
+        } else if self.overdue.take_if(|at| Instant::now() >= *at).is_some() {
+            tracing::warn!("the disk has taken over {DISK_TIMEOUT:?} to give what this host has seen");
+        }
+        self.found
+            .lock()
+            .expect("no thread panics")
+            .iter()
+            .flat_map(|it| it.writes.values().flatten().cloned())
+            .collect()
+    }
+}
+
+/// What all the witnesses in a folder have noted. This waits for the disk.
+pub fn seen_in(folder: &Path) -> Result<Vec<Seen>> {
+    Ok(read_all(folder)?.into_iter().flat_map(Notes::into_seen).collect())
+}
+
+fn read_all(folder: &Path) -> Result<Vec<Notes>> {
+    let failure = |path: &Path| format!("cannot read {}", path.display());
+    let paths = files(folder).with_context(|| failure(folder))?.into_iter().map(|name| folder.join(name));
+    paths.map(|path| read(&path).with_context(|| failure(&path))).collect()
+}
+
+/// The names of the witnesses' files.
+pub fn files(folder: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+    Ok(names.filter(|name| name.starts_with(PREFIX)).collect())
+}
+
+/// Starts the threads of one witness, and gives the function that it is to call with whatever it sees.
+pub fn recorder(data: &DataDir, witness: &str) -> io::Result<impl Fn(Seen) + Send + Sync + use<>> {
+    let path = data.0.join(format!("{PREFIX}{witness}"));
+    let (synced_path, folder, is_first) = (path.clone(), data.0.clone(), Cell::new(true));
+    let syncer = start_thread(move |notes: &Notes| {
+        if is_first.get() {
+            // The file may be new, or an earlier process may have ended within a sync.
+            [&synced_path, &folder].into_iter().try_for_each(|path| fs::File::open(path)?.sync_all())?;
+            is_first.set(false);
+        }
+        let [_, one, other] = read_slots(&synced_path)?;
+        write(&synced_path, if one.serial <= other.serial { 1 } else { 2 }, notes)?.sync_data()
+    })?;
+    let of_process = Arc::<Mutex<Notes>>::default();
+    let unwritten = of_process.clone();
+    let writer = start_thread(move |()| {
+        let had = read(&path)?;
+        let (mut notes, new) = (had.clone(), unwritten.lock().expect("no thread panics").clone());
+        new.into_seen().for_each(|seen| notes.add(seen));
+        if notes != had {
+            notes.serial += 1;
+            write(&path, 0, &notes)?;
+            syncer.save_later(notes);
+            thread::sleep(WRITE_INTERVAL);
+        }
+        Ok(())
+    })?;
+    Ok(move |seen| {
+        of_process.lock().expect("no thread panics").add(seen);
+        writer.save_later(());
+    })
+}
+
+fn start_thread<T: Send + Sync + 'static>(
+    note: impl Fn(&T) -> io::Result<()> + Send + 'static,
+) -> io::Result<Arc<Saver<T>>> {
+    Saver::start(move |seen| {
+        note(seen).unwrap_or_else(|error| tracing::debug!(%error, "what was seen cannot be noted"));
+        Ok(())
+    })
+}
+
+fn write(path: &Path, slot: usize, notes: &Notes) -> io::Result<fs::File> {
+    let (file, mut bytes) = (fs::File::options().write(true).create(true).truncate(false).open(path)?, Vec::new());
+    record::put_value(&mut bytes, notes);
+    for (block, bytes) in (slot..).step_by(SLOTS).zip(bytes.chunks(BLOCK_BYTES)) {
+        file.write_all_at(bytes, (block * BLOCK_BYTES) as u64)?;
+    }
+    Ok(file)
+}
+
+fn read(path: &Path) -> io::Result<Notes> {
+    Ok(read_slots(path)?.into_iter().max_by_key(|notes| notes.serial).expect("there are slots"))
+}
+
+/// A slot that is damaged counts as empty, as no wait would bring its notes back.
+fn read_slots(path: &Path) -> io::Result<[Notes; SLOTS]> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        bytes => bytes?,
+    };
+    Ok(std::array::from_fn(|slot| {
+        let slot = Vec::from_iter(bytes.chunks(BLOCK_BYTES).skip(slot).step_by(SLOTS)).concat();
+        record::read_next(&mut &slot[..], slot.len()).and_then(|payload| record::value(&payload)).unwrap_or_default()
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_protocol::{Ancestry, ClusterId, EntryId, History, Position};
+    use cutwater_runtime::NodeId;
+    use cutwater_topology::SourceId;
+
+    use super::*;
+
+    #[test]
+    fn slots_of_many_blocks_leave_each_other_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("seen");
+        let ancestry = Arc::new(Ancestry::new(ClusterId(1), NodeId(0), &History::default()));
+        let mut slots: [Notes; SLOTS] = Default::default();
+        for (serial, (slot, sources)) in (1..).zip([(0, 1), (1, 2000), (2, 900), (0, 3000), (1, 2)]) {
+            slots[slot] = Notes { serial, ..Notes::default() };
+            for log in (0..sources).map(SourceId).map(Publisher::Source) {
+                let (entry, ancestry) = (EntryId { term: 1, index: serial }, ancestry.clone());
+                slots[slot].add(Seen::Write(ConfirmedWrite { log, entry, position: Position(serial), ancestry }));
+            }
+            write(&path, slot, &slots[slot]).unwrap();
+            assert!(read_slots(&path).unwrap() == slots && read(&path).unwrap() == slots[slot]);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The hosts as witnesses in a [roll call](super::roll_call) of the cut log's servers.
+//!
+//! Those may have gone back together with every other log server that they know of. But any host may have served later cuts, or have
+//! taken over a log server since. So each undrained host that has run must say which cuts it has seen, and which branches its logs have.
+//! Only the operator may do without one.
+//! A host that has joined since is in none of their catalogs, so they also listen for as long as one that runs takes to dial them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
+
+use cutwater_protocol::{History, SeenCut};
+use cutwater_runtime::{Disk, NodeId};
+use cutwater_topology::{Catalog, Layout};
+
+use super::TICK;
+
+/// A host dials ten times a second. Where nothing answered, as while a machine was off, TCP tries again within this time.
+pub(super) const LISTENING_TIME: Duration = Duration::from_secs(2);
+
+/// What the hosts have told this process.
+#[derive(Default)]
+pub(crate) struct HostWitnesses {
+    awaited: BTreeSet<String>,
+    heard: BTreeMap<String, BTreeSet<SeenCut>>,
+    /// Those in each host's log folders.
+    histories: BTreeMap<String, Vec<History>>,
+    /// What is left of the time in which it listens for hosts that it does not know.
+    listening: Duration,
+}
+
+impl HostWitnesses {
+    /// A waiver that is already there was meant for another start, as in a snapshot.
+    pub(crate) fn new(disk: &dyn Disk, layout: &Layout) -> io::Result<Self> {
+        Waiver(disk).withdraw()?;
+        // No other machine can have joined a cluster on the loopback address.
+        let listening = if layout.is_local() { Duration::ZERO } else { LISTENING_TIME };
+        Ok(HostWitnesses { listening, ..HostWitnesses::default() })
+    }
+
+    pub(crate) fn follow(&mut self, catalog: &Catalog) {
+        self.awaited = catalog.witnesses().map(str::to_owned).collect();
+    }
+
+    pub(crate) fn hear(&mut self, host: String, seen: Vec<SeenCut>, histories: Vec<History>) {
+        self.histories.insert(host.clone(), histories);
+        self.heard.entry(host).or_default().extend(seen);
+    }
+
+    /// Lets one tick pass. A server that has stalled has not listened meanwhile.
+    pub(super) fn tick(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.listening = self.listening.saturating_sub(TICK);
+        self.take_waiver(disk)
+    }
+
+    pub(super) fn is_listening(&self) -> bool {
+        !self.listening.is_zero()
+    }
+
+    /// Counts the hosts in a waiver as heard.
+    fn take_waiver(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        for host in Waiver(disk).withdraw()? {
+            tracing::warn!("does without the host {host} for this start, on the operator's word");
+            self.heard.entry(host).or_default();
+            disk.open(Waiver::RECEIPT)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn unheard(&self) -> Vec<String> {
+        self.awaited.iter().filter(|&host| !self.heard.contains_key(host)).cloned().collect()
+    }
+
+    /// The hosts whose logs have gone on with a predecessor of a `server` that has this history.
+    pub(super) fn without_move(&self, server: NodeId, history: &History) -> impl Iterator<Item = &str> {
+        let all = self.histories.iter();
+        all.filter(move |(_, own)| own.iter().any(|it| it.has_undone_move(history, server))).map(|(host, _)| &**host)
+    }
+
+    /// The hosts that have seen cuts after the `last` of the log, with those cuts.
+    pub(super) fn ahead_of(&self, last: SeenCut) -> impl Iterator<Item = (&str, SeenCut)> {
+        let all = self.heard.iter().flat_map(|(host, seen)| seen.iter().rev().map(move |&it| (&**host, it)));
+        all.filter(move |(_, seen)| seen.is_after(last))
+    }
+}
+
+/// The operator's word, in a log server's folder, that the process which is starting there need not hear some hosts.
+pub struct Waiver<'a>(pub &'a dyn Disk);
+
+impl Waiver<'_> {
+    /// It is one empty file for each host, so that a server can take what another user has left.
+    const PREFIX: &'static str = "without-";
+    const RECEIPT: &'static str = "waiver-taken";
+
+    /// Leaves it for the server, which takes it at its next tick.
+    pub fn give(&self, hosts: &[String]) -> io::Result<()> {
+        hosts.iter().try_for_each(|host| self.0.open(&Self::file(host)).map(drop))
+    }
+
+    /// Whether a server has taken one since the last call. One that starts removes a waiver without taking it.
+    pub fn was_taken(&self) -> io::Result<bool> {
+        let has_receipt = self.hosts()?.is_empty() && self.0.list()?.iter().any(|name| name == Self::RECEIPT);
+        if has_receipt { self.0.remove(Self::RECEIPT).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Removes it, and gives the hosts that it has named.
+    pub fn withdraw(&self) -> io::Result<Vec<String>> {
+        let hosts = self.hosts()?;
+        hosts.iter().try_for_each(|host| self.0.remove(&Self::file(host))).map(|()| hosts)
+    }
+
+    fn hosts(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.list()?.iter().filter_map(|name| Some(name.strip_prefix(Self::PREFIX)?.to_owned())).collect())
+    }
+
+    fn file(host: &str) -> String {
+        format!("{}{host}", Self::PREFIX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwater_runtime::simulated::SimulatedDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_waiver_counts_only_for_the_process_that_it_was_given_to() {
+        let (disk, hosts) = (SimulatedDisk::new(0), ["gone".to_owned()]);
+        Waiver(&disk).give(&hosts).unwrap();
+        let mut witnesses = HostWitnesses::new(&disk, &Layout::default()).unwrap();
+        witnesses.awaited = hosts.clone().into();
+        witnesses.take_waiver(&disk).unwrap();
+        assert!(witnesses.unheard() == hosts && !Waiver(&disk).was_taken().unwrap());
+        Waiver(&disk).give(&hosts).unwrap();
+        witnesses.take_waiver(&disk).unwrap();
+        assert!(witnesses.unheard().is_empty() && Waiver(&disk).was_taken().unwrap());
+    }
+}

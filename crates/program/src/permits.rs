@@ -1,0 +1,39 @@
+//! The cuts that a copy may finish only once the cut log says so.
+//!
+//! No gap may begin at a cut that a silent copy has served. Logging every cut before it is served would add a commit to each hop, so only
+//! *heavy* ones are logged: those that take half the work of a tenant's turn, or add half the program's memory. The entry is a *permit*.
+//!
+//! So if one copy has taken a whole turn or added the whole memory, and there is no permit, no other has finished that cut.
+
+use cutwater_engine::Cause;
+use cutwater_protocol::{Cut, Epoch};
+
+use crate::{ProgramNode, limits::Standing};
+
+/// A cut is heavy from a limit divided by this on. That is the margin for copies that count differently.
+const HEAVY_SHARE: u64 = 2;
+
+impl ProgramNode {
+    /// The heavy cut that it has evaluated, and has no permit to finish.
+    pub(crate) fn awaited_permit(&self) -> Option<(Epoch, Cut)> {
+        let ((cut, cost), epoch) = self.runner.next_end().zip(self.inlet.epoch())?;
+        let is_heavy = self.setup.turn.as_ref().is_some_and(|turn| cost.longest_turn > turn.work / HEAVY_SHARE)
+            || cost.growth > self.setup.limits(Standing::New).memory / HEAVY_SHARE
+            || self.return_load() == Some(cut);
+        let permit = || self.own_gaps.notice()?.permits.get(&self.setup.kind.partition().index).copied();
+        (is_heavy && cut > self.floor() && Some(cut) > permit() && !self.is_kept(cut)).then_some((epoch, cut))
+    }
+
+    /// Whether a failure shows that every copy needs a permit for its cut. That of a load says nothing of another copy's step.
+    pub(crate) fn is_heavy(&self, cut: Cut, cause: &Cause) -> bool {
+        let is_load_of_light_step = self.cut.is_none() && self.light_return == Some(cut);
+        *cause == Cause::Delay && !is_load_of_light_step || self.has_grown_by_its_memory()
+    }
+
+    /// Whether its latest step has added as much as any copy may hold.
+    fn has_grown_by_its_memory(&self) -> bool {
+        self.cut.is_some()
+            && !self.setup.is_ulimited
+            && self.runner.step_cost().growth >= self.setup.limits(Standing::First).memory
+    }
+}

@@ -1,0 +1,65 @@
+//! The state of the cluster, which `cutwater status` shows.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cutwater_runtime::NodeId;
+use cutwater_topology::{ProgramId, SourceId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cut, Epoch,
+    report::{Failure, HostStatus, Report},
+};
+
+/// The cluster, as the leader of the cut log sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The latest cut.
+    pub cut: Cut,
+    /// When it was taken, in milliseconds since 1970.
+    pub time: u64,
+    /// The floor.
+    pub floor: Cut,
+    /// The copies of programs and of query evaluators that the floor has to wait for.
+    pub floor_holders: Vec<NodeId>,
+    /// Whether the floor's next step is overdue, as the registry has not sealed it or lacks answers that it would pass.
+    pub seal_is_overdue: bool,
+    /// Whether writes are refused with [`Overload::Lag`].
+    pub lagging: bool,
+    /// The sources that have been silent for longer than expected.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stale: Vec<SourceId>,
+    /// The programs that have failed, and whose gaps are open, each with the time of the cut that said so.
+    pub failures: BTreeMap<ProgramId, (Failure, u64)>,
+    /// The same for the gaps of single tenants.
+    #[serde(default)]
+    pub tenant_failures: BTreeMap<ProgramId, Vec<(Failure, u64)>>,
+    /// `None` for a node that has not been heard.
+    pub nodes: BTreeMap<NodeId, Option<NodeStatus>>,
+    /// By name.
+    pub hosts: BTreeMap<String, HostStatus>,
+    /// For how long history is kept.
+    pub retention: Duration,
+}
+
+impl Status {
+    /// A node's latest report, if it has been heard.
+    pub fn of(&self, node: NodeId) -> Option<&NodeStatus> {
+        self.nodes.get(&node)?.as_ref()
+    }
+}
+
+/// A node's latest report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The report.
+    pub report: Report,
+    /// How long ago. A healthy node reports every second.
+    pub age: Duration,
+    /// For how long, at the time of the report, there had been a cut that it had not reached.
+    pub lag: Duration,
+    /// The thousandths of the time for which it has lately run, or waited to.
+    pub cost: u64,
+}

@@ -1,0 +1,71 @@
+//! Stories of a partial watch's cursor, in a short gap of one tenant, while another tenant waits for long.
+
+use cutwater_runtime::simulated::World;
+use cutwater_topology::Placement;
+use test_case::test_case;
+
+use super::*;
+use crate::{
+    failures::tests::write,
+    random_network::{COLUMNS, Program, RandomNetwork, View},
+    restarts::status,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_secs(120);
+
+/// Its program fails for any tenant that has the row `(tenant, "0", "1")`.
+fn start() -> Cluster {
+    let rules = format!(
+        r#".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).
+        e(t, "", "") :- l(t, "0", "1"), 9223372036854775807 + strlen(t) < 0."#
+    );
+    let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: false }];
+    let views = vec![View { from: vec![(1, 0)], public: false }];
+    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    Cluster::new(World::new(0), spec, &Placement { shards: Some(1), ..Placement::default() }, RETENTION)
+}
+
+async fn await_floor_above(cluster: &Cluster, cut: Cut) -> Cut {
+    loop {
+        let floor = status(cluster).await.floor;
+        if floor > cut {
+            return floor;
+        }
+        cluster.sleep(SECOND / 10).await;
+    }
+}
+
+/// Bug 393.
+#[test_case(true; "acknowledged")]
+#[test_case(false; "within the retention")]
+fn a_cursor_outlasts_evaluators_that_start_within_a_gap_that_is_long_over(is_acknowledged: bool) {
+    let (cluster, rng) = (&start(), &mut Rng::with_seed(0));
+    cluster.limit.set((5 * RETENTION, "the story does not end"));
+    cluster.block_on(async {
+        let queries = &register(cluster, rng, "q").await.unwrap();
+        let mut reader = Reader::new(cluster, rng.fork(), queries, None);
+        reader.reach(|_| true).await;
+        write(cluster, Sign::Insert, &[["cy", "0", "1"]]).await;
+        reader.reach(|at| at.behind.len() == 1).await;
+        write(cluster, Sign::Insert, &[["bob", "2", "2"]]).await;
+        reader.reach(|at| at.vector.position(SourceId(0)) == Position(2)).await;
+        write(cluster, Sign::Insert, &[["bob", "0", "1"]]).await;
+        cluster.sleep(RETENTION / 7).await;
+        let late = status(cluster).await.cut;
+        reader.reach(|at| at.cut >= late).await;
+        write(cluster, Sign::Delete, &[["bob", "0", "1"]]).await;
+
+        let within = reader.answers.clone().unwrap();
+        let before = within.cut_of("bob");
+        assert!(await_floor_above(cluster, before).await < within.at.cut);
+        if is_acknowledged {
+            assert!(matches!(reader.acknowledge(&within.at).await.0, Reply::Done));
+        }
+        cluster.layout.evaluators(Shard::Operator).into_iter().for_each(|it| cluster.world().restart_empty(it));
+        let has_returned = |at: &EventHeader| at.cut > within.at.cut && at.behind.len() == 1;
+        while !has_returned(&reader.answers.as_ref().unwrap().at) {
+            assert_eq!(reader.follow(None, true, Duration::MAX, has_returned).await, None);
+        }
+    });
+}
