@@ -32,11 +32,16 @@ export class Acknowledger {
     (this.#timer as { unref?: () => void }).unref?.();
   }
 
-  /** Acknowledges once more, and gives the lease up. */
-  async finish(): Promise<void> {
+  /** Acknowledges once more. The reader may still be handling an event, so its lease stays. */
+  async stop(): Promise<void> {
     clearInterval(this.#timer);
     await this.#running;
     await this.#attempt();
+  }
+
+  /** The same, and gives the lease up. */
+  async finish(): Promise<void> {
+    await this.stop();
     if (this.number === undefined) return;
     const path = `${this.#path}/leases/${this.number}`;
     await this.#gateways.send({ method: "DELETE", path, ...this.#once() }).catch(() => {});

@@ -100,6 +100,7 @@ export class Client {
   readonly #latestWrites = new Map<string, LatestWrite | undefined>();
   /** Closes each producer that has something queued, or a failure that nobody has heard of. */
   readonly #unfinished = new Set<() => Promise<void>>();
+  readonly #acknowledgers = new Set<Acknowledger>();
 
   /** `token` may be a function that gives a fresh one. It is called for each request. */
   constructor(gateways: string | readonly string[], token: Token, options: ClientOptions = {}) {
@@ -108,13 +109,15 @@ export class Client {
   }
 
   /**
-   * Waits until all that its producers were given is written. Then all other calls and watches reject.
+   * Waits until all that its producers were given is written, and acknowledges what is due. Then all other calls and
+   * watches reject.
    *
    * If that takes an outage of `timeoutMs`, it gives up and rejects with `Unavailable`. It also rejects with the failure
    * that has stopped a producer, if no other call has.
    */
   async close(): Promise<void> {
     const outcomes = await Promise.allSettled(Array.from(this.#unfinished, (close) => close()));
+    await Promise.all(Array.from(this.#acknowledgers, (acknowledger) => acknowledger.stop()));
     this.#gateways.close();
     for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
   }
@@ -255,6 +258,7 @@ export class Client {
     const { after = ACKED, leaseMs, acknowledge = true } = options;
     const path = `subscriptions/${segment(name)}`;
     const acknowledger = new Acknowledger(this.#gateways, path, leaseMs);
+    this.#acknowledgers.add(acknowledger);
     let start = after ?? undefined;
     let lastChange = after === ACKED ? undefined : start;
     try {
@@ -282,6 +286,7 @@ export class Client {
       }
     } finally {
       await acknowledger.finish();
+      this.#acknowledgers.delete(acknowledger);
     }
   }
 
@@ -314,7 +319,7 @@ export class Client {
           options.signal?.throwIfAborted();
           this.#gateways.noteEvent();
           if (event === "snapshot" || event === "diff" || event === "progress") {
-            const read = this.#gateways.sightings.note(readEvent(event, id, data, names));
+            const read = this.#gateways.sightings.note(await readEvent(event, id, data, names));
             if (event !== "progress") lastChange = read.cursor;
             start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };
             yield read;
@@ -333,8 +338,8 @@ export class Client {
     }
   }
 
-  #read<Document extends Cut>(text: string): Document {
-    return this.#gateways.sightings.note(readAtCut<Document>(text));
+  async #read<Document extends Cut>(text: string): Promise<Document> {
+    return this.#gateways.sightings.note(await readAtCut<Document>(text));
   }
 
   #snapshotParameters({ atLeast = {}, history: given, stale }: SnapshotOptions): Record<string, string> {

@@ -137,18 +137,18 @@ export interface LatestWrite {
 
 type AsSent<Document> = Omit<Document, "time"> & { time: string };
 
-export function readAtCut<Document extends Cut>(text: string): Document {
-  const sent = parse(text) as AsSent<Document>;
+export async function readAtCut<Document extends Cut>(text: string): Promise<Document> {
+  const sent = (await parse(text)) as AsSent<Document>;
   return { ...sent, time: new Date(sent.time) } as unknown as Document;
 }
 
-export function readEvent<Query extends string>(
+export async function readEvent<Query extends string>(
   kind: WatchEvent["kind"],
   cursor: string,
   text: string,
   queries: readonly Query[],
-): WatchEvent<Query> {
-  const sent = parse(text) as AsSent<WatchEvent> & { queries?: string[] };
+): Promise<WatchEvent<Query>> {
+  const sent = (await parse(text)) as AsSent<WatchEvent> & { queries?: string[] };
   const { cut, revision, time, positions, history, stale, behind, changes, merged = false, cause } = sent;
   const { added, removed = [], lease } = sent;
   const changed = new Map(Object.entries(changes));

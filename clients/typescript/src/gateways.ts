@@ -8,6 +8,7 @@
 import { CutwaterError, type Problem, Refused, Unavailable } from "./errors.js";
 import { FETCH_OPTIONS, type Gateway, Health, sleep } from "./health.js";
 import { Sightings } from "./history.js";
+import { parse } from "./json.js";
 
 /** A gateway may wait 30 s for positions before it answers. */
 const ANSWER_TIMEOUT_MS = 35_000;
@@ -56,6 +57,8 @@ class Redirected extends Error {}
 
 /** One request to one gateway. It is aborted when it is over, whatever the reason. */
 class Attempt extends AbortController {
+  isWaiting = true;
+
   constructor(caller: AbortSignal | undefined) {
     super();
     const abort = () => this.abort(caller?.reason);
@@ -75,7 +78,9 @@ class Attempt extends AbortController {
       this.signal.throwIfAborted();
       const { done, value } = await this.within(timeoutMs, reader.read());
       if (done) return;
+      this.isWaiting = false;
       yield decoder.decode(value, { stream: true });
+      this.isWaiting = true;
     }
   }
 
@@ -88,6 +93,7 @@ class Attempt extends AbortController {
 
 export class Gateways {
   readonly #health: Health;
+  #wasServed = false;
   readonly #token: Token;
   readonly timeoutMs: number;
   readonly sightings: Sightings;
@@ -117,6 +123,7 @@ export class Gateways {
   send(call: Call): Promise<string> {
     return this.#retry(call, async (response, attempt) => {
       const text = await attempt.text(response);
+      await checkWhole(response, text);
       attempt.abort();
       return text;
     });
@@ -158,7 +165,7 @@ export class Gateways {
     if (call.path.length > TARGET_BYTES) throw new Refused(TOO_LONG);
     const began = performance.now();
     let location = "";
-    for (let attempts = 1; ; attempts++) {
+    for (let attempts = 1, untrusted = 0; ; attempts++) {
       const authorization = await this.#authorization();
       const headers = new Headers({ authorization, ...(call.body && { "content-type": call.body.type }) });
       this.#throwIfCancelled(call);
@@ -171,6 +178,7 @@ export class Gateways {
         location = response.headers.get("location") ?? "";
         if (!response.ok) throw await failure(response, attempt);
         this.#health.noteArrival();
+        this.#wasServed = true;
         void this.#health.learn(gateway, authorization);
         return await accept(response, attempt, gateway);
       } catch (error) {
@@ -180,7 +188,11 @@ export class Gateways {
         this.#throwIfCancelled(call);
         if (error instanceof Refused && !(call.resumes && error.status === 429)) throw error;
         const reason = `${gateway.url}: ${describe(error)}`;
-        if (isUntrusted(error)) throw new CutwaterError(`${reason}; see NODE_EXTRA_CA_CERTS`, { cause: error });
+        untrusted += Number(isUntrusted(error));
+        // Otherwise the fault is one gateway's, and not the caller's.
+        if (untrusted === attempts && attempts >= this.#health.count && !this.#wasServed) {
+          throw new CutwaterError(`${reason}; see NODE_EXTRA_CA_CERTS`, { cause: error });
+        }
         const isRedirected = this.#health.follow(location);
         if (!isRedirected) this.#health.noteFailure(gateway);
         if (attempts < this.#health.count + Number(isRedirected)) continue;
@@ -228,17 +240,35 @@ export function pause(): Promise<void> {
   return sleep(Math.random() * MAX_PAUSE_MS);
 }
 
+/** A proxy of HTTP/1.0 ends a body by closing the connection. Only the JSON then shows whether it was cut off. */
+async function checkWhole({ headers }: Response, text: string): Promise<void> {
+  const isFramed = headers.has("content-length") || headers.has("transfer-encoding");
+  if (isFramed || !/^application\/(problem\+)?json/.test(headers.get("content-type") ?? "")) return;
+  await parse(text).catch(() => Promise.reject(new Error("its answer was cut off")));
+}
+
 /** `Refused` if the response is final, and another error if the request is to be sent again. */
 async function failure(response: Response, attempt: Attempt): Promise<Error> {
   const { status, statusText, url } = response;
   const text = await attempt.text(response);
   if (status === 307 || response.type === "opaqueredirect") return new Redirected("it is slow, or far from here");
+  await checkWhole(response, text);
   const detail = `${url.split("?")[0]} answers ${status} ${statusText}, as no gateway would, but a proxy may`;
-  const problem: Problem =
-    response.headers.get("content-type") === "application/problem+json"
-      ? (JSON.parse(text) as Problem)
-      : { code: "not_a_gateway", detail, status };
-  return status >= 500 || status === 408 ? new Error(problem.detail) : new Refused(problem);
+  const problem: Problem = gatewaysProblem(response, text) ?? { code: "not_a_gateway", detail, status };
+  // A proxy's `429` passes like its `503`.
+  const isCrowded = status === 429 && problem.code === "not_a_gateway";
+  return status >= 500 || status === 408 || isCrowded ? new Error(problem.detail) : new Refused(problem);
+}
+
+/** A proxy may send a problem too, but without a gateway's `code`. */
+function gatewaysProblem(response: Response, text: string): Problem | undefined {
+  if (response.headers.get("content-type") !== "application/problem+json") return undefined;
+  try {
+    const problem = JSON.parse(text) as Problem | null;
+    return typeof problem?.code === "string" ? problem : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 /** Node's `fetch` says only "fetch failed", and has the reason as the cause. */
@@ -252,7 +282,7 @@ function isUntrusted(error: unknown): boolean {
 
 /** Whether no connection was made. A browser does not say. */
 function foundNobody(error: unknown): boolean {
-  return /ECONNREFUSED|ENOTFOUND|CONNECT_TIMEOUT/.test(codeOf(error));
+  return /ECONNREFUSED|ENOTFOUND|CONNECT_TIMEOUT/.test(codeOf(error)) || isUntrusted(error);
 }
 
 function codeOf(error: unknown): string {

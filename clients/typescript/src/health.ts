@@ -5,6 +5,8 @@
  * out of reach. While one waits, that gateway is asked for `/readyz`. If the answer is late, so are some other gateways
  * of each zone, all at once. The client moves only if one of those answers well before its own does, and what waited is
  * then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
+ * A stream waits only while its caller does. One that has yet to be read stays, as no other gateway may still have its
+ * events.
  *
  * A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
  * It asks again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks
@@ -30,6 +32,11 @@ const CHECKS_PER_CONNECTION = 16;
 /** The list of gateways is asked for again after a request that goes well this much later. */
 const LIST_LASTS_MS = 30_000;
 
+/** A request or a stream. */
+export interface Use extends AbortController {
+  readonly isWaiting: boolean;
+}
+
 export class Gateway {
   zone: string | null = null;
   failedAt = -Infinity;
@@ -37,9 +44,13 @@ export class Gateway {
   roundTripMs: number | undefined;
   checks = 0;
   /** The requests and streams that use it. */
-  readonly attempts = new Set<AbortController>();
+  readonly attempts = new Set<Use>();
 
   constructor(readonly url: string) {}
+
+  get waiting(): Use[] {
+    return [...this.attempts].filter(({ isWaiting }) => isWaiting);
+  }
 }
 
 export class Health {
@@ -79,7 +90,7 @@ export class Health {
   }
 
   /** The current gateway. It is checked until the attempt is aborted, which happens too if it is found to be slow. */
-  acquire(attempt: AbortController): Gateway {
+  acquire(attempt: Use): Gateway {
     const gateway = this.#current;
     gateway.attempts.add(attempt);
     attempt.signal.addEventListener("abort", () => gateway.attempts.delete(attempt));
@@ -147,7 +158,7 @@ export class Health {
     while (this.#gateways.some(isInUse)) {
       await sleep(performance.now() - this.#arrivals[0] < BUSY_WINDOW_MS ? BUSY_CHECK_INTERVAL_MS : CHECK_INTERVAL_MS);
       // The current one is checked even if it has answered meanwhile, as it may have news of the others.
-      const checked = this.#gateways.filter((gateway) => isInUse(gateway) || gateway === this.#current);
+      const checked = this.#gateways.filter((gateway) => gateway.waiting.length > 0 || gateway === this.#current);
       if (this.count > 1) await Promise.all(checked.map((gateway) => this.#check(gateway)));
     }
     this.#isMonitoring = false;
@@ -188,7 +199,7 @@ export class Health {
     this.#current = first;
     this.#movedAt = performance.now();
     this.#marginMs = Math.min(2 * marginMs, MAX_MARGIN_MS);
-    own.attempts.forEach((attempt) => attempt.abort(new Error("another gateway answers sooner")));
+    own.waiting.forEach((attempt) => attempt.abort(new Error("another gateway answers sooner")));
   }
 
   #candidates(suspect: Gateway): Gateway[] {

@@ -2,6 +2,9 @@
  * JSON that keeps all 64 bits of a number. `JSON.parse` rounds beyond 2^53, and `JSON.stringify` refuses a `bigint`.
  *
  * An integer is read as a `number` if that is exact, and else as a `bigint`. So equal values are always `===`.
+ *
+ * No timer runs during `JSON.parse`, and a lease would lapse over a long document. So the rows are read a few at a
+ * time, and then what is around them.
  */
 
 import type { Value } from "./documents.js";
@@ -11,9 +14,83 @@ const MANY_DIGITS = /\d{16}/;
 const ESCAPE_QUOTE_OR_LONG_INTEGER = /\\.|"|(?<![\d.eE+-])-?\d{16,}(?![\d.eE])/g;
 /** A `meta` may have any name, but no writer knows this one. */
 const TAG = `$${Math.random().toString(36).slice(2)}`;
+const RUN = `${TAG}s`;
+
+/** So many characters take a few milliseconds. */
+const AT_ONCE = 1 << 16;
 
 /** Reads a document. */
-export function parse(text: string): unknown {
+export async function parse(text: string): Promise<unknown> {
+  if (text.length <= AT_ONCE) return parseAtOnce(text);
+  const runs: unknown[][] = [];
+  let [outline, read, paused] = ["", 0, 0];
+  for (const [start, end] of findRuns(text)) {
+    outline += `${text.slice(read, start)}{"${RUN}":${runs.length}}`;
+    runs.push(parseAtOnce(`[${text.slice(start, end)}]`) as unknown[]);
+    read = end;
+    if (read - paused >= AT_ONCE) {
+      await nextTask();
+      paused = read;
+    }
+  }
+  return putBack(parseAtOnce(outline + text.slice(read)), runs);
+}
+
+/** Where each run begins and ends: some flat arrays that follow one another in an array. */
+function* findRuns(text: string): Generator<[number, number]> {
+  let run: [number, number] | undefined;
+  for (const [start, end] of findRows(text)) {
+    if (run && start === run[1] + 1 && start - run[0] < AT_ONCE) {
+      run[1] = end;
+    } else {
+      if (run) yield run;
+      run = [start, end];
+    }
+  }
+  if (run) yield run;
+}
+
+/** The same for each flat array in an array. A regular expression would run out of stack on millions of escapes. */
+function* findRows(text: string): Generator<[number, number]> {
+  let start: number | undefined;
+  for (let at = 0; at < text.length; at++) {
+    switch (text[at]) {
+      case '"':
+        for (at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
+        break;
+      case "[":
+        start = text[at - 1] === "[" || text[at - 1] === "," ? at : undefined;
+        break;
+      case "]":
+        if (start !== undefined) yield [start, at + 1];
+        start = undefined;
+        break;
+      case "{":
+        start = undefined;
+    }
+  }
+}
+
+function putBack(value: unknown, runs: readonly unknown[][]): unknown {
+  if (typeof value !== "object" || value === null) return value;
+  if (!Array.isArray(value)) {
+    return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, putBack(member, runs)]));
+  }
+  const whole: unknown[] = [];
+  for (const element of value as (Record<string, number> | null)[]) {
+    for (const each of runs[element?.[RUN] ?? -1] ?? [putBack(element, runs)]) whole.push(each);
+  }
+  return whole;
+}
+
+/** Lets timers and requests go on. A browser would delay a timer in a hidden page, but not a message. */
+function nextTask(): Promise<void> {
+  const { port1, port2 } = new MessageChannel();
+  port2.postMessage(null);
+  return new Promise((resolve) => (port1.onmessage = () => resolve(port1.close())));
+}
+
+function parseAtOnce(text: string): unknown {
   if (!MANY_DIGITS.test(text)) return JSON.parse(text);
   let isInString = false;
   const tagged = text.replace(ESCAPE_QUOTE_OR_LONG_INTEGER, (token) => {

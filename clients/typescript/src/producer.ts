@@ -17,6 +17,8 @@ import { encode, type Encoded, type Transaction } from "./transaction.js";
 
 /** A batch is no larger, unless it is one transaction. Here and below, a character counts as a byte. */
 const BATCH_BYTES = 4 << 20;
+/** Nor has it more transactions, so that it fits `alone_backlog` with room to spare. */
+const BATCH_TRANSACTIONS = 1 << 14;
 const DEFAULT_BUFFER_BYTES = 32 << 20;
 /** What a waiting transaction counts for, beyond its JSON. */
 const TRANSACTION_BYTES = 256;
@@ -301,7 +303,7 @@ export class Producer {
   /** As many as can go together, from the front of a slice of the queue. */
   #batch(start: number, stop: number): Entry[] {
     let bytes = 0;
-    const entries = this.#queue.slice(start, stop);
+    const entries = this.#queue.slice(start, Math.min(stop, start + BATCH_TRANSACTIONS));
     const end = entries.findIndex((entry, index, [first]) => {
       bytes += entry.changes.length;
       return index > 0 && (bytes > BATCH_BYTES || entry.isConditional || entry.follows !== first?.follows);

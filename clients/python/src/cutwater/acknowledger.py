@@ -10,7 +10,7 @@ from contextlib import suppress
 
 import httpx
 
-from .errors import Error, Refused
+from .errors import Refused
 from .gateways import Gateways
 
 INTERVAL = 1.0
@@ -22,8 +22,9 @@ RENEWALS = 4
 class Acknowledger:
     """Runs within a `with` block, at whose end it acknowledges once more and gives the lease up."""
 
-    def __init__(self, gateways: Gateways, path: str, lease: float | None) -> None:
-        self._gateways, self._path, self._lease = gateways, path, lease
+    def __init__(self, gateways: Gateways, path: str, lease: float | None, running: set["Acknowledger"]) -> None:
+        self._gateways, self._path, self._lease, self._running = gateways, path, lease, running
+        self._is_reading = True
         self.number: int | None = None
         """That of its lease."""
         self.applied: dict[str, str] = {}
@@ -34,9 +35,16 @@ class Acknowledger:
 
     def __enter__(self) -> "Acknowledger":
         self._thread.start()
+        self._running.add(self)
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._is_reading = False
+        self.stop()
+        self._running.discard(self)
+
+    def stop(self) -> None:
+        """Acknowledges once more. A reader may still be handling an event, and then its lease is left to run out."""
         self._is_over.set()
         self._thread.join(2 * INTERVAL)
 
@@ -58,10 +66,10 @@ class Acknowledger:
         is_last = False
         while not is_last and not self._gateways.is_closed():
             is_last = self._is_over.wait(min(INTERVAL, self._lease / RENEWALS) if self._lease else INTERVAL)
-            # httpx raises RuntimeError once the client is closed.
-            with suppress(Error, RuntimeError):
+            # The caller's function for tokens may raise anything.
+            with suppress(Exception):
                 self._acknowledge(0)
-                if is_last and self.number:
+                if is_last and self.number and not self._is_reading:
                     self._gateways.send("DELETE", f"{self._path}/leases/{self.number}", patience=0)
 
     def _acknowledge(self, patience: float | None) -> None:

@@ -31,6 +31,7 @@ from .documents import (
 )
 from .errors import Error, Refused
 from .gateways import VERDICTS, Gateways, pause, segment
+from .parsing import parse
 from .producer import BUFFER_BYTES, Producer
 
 ACKED: Final = "acked"
@@ -63,6 +64,7 @@ class Client:
         self._gateways = Gateways(urls, token if callable(token) else lambda: token, timeout, tls)
         self._unfinished: set[Producer] = set()
         """Those with something queued, or with a failure that nobody has heard of."""
+        self._acknowledgers: set[Acknowledger] = set()
         self._latest_writes: dict[tuple[str, str | None], tuple[int, str]] = {}
         """The `seq` and history that `latest_write` has last given. Any other `seq` may never have been written."""
 
@@ -77,12 +79,14 @@ class Client:
                 raise
 
     def close(self) -> None:
-        """Waits until all that its producers were given is written, and closes its connections.
+        """Waits until all that its producers were given is written, acknowledges what is due, and disconnects.
 
         If that takes an outage of `timeout`, it gives up and raises `Unavailable`. It also raises the failure that has
         stopped a producer, if no other call has.
         """
         errors = [error for producer in list(self._unfinished) if (error := producer._close())]
+        for acknowledger in list(self._acknowledgers):
+            acknowledger.stop()
         self._gateways.close()
         if errors:
             raise errors[0]
@@ -142,7 +146,7 @@ class Client:
         parameters = self._snapshot(at_least, history, stale) | _partial(partial)
         with self._gateways.sightings.checking(at_least or {}):
             response = self._gateways.send("GET", f"{_query(name)}/answer", params=parameters)
-        return self._noted(read_answer(response.json()))
+        return self._noted(read_answer(parse(response.text)))
 
     def ask(self, rules: str, *, cursor: str | None = None) -> Answer:
         """The answer of a query that is not registered, at a `cursor` or else at the latest cut."""
@@ -238,7 +242,7 @@ class Client:
         `partial` is as for `watch`.
         """
         path, fixed = _subscription(name), _partial(partial)
-        with Acknowledger(self._gateways, path, lease) as acknowledger:
+        with Acknowledger(self._gateways, path, lease, self._acknowledgers) as acknowledger:
             start, last_change = after, None if after == ACKED else after
             while True:
                 try:
@@ -281,19 +285,20 @@ class Client:
             waits = "after" not in start and ("at_least" in start or "stale" not in start)
             with self._gateways.stream(
                 path, params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
-            ) as stream:
+            ) as (stream, unread):
                 if acknowledger:
                     acknowledger.on_opened(stream, asked)
                 resumes = True
                 for sent in _whole_events(stream, on_waiting):
                     self._gateways.note_event()
-                    event = self._noted(read_event(sent.event, sent.id, sent.json(), queries))
+                    event = self._noted(read_event(sent.event, sent.id, parse(sent.data), queries))
                     start = {"after": event.cursor}
                     if event.kind == "progress":
                         start["unchanged_since"] = last_change
                     else:
                         last_change = event.cursor
-                    yield event
+                    with unread():
+                        yield event
 
     def _snapshot(self, at_least: Positions | None, history: str | None, stale: bool) -> dict[str, str]:
         parameters = {"stale": "ok"} if stale else {}

@@ -266,4 +266,5 @@ def _change(sent: Any) -> Change:
 
 
 def _rows(rows: Any) -> frozenset[Row]:
-    return frozenset(map(tuple, rows))
+    # Unlike `map`, a generator lets other threads run.
+    return frozenset(tuple(row) for row in rows)

@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Container, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -21,10 +21,13 @@ import httpx
 from .errors import Error, Refused, Unavailable
 from .health import Gateway, Health
 from .history import Sightings
+from .parsing import parse
 
 FIRST_CONNECT_WITHIN = 0.6
 """Nothing can end a connection before it is made, so the first attempts are short. Each has so much longer."""
 CONNECT_WITHIN = 2.0
+SLOWNESS_LASTS = 30.0
+"""For so long, a connection that has timed out counts as an earlier attempt of every request."""
 EXAMINED_WITHIN = 600.0
 """A question is evaluated from scratch, on one thread."""
 ANSWER_WITHIN = 35.0
@@ -41,6 +44,7 @@ TOO_LONG = {
     "detail": "a request's target may be 64 KiB; divide a watch of so many names among several",
 }
 """As a gateway refuses it. httpx does not send so much."""
+JSON_TYPES = "application/json", "application/problem+json"
 AFTER_FORK = threading.Lock()
 """Held while a forked process makes its own of what it has inherited."""
 
@@ -57,6 +61,9 @@ class Gateways:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give the gateways' addresses, such as http://127.0.0.1:7400")
         self._urls, self._count = urls, len(urls)
+        self._was_served = False
+        self._slow_connections: tuple[float, ...] = ()
+        """When the last few have timed out. Some callers make one attempt at a time."""
         self._token = token
         self.patience = timeout
         self.sightings = Sightings()
@@ -98,7 +105,7 @@ class Gateways:
         parts = {"json": question}
         gateway, response = self._persist("POST", path, False, EXAMINED_WITHIN, parts, Doubt(), self.patience)
         self._health.release(gateway)
-        return response.json()
+        return parse(response.text)
 
     def change(self, method: str, path: str, verdicts: Container[str] = VERDICTS, **parts: Any) -> httpx.Response:
         """Sends a request that changes the registry, and raises `Refused` only if no attempt has."""
@@ -113,9 +120,10 @@ class Gateways:
     @contextmanager
     def stream(
         self, path: str, *, silence: float, waits: bool, resumes: bool, **parts: Any
-    ) -> Iterator[httpx.Response]:
+    ) -> Iterator[tuple[httpx.Response, Callable[[], AbstractContextManager[None]]]]:
         """A good response whose body is yet to come. If that ends, the gateway has failed.
 
+        With it comes a context for the times at which nobody waits for it.
         If the gateway `waits` for a cut, it may take as long to begin as for an answer.
         If it `resumes` one, a `429` passes: a gateway's streams all come at once, and a lost one counts for a while.
         """
@@ -125,7 +133,7 @@ class Gateways:
         opened = time.monotonic()
         try:
             with closing(response):
-                yield response
+                yield response, partial(self._health.unread, gateway, response)
         finally:
             self._health.release(gateway)
         self._health.note_failure(gateway)
@@ -148,11 +156,13 @@ class Gateways:
     ) -> tuple[Gateway, httpx.Response]:
         """Makes at least as many attempts as gateways were named. The gateway that answers is yet to be released."""
         self._leave_parents_connections()
-        began, attempts, location = time.monotonic(), 0, ""
+        began, attempts, untrusted, location = time.monotonic(), 0, 0, ""
         while True:
             attempts += 1
             authorization = f"Bearer {self._token().strip()}"
-            timeout = httpx.Timeout(within, connect=min(attempts * FIRST_CONNECT_WITHIN, CONNECT_WITHIN))
+            slow = sum(began - at < SLOWNESS_LASTS for at in self._slow_connections)
+            connect_within = max(attempts, 1 + slow) * FIRST_CONNECT_WITHIN
+            timeout = httpx.Timeout(within, connect=min(connect_within, CONNECT_WITHIN))
             gateway = self._health.acquire()
             doubt.attempts += 1
             try:
@@ -164,6 +174,7 @@ class Gateways:
                 location = response.headers.get("location", "") if response.is_redirect else ""
                 _judge(response, resumes)
                 self._health.note_success(authorization)
+                self._was_served = True
                 return gateway, response
             except BaseException as error:
                 self._health.release(gateway)
@@ -173,7 +184,11 @@ class Gateways:
                     raise Refused(TOO_LONG) from None
                 if not isinstance(error, httpx.TransportError | Unavailable):
                     raise
-                if "CERTIFICATE_VERIFY_FAILED" in str(error):
+                if isinstance(error, httpx.ConnectTimeout):
+                    self._slow_connections = (*self._slow_connections[-2:], time.monotonic())
+                untrusted += "CERTIFICATE_VERIFY_FAILED" in str(error)
+                # Otherwise the fault is one gateway's, and not the caller's.
+                if untrusted == attempts >= self._count and not self._was_served:
                     raise Error(f"{gateway.url}: {error}; say with `tls` whom to trust") from error
                 has_left = self._health.has_left(gateway)
                 is_redirected = self._health.follow(location)
@@ -199,18 +214,42 @@ def pause() -> None:
     time.sleep(random.uniform(0, LONGEST_PAUSE))
 
 
+def _gateways_problem(response: httpx.Response) -> dict[str, Any] | None:
+    """A proxy may send a problem too, but without a gateway's members."""
+    if response.headers.get("content-type") != "application/problem+json":
+        return None
+    try:
+        problem = response.json()
+    except ValueError:
+        return None
+    is_own = isinstance(problem, dict) and all(isinstance(problem.get(name), str) for name in ("code", "detail"))
+    return problem if is_own else None
+
+
+def _check_whole(response: httpx.Response) -> None:
+    """A proxy of HTTP/1.0 ends a body by closing the connection. Only the JSON then shows whether it was cut off."""
+    is_framed = "content-length" in response.headers or "transfer-encoding" in response.headers
+    if not is_framed and response.headers.get("content-type", "").startswith(JSON_TYPES):
+        try:
+            parse(response.read().decode())
+        except ValueError as error:
+            raise Unavailable("its answer was cut off") from error
+
+
 def _judge(response: httpx.Response, resumes: bool) -> None:
+    _check_whole(response)
     if response.is_success:
         return
     response.read()
     if response.status_code == httpx.codes.TEMPORARY_REDIRECT:
         raise Unavailable("it is slow, or far from here")
-    is_problem = response.headers.get("content-type") == "application/problem+json"
+    own = _gateways_problem(response)
     status = f"{response.status_code} {httpx.codes.get_reason_phrase(response.status_code)}"
     where = response.url.copy_with(query=None)
     other = {"code": "not_a_gateway", "detail": f"{where} answers {status}, as no gateway would, but a proxy may"}
-    problem = response.json() if is_problem else other | {"status": response.status_code}
-    is_crowded = resumes and response.status_code == httpx.codes.TOO_MANY_REQUESTS
+    problem = own or other | {"status": response.status_code}
+    # A proxy's `429` passes like its `503`.
+    is_crowded = (resumes or not own) and response.status_code == httpx.codes.TOO_MANY_REQUESTS
     if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT or is_crowded:
         raise Unavailable(problem["detail"])
     raise Refused(problem)

@@ -4,6 +4,8 @@ A request may rightly take long, and a stream may rightly be quiet, so neither s
 of reach. While one waits, a thread asks that gateway for `/readyz`. If the answer is late, it asks some other gateways
 of each zone, all at once. The client moves only if one of those answers well before its own does, and what waited is
 then sent again there. Each move doubles the lead that the next one needs, so the client cannot flap.
+A stream waits only while its caller does. One that has yet to be read stays, as no other gateway may still have its
+events.
 
 A client learns of the other gateways from its own, unless it reaches that by another name, as through a proxy.
 It asks again when a check shows that a gateway has moved, and now and then while it is in use. An idle client checks
@@ -16,8 +18,8 @@ import socket
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from queue import Empty, SimpleQueue
 from typing import Any
@@ -56,7 +58,7 @@ class Gateway:
     """The quickest answer to a check."""
     checks: int = 0
     waiting: int = 0
-    """How many requests and streams use it."""
+    """How many requests and streams wait for it."""
     sockets: WeakSet[socket.socket] = field(default_factory=WeakSet)
 
 
@@ -107,6 +109,20 @@ class Health:
     def release(self, gateway: Gateway) -> None:
         with self._lock:
             gateway.waiting -= 1
+
+    @contextmanager
+    def unread(self, gateway: Gateway, stream: httpx.Response) -> Iterator[None]:
+        """For as long as a stream's caller is busy with an event."""
+        connection = stream.extensions["network_stream"].get_extra_info("socket")
+        with self._lock:
+            gateway.waiting -= 1
+            gateway.sockets.discard(connection)
+        try:
+            yield
+        finally:
+            with self._lock:
+                gateway.waiting += 1
+                gateway.sockets.add(connection)
 
     def trace(self, gateway: Gateway, event: str, details: dict[str, Any]) -> None:
         """For httpx's `trace`. Only through its socket can another thread's request be ended."""

@@ -24,6 +24,8 @@ from .pipeline import Pipeline
 
 BATCH_BYTES = 4 << 20
 """A batch is no larger, unless it is one transaction."""
+BATCH_TRANSACTIONS = 1 << 14
+"""Nor has it more transactions, so that it fits `alone_backlog` with room to spare."""
 BUFFER_BYTES = 32 << 20
 """By default, callers block while so much has yet to be acknowledged."""
 
@@ -357,7 +359,9 @@ class Producer:
         size = 0
         for transaction in islice(self._queue, start, stop):
             size += len(transaction.changes)
-            if batch and (size > BATCH_BYTES or transaction.terms != batch[0].terms):
+            if batch and (
+                size > BATCH_BYTES or len(batch) == BATCH_TRANSACTIONS or transaction.terms != batch[0].terms
+            ):
                 break
             batch.append(transaction)
         return batch
