@@ -159,7 +159,7 @@ def test_of_two_replacements_that_share_a_relation_the_later_stands_back(cluster
         return ["write", "eu", "--replace", *(f"--file={file}" for file in files)]
 
     ballast = "".join(f"vm-{number},0\n" for number in range(LARGE))
-    for name, text in {"placed.csv": f"a,1\n{ballast}", "tag.csv": "x\n", "b.placed.csv": "b,2\n"}.items():
+    for name, text in {"placed.csv": f"a,1\n{ballast}", "tag.csv": "name\nx\n", "b.placed.csv": "b,2\n"}.items():
         (cluster.folder / name).write_text(text)
     source, is_among_parts = cluster.client("source:eu"), threading.Event()
 
@@ -190,7 +190,7 @@ def test_of_two_replacements_that_share_a_relation_the_later_stands_back(cluster
 
 
 def test_a_small_replacement_holds_nothing_and_is_fenced_by_one_that_overtakes_it(cluster):
-    for name, text in {"placed.csv": "a,1\n", "tag.csv": "x\n", "b.placed.csv": "b,2\n"}.items():
+    for name, text in {"placed.csv": "a,1\n", "tag.csv": "name\nx\n", "b.placed.csv": "b,2\n"}.items():
         (cluster.folder / name).write_text(text)
     source, has_sent_rows, may_go_on = cluster.client("source:eu"), threading.Event(), threading.Event()
 
@@ -213,7 +213,7 @@ def test_a_small_replacement_holds_nothing_and_is_fenced_by_one_that_overtakes_i
 
 
 def test_a_load_that_is_refused_says_what_it_waits_for(tmp_path):
-    (tmp_path / "tag.csv").write_text("x\n")
+    (tmp_path / "tag.csv").write_text("name\nx\n")
     problem = {"title": "Service Unavailable", "status": 503, "code": "unavailable", "detail": "no disk space"}
     with serving(lambda *_: httpx.Response(503, json=problem)) as url:
         command = [BINARY, "write", "eu", "--replace", "-f", "tag.csv", "--url", url, "--token", "any"]

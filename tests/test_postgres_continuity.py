@@ -454,15 +454,19 @@ def test_a_byte_that_is_not_utf_8_is_a_bad_row(cluster, postgres):
 
 
 def test_a_change_that_cannot_be_read_stops_the_feed_and_a_snapshot_passes_it(cluster, postgres):
-    postgres.sql("CREATE DATABASE legacy ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0")
-    postgres.url = postgres.url.replace("/postgres?", "/legacy?")
-    postgres.sql(TABLES + "ALTER TABLE route ADD content bytea, ADD note text")
+    # Postgres can store a value of this type, but fails to print it.
+    postgres.sql(
+        "CREATE TYPE odd;"
+        "CREATE FUNCTION odd_in(cstring) RETURNS odd AS 'int4in' LANGUAGE internal IMMUTABLE STRICT;"
+        "CREATE FUNCTION odd_out(odd) RETURNS cstring AS 'enum_out' LANGUAGE internal IMMUTABLE STRICT;"
+        "CREATE TYPE odd (INPUT = odd_in, OUTPUT = odd_out, LIKE = int)"
+    )
+    postgres.sql(TABLES + "ALTER TABLE route ADD content bytea, ADD note odd")
     with Feed(cluster, postgres, *BOTH) as feed:
         await_tables(cluster, postgres, feed)
         postgres.sql("INSERT INTO route VALUES (2, 'large', repeat('x', 70000000)::bytea)")
         await_tables(cluster, postgres, feed)
-        # UTF-8 has no character for this byte.
-        postgres.sql(r"INSERT INTO route VALUES (3, 'odd', '', E'\x81')")
+        postgres.sql("INSERT INTO route VALUES (3, 'odd', '', '1')")
         assert "the next change cannot be read" in feed.error()
     with Feed(cluster, postgres, *BOTH, "--resnapshot") as feed:
         await_tables(cluster, postgres, feed)

@@ -28,6 +28,17 @@ def reseal(cluster: Cluster, *hosts: int) -> None:
         assert done.returncode == 0, done.stderr
 
 
+def do_without(cluster: Cluster, absent: Iterable[int], waiting: Iterable[int]) -> None:
+    """Lets the cut log's servers, which are starting on the `waiting` hosts, do without the `absent` ones."""
+    names = [f"127.0.0.{host}" for host in absent]
+
+    def give(host: int) -> None:
+        eventually(lambda: cluster.cli("do-without", *names, "--data", cluster.data(host)).returncode == 0)
+
+    for host in waiting:
+        give(host)
+
+
 def why_it_waits(cluster: Cluster) -> str:
     """What `status` says, once the log servers wait for their operator."""
 

@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -100,7 +102,25 @@ class Hosts(Cluster):
 
     def signal_host(self, host: int, number: signal.Signals) -> None:
         for pid in [self.ups[host].pid, *(node["pid"] for node in self.nodes(host=host))]:
-            os.kill(pid, number)
+            # A supervisor that resumes ends the nodes that have moved away meanwhile.
+            with suppress(ProcessLookupError) if number == signal.SIGCONT else nullcontext():
+                os.kill(pid, number)
+
+    @contextmanager
+    def paused(self, *hosts: int) -> Iterator[None]:
+        for host in hosts:
+            self.signal_host(host, signal.SIGSTOP)
+        yield
+        for host in hosts:
+            self.signal_host(host, signal.SIGCONT)
 
     def await_warning(self, host: int, text: str) -> None:
         eventually(lambda: text in self.log(host))
+
+
+class SixHosts(Hosts):
+    """The first three have the cut log and the registry, and the others the source."""
+
+    def __init__(self) -> None:
+        super().__init__(hosts=6)
+        self.flags = ["--shards", "1", "--gateways", "6", "--log-servers", "6", "--move-after", "1h"]

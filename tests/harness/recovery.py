@@ -88,3 +88,13 @@ def restore(cluster: Cluster, *flags: object, hosts: int = 1) -> None:
         if ran.returncode:
             raise HarnessError(f"restore says: {ran.stderr}")
     cluster.start()
+
+
+def await_more_cuts(cluster: Cluster) -> None:
+    """By then the hosts have seen a cut with all that was written before."""
+
+    def latest() -> int:
+        return int(cluster.ok("operator", "GET", "/v1/status")["cut"])
+
+    first = latest()
+    eventually(lambda: latest() > first + 3)

@@ -7,14 +7,18 @@ import json
 import tarfile
 from contextlib import closing
 from itertools import islice
+from pathlib import Path
 from typing import Any
 
 from .cluster import ROOT, Cluster, events
+from .folders import reseal
 from .waiting import eventually
 
 FIXTURES = ROOT / "tests/system/upgrades/fixtures"
 RETENTION = "--retention", "100y"
 """With this, no history of a fixture has expired."""
+FIRST_SEALED_FORMAT = 10
+"""From this one on, a folder that was unpacked counts as a copy."""
 
 Request = dict[str, Any]
 """The arguments `who`, `method`, `target` and `body` of `Cluster.open`, and for a watch the number of `diffs`."""
@@ -59,14 +63,16 @@ def _sorted(value: Any) -> Any:
 class Stored(Cluster):
     """A fixture, unpacked. Its hosts start with the commands that they last had."""
 
-    def __init__(self, name: str, **how: Any) -> None:
+    def __init__(self, name: str, fixtures: Path = FIXTURES, **how: Any) -> None:
         super().__init__({}, **how)
-        with tarfile.open(FIXTURES / f"{name}.tar.xz") as archive:
+        with tarfile.open(fixtures / f"{name}.tar.xz") as archive:
             archive.extractall(self.folder, filter="tar")
         self.secret, self.needs_init = (self.folder / "secret").read_bytes(), False
         made = json.loads((self.folder / "served.json").read_text())
         self.served, self.hosts, self.flags = made["served"], made["first_hosts"], [*made["flags"], *RETENTION]
         self.present = [int(folder.name.removeprefix("data-")) for folder in sorted(self.folder.glob("data-*"))]
+        if json.loads((self.data(self.present[0]) / "cluster.json").read_text())["format"] >= FIRST_SEALED_FORMAT:
+            reseal(self, *self.present)
 
     def start(self) -> None:
         for host in self.present:

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""consumers.py BINARY PORT SEED SECONDS [overflow] [sinks] [revisions] [pair]: what acting on diffs relies on.
+"""consumers.py BINARY PORT SEED SECONDS [overflow] [sinks] [revisions]: what acting on diffs relies on.
 
 Subscriptions, leases, causes, `now()`, conditional writes, questions and revocations, under faults. Every cut is
 listed, so each diff that is missing shows. Odd seeds have a short retention. With `overflow` one tenant's rows fail a
-program at times, with `sinks` two HTTP sinks compete, with `revisions` workers and shards change, and with `pair` a
-host is down while the others restart. It needs nft. With `SABOTAGE=1` the checks of its record must fail.
+program at times, with `sinks` two HTTP sinks compete, and with `revisions` workers and shards change.
+It needs nft. With `SABOTAGE=1` the checks of its record must fail.
 """
 
 import http.client
@@ -324,20 +324,6 @@ def run_sink(dice):
     expect("U6", not has_ended, sink.communicate()[1][-600:])
 
 
-def restart_a_pair():
-    dice = random.Random(SEED)
-    down, *partners = dice.sample([1, 2, 3], 3)
-    cluster.crash(down)
-    time.sleep(60)
-    for hosts in (partners[:1], partners, partners[1:]):
-        cluster.crash(*hosts)
-        for host in hosts:
-            cluster.launch(host)
-        goal = len(record.logs["busy"]) + 20
-        expect("I5e", wait_for(lambda: record.cuts[max(record.cuts)]["positions"]["busy"] > goal, 90), hosts)
-    cluster.launch(down)
-
-
 receiver = ThreadingHTTPServer(("127.0.0.1", 0), Receiver)
 threading.Thread(target=receiver.serve_forever, daemon=True).start()
 with Cluster(FILES, "--retention", f"{record.retention}s") as cluster:
@@ -362,9 +348,6 @@ with Cluster(FILES, "--retention", f"{record.retention}s") as cluster:
                 time.sleep(SECONDS)
             cluster.settle()
             time.sleep(10)
-            if "pair" in EXTRAS:
-                restart_a_pair()
-                cluster.settle()
         while (RUNAWAY, HUGE) in record.states["weights"][-1]:
             writers[-1](random.Random())
         written = {source: len(log) - 1 for source, log in record.logs.items() if source != "counter"}

@@ -12,6 +12,7 @@ import sys
 import time
 from contextlib import closing, suppress
 from datetime import datetime
+from itertools import takewhile
 
 from harness import events, wait_for
 from rig import SABOTAGE, SEED, Hosts, Loops, counts, expect, verdict
@@ -196,7 +197,7 @@ class Reader:
             if last:
                 expect("I3a", last.get("behind", {}).get(tenant, last)["cut"] <= at["cut"] <= event["cut"], where)
         if last and not (event.get("merged") and is_old(last)):
-            self.spans.add((last["cut"], event["cut"]))
+            self.spans.add((last["cut"], event["cut"], frozenset(last.get("behind", ()))))
             self.diffs.update([event["cut"]] * bool(event["changes"]))
             if event.get("merged"):
                 expect("Q32", any(has_returned(tenant, last, event) for tenant in RUNAWAYS), ("merged", where))
@@ -210,14 +211,13 @@ class Reader:
             self.acked = event
 
     def check_spans(self):
-        """Between two events, no replay had a diff, and no cut changed the rows of a tenant that never waits."""
-
-        def rows(cut):
-            return [model(tenant, cuts[cut])[query] for tenant in STEADY for query in self.queries]
-
-        for after, cut in self.spans:
-            listed = [rows(each) for each in range(after, cut) if each in cuts]
-            expect("Q6", all(each == listed[0] for each in listed), (self.target, after, cut))
+        """Between two events, no replay had a diff, and no cut changed the rows of a tenant before it began to wait."""
+        for after, cut, behind in self.spans:
+            for tenant in set(TENANTS) - behind:
+                passed = (cuts[each] for each in range(after, cut) if each in cuts)
+                sound = takewhile(lambda at: all((tenant, HUGE, 0) not in states[s][at[s]] for s in at), passed)
+                listed = [[model(tenant, at)[query] for query in self.queries] for at in sound]
+                expect("Q6", all(each == listed[0] for each in listed), (self.target, tenant, after, cut))
             expect("I3b", self.diffs.isdisjoint(range(after + 1, cut)), (self.target, after, cut))
 
     def has_all(self, behind):

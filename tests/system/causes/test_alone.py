@@ -1,7 +1,9 @@
 """A transaction that is `alone` has a diff of its own, which names it. No tenant sees its `meta`."""
 
 import json
+import os
 import shutil
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count, islice, takewhile
@@ -10,7 +12,9 @@ import pytest
 from cutwater import Cause, Client, Refused
 from harness import Cluster, Feed, Postgres, network, node, wait_for
 from harness.faults import leader_first
+from harness.hosts import SixHosts
 from harness.recovery import is_healthy
+from harness.steps import apply
 
 FILES = {
     "network.toml": """
@@ -29,6 +33,7 @@ FILES = {
     "s.dl": ".decl open(tenant: symbol, port: number)",
     "p.dl": ".decl open, hole(tenant: symbol, port: number) .input open .output hole hole(t, p) :- open(t, p).",
 }
+BACKLOG = 32_768
 QUERY = ".decl out(port: number) .output out out(p) :- hole(_, p)."
 
 
@@ -162,12 +167,56 @@ def test_bad_members_are_refused_and_a_retry_must_have_the_same():
 def test_a_long_backlog_refuses_more_of_its_kind_and_lets_other_sources_pass():
     with Cluster(FILES) as cluster, client(cluster, "operator") as operator:
         begin(operator)
-        post(cluster, "wall", "batches", transactions=[{"alone": True}] * 200_000)
-        status, problem = cluster.once("source:wall", "POST", "/v1/sources/wall/transactions", {"insert": rows(1)})
+        assert post(cluster, "wall", "batches", transactions=[{"alone": True}] * BACKLOG)[0] == 200
+        more = {"transactions": [{"insert": rows(1)}] * BACKLOG}
+        status, problem = cluster.once("source:wall", "POST", "/v1/sources/wall/batches", more)
         assert (status, problem["limit"]) == (503, "alone_backlog")
         cluster.write("net", insert=rows(2), alone=True)
         answer = operator.answer("q", at_least={"net": cluster.write("net", insert=rows(3))})
-        assert answer.rows == {(2,), (3,)} and answer.positions["wall"] < 200_000
+        assert answer.rows == {(2,), (3,)} and answer.positions["wall"] < BACKLOG
+
+
+@pytest.mark.bug(329)
+def test_no_batch_takes_a_source_beyond_its_backlog():
+    with Cluster(FILES) as cluster, ThreadPoolExecutor() as pool:
+        for source, each in ("net", {"alone": True}), ("wall", {"insert": rows(1)}):
+            status, problem = post(cluster, source, "batches", transactions=[each] * (BACKLOG + 1))
+            assert (status, problem.get("limit")) == (413, "alone_backlog")
+        assert post(cluster, "net", "batches", transactions=[{"alone": True}] + [{}] * BACKLOG)[0] == 200
+
+        def send(_):
+            return cluster.once(
+                "source:net", "POST", "/v1/sources/net/batches", {"transactions": [{"alone": True}] * 32_000}
+            )[0]
+
+        assert sorted(pool.map(send, range(4))) == [200, 503, 503, 503]
+
+
+@pytest.mark.bug(329)
+def test_a_full_backlog_refuses_a_single_transaction_but_not_its_retry():
+    with SixHosts() as cluster:
+        cluster.add(4)
+        for server in [server for host in (1, 2, 3) for server in cluster.nodes("log", host=host)]:
+            os.kill(server["pid"], signal.SIGSTOP)  # Without cuts, the backlog stays as it is.
+
+        def send(how, endpoint, **body):
+            return how("source:s", "POST", f"/v1/sources/s/{endpoint}", body | {"producer": "p"}, url=cluster.url(4))
+
+        send(cluster.ok, "batches", seq=1, transactions=[{"alone": True}] * (BACKLOG - 2))
+        answers = [send(cluster.once, "transactions", seq=BACKLOG + at, alone=True) for at in range(3)]
+        assert (answers[-1][0], answers[-1][1].get("limit")) == (503, "alone_backlog"), answers
+        last = max(at for at, (status, _) in enumerate(answers) if status == 200)
+        assert send(cluster.call, "transactions", seq=BACKLOG + last, alone=True) == answers[last]
+
+
+@pytest.mark.bug(329)
+def test_a_retry_of_a_batch_larger_than_the_backlog_gets_its_position():
+    with Cluster(FILES) as cluster:
+        batch = {"producer": "p", "seq": 1, "transactions": [{"insert": rows(1)}] * 40_000}
+        first = post(cluster, "net", "batches", **batch)
+        apply(cluster, {"network.toml": FILES["network.toml"].replace("[programs.p]", "alone = true\n[programs.p]")})
+        assert first[0] == 200
+        assert post(cluster, "net", "batches", **batch) == first
 
 
 def test_a_revision_makes_a_source_alone_and_a_backup_within_a_batch_has_all_of_it():

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from harness import Cluster, events, eventually, wait_for
-from harness.steps import await_failure, is_served, numbers, read
+from harness.steps import await_failure, await_floor, is_served, numbers, read
 
 PLAIN = {
     "s.dl": ".decl r(x: number)",
@@ -138,3 +138,52 @@ def test_the_quota_of_history_expires_no_cursor_within_the_retention():
         changes = wait_for(merged, 30, pause=1)
         assert sorted(row[:2] for row in changes["insert"]) == [[19, n] for n in range(100)]
         assert not changes.get("delete")
+
+
+@pytest.mark.bug(175)
+@pytest.mark.parametrize("history", ["1MiB", "1GiB"], ids=["trigger", "control"])
+def test_a_cursor_within_the_retention_can_be_acknowledged_beyond_the_quota_of_history(history):
+    text = f'cat(to_string(n), "{"x" * 1000}")'
+    query = f".decl a(x: number, n: number, s: symbol) .output a a(x, n, {text}) :- v(x), n = range(0, 100)."
+    network = PLAIN["network.toml"] + f'quotas.t.history = "{history}"'
+    with Cluster(PLAIN | {"network.toml": network}, "--replicas", 1) as cluster:
+        cluster.register("t", "q", query)
+        cursor = read(cluster, cluster.write("s", insert={"r": [[-1]]}))[1]["cursor"]
+        for x in range(20):
+            assert is_served(cluster, cluster.write("s", insert={"r": [[x]]}, delete={"r": [[x - 1]]}))
+        if history == "1MiB":
+            eventually(lambda: first_event(resume(cluster, "q", cursor))[2].get("merged"), pause=1)
+        code, body = cluster.call("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": cursor})
+        assert code in (200, 204), f"the acknowledgement is refused: {body}"
+
+
+@pytest.mark.bug(175)
+@pytest.mark.parametrize("is_named", [True, False], ids=["subscription", "watch"])
+def test_a_cursor_that_is_acknowledged_beyond_the_quota_of_history_outlasts_the_retention(is_named):
+    text = f'cat(to_string(n), "{"x" * 1000}")'
+    query = f".decl a(x: number, n: number, s: symbol) .output a a(x, n, {text}) :- v(x), n = range(0, 100)."
+    network = PLAIN["network.toml"] + 'quotas.t.history = "1MiB"'
+    named = "/v1/subscriptions/s"
+    stream, acks = (f"{named}/events?", f"{named}/acks") if is_named else ("/v1/watch?queries=q,small&", "/v1/acks")
+    with Cluster(PLAIN | {"network.toml": network}, "--retention", "25s") as cluster:
+
+        def diffs(after):
+            with cluster.open("tenant:t", "GET", f"{stream}after={after}") as response:
+                assert response.status == 200, response.read()
+                yield from (event for kind, _, event in events(response) if kind == "diff")
+
+        cluster.register("t", "q", query)
+        cluster.register("t", "small", COPY)
+        cluster.ok("tenant:t", "PUT", named, {"queries": "*"})
+        cursor = cursor_after(cluster, insert={"r": [[-1]]})
+        for x in range(20):
+            cursor_after(cluster, insert={"r": [[x]]}, delete={"r": [[x - 1]]})
+        eventually(lambda: next(diffs(cursor)).get("merged"), pause=0.5)
+        body = {"cursor": cursor} | ({} if is_named else {"queries": ["q", "small"]})
+        assert cluster.call("tenant:t", "POST", acks, body)[0] == 204
+        for has_floor_passed in False, True:
+            if has_floor_passed:
+                await_floor(cluster)
+            changes = next(diffs("acked"))["changes"]
+            assert sorted(row[:2] for row in changes["q"]["delete"]) == [[-1, n] for n in range(100)]
+            assert changes["small"]["delete"] == [[-1]]

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from harness import Cluster, eventually, wait_for
 from harness.faults import fill_disk, library, mount_disk
+from harness.folders import do_without
 from harness.steps import run
 
 pytestmark = pytest.mark.timeout(300)
@@ -106,7 +107,10 @@ def test_a_restored_host_starts():
 def change_the_retention(cluster):
     cluster.stop()
     cluster.flags = ["--retention", "1h"]
-    cluster.start()
+    for host in 1, 2, 3:
+        cluster.launch(host)
+    do_without(cluster, [4], [1, 2, 3])
+    eventually(lambda: cluster.log(1).count("ready after") == 2)
 
 
 def move_two_log_servers(cluster):

@@ -148,3 +148,18 @@ def test_a_tombstone_spares_the_row_of_a_key_without_columns():
         kafka.send(b"v1", None)
         eventually(lambda: offsets(cluster) == [3] or feed.has_stopped())
         assert settled(cluster, "item") == [("closed",)]
+
+
+@pytest.mark.bug(428)
+def test_an_envelope_is_read_as_one_though_a_column_is_beside_it():
+    kafka = Kafka(1)
+    for id in 1, 2:
+        kafka.send({"id": id}, event("c", after={"id": id, "zone": "eu"}) | {"id": id})
+    kafka.send({"id": 1}, event("d", before={"id": 1}) | {"id": 1})
+    kafka.send({"id": 3}, event("d", before={"id": 9}) | {"id": 3, "zone": "of an audit table"})
+    with Cluster(ZONES) as cluster, KafkaFeed(cluster, "--null", "item.zone=none") as feed:
+        feed.await_rows(cluster, "item", [(2, "eu"), (3, "of an audit table")])
+        kafka.send({"id": 2}, event("d") | {"id": 2, "zone": "eu", "source": {"connector": "mysql"}})
+        feed.await_rows(cluster, "item", [(3, "of an audit table")])
+        kafka.send({"id": 4}, event("c", after={"id": 4}) | {"zone": "eu"})
+        assert "`zone` is beside Debezium's `after`" in feed.error()

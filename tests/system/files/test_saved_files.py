@@ -44,6 +44,7 @@ def test_a_file_that_could_be_misread_changes_nothing_and_names_the_cause():
         ("owner.csv", b'[["web-2","shop"]]\n', "looks like JSON"),
         ("owner.json", b'{"insert": {"owner": [["web-2", "shop"]]}}\n', "JSON holds transactions"),
         ("owner.xlsx", b"PK\3\4", "save its sheet as CSV"),
+        ("owner.csv", b"group,host\nshop,web-2\n", "Give --header if it is a header"),
         ("owner.csv", b"", "--allow-empty"),
         ("owner.csv", b"name,team\n", "--allow-empty"),
     ]
@@ -61,6 +62,25 @@ def test_a_file_that_could_be_misread_changes_nothing_and_names_the_cause():
         assert settled(cluster, "owner") == []
 
 
+@pytest.mark.bug(335)
+def test_what_an_export_leaves_beside_its_values_gets_into_no_row():
+    files = [
+        ("zoned.csv", b"vm,zoen\ndb-1,eu\n", "no column `zone`"),
+        ("blocked.csv", "vm\ndb-1\n".encode("utf-16-le"), "without a byte order mark"),
+        ("blocked.csv", b"vm\ndb-1\n\0\0\0\0", "line 3: this has a NUL"),
+        ("blocked.facts", b"db-1\r\n\x1a", "line 2: this has a Ctrl-Z"),
+        ("blocked.csv", b"vm\ndb-1\n(1 row)\n", "line 3: this only counts the rows"),
+        ("zoned.tsv", b"vm\tzone\ndb-1\t\\N\n", "stands for a null"),
+    ]
+    schema = ".decl blocked(vm: symbol) .decl zoned(vm: symbol, zone: symbol)"
+    definition = "[sources.db]\nschema = 'db.dl'\ndefaults.zoned = { zone = 'none' }"
+    with Cluster({"db.dl": schema, "network.toml": definition}) as cluster:
+        for name, content, cause in files:
+            done = load(cluster, name, content)
+            assert done.returncode == 1 and cause in done.stderr, content
+        assert cluster.write("db", insert={"blocked": [["first"]]}) == 1
+
+
 def test_an_export_that_fails_changes_nothing():
     replace = ["write", "db", "--relation", "owner", "--replace"]
     with Cluster(OWNER) as cluster:
@@ -75,7 +95,7 @@ def test_an_export_that_fails_changes_nothing():
 
         assert cluster.cli(*replace, "--from", "printf 'name,team\\ndb-1,data'").returncode == 0
         assert settled(cluster, "owner") == ROWS[:1]
-        assert cluster.cli(*replace, "--from", "true").returncode == 0
+        assert cluster.cli(*replace, "--from", "true", "--allow-empty").returncode == 0
         assert settled(cluster, "owner") == []
 
 

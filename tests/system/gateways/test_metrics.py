@@ -13,7 +13,7 @@ from harness.faults import limit
 def test_a_process_limit_a_held_floor_and_a_final_failure_are_served():
     files = {
         "s.dl": ".decl r, bad(x: number)",
-        "p.dl": ".decl bad, n(x: number) .input bad .output n n(x) :- bad(x). n(x + 1) :- n(x).",
+        "p.dl": ".decl bad, n(x: number) .input bad .output n n((x + 2) * 9223372036854775807) :- bad(x).",
         "large.dl": ".decl r, o(x: number) .input r .output o o(x) :- r(x).",
         "network.toml": """sources.s.schema = "s.dl"
             programs.p = { rules = "p.dl", inputs.bad = "s.bad", memory = "2MiB" }

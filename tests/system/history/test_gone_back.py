@@ -94,6 +94,16 @@ def test_folders_that_were_only_moved_go_on_once_they_are_resealed():
         assert resume(cluster, cursor) == 200
 
 
+@pytest.mark.bug(432)
+def test_reseal_succeeds_on_a_host_that_has_no_log_server_but_not_on_one_that_has_lost_its_folder():
+    with Cluster(FILES, "--log-servers", 3, "--shards", 1, hosts=4) as cluster:
+        [server], [] = cluster.nodes("log", 1), cluster.nodes("log", 4)
+        cluster.stop()
+        reseal(cluster, 1, 2, 3, 4)
+        shutil.rmtree(server["dir"])
+        assert cluster.cli("reseal", "--data", cluster.data(1)).returncode == 1
+
+
 def test_reseal_refuses_a_folder_without_logs():
     with Cluster(FILES) as cluster:
         done = cluster.cli("reseal", "--data", cluster.folder / "nothing")

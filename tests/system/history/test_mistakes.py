@@ -7,7 +7,7 @@ import pytest
 from harness import eventually
 from harness.folders import copy_aside, reseal, swap, why_it_waits
 from harness.hosts import Hosts
-from harness.recovery import is_healthy
+from harness.recovery import await_more_cuts, is_healthy
 from harness.stored import Stored
 
 
@@ -138,6 +138,19 @@ def test_the_copies_that_were_taken_before_an_upgrade_wait():
         swap(copies)
         launch_all(cluster)
         assert cluster.write(source) > position
+
+
+@pytest.mark.bug(249, 256)
+def test_such_copies_of_all_three_log_folders_wait_beside_hosts_that_have_seen_later_cuts():
+    stored = Stored("format9-unchanged")
+    copies = copy_aside([log_folder(stored, host) for host in (1, 2, 3)], stored.folder / "copies")
+    with stored as cluster:
+        cluster.write(cluster.nodes("log")[0]["sources"][0])
+        await_more_cuts(cluster)
+        cluster.crash()
+        swap(copies)
+        launch_all(cluster)
+        assert "are behind the host" in why_it_waits(cluster)
 
 
 @pytest.mark.bug(257)

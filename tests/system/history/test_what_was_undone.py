@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from harness import Cluster, eventually
-from harness.folders import reseal
+from harness.folders import do_without, reseal
 from harness.hosts import FILES, Hosts
 from harness.recovery import Snapshot
 
@@ -69,6 +69,7 @@ def test_a_host_with_an_undone_catalog_gives_no_row_and_takes_no_write_by_it():
         older.put_back()
         for host in others:
             cluster.launch(host)
+        do_without(cluster, [away], others)
         eventually(lambda: revision_at(gateway) == 1)
         cluster.urls = lambda: [gateway]
         assert cluster.cli("apply", cluster.folder / "present.toml").returncode == 0

@@ -102,3 +102,27 @@ def test_an_empty_host_that_starts_first_with_a_later_network_file_catches_up():
         assert wait_for(has_caught_up, 90)
         cluster.write("s", insert={"added": [[1]]})
         assert not wait_for(lambda: "has rows" in cluster.log(2), 2)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "is_cut_log_down",
+    [pytest.param(True, marks=pytest.mark.bug(282)), False],
+    ids=["trigger", "control"],
+)
+def test_a_retry_has_the_same_history_at_a_leader_that_has_heard_no_cut(is_cut_log_down):
+    with Cluster(FILES, "--log-servers", 6, "--gateways", 1, "--shards", 1) as cluster:
+        write = {"producer": "p", "seq": 1, "insert": {"item": [[1]]}}
+        cluster.write("s", follows={"s": cluster.write("s", insert={"item": [[0]]})})
+        first = cluster.ok("source:s", "POST", "/v1/sources/s/transactions", write)
+        if is_cut_log_down:
+            for server in "log-0", "log-1", "log-2":
+                cluster.signal(server, signal.SIGSTOP)
+        for server in "log-3", "log-4", "log-5":
+            cluster.signal(server)
+            time.sleep(8)  # It must have heard from both others before the next restarts.
+            cluster.write("s")
+        cluster.signal("gateway-0")
+        retry = cluster.ok("source:s", "POST", "/v1/sources/s/transactions", write)
+        assert retry["position"] == first["position"]
+        assert retry == first, "the retry has another history"

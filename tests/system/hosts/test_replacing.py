@@ -5,6 +5,7 @@ import time
 
 import pytest
 from harness import eventually
+from harness.folders import do_without
 from harness.hosts import QUICK, Hosts
 
 NO_WRITE_FOR = 8
@@ -142,6 +143,7 @@ def test_an_old_disk_catches_up_though_its_host_has_since_been_given_another_log
         cluster.put_back(1)
         for host in 1, 2, 4:
             cluster.launch(host)
+        do_without(cluster, [3], [1, 2, 4])
         cluster.add()
         cluster.assert_serves_all(1)
 

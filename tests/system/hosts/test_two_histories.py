@@ -2,7 +2,7 @@
 
 import pytest
 from harness import eventually
-from harness.folders import reseal
+from harness.folders import do_without, reseal
 from harness.hosts import Hosts
 
 FIRST, LATER = (1, 2, 3), (4, 5, 6)
@@ -115,7 +115,9 @@ def test_a_leftover_host_with_the_server_of_a_source_keeps_nobody_waiting():
         first = go_back_to_before_a_drain(cluster, 6)
         cluster.stop(7)
         cluster.keys, cluster.flags[1] = [1], "1h"
-        cluster.start()
+        for host in first:
+            cluster.launch(host)
+        do_without(cluster, [7], FIRST)
         cluster.add()
         cluster.stop()
 

@@ -37,7 +37,7 @@ def test_a_large_part_behind_a_deadline_is_derived_seldom():
     assert answer(query, links, patience=120) == [[stages + rollouts + 2, stages]]
 
 
-@pytest.mark.known_issue(227, match="the query has ended")
+@pytest.mark.bug(227)
 def test_longest_paths_with_40_links_into_each_job_fit_the_rows():
     query = """
         .decl start(job: number, time: number)

@@ -1,5 +1,7 @@
 """A preview lists a query as broken if it would outgrow its tenant's quota, and else has the counts of its diff."""
 
+import signal
+
 import pytest
 from harness import Cluster, eventually
 from harness.steps import FAILING, apply, await_failure, ended, is_served, numbers, preview
@@ -216,3 +218,15 @@ def test_the_query_that_is_listed_is_the_one_that_has_grown_most_during_the_fail
             assert {it["query"] for it in report["broken"] + report["undecided"]} == set(bodies)
         else:
             assert (broken(report), counts(report), report.get("undecided")) == ([("t", culprit)], [], None)
+
+
+@pytest.mark.bug(386)
+def test_a_diff_is_from_before_the_failing_cut_while_a_copy_is_silent():
+    """The gap is first logged at a later cut, and moves back once the other copy has replayed the one that fails."""
+    with cluster_with(NETWORK.replace("8MiB", "32MiB")) as cluster:
+        register(cluster, "t", "o(x)")
+        assert is_served(cluster, cluster.write("s", insert={"e": numbers(60)}))
+        cluster.signal("p-1", signal.SIGSTOP)
+        cluster.write("s", insert={"e": [[-1], [60]]})
+        await_failure(cluster)
+        assert counts(preview(cluster, MEND)) == [("t", 1, 0)]

@@ -1,6 +1,7 @@
 """A program that outgrows its memory is named, and goes on once a later write lets it be evaluated."""
 
 import re
+import signal
 import time
 from pathlib import Path
 
@@ -69,7 +70,8 @@ def test_it_goes_on_though_the_only_host_without_a_ulimit_has_died():
 
 
 @pytest.mark.bug(204)
-def test_its_process_takes_at_most_twice_its_memory():
+@pytest.mark.parametrize("is_alone", [False, pytest.param(True, marks=pytest.mark.bug(370))], ids=["both", "alone"])
+def test_its_process_takes_at_most_twice_its_memory(is_alone):
     """It has 200 MiB, is two thirds full, and meets one bad row. It gets 50 MiB of slack."""
     rules = """.decl bad, o(n: number) .input bad .output o .decl far(n: number, m: number)
         far(x, i) :- bad(x), i = range(0, x). o(x) :- bad(x), x = count : { far(x, m), far(x, m + 0) }."""
@@ -88,6 +90,8 @@ def test_its_process_takes_at_most_twice_its_memory():
             size += 1
             read(cluster, cluster.write("s", insert={"bad": [[size]]}))
             time.sleep(2)  # Its report.
+        if is_alone:
+            cluster.signal("p-1", signal.SIGSTOP)
         cluster.write("s", insert={"bad": [[10**10]]})
         await_failure(cluster, seconds=120)
         time.sleep(10)  # Its trials.

@@ -19,10 +19,10 @@ o(t, h, p) :- rule(t, h, p). n(x) :- bad(x). n(x + 1) :- n(x). o("", "", x) :- n
 JOIN = 'link(_, g, l, h), rule(_, h, port), match("2[0-9]", to_string(port)).'
 
 
-def cluster_with(has_program=False):
+def cluster_with(has_program=False, work=1_000_000):
     """With a program, the view `rule` goes through that."""
     views = {name: f"s.{name}" for name in (*KINDS, "link", "rule", "machine")}
-    network = 'sources.s.schema = "s.dl"\nquotas.default.work = 1_000_000\n'
+    network = f'sources.s.schema = "s.dl"\nquotas.default.work = {work}\n'
     if has_program:
         views["rule"] = "p.o"
         network += (
@@ -108,5 +108,24 @@ def test_a_join_with_a_range_of_50_numbers_for_each_row_outlasts_a_restore():
         machines = [["t", n, 50, "web"] for n in range(60)] + [["t", -1, 1, "db"]]
         parts = [{"link": links(60)[part::6]} for part in range(6)]
         position = grow(cluster, {"machine": machines}, *parts, {"rule": rules(60)})
+        restore(cluster)
+        assert not ended(cluster, position, ["q"]), "the restore has ended the query"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "size",
+    [pytest.param(500, marks=pytest.mark.bug(79)), 50],
+    ids=["trigger", "control"],
+)
+def test_a_join_that_was_cheap_to_grow_outlasts_a_restore_whatever_it_takes_from_scratch(size):
+    """The larger one takes over 16,384 quotas."""
+    join = "link(_, g, l, h), rule(_, h, port), strlen(to_string(port)) = 2."
+    with cluster_with(work=20_000) as cluster:
+        head = ".decl a(id: number, l: number, port: number) .output a"
+        cluster.register("t", "q", f'{head} a(id, l, port) :- vm(_, "prod", id, g), {join}')
+        views = ("vm", hosts(2000, ["vm"])["vm"], 500), ("link", links(50), 1), ("rule", rules(size), 10)
+        parts = [{name: rows[n : n + step]} for name, rows, step in views for n in range(0, len(rows), step)]
+        position = grow(cluster, *parts)
         restore(cluster)
         assert not ended(cluster, position, ["q"]), "the restore has ended the query"

@@ -277,3 +277,20 @@ def test_thousands_of_queries_end_together_and_do_not_hold_up_their_tenants_othe
         list(pool.map(lambda n: cluster.register("t", f"q{n}", HEAD + rules), range(3000)))
         assert is_served(cluster, position, "q2999", patience=0, timeout=15)
         assert is_served(cluster, cluster.write("s", insert={"entry": growth()}), "other", patience=0, timeout=15)
+
+
+@pytest.mark.bug(232)
+@pytest.mark.parametrize("deleted", [900, 0], ids=["trigger", "control"])
+def test_texts_that_an_earlier_cut_has_deleted_hide_no_growth(deleted):
+    """Both queries are empty before the last cut, at which `labels` grows most."""
+    labels = f""".decl label(text: symbol) label(cat("{"x" * 1000}", to_string(n))) :- host(_, n).
+        answer(0) :- label(text), strlen(text) < 2."""
+    queries = {"labels": labels, "other": ALARMS}
+    with cluster_with() as cluster:
+        begin(cluster, queries, uses=own(1))
+        for sign in "insert", "delete":
+            assert not ended(cluster, cluster.write("s", **{sign: {"host": own(-deleted, 0)}}), queries)
+        position = cluster.write("s", insert={"host": own(1600), "alarm": own(40_000)})
+        names = ended(cluster, position, queries)
+        assert "other" not in names, "the one that grew less has ended"
+        assert names == ["labels"]

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from harness import PORT, Cluster, eventually, wait_for
+from harness.folders import do_without
 
 NETWORK = '[sources.s]\nschema = "{0}.dl"\n[views.v]\nfrom = ["s.item"]\npublic = true\n'
 FILES = {
@@ -97,6 +98,7 @@ def test_a_host_that_was_cut_off_during_an_apply_leads_while_the_registry_is_dow
         assert not takes_the_new_relation(cluster)
         for host in 1, 2, 3:
             cluster.launch(host)
+        do_without(cluster, [4], [1, 2, 3])
         eventually(lambda: takes_the_new_relation(cluster))
         cluster.crash(1, 2, 3)
     eventually(lambda: elections(cluster, 4) > before, 90)

@@ -223,7 +223,7 @@ def test_tables_follow_the_queries_with_any_text_and_only_differences_are_writte
 
         subscribe(cluster, "s", "low")
         assert wait_for(lambda: table(postgres) == [("a", 1)]), running.said()
-        assert [it[1:] for it in logged(postgres, "low")] == [(False, ("b", 2))]
+        assert [it[1:] for it in logged(postgres, "low")] == [(True, ("a", 1))]
         assert table(postgres, '"User.x-1"', '"select"') == []
         running.signal(signal.SIGTERM)
         assert running.process.wait(60) == 0
@@ -235,7 +235,7 @@ def test_tables_follow_the_queries_with_any_text_and_only_differences_are_writte
         assert "--resnapshot" in cluster.cli("sink", "postgres", "s", *flags).stderr
         running = sink(cluster, "postgres", "s", *flags, "--resnapshot")
         assert wait_for(lambda: table(postgres) == [("a", 1), ("c", 0)]), running.said()
-        assert [it[1:] for it in logged(postgres, "low")] == [(False, ("b", 2)), (True, ("c", 0))]
+        assert [it[1:] for it in logged(postgres, "low")] == [(True, ("a", 1)), (True, ("c", 0))]
 
 
 def test_large_diffs_and_then_small_ones_read_no_more_rows_than_they_delete():

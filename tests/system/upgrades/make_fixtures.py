@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Makes the fixtures of a release: `make_fixtures.py BINARY NAME...`, with names of `SHAPES`. A fixture never changes.
 
-The binaries were built from e77be3e9 (format 5), 4162ba98 (6), 8eb817cf (7), 6cc81476 (8) and dcdf73f5 (9).
+The binaries were built from e77be3e9 (format 5), 4162ba98 (6), 8eb817cf (7), 6cc81476 (8), dcdf73f5 (9)
+and 0885b619 (10).
 
 The first run has a short retention, so that the logs are compacted and an answer is saved. The second leaves entries in
 the archives. The third leaves some in the write-ahead logs, and is killed.

@@ -1,0 +1,18 @@
+"""A wrong time of day, as a library for `LD_PRELOAD`."""
+
+# The time of day is ahead by as many seconds as the file that AHEAD names has bytes.
+FAST_CLOCK = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static int (*true_time)(clockid_t, struct timespec *);
+    if (!true_time) true_time = dlsym(RTLD_NEXT, "clock_gettime");
+    int result = true_time(clock, now);
+    struct stat file;
+    if (clock == CLOCK_REALTIME && getenv("AHEAD") && !stat(getenv("AHEAD"), &file)) now->tv_sec += file.st_size;
+    return result;
+}
+"""

@@ -1,0 +1,47 @@
+"""A rule with one variable for the tenant keeps tenants apart, whatever relations planning adds for it."""
+
+import pytest
+from harness import Cluster
+from harness.steps import is_served, read, status
+
+
+@pytest.mark.parametrize(
+    "rule, rows",
+    [
+        pytest.param(
+            "r(t, x * a) :- o(t, x), k(a).",
+            [12, 32],
+            marks=pytest.mark.known_issue(445, match="counts as mixing"),
+            id="product",
+        ),
+        pytest.param(
+            "r(t, x * 2) :- o(t, x). r(t, x) :- o(t, x), x < 9, k(a), i = range(a, x), k(i + 5).",
+            [4, 8],
+            marks=pytest.mark.known_issue(445, match="counts as mixing"),
+            id="range",
+        ),
+        pytest.param(
+            "r(t, n) :- o(t, x), n = count : { i = range(0, x), i band 1 = 2 }.",
+            [0],
+            marks=pytest.mark.known_issue(446, match="counts as mixing"),
+            id="count",
+        ),
+    ],
+)
+def test_a_huge_number_stops_only_its_tenant(rule, rows):
+    files = {
+        "network.toml": """sources.s.schema = "s.dl"
+            programs.p = { rules = ["s.dl", "p.dl"], inputs = { o = "s.o", k = "s.k" } }
+            views.r = { from = "p.r", tenant_column = "t" }""",
+        "s.dl": ".decl o(t: symbol, x: number) .decl k(a: number)",
+        "p.dl": f".input o, k .decl r(t: symbol, x: number) .output r {rule}",
+    }
+    with Cluster(files) as cluster:
+        checked = cluster.cli("check", cluster.folder / "network.toml")
+        assert "keep tenants apart" not in checked.stdout + checked.stderr, "the rule counts as mixing tenants"
+        cluster.register("t", "q", ".decl a(x: number) .output a a(x) :- r(_, x).")
+        assert is_served(cluster, cluster.write("s", insert={"k": [[3], [8]]}))
+        cluster.write("s", insert={"o": [["bad", 2**62]]})
+        position = cluster.write("s", insert={"o": [["t", 4]]})
+        assert sorted(read(cluster, position, patience=60, timeout=2)[1]["rows"]) == [[x] for x in rows]
+        assert [it["tenant"] for it in status(cluster)["programs"][0]["waiting_tenants"]] == ["bad"]

@@ -1,0 +1,97 @@
+"""`recover` unites write-ahead logs that are damaged in different places, and rows beside a refused write."""
+
+import random
+from pathlib import Path
+
+import pytest
+from harness import Cluster, eventually
+from harness.recovery import findings, recover
+
+FILES = {
+    "s.dl": ".decl r(n: number, text: symbol)",
+    "network.toml": """sources.s = { schema = "s.dl", keys.r = ["n"] }""",
+}
+FLAGS = "--shards", 1, "--gateways", 3, "--move-after", "1h"
+
+
+def indexes(folder, kind):
+    return sorted(int(file.name.split(".")[1]) for file in folder.glob(f"source-s.*.{kind}")) or [0]
+
+
+def damage(folder, pattern, text):
+    hits = 0
+    for file in folder.glob(pattern):
+        if (at := file.read_bytes().find(text.encode())) >= 0:
+            with file.open("r+b") as opened:
+                opened.seek(at)
+                opened.write(b"\xff" * 8)
+            hits += 1
+    if not hits:
+        raise RuntimeError("nothing to damage")
+
+
+@pytest.mark.bug(269)
+@pytest.mark.parametrize("has_started", [False, True])
+def test_write_ahead_logs_that_are_damaged_in_different_entries_lose_no_write(has_started):
+    texts = ["".join(map(chr, random.Random(n).choices(range(48, 123), k=60))) for n in range(41)]
+    with Cluster(FILES, *FLAGS, hosts=3) as cluster:
+        folders = [Path(node["dir"]) for node in cluster.nodes("log")]
+        for n in range(1, 41):
+            cluster.write("s", insert={"r": [[n, texts[n]]]})
+        eventually(
+            lambda: all(
+                any(texts[40][20:40].encode() in it.read_bytes() for it in f.glob("all.*.ahead")) for f in folders
+            )
+        )
+        cluster.crash()
+        for n, folder in enumerate(folders, 1):
+            damage(folder, "all.*.ahead", texts[10 * n][20:40])
+        if has_started:
+            before = {file for folder in folders for file in folder.glob("all.*.ahead")}
+            for host in 1, 2, 3:
+                cluster.launch(host)
+            eventually(lambda: not any(file.exists() for file in before))
+            cluster.crash()
+        recovered = recover(cluster, "network.toml", *(f"--folder={it}" for it in folders))
+        assert [it["position"] for it in recovered["sources"]] == [40], findings(recovered, "writes_lost")
+
+
+@pytest.mark.slow
+@pytest.mark.bug(269)
+@pytest.mark.parametrize("is_refused", [True, False], ids=["trigger", "control"])
+def test_a_refused_conditional_write_does_not_spoil_the_union(is_refused):
+    def write_until(condition):
+        def step():
+            positions.append(cluster.write("s", insert={"r": [[-1, random.randbytes(9000).hex()]]}))
+            return condition()
+
+        eventually(step, 70, pause=0.5)
+
+    texts, positions = [random.Random(n).randbytes(4500).hex() for n in range(2400)], []
+    with Cluster(FILES, *FLAGS, "--retention", "20s", hosts=3) as cluster:
+        one, _, three = (Path(cluster.nodes("log", host)[0]["dir"]) for host in (1, 2, 3))
+        for start in range(0, 2400, 200):
+            cluster.write("s", insert={"r": [[n, texts[n]] for n in range(start, start + 200)]})
+        write_until(lambda: all(indexes(it, "entries")[0] > 1 and indexes(it, "state")[0] > 100 for it in (one, three)))
+        write_until(lambda: True)
+        cluster.write("s", delete={"r": [[100, None]]})
+        if is_refused:
+            body = {"if_positions": {"s": positions[-1]}, "insert": {"r": [[-2, "refused"]]}}
+            if cluster.call("source:s", "POST", "/v1/sources/s/transactions", body)[0] != 409:
+                raise RuntimeError("it is not refused")
+        last = indexes(one, "checkpoint")[-1]
+        write_until(lambda: indexes(one, "checkpoint")[-1] > last)
+        goal = indexes(one, "checkpoint")[-1] + 1
+        write_until(lambda: indexes(one, "checkpoint")[-1] >= goal)
+        # Host 3 must have the entries up to wherever host 1 compacts, which may be two checkpoints beyond the goal.
+        for _ in range(2):
+            further = indexes(one, "checkpoint")[-1]
+            write_until(lambda further=further: min(indexes(it, "checkpoint")[-1] for it in (one, three)) > further)
+        cluster.crash(3)
+        write_until(lambda: indexes(one, "state")[0] >= goal)
+        cluster.stop()
+        damage(one, "source-s.*.rows", texts[500])
+        damage(three, "source-s.*.rows", texts[100])
+        damage(three, "source-s.*.rows", texts[900])
+        recovered = recover(cluster, "network.toml", f"--folder={one}", f"--folder={three}")
+        assert [it["position"] for it in recovered["sources"]] == positions[-1:], findings(recovered, "writes_lost")
