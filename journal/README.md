@@ -230,6 +230,24 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 - [The timeline of a storm](the-timeline-of-a-storm.md)
 - [No thread cache in front of mimalloc](thread-cache.md)
 
+## Version 0.7: only fixes
+
+- [The tests that changed in version 0.7](changed-tests-of-version-0.7.md)
+- [Comparing the replicas' rows](comparing-replicas.md)
+- [Hosts as witnesses](hosts-as-witnesses.md)
+- [The Postgres sink stages an event before it writes](sink-staging.md)
+- [The thresholds of storage](thresholds-of-storage.md)
+- [What the fixes of version 0.7 cost](cost-of-the-fixes-of-0.7.md)
+- [Leads about programs that are no bugs](leads-about-programs.md)
+- [One rule for the cursors of watches and subscriptions](one-rule-for-cursors.md)
+- [Permits for heavy cuts](permits.md)
+- [Three leads in the language](three-leads-in-the-language.md)
+- [The thresholds of queries, and names that are spelt like data](thresholds-of-queries.md)
+- [Leads about feeds and sinks](leads-about-feeds-and-sinks.md)
+- [Leads about queries that are no bugs](leads-about-queries.md)
+- [Leads about the logs that were no bugs](leads-about-the-logs.md)
+- [Leads about readers and restarts](leads-about-readers-and-restarts.md)
+
 ## Bugs
 
 Each says how the bug showed, who found it, what caused it, how it was fixed and at what cost, and which test shows it.
@@ -501,5 +519,184 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 287: a query that failed while a tenant waited took earlier diffs with it](bug-287-a-failure-within-a-tenants-gap.md)
 - [Bug 288: a rebuilt worker has an earlier gap, and its readers restart](bug-288-a-rebuilt-worker-has-an-earlier-gap.md)
 - [Bug 290: a mended tenant waits again at a revision](bug-290-a-mended-tenant-waits-again.md)
-- [Bug 291: a preview spares another query than the revision does](checks-of-columns-and-partial-watches.md#what-is-open)
 - [Bug 289: an answer from before a burst of diffs was shared as the present one](bug-289-a-stale-answer-is-shared.md)
+- [Bug 263: a zeroed end passed for a torn batch](bug-263-a-zeroed-end-passed-for-a-torn-batch.md)
+- [Bug 291: the order of their runs chose which queries ended](bug-291-the-order-of-runs-chose-the-query-to-end.md)
+- [Bug 256: copies from before an upgrade passed for sealed folders](bug-256-copies-from-before-an-upgrade.md)
+- [Bug 282: a retry got another `history` than its write](bug-282-a-retry-with-another-history.md)
+- [Bug 269: `recover` lost what three damaged replicas had between them](bug-269-three-damaged-replicas.md)
+- [Bug 292: a checkpoint left a full segment open](bug-292-a-checkpoint-left-a-full-segment-open.md)
+- [Bug 293: a constant was taken for a placeholder](bug-293-a-constant-taken-for-a-placeholder.md)
+- [Bug 294: a pair that has gone back goes on without the third](bug-294-a-pair-that-has-gone-back.md)
+- [Bug 295: hosts that had served later writes were no witnesses](bug-295-running-hosts-are-no-witnesses.md)
+- [Bug 296: a gateway that had missed a revision ignored `alone`](bug-296-alone-at-an-old-gateway.md)
+- [Bug 297: an overflow was lost between workers](bug-297-an-overflow-lost-between-workers.md)
+- [Bug 298: a preview missed the deleted queries that are still charged](bug-298-a-preview-missed-deleted-queries.md)
+- [Bug 299: a forgotten cut had today's columns](bug-299-columns-at-a-forgotten-cut.md)
+- [Bug 300: a revoked token worked behind a partition](bug-300-revoked-behind-a-partition.md)
+- [Bug 301: a gateway that returned from a pause served revoked tokens](bug-301-revoked-during-a-pause.md)
+- [Bug 302: `recover` dropped every revocation](bug-302-recover-dropped-revocations.md)
+- [Bug 303: a source's `meta` stops the Postgres sink](bug-303-meta-stops-a-sink.md)
+- [Bug 304: deleting subscriptions stalled the log servers](bug-304-deleting-subscriptions-is-quadratic.md)
+- [Bug 305: the streams of a subscription that grew escaped the quota](bug-305-streams-of-a-grown-subscription.md)
+- [Bug 306: reading a large subscription got other tenants refused](bug-306-lookups-of-a-large-subscription.md)
+- [Bug 307: the answer to an `ask` was rendered whole](bug-307-an-answer-was-rendered-whole.md)
+- [Bug 308: a silent snapshot passes a held diff](bug-308-snapshot-passes-the-brake.md)
+- [Bug 309: an unlogged table lacks rows while its cursor is current](bug-309-unlogged-sink-table.md)
+- [Bug 310: the feed gives a generated column its default](bug-310-generated-column-default.md)
+- [Bug 311: the table of changes gives a row that a query never had](bug-311-changes-of-a-replaced-query.md)
+- [Bug 312: an export that printed nothing emptied a relation](bug-312-an-empty-export-empties-a-relation.md)
+- [Bug 313: a doubtful line replaced a relation](bug-313-a-doubtful-line-replaces-a-relation.md)
+- [Bug 314: broken UTF-16 made two rows one](bug-314-broken-utf-16.md)
+- [Bug 315: a primary key stops the Postgres sink](bug-315-primary-key-stops-a-sink.md)
+- [Bug 316: both sinks cut off a slow target](bug-316-slow-target-cut-off.md)
+- [Bug 317: a sink looped on a query that a revision had broken](bug-317-columns-of-a-broken-query.md)
+- [Bug 318: an ordinary trigger stops the Postgres sink](bug-318-trigger-stops-a-sink.md)
+- [Bug 319: a webhook's standby resumes from an old `409`](bug-319-standby-remembers-a-conflict.md)
+- [Bug 320: a sound majority waits for a pair](bug-320-a-sound-majority-waits-for-a-pair.md)
+- [Bug 321: a tenant that was set aside never returned](bug-321-a-tenant-never-returns.md)
+- [Bug 322: a snapshot was replaced while it loaded](bug-322-a-snapshot-was-replaced-while-it-loaded.md)
+- [Bug 323: a released diff was held again](bug-323-a-released-diff-was-held-again.md)
+- [Bug 324: a quiet subscription did not outlast a change of the secret](bug-324-a-quiet-subscription-did-not-outlast-a-change-of-the-secret.md)
+- [Bug 325: another tenant's lag expired a subscription's cursor](bug-325-another-tenants-lag-expires-a-cursor.md)
+- [Bug 326: a subscription's cursor did not outlast a program's failure](bug-326-a-subscriptions-cursor-did-not-outlast-a-programs-failure.md)
+- [Bug 327: a subscription took an acknowledgement that it could not serve](bug-327-a-subscription-is-acknowledged-in-a-gap.md)
+- [Bug 328: a gateway that lacked a revision stayed ready](bug-328-ready-without-a-revision.md)
+- [Bug 329: one batch passed `alone_backlog` many times over](bug-329-one-batch-beyond-the-backlog.md)
+- [Bug 330: `recover` dropped the network to roll back to](bug-330-recover-dropped-the-previous-network.md)
+- [Bug 331: snapshots from a running set's last second went unnoticed](bug-331-snapshots-from-the-last-second.md)
+- [Bug 332: short attempts hid a deadlock](bug-332-short-attempts-hid-a-deadlock.md)
+- [Bug 333: readers exited when a stream lacked what comes next](bug-333-readers-exit-when-a-stream-lacks-what-comes-next.md)
+- [Bug 334: tenants that failed a program stopped the others too](bug-334-bystanders-are-stopped.md)
+- [Bug 335: what exports leave beside their values became rows](bug-335-files-are-misread.md)
+- [Bug 340: a reader that had lost its lease got a new one](bug-340-a-lost-lease-is-taken-anew.md)
+- [Bug 341: a Kafka source had a state that its topic never had](bug-341-a-commit-after-a-compacted-gap.md)
+- [Bug 342: the Kafka feed ignored `alone`](bug-342-the-kafka-feed-ignores-alone.md)
+- [Bug 343: a first `--null` did not bring back skipped Kafka records](bug-343-a-first-null-takes-no-snapshot.md)
+- [Bug 344: a quota that was lowered at a restart ended queries](bug-344-a-quota-lowered-at-a-restart.md)
+- [Bug 345: a memory that was lowered at a restart voided a cursor](bug-345-a-memory-that-was-lowered-at-a-restart-voided-a-cursor.md)
+- [Bug 346: reshard switched to evaluators that were loading](bug-346-reshard-switched-to-evaluators-that-were-loading.md)
+- [Bug 347: a host was stoppable though the others were cut apart](bug-347-a-host-was-stoppable-though-the-others-were-cut-apart.md)
+- [Bug 348: one expired certificate ended clients for good](bug-348-one-expired-certificate.md)
+- [Bug 349: `revoke` spares a token whose issuer's clock is ahead](bug-349-a-token-from-a-clock-that-is-ahead.md)
+- [Bug 350: the first k of a group that a constant names are quadratic in a query](bug-350-a-rank-in-a-constant-group.md)
+- [Bug 351: a limit on a count plus a constant is quadratic](bug-351-a-rank-plus-a-constant.md)
+- [Bug 352: an interval with a computed bound is scanned](bug-352-an-interval-with-a-computed-bound.md)
+- [Bug 353: `unchanged_since` was ignored beside `Last-Event-ID`](bug-353-unchanged-since-beside-last-event-id.md)
+- [Bug 354: a replaced host without nodes could not join the cluster that waited for it](bug-354-a-replaced-host-without-nodes.md)
+- [Bug 355: one restart during a move waited for the dead host](bug-355-a-restart-during-a-move.md)
+- [Bug 356: a witness that no folder names](bug-356-a-witness-that-no-folder-names.md)
+- [Bug 357: a client dropped the events that it had not read yet](bug-357-a-client-dropped-unread-events.md)
+- [Bug 358: a gateway that was frozen with its clocks serves revoked tokens](bug-358-frozen-with-its-clocks.md)
+- [Bug 359: a long response went on after `revoke`](bug-359-a-long-response-outlasted-revoke.md)
+- [Bug 360: a standby's `--resnapshot` passes a later held diff](bug-360-standby-keeps-resnapshot.md)
+- [Bug 361: a refused acknowledgement ends a Rust reader's stream](bug-361-refused-acknowledgement-ends-a-stream.md)
+- [Bug 362: a proxy's `429` ends a feed or a sink](bug-362-proxys-429.md)
+- [Bug 363: a sink without a password tries for ever](bug-363-sink-without-a-password.md)
+- [Bug 364: a running sink writes a deleted cursor back](bug-364-deleted-cursor-returns.md)
+- [Bug 365: a trigger makes a table differ from its answer in silence](bug-365-trigger-changes-rows.md)
+- [Bug 366: the example's receiver keeps the ports of a removed query](bug-366-example-ignores-removed.md)
+- [Bug 367: a running feed keeps a default after the table has gained that column](bug-367-table-gains-a-defaulted-column.md)
+- [Bug 368: a table that is dropped under a running sink stops it](bug-368-dropped-table-stops-a-sink.md)
+- [Bug 369: a row that names no tenant stopped all tenants](bug-369-a-row-of-no-tenant-stops-all.md)
+- [Bug 370: a program took 2.7 times its `memory` as it failed](bug-370-a-lone-copy-takes-too-much-memory.md)
+- [Bug 371: a runaway's trial kept other tenants from returning](bug-371-a-runaways-trial-keeps-others-waiting.md)
+- [Bug 372: a program that waits for more memory kept its hosts from being stoppable](bug-372-a-starved-program-keeps-hosts-from-stopping.md)
+- [Bug 373: a revision that failed for a tenant was refused only at its timeout](bug-373-a-revision-that-fails-for-a-tenant-is-not-refused.md)
+- [Bug 375: a false warning of lost entries](bug-375-a-false-warning-of-lost-entries.md)
+- [Bug 376: `drain` gave up in an outage](bug-376-drain-gave-up-in-an-outage.md)
+- [Bug 377: both copies of a new node were on one host](bug-377-both-copies-of-a-new-node-on-one-host.md)
+- [Bug 380: a recovery reported deleted queries](bug-380-a-recovery-reports-deleted-queries.md)
+- [Bug 381: a subscription's acknowledgements escaped its tenant's share of the disk](bug-381-a-subscriptions-acknowledgements-escape-the-share-of-the-disk.md)
+- [Bug 386: a preview counted from within a gap that had moved back](bug-386-a-preview-missed-a-gap-that-moved-back.md)
+- [Bug 387: the files of a source called `names` were taken for the server's own](bug-387-a-source-called-names-was-not-parked.md)
+- [Bug 393: a partial cursor's gap answers were dropped early](bug-393-a-partial-cursors-gap-answers-were-dropped-early.md)
+- [Bug 394: a failed query voided a subscription's partial cursor](bug-394-a-failed-query-voided-a-partial-cursor.md)
+- [Bug 395: a failure below the floor began a gap at a served cut](bug-395-a-failure-below-the-floor-began-a-gap.md)
+- [Bug 396: two copies saved unlike answers as one](bug-396-two-copies-saved-unlike-answers-as-one.md)
+- [Bug 397: a tenure went back with the clock](bug-397-a-tenure-went-back-with-the-clock.md)
+- [Bug 398: a copy that had moved served the cuts of a gap](bug-398-a-moved-copy-served-the-cuts-of-a-gap.md)
+- [Bug 399: the simulation's spare hosts kept a wrong name](bug-399-the-simulations-spare-hosts-kept-a-wrong-name.md)
+- [Bug 403: a user's index makes a sink's large diff quadratic](bug-403-a-users-index-makes-a-sinks-diff-quadratic.md)
+- [Bug 404: the table that a sink makes after a rename has no index](bug-404-a-table-made-after-a-rename-has-no-index.md)
+- [Bug 405: a new table of changes does not add up](bug-405-a-new-table-of-changes-does-not-add-up.md)
+- [Bug 406: a webhook's standby gives up without asking its receiver](bug-406-a-webhooks-standby-gives-up-unasked.md)
+- [Bug 407: a running Postgres feed stopped at its next reconnection after a column was added](bug-407-a-feed-stops-after-an-added-column.md)
+- [Bug 408: one character that UTF-8 lacks stopped a Postgres feed for good](bug-408-a-character-without-utf-8.md)
+- [Bug 409: `--header` let an error page or a repeated header replace a relation](bug-409-header-turned-checks-off.md)
+- [Bug 410: a sink exits when its own tables are dropped](bug-410-a-sink-exits-when-its-own-tables-are-dropped.md)
+- [Bug 411: two readers took the lease from each other while they decoded a large diff](bug-411-decoding-lets-a-lease-lapse.md)
+- [Bug 412: a broken TLS handshake counts as a wrong login](bug-412-a-broken-handshake-counts-as-a-wrong-login.md)
+- [Bug 413: a sink changes the plans of the user's triggers](bug-413-a-sink-changes-the-plans-of-triggers.md)
+- [Bug 414: a proxy's `429` ended a standby in Python and TypeScript](bug-414-proxys-429-ends-a-standby.md)
+- [Bug 415: `--replace` split the output of `psql -At` at a comma](bug-415-a-bar-or-a-comma.md)
+- [Bug 416: a Rust reader asked only one gateway about its lapsed lease](bug-416-a-lapsed-lease-at-one-gateway.md)
+- [Bug 417: writes that no cut had named were lost in silence](bug-417-writes-that-no-cut-names.md)
+- [Bug 418: a machine whose join had failed stopped the next restart](bug-418-a-failed-join.md)
+- [Bug 419: `ask` at an earlier revision was refused](bug-419-ask-at-an-earlier-revision.md)
+- [Bug 420: `recover` ignored what its own host knew](bug-420-recover-ignored-its-own-host.md)
+- [Bug 421: a refused relation returned with `recover`](bug-421-a-refused-relation-returned.md)
+- [Bug 422: SIGTERM leaves a sink's target ahead of its acknowledged cursor](bug-422-sigterm-leaves-a-target-ahead.md)
+- [Bug 423: a sink does not acknowledge the cursor that it finds](bug-423-a-found-cursor-is-not-acknowledged.md)
+- [Bug 426: a Rust reader handed out an event that had ended after its lease](bug-426-an-event-ends-after-its-lease.md)
+- [Bug 427: a Postgres feed that was cut off from the cluster kept the slot from its standby](bug-427-a-cut-off-feed-keeps-the-slot.md)
+- [Bug 428: a field beside Debezium's envelope made a plain row of it](bug-428-a-field-beside-debeziums-envelope.md)
+- [Bug 429: a header with `done` was refused as a misspelling of `zone`](bug-429-a-similar-name-in-a-header.md)
+- [Bug 430: progress ended a wait that went on](bug-430-progress-ended-a-wait.md)
+- [Bug 431: a witness that has told nobody, and stays down](bug-431-a-witness-that-has-told-nobody.md)
+- [Bug 432: `reseal` failed on a host without log servers](bug-432-reseal-on-a-host-without-log-servers.md)
+- [Bug 434: a preview lacked a query that had just been registered](bug-434-a-preview-lacked-a-new-query.md)
+- [Bug 435: a plain Kafka record was taken for a delete or a truncation](bug-435-a-plain-record-is-taken-for-a-delete.md)
+- [Bug 436: in an outage, two feeds let Postgres refuse the application's updates](bug-436-two-feeds-leave-their-database-unprotected.md)
+- [Bug 437: `--replace` refused what `cutwater show` had printed](bug-437-saved-facts-are-refused.md)
+- [Bug 438: TypeScript could not read a row with millions of escapes](bug-438-many-escapes-overflow-typescripts-stack.md)
+- [Bug 439: two keys of Postgres become one in UTF-8](bug-439-two-keys-become-one-in-utf-8.md)
+- [Bug 440: `suppose` omitted a query that had broken since its cursor](bug-440-suppose-omits-a-broken-query.md)
+- [Bug 441: a runaway during a trial stopped all tenants](bug-441-a-runaway-during-a-trial.md)
+- [Bug 442: a tenant that had returned kept its longer turn](bug-442-a-returned-tenant-keeps-a-long-turn.md)
+- [Bug 443: a gateway withheld its own metrics while it heard no cuts](bug-443-metrics-withheld-without-cuts.md)
+- [Bug 444: a returning tenant failed the next program for all](bug-444-a-returning-tenant-failed-a-program-for-all.md)
+- [Bug 445: arithmetic with a common relation counted as mixing tenants](bug-445-arithmetic-with-a-common-relation-mixes-tenants.md)
+- [Bug 446: an aggregate without the tenant in its braces counted as mixing tenants](bug-446-an-aggregate-over-a-range-mixes-tenants.md)
+- [Bug 447: a reader that waited for a starved program held up the restarts](bug-447-a-waiting-reader-holds-up-a-restart.md)
+- [Bug 448: a restarted copy followed a runaway, and all tenants waited](bug-448-a-restarted-copy-follows-a-runaway.md)
+- [Bug 450: a runaway at the cut of another tenant's return had no turn](bug-450-a-runaway-at-the-cut-of-a-return.md)
+- [Bug 451: a runaway that every copy replays has no turn](bug-451-a-runaway-that-every-copy-replays.md)
+- [Bug 453: a later write erased a witness's note](bug-453-a-later-write-erased-a-note.md)
+- [Bug 454: a roll call under an old catalog passed over a source](bug-454-a-roll-call-under-an-old-catalog.md)
+- [Bug 455: `recover` ignored the witnesses' notes](bug-455-recover-ignored-the-witnesses.md)
+- [Bug 456: `recover` took a busy server's folder for damaged](bug-456-a-busy-folder-passed-for-damaged.md)
+- [Bug 457: many small deletes by key were all in memory](bug-457-many-small-deletes-by-key.md)
+- [Bug 458: the cut log's servers forgot the writes that they were told of](bug-458-told-writes-were-only-in-memory.md)
+- [Bug 459: `recover` missed a repair after a refill](bug-459-recover-missed-a-repair.md)
+- [Bug 465: an acknowledged cursor stood for one with other tenants behind](bug-465-a-cursor-stood-for-one-with-others-behind.md)
+- [Bug 466: a released cut held the floor for ever, or not at all](bug-466-a-released-cut-and-the-floor.md)
+- [Bug 475: two tenants were one to the Postgres sink](bug-475-two-tenants-are-one-to-the-sink.md)
+- [Bug 476: a trimmed table of changes showed a deleted row as present](bug-476-a-lone-delete-counts-as-present.md)
+- [Bug 477: a running Kafka feed took an added column after a restore](bug-477-a-kafka-feed-takes-an-added-column.md)
+- [Bug 478: `write --meta` changed a `meta`](bug-478-the-command-line-changes-a-meta.md)
+- [Bug 479: a pipelined write behind a refused one got `409`](bug-479-a-conflict-behind-a-refused-write.md)
+- [Bug 480: a Postgres feed exited at the start of a snapshot](bug-480-a-slots-snapshot-ends-before-it-begins.md)
+- [Bug 487: a Python subscriber stopped acknowledging](bug-487-a-python-subscriber-stops-acknowledging.md)
+- [Bug 488: a webhook's restored receiver waited for the next diff](bug-488-a-restored-receiver-waits-for-a-diff.md)
+- [Bug 489: on a slow link, clients neither wrote nor acknowledged](bug-489-a-slow-link-gets-no-write-through.md)
+- [Bug 490: `revoke` failed while a disk was low](bug-490-revoke-fails-on-a-low-disk.md)
+- [Bug 491: a revoked operator's token passed for a new one](bug-491-a-revoked-token-passes-for-a-new-one.md)
+- [Bug 492: `revoke` locked its subject out after a clock had been ahead](bug-492-revoke-locks-a-subject-out.md)
+- [Bug 493: `apply` put a new program on dead hosts](bug-493-a-new-program-on-dead-hosts.md)
+- [Bug 494: the clock of `recover` became the cluster's time](bug-494-recover-sets-the-time.md)
+- [Bug 495: a `range` made a row count twice](bug-495-a-range-counts-a-row-twice.md)
+- [Bug 496: closing a client dropped acknowledgements](bug-496-closing-drops-acknowledgements.md)
+- [Bug 497: `scale` removed the only live gateway](bug-497-scale-removes-the-live-gateway.md)
+- [Bug 498: `show` printed a symbol that was read back as another](bug-498-show-prints-a-byte-order-mark.md)
+- [Bug 499: `cutwater write` rounds the numbers of a `meta`](bug-499-write-rounds-a-meta.md)
+- [Bug 500: a `null` claim confined a token](bug-500-a-null-claim-confines-a-token.md)
+- [Bug 501: a host refused its network too soon](bug-501-a-host-refuses-its-network-too-soon.md)
+- [Bug 502: an answer that was cut off ended a call](bug-502-an-answer-that-is-cut-off.md)
+- [Bug 509: a retry with its `meta` in another order got `409`](bug-509-a-retry-with-its-meta-in-another-order.md)
+- [Bug 510: a replacement by the same rows counted as a change](bug-510-an-equal-replacement-counts-as-a-change.md)
+- [Bug 511: changes that row-level security hid were recorded twice](bug-511-hidden-changes-are-recorded-twice.md)
+- [Bug 512: a sink wrote changes from before the first partition](bug-512-changes-before-the-first-partition.md)
+- [Bug 513: a fetch could join the pieces of two saved answers](bug-513-pieces-of-two-saved-answers.md)
+- [Bug 514: `recover` reported losses of a sound, busy cluster](bug-514-recover-reports-losses-of-a-busy-cluster.md)
+- [Bug 515: a host failed its probes while its gateway took writes](bug-515-writes-crowd-out-the-probes.md)

@@ -24,3 +24,14 @@ A process that finds such a file evaluates the queries over it, and saves their 
 
 Copying the rows out of the tenant's engine was no option: the engine is in the very task that does not end. The cursor is now lost only if both copies lose their disks, or have no room, in that time.
 `a_postponed_answer_is_saved_although_both_copies_restart` failed before, and now cuts the power of both.
+
+**The loss of both disks.** The rows were kept, but nothing was made of them until a restart. The evaluator now keeps them after half of `tenant_lag`, and at once evaluates the acknowledged queries over them,
+in an engine of their own. So their answers are in the registry before the floor passes, whatever else the tenant is stuck in. Each query has an equal share of about a minute's work,
+and those that are left share the next. The floor waits no longer than before. It costs a thread for that time, and a second copy of the tenant's rows.
+`tests/system/cursors/test_tenant_far_behind.py` failed before; `the_answer_of_a_tenant_that_is_far_behind_outlasts_the_disks_of_both_copies` is its quick form.
+
+**A query that needs more work than that** still depended on the two disks, and no share of work could cover it. So the kept rows now also go to the registry (`registry/src/kept_rows.rs`), until no answer at their cut is owed.
+An evaluator that finds a postponed answer and no file fetches them, and goes on as if it had kept them.
+
+The registry holds all in memory, so the rows get the quota `saved_answers` once more, and all tenants' a quarter of `log_saved_answers`. Rows that do not fit stay on the two disks alone, and the evaluator logs that.
+The tests are `test_the_cursor_of_the_query_that_is_slow_to_rebuild_outlasts_the_disks_too`, which was expected to fail, and its quick form `a_postponed_answer_is_saved_although_both_copies_lose_their_disks`, which fails if the rows are not sent.

@@ -33,3 +33,18 @@ The test is `tests/bugs/150_drain_on_evenly_slow_disks.py`.
 
 **[Pairs](pairs.md) do not close it.** The sound replica has all that the leaver promised, so its word alone would do for a newcomer's first process. But neither can know that it is the first: an earlier one might have recovered from the silent replica alone,
 committed with it, and lost its disk. To name one of the two beforehand would mend half of the cases. The whole cure is a newcomer that catches up before the leaver is shut out. Neither was built.
+
+## A later attempt: a newcomer that goes on with one mate
+
+The same stop follows if that replica is lost, and does not only hang. `known_issue_a_source_goes_on_if_a_replica_is_lost_after_the_takeover` is expected to fail too. Neither loses a write.
+
+[Bug 355](bug-355-a-restart-during-a-move.md) lets a mate that has caught up vouch that a newcomer is the first. So a copy of `fence_model.rs` was given the handover, and a step in which such a newcomer recovers from that mate alone. It was searched with one move and three restarts.
+
+| the newcomer may do with | result |
+|---|---|
+| both mates, as now | safe, in 787,241 states |
+| either mate | loses the write in five steps: it moves, recovers from A, commits with A, loses its disk, and recovers from B |
+| one mate that is named beforehand | safe, in 924,357 states |
+
+The last mends only the cases in which the other mate fails, and would give the identity, the roll call, the tenure and recovery each a second way through. It was not built.
+For either mate to do, two of the old three must vouch, so the leaver must run on and be reached beside its successor. The two have one node id, by which links and addresses go. That is the change of members which [the fence](fencing-a-moved-replica.md) avoids.

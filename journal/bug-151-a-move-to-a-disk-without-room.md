@@ -24,4 +24,5 @@ replicas. So a move may wait a little longer than it must. The test is `a_log_se
 **Another tester** found that one replica of 0.3.0, which reports no need, made its whole log count as needing no room. Such a replica is now left out. That was checked with a build of 0.3.0. The test is `a_replica_that_reports_no_need_does_not_make_its_log_need_no_room`, in `log/src/cutter/moves.rs`.
 If both other replicas are that old, the need is still unknown.
 
-**Since format 10** no earlier build is talked to, so this has ended, and its code and tests are gone: see [one spoken format](one-spoken-format.md).
+**Since format 10** no earlier build is talked to, so this has ended: see [one spoken format](one-spoken-format.md).
+The rule that a host which does not say has room had stayed, with its expected failure, though every supervisor says. Such a host now gets no log server, and that test passes as `a_log_server_goes_to_no_host_that_does_not_say_what_is_free`.

@@ -28,3 +28,14 @@ Replaying the very diffs would make again what the quota has just refused to kee
 cursors below the floor, and for a rebuild that fails.
 
 **The tests.** `test_the_quota_of_history_expires_no_cursor_within_the_retention`, and `beyond_its_quota_a_tenant_loses_its_oldest_diffs_and_no_query`. The simulation's `--trimming` no longer excuses a refused cursor.
+
+**What was left.** Such a cursor could be resumed from, but its acknowledgement got `410`, as the query's seal had passed it.
+
+**The second fix.** Only the floor's seal refuses an acknowledgement now. When the floor comes to such a cursor, the evaluator keeps the tenant's rows there and saves the answer from
+them, as for a [postponed one](bug-132-a-slow-tenant-loses-its-cursor.md), and the floor waits no longer than for that. Recomputing at each acknowledgement would have read the views once a second for a slow reader.
+Trimming does not wait for these answers, or a reader that kept acknowledging old cursors could keep its history beyond the quota.
+A file of kept rows now names its queries, since another may be acknowledged at its cut later, and would have been evaluated without its views.
+
+**Its cost.** A new form of entry, as the old ones keep their effect. The floor waits for one evaluation from scratch. A cursor with a tenant behind is still refused, as it could not be served.
+
+**Its tests.** The last two in `tests/system/cursors/test_retention.py`, which failed before. A test of the gateway had asserted the refusal, and the simulation had excused it.

@@ -110,3 +110,14 @@ Put-back hosts that have yet to elect a leader can now lose their third to later
   Or if both histories went on from the copy by `trust-disk`. To refuse wherever there is no proof would close most of that, and keep a lone old disk with a forgotten term from catching up, though no other host is at fault.
 
 **Since then.** What is told above of the time after 0.5.0 was never released. Those fixes and their scripts were dropped for the designs that remove the root: explicit founding, a history that never goes back, and relations that are declared in their own log.
+
+## What is left in 0.7.0
+
+The remainder was reproduced on real processes, in `tests/system/history/test_an_empty_host_beside_old_ones.py`. Two log servers move. The first three hosts go back to before that, go on by `do-without`, and confirm writes.
+Then the third starts empty beside the two later hosts.
+
+- **The first two hosts had died, and were not drained.** The later hosts [wait for them](hosts-as-witnesses.md), and their cuts refute the abandoned history.
+- **They had confirmed writes, and seen no cut of those.** The first form of that test met this by a race, and the abandoned history went on, though both hosts refused its catalog as another history's. A testimony now has the branches of the host's logs too.
+  The servers wait if one of those was taken with a predecessor of theirs, and they lack it. The case `by their branches` failed before. It costs those branches once on each link.
+- **The abandoned history had drained them,** and they are down. It then goes on, and `test_they_wait_though_they_have_drained_those` is expected to fail. No fix is possible. The three have the folders and the messages of a sound cluster that has drained
+  two hosts and replaced a third, which must go on.

@@ -26,3 +26,10 @@ A collection has no least size, so the random programs of `cross_check.rs` meet 
 A collection now also waits until a sixteenth as many rows have been displaced as the last one removed. So a recursion with over sixteen candidates for each displaced row is collected ever more seldom, and may hold as much as it did before the fix.
 The test is `tests/bugs/227_a_large_part_behind_a_deadline_is_derived_seldom.py`.
 A tester has shown that remainder, in `tests/bugs/open/227_longest_paths_with_many_links_into_each_job.py`.
+
+**Many links into each job.** A displaced row paid for sixteen collected ones, but with forty links it takes forty candidates along. Those do not come back, as its successor has replaced them, and to derive them has cost as much as to delete them.
+So now each of them pays for sixteen too (`Replaced` in `pruning.rs`). They are counted from the displaced rows up to the first round with a chosen row, or with one that has another derivation: the part behind a deadline begins there.
+To count only chosen rows would have been shorter, but a large part in a relation without subsumption would then be collected in every sweep.
+
+Such a recursion is collected more often, and so may count more work. `test_longest_paths_with_40_links_into_each_job_fit_the_rows` was seen to fail with ccd38e1d, and `so_do_those_with_many_links_into_each_job` has up to 100.
+The cycle and the workers were not looked at again.

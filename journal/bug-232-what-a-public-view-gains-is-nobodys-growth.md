@@ -12,7 +12,6 @@ and the users of a view's last charged index. Rows that a reader's keys have los
 **The cost.** One more entry in a hash table for each row that a cache gains or loses, until the verdict. During an upgrade, a copy of an earlier version can still end the bystander, and the tenant then loses both.
 
 **What is left.** By reading, a query counts all its rows as growth when its whole tenant is rebuilt, as before.
-And a tester showed that unswept symbols make the growth of texts seem smaller, so a restart can change which of two queries that have grown about alike is ended.
 
 **The test.** `tests/bugs/232_the_reader_of_a_public_key_that_grows_ends.py`, and `crates/engine/tests/delta/verdicts.rs`.
 That also takes tenants through random cuts: one that fits loses no query, any other ends within its quota, and a copy that started a cut earlier ends the same queries.
@@ -34,3 +33,12 @@ Both came from guesses that stood in for facts, and those are gone.
   So from the ninth on, culprits are removed in order until the rest fit, with one sweep for all. To double the batch in each round would have been shorter, and would again have ended queries that fit.
 
 Two tests had expected all hundred readers of a key or an index to end, though 23 and 2 of them fitted. They now compare with a tenant that has only the survivors.
+
+**Unswept texts.** A tester showed that a query's texts counted as growth only if they were new to the interner, and only as far as that had grown. Both depend on what has been swept, so the query that had grown less was ended, and a restart changed which.
+
+Each run of a query that makes texts now notes how many more or fewer of its values have each (`tenant/src/made_texts.rs`). Only if the tenant is beyond its quota, one pass over its rows turns that into the texts that each query has gained and lost.
+A first form left out those that another query holds. Seed 473 of the random test showed that a rank then depended on who had been ended early.
+The texts of views, before the cut or after it, are nobody's. To sweep before each cut would have been exact too, but reads every row each time.
+
+It costs such a query one entry in a hash table for each text that changes, until the verdict, and any run a look through its code. A tenant that is beyond a lowered quota is swept whenever such texts change.
+The tests are `test_texts_that_an_earlier_cut_has_deleted_hide_no_growth`, which was seen to fail with ccd38e1d, and `memory_ends_the_same_queries_whatever_the_tenants_past`.

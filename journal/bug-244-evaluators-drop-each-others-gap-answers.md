@@ -11,7 +11,8 @@ changed copy only within a gap from cut 32, and saved its answers at cut 31. To 
 
 **The cost.** Those answers take their room until the gap is over, like any others.
 
-**What is left,** by reading alone. If the registry refuses the answers of all the queries whose gaps differ, and takes one of another query of that tenant, the first copy still finds nobody waiting. The floor may then be held until the gap ends.
+**A second case,** by reading alone. If the registry refused the answers of all the queries whose gaps differ, and took one of another query of that tenant, the first copy still found nobody waiting.
+Now it drops no answers above the floor at a cut that is within any query's gap, until that gap too has long been over. So beside a long failure, the answers before a short one take their room until the floor has passed them.
 
-**The test.** One in `tenant/suspension.rs` checks the rule itself. The seed was a test too, until a change of timing took it off its point. A script that kept the cut log from
+**The test.** Two in `tenant/suspension.rs` check the rules themselves. The seed was a test too, until a change of timing took it off its point. A script that kept the cut log from
 hearing of served cuts, and then restarted one evaluator, did not reach the fault: both evaluators got the same gap.

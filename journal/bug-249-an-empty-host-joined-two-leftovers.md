@@ -23,3 +23,6 @@ No wait can close it, as the later hosts may start later still. One of 5 s, for 
 **Since then.** The fix and the scripts that are named above were never released. They were dropped for the designs that remove this bug's root: one spoken format, explicit founding, and a history that never goes back.
 
 **Ended** in 0.6.0 by [explicit founding](founding.md). What is told above is how it was until then.
+
+**In 0.7.0** two tests pin what had never been run, and both pass without a further change. In `test_an_old_volume_and_a_host_that_was_left_wait_for_the_later_hosts` the old folder keeps its seal, and the three wait for the later hosts.
+In `test_such_copies_of_all_three_log_folders_wait_beside_hosts_that_have_seen_later_cuts` the copies are from before there were seals. Later hosts that no folder names are [bug 356](bug-356-a-witness-that-no-folder-names.md).

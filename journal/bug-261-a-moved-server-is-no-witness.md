@@ -37,6 +37,10 @@ The test of a leftover showed an older fault. A replica of the registry that sta
 At first the leftover itself declined, if the replica's branches showed its move to be undone. That failed in 2 of 12 runs side by side: a server hears of another set's branch a tick after its first commit, and had been stopped before.
 Now a replica hands on only a catalog that its own log has. All that it ever needed from the host was the word that this entry is committed. That also covers leftovers without a log server.
 
-## What is left
+## The new host is down
 
-The seventh host must be heard in the half second before one of the others starts its nodes. If it is down then, every witness has gone back or is out of reach, which docs/known-limits.md covers.
+That fix needed the seventh host to be heard in the half second before the others started their nodes, and the rest was written down as a limit. An independent test of the logs showed it with four hosts:
+position 2 was confirmed twice, though the catalog listed the host that was down. The roll call asked only the log servers of its own catalog.
+
+The cut log's servers now [hear every undrained host](hosts-as-witnesses.md), and wait for one that is down. That page has the cost. Successions stay, for a host that joined after the snapshots.
+The test is `test_hosts_that_have_gone_back_to_before_a_drain_wait_for_the_new_host_though_it_is_down` in `tests/system/history/test_hosts_as_witnesses.py`.

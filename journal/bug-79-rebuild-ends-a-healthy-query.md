@@ -85,3 +85,26 @@ A backup of a format before 8 has no records. The end is far for a runaway whose
 A tester of that fix found the same of a relation that gets its rows from a small `range`. One with constant bounds and up to 256 numbers now counts as so many facts. The test is `tests/bugs/079_a_small_range_ends_no_join_at_a_restore.py`.
 
 **Since then,** [one rule for rebuilds](one-rule-for-rebuilds.md) has ended the two cases that are called open here. A bound remains, and so does the bug.
+
+**That bound was looked at once more,** and nothing was built. A query that has grown by more than 16,384 cuts, each nearly a quota, needs more than the bound in any order of joins. Where nobody has judged the cut, it cannot be told from a runaway, which must be ended.
+So no finite bound ends the bug. The case of the test is narrower: its joins are cheap from the changes of one view, and dear from scratch.
+
+## Starting from the filter
+
+**The cause.** A query counts a read for each partial result that comes to a view, so growing it has met each of those once. What a rebuild adds is the rows that it scans for each of them, only to drop them by a filter on that atom alone.
+As changes, those rows were dropped before any join.
+
+**The fix.** A rebuild that runs out of work gets a second attempt (`engine/src/eval/from_filters.rs`). Each rule runs only as far as its reads of the last filtered view, and the join from a change of that view then takes all its rows.
+That gives the same derivations and reads, so the query is no different afterwards.
+
+| option | why not |
+|---|---|
+| Plan the rule anew, from another atom. | Its reads, and so its memory and its later work, would differ between two copies. |
+| Try each atom in turn. | A runaway would get the bound once for each. |
+| Always start from the filter. | It was tried, as a check. The engine's 180 tests of queries found no wrong row, but two found other amounts of work. |
+
+**The cost.** The first attempt is spent in vain, and a runaway with such a filter gets twice the bound.
+
+**The tests.** `test_a_join_that_was_cheap_to_grow_outlasts_a_restore_whatever_it_takes_from_scratch` was expected to fail. `a_rebuild_that_runs_out_of_work_starts_again_from_the_view_that_is_filtered` is its quick form, and fails without the second attempt.
+
+**What is left** is the bound itself, for a query that needs more than 16,384 quotas in either order. As shown above, no finite bound ends that. `known_issue_a_query_outlives_a_restore_however_many_cuts_it_grew_by` is expected to fail.

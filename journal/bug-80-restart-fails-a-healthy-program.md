@@ -112,3 +112,6 @@ The test is `tests/bugs/080_an_operators_view_starves_no_runaway.py`.
 **Given up.** If the copies and all their readers end within a second of serving a cut, and the streams are lost, no node knows of it. `known_issue_nor_if_it_does_so_just_after_serving_the_cut` is expected to fail.
 The same goes for a power cut that takes the file of the next leader, and for a reader that gets the cut only after the leader has given up on it. To wait whenever a roomier copy *may* have finished the cut was built, as one of the three guesses,
 and stopped runaways for good. The leader has the same reports and the same disks in both cases, so only a commit before each hop serves a cut could tell them apart, at the price of that commit in every diff's latency.
+
+[Permits](permits.md) are such a commit for heavy cuts alone, and do not close this. A cut is heavy by the memory of the copy that serves it, and a later `ulimit` may be any amount lower. A permit whenever a program has grown by some share
+would put a commit into each hop of every small program that grows, and still miss a limit that lies within that share. It was not built.

@@ -583,3 +583,11 @@ A model that had written none of these changes read each as it landed.
 | The unit tests of the pace | They follow its new rule. No promise rests on them. |
 | `sources.py` recovers with the latest network that `recover` takes | The old form was wrong, and never got beyond its first put-back. It passes over only that one refusal, and its checks are the same. |
 | `partial.py` allows another tenant's change in a merged diff, if no earlier cut had one | The old form was wrong, as that cut may have such a change. Stricter for the two steady tenants, whose missing diffs now show in any event. A little wider for the three that run away: only a replay would show that one's diff went into another's merged one. |
+
+## Three checks that had become looser
+
+| check | now |
+|---|---|
+| `subsumption.rs` | Still twice the work. With the first limit it fails at the first insert, which gives no diff, before any cycle is cut off. The limit was raised with the rules that find overflows. Counting to infinity exceeds either limit, but the higher cost of that query has not been measured or undone. |
+| `partial.py` | A missing diff of a tenant that can run away shows again, in any event, up to the cut at which it fails. The first form stays wrong: the cut that ends one tenant's gap may change another's rows. |
+| `gaps_are_crossed_alike` | Two watches may end a gap at different cuts only if a program that keeps tenants apart can itself run away, and the earlier is neither the operator's nor of a public view. The first form stays wrong, as tenants that were blamed return one by one. |

@@ -12,7 +12,7 @@ With that flag every row was made of stand-ins, a delete event inserted a row, a
 | **By each record's shape** | Chosen. It needs no state. |
 
 Kafka Connect's wrapper has exactly the fields `schema` and `payload`. Debezium's envelope has an `op`, and an object in `before`, `after` or `source`. The trap is an audit table with such columns:
-a value that has any fed column beside the envelope's own fields is therefore a plain row. To ask whether the *relation* has a column `op` or `source` would be wrong, as mirrored tables have those too.
+a value that has any fed column beside the envelope's own fields is therefore a plain row (bug 428 has narrowed that). To ask whether the *relation* has a column `op` or `source` would be wrong, as mirrored tables have those too.
 
 Other envelopes (Maxwell, Canal, CloudEvents) are not read. One rule keeps them from passing for nulls: a value with none of the columns at its top, but some one level down or in another letter case, does not fit.
 

@@ -1,5 +1,24 @@
 # Pairs: two replicas go on through their own restarts
 
+Pairs were in 0.6.0 alone. They were removed for bugs [294](bug-294-a-pair-that-has-gone-back.md) and [320](bug-320-a-sound-majority-waits-for-a-pair.md), with their model and their tests.
+
+## Why they were removed
+
+The options were weighed by argument. None but the last was built, and no new model was searched.
+
+| option | why not, or why |
+|---|---|
+| Keep a record on disk, in any form. | Two snapshots from the outage are, bit for bit, two servers that restart together. Whatever lets the second go on without the third lets the first do so. The model had shown a case of this, and had been told to assume it away (`NoPairOfLeftovers`). |
+| A partner that runs on vouches from its memory. | That ends 294, but not 320. For 320, A must give up its pledge while B is silent. B may be only cut off. A then commits with C, returns to a snapshot, and meets B, to whom that is a crash and a restart. One old disk loses a write. So no design lets a server crash and return without the third, and also lets two sound servers go on. |
+| The same, with a lease on the pledge. | The clock of a paused virtual machine may stand still, and no other rule for durability rests on one. |
+| A server that stops cleanly leaves its term and the ends of its logs with one mate, which keeps them in memory until the next tenure. | No fault was found in it, and it shuts nobody out. It covers only clean restarts, one at a time. It needs a model with tenures and moves before it is built. |
+| **A server always hears both mates.** | Chosen. It is the rule that `fence_model.rs` searches. |
+
+The cost is the wait of 0.5.0. While one replica is down, the restart of a second stops their logs until the first is back or replaced by an empty machine, and no source can be added.
+A cluster of 0.6.0 that was stopped during a pair needs its third server, or an empty one under that name. The file `pair` is no longer read.
+
+The rest of this page tells how pairs were designed.
+
 **The problem.** With one host down, a clean restart of a second stopped all writes until the first was back. It showed when the product was tried as an operator would. The cause is promise 5: B may have committed with C what A lacks,
 and cannot tell an old disk from a restart, so A's word is too little.
 
@@ -14,7 +33,7 @@ All but the last were weighed, not built.
 | A high-water mark on a fourth machine. | It must be written before each acknowledgement. |
 | The running partner vouches, from its memory alone. | It needs no file, and no two snapshots can fool it. But the two could not restart together, and a partner would have to say whom the other shuts out. |
 | Two servers share a counter whose value is the pair's phase, and an old disk adopts the later record. | The first proposal. It was searched only to 26 steps with two pairs, and without tenures or moves. |
-| **Two servers record a pair of nonces, and use it only if both disks have it.** | Chosen. [The rules](../docs/model.md#pairs). |
+| **Two servers record a pair of nonces, and use it only if both disks have it.** | Chosen then. |
 
 Nonces remove most of the counter's cases. Records are equal or not, so nothing is adopted or ordered. A pledge that was never recorded is on no disk, so it needs no sync and can be taken back unasked. One file is written as the pair forms, and once as it ends.
 

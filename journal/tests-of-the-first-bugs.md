@@ -40,6 +40,15 @@ All 25 cases pass. With 0.2.0, 24 fail; the other is bug 45's control, with one 
 
 **Left out.** The reproductions of 13, 14, 15, 30, 52, 53, 88 and 100, and those of 17 and 54, need `trust-disk`, folders that are put
 back in place, old formats or retries that are known by their equal rows. All of that has been replaced.
+What can still happen of them has a test, by the tests' names:
+
+| bug | what is left of it | test |
+|---|---|---|
+| 13 | A log server has a source that its catalog lacks. | `log/tests/logs/parking.rs` |
+| 30 | An equal write is taken for a retry. | `tests/system/clients/test_retries.py` |
+| 54 | A reader begins at a replica that was left behind. | `stream/src/inlet.rs`, `sim/src/cut_off.rs` |
+| 100 | A host that holds the format is silent. | `control/src/upgrade.rs` |
+| 53, 88 | Nothing: both began with `trust-disk`. | |
 
 **Not done.** For the last six rows of the table, no test was found that runs the reproduction on real processes. That matters most
 where it measures a process's memory or files, or fills a real disk: 1, 44, 48, 49, 56, 57, 60, 69 to 73 and 94. Where a bug has

@@ -136,27 +136,6 @@ and it takes that only after the following. If a step fails it waits, and the ot
 
 Steps 2 and 3 keep a second history from beginning. Where every witness has gone back, step 4 keeps the two apart.
 
-## Pairs
-
-A server must hear both mates because it may have committed with either. So when one server of a set has been silent for 40 s, the other two record that they commit only with each other.
-They are then **partners**, and may restart without the third. Writes cost nothing more.
-
-1. Each **pledges**, once its logs have recovered: it shuts the third out of Raft, and tells the other a new random number and where its logs end.
-2. Each syncs both numbers, once its disk has all that the other had. From then on every commit is on both disks.
-3. A process that finds a pair on its disk keeps the pledge. If it does not hear the third, it does without, provided that both folders are sealed and have that pair, and that its partner still keeps the pledge as it answers.
-4. A server helps a partner that lacks the pair to recover only after it has taken the pair off its own disk.
-5. Both take it off when either hears the third. Each lets the third in only once the other has done so too.
-
-Say one partner's disk is old. The other's is then not, and has the pair. So the first has not let the third in since step 1, and the second has all that it has ever promised.
-A pair that has ended is on neither disk, so one old disk cannot bring it back. Two can.
-
-The price is step 5. If one partner is lost, the other cannot go on with a returning third: it might later return to a snapshot, meet the lost one, and find the pair intact.
-An empty machine under the lost one's name ends that wait.
-
-A model checker searches every order of pledges, restarts, bad disks, a move and a replaced machine, within small bounds, and finds a loss without any one of these rules. That is no proof for longer runs, and it leaves out Raft itself.
-
-    cargo test --release -p cutwater-log --test pair_model -- --include-ignored --nocapture
-
 ## What the argument rests on
 
 - **Committed entries never change,** by Raft and the section above. Of two processes that claim one seat, the later must get the later tenure. Its mates see to that, or the clock does if they have not heard of the earlier.

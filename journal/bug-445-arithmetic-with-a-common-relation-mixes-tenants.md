@@ -1,0 +1,16 @@
+# Bug 445: arithmetic with a common relation counted as mixing tenants
+
+**Found by** two independent tests of programs. 0.6.0 has it too.
+
+**How it showed.** With `cost(t, i, n * p) :- usage(t, i, n), price(i, p).`, one tenant's overflow failed the program for all. `check` asked for what the rule had already.
+It did so for `r(t, x) :- o(t, x), k(a), i = range(a, x), k(i + 5).` too.
+
+**The cause.** The analysis looks at the plan, and held the rules that planning adds to the same standard as the author's. The rule of a suspicion drops the unused tenant.
+Random rules then showed the same of an aggregate's demand, and of the guard of a long range.
+
+**A fix that was undone.** Those only spare work, and the rule that they serve repeats their conditions. So the analysis let them drop any column.
+An independent test found that such a program then asked its publisher for a tenant's column. If the publisher mixed tenants in that output, `with_tenant_columns` dropped all its columns. So a program that had kept tenants apart in 0.6.0 failed for all, and its earlier gaps voided other tenants' cursors.
+
+**To try.** The same, with a publisher that keeps the columns which it can offer.
+
+**The test.** `tests/system/programs/test_rules_that_keep_tenants_apart.py` is expected to fail.

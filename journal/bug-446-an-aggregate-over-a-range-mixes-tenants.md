@@ -1,0 +1,12 @@
+# Bug 446: an aggregate without the tenant in its braces counted as mixing tenants
+
+**Found by** an independent test of programs.
+
+**How it showed.** With `r(t, n) :- o(t, x), n = count : { i = range(0, x) }.`, one tenant's failure stopped all.
+
+**The cause.** The count's demand had the values of `x` of all tenants, and its rows were derived once for each.
+
+**A fix that was undone.** Once the tenants' columns were known, such a program was planned again, with the tenant in the aggregate's group. That multiplies its rows by the number of tenants. In an independent test, a program of 22 MB exceeded its `memory` after the upgrade.
+To add every symbol of the head instead would have any program compute a rank once for each name, where once for each score is enough.
+
+**The test.** `tests/system/programs/test_rules_that_keep_tenants_apart.py` is expected to fail.

@@ -1,0 +1,8 @@
+# Leads about feeds and sinks
+
+| lead | outcome |
+|---|---|
+| The test of the sum of balances failed once, which could be half a transaction. | Its output was not kept. In 60 runs under load no sum was wrong. Two failed at the first check of the sum, by [bug 480](bug-480-a-slots-snapshot-ends-before-it-begins.md). Six ran out of time together, at a load of over 300, while Postgres was recovering from its crash. |
+| The retry of an applied write gets `400` once its relation is removed. | That was part of [bug 296](bug-296-alone-at-an-old-gateway.md), and `test_a_retry_gets_its_position_though_its_relation_has_been_removed` holds it. |
+| A sink without a password tries for ever. | That was [bug 363](bug-363-sink-without-a-password.md). |
+| Thousands of tables exceed `max_locks_per_transaction`. | [They do](sink-staging.md), and the manual says to raise it. An event is one transaction, which must lock each table that it writes, so no sink can avoid that. Nothing takes effect until it fits. |
