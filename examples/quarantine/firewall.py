@@ -33,7 +33,8 @@ def apply(db: sqlite3.Connection, event: dict[str, Any]) -> bool:
     with db:
         if not db.execute("UPDATE applied SET cursor = :cursor WHERE cursor IS :previous", event).rowcount:
             return False
-        if QUERY in event.get("queries", event.get("added", [])):  # This is its whole answer.
+        # Then the inserts are its whole answer, which is empty if the subscription no longer has it.
+        if event["event"] == "snapshot" or QUERY in event.get("added", []) + event.get("removed", []):
             held = set(db.execute("SELECT vm, port FROM quarantined"))
             begun, ended = begun - held, held - begun
         actions = [("release", *row) for row in sorted(ended)] + [("quarantine", *row) for row in sorted(begun)]
