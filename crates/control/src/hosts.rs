@@ -149,6 +149,12 @@ impl Hosts {
         self.hosts.get(host).is_some_and(|record| record.penalty.is_in_force(now))
     }
 
+    /// Whether a node is silent, and so is the supervisor that would start it.
+    pub(super) fn is_down_with_host(&self, now: Instant, layout: &Layout, node: NodeId) -> bool {
+        let record = self.hosts.get(&layout.node(node).host);
+        self.seen(now, layout, node).is_none() && record.is_none_or(|record| record.processes(now).is_none())
+    }
+
     /// Whether a log server is to leave its host.
     pub(super) fn is_dead(&self, now: Instant, id: NodeId, server: &Node) -> bool {
         let (state, timeout) = (self.hosts.get(&server.host).map(|record| record.state), self.timeout * DEAD_FACTOR);

@@ -6,6 +6,7 @@
 //!    server leaves if it or its host is dead, since its logs would stop at the next restart of another replica.
 //!    A node whose port something else has "moves" to another port of its host. A program or an evaluator that is silent,
 //!    loading or trailing leaves a host whose disk is failing. Log servers, gateways and workers [leave their siblings](separation).
+//!    A staged program whose hosts are all down gets a copy elsewhere at once: its revision waits, and it has yet to be built anyway.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
 //!    Relays are added if the network has too few, and gateways come or go as the operator wants.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled unless many are in use.
@@ -228,7 +229,11 @@ impl<'a> Plan<'a> {
                     let lacks_disk = kind.moves_by_itself()
                         && unchanged_for >= FRESH
                         && self.hosts.is_held_up_by_disk(self.now, self.layout, id);
-                    let is_to_leave = draining.contains(&host) || self.leaves_unasked(id) || lacks_port || lacks_disk;
+                    let is_to_leave = draining.contains(&host)
+                        || self.leaves_unasked(id)
+                        || lacks_port
+                        || lacks_disk
+                        || self.is_stranded(copies, worker);
                     if (is_to_leave || crowded == Some(copy)) && !must_wait && self.can_spare(copies, copy, worker) {
                         let suited = self.hosts_for(id, copies, is_to_leave);
                         match kind {
@@ -247,6 +252,13 @@ impl<'a> Plan<'a> {
             NodeKind::Log { .. } => self.hosts.is_dead(self.now, id, node),
             _ => kind.moves_by_itself() && self.hosts.is_avoided(self.now, host),
         }
+    }
+
+    /// Whether this is a worker of a staged program, all of whose copies are on hosts that are down.
+    fn is_stranded(&self, copies: &[Vec<NodeId>], worker: usize) -> bool {
+        let NodeKind::Program { program, .. } = self.layout.node(copies[0][worker]).kind else { return false };
+        self.catalog.span(program).is_staged
+            && copies.iter().all(|copy| self.hosts.is_down_with_host(self.now, self.layout, copy[worker]))
     }
 
     /// Takes a log server that could move through its two steps. The others must have the catalog, unless that `is_new`.
