@@ -5,6 +5,7 @@
 //! - **Successions.** Hosts that have all gone back to before a log server's move would go on without what the newcomer has. So its
 //!   host tells every other, drained or not, and the log servers that start there take that word into their roll calls.
 //! - **Questions.** A host without a catalog asks others what they have. A member answers with an announcement.
+//! - **[Inquiries](crate::Inquiry).** A host that may have missed a catalog asks others for the versions of theirs.
 //!
 //! A datagram may be a replay. So an announcement only says where to dial, and the catalog that comes on a link is judged like any
 //! other. An answer counts only if it repeats the question's nonce, and only for a while.
@@ -24,9 +25,9 @@ const WORD_LASTS: Duration = Duration::from_secs(3);
 /// One datagram.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
-    from: String,
-    to: String,
-    word: Word,
+    pub(crate) from: String,
+    pub(crate) to: String,
+    pub(crate) word: Word,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,17 @@ pub(crate) enum Word {
     Announcement(Announcement),
     /// A log server of this cluster has moved to the caller.
     Succession(ClusterId, Succession),
+    /// Which version of the catalog do you have? The answer goes to this port.
+    Inquiry {
+        nonce: u64,
+        port: u16,
+    },
+    /// This version, of this cluster's.
+    Version {
+        nonce: u64,
+        cluster: ClusterId,
+        version: u64,
+    },
 }
 
 /// Where a cluster is.
@@ -55,11 +67,20 @@ pub(crate) struct Announcement {
     pub(crate) registry: AddressBook,
     /// Whether the caller hears most of the replicas name that cluster.
     pub(crate) has_majority: bool,
+    /// That of the catalog. It is sent only as a [`Word::Version`].
+    #[serde(skip)]
+    version: u64,
 }
 
 impl Announcement {
     pub(crate) fn new(catalog: &Catalog, cluster: ClusterId, has_majority: bool) -> Announcement {
-        Announcement { cluster, digest: catalog.cluster, registry: places_of(&catalog.layout), has_majority }
+        Announcement {
+            cluster,
+            digest: catalog.cluster,
+            registry: places_of(&catalog.layout),
+            has_majority,
+            version: catalog.version,
+        }
     }
 
     /// Whether it has a move that these places lack.
@@ -98,6 +119,12 @@ impl Calls {
         for Call { from, word, .. } in world.receive().into_iter().filter(|call| call.to == self.host) {
             match word {
                 Word::Question { nonce, port } => answer(nonce).map_or((), |word| self.send(world, &from, port, word)),
+                Word::Inquiry { nonce, port } => {
+                    if let Some(Word::Announcement(Announcement { cluster, version, .. })) = answer(nonce) {
+                        self.send(world, &from, port, Word::Version { nonce, cluster, version });
+                    }
+                }
+                Word::Version { .. } => {}
                 Word::NoCluster { nonce, .. } if nonce != self.nonce => {}
                 Word::Succession(cluster, it) => drop(self.successions.insert((from, it.server), (now, cluster, it))),
                 word => drop(self.heard.insert(from, (now, word))),

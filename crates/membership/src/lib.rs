@@ -9,6 +9,7 @@
 //! | `state` | the [`State`]s of a host, and what holds at each change |
 //! | `registry` | the links to the registry's replicas, and what they offer |
 //! | `calls` | the datagrams by which hosts find a registry that has moved, and ask before they found |
+//! | `inquiry` | whether a host's catalog is the latest, while the registry is down |
 //! | `verdict` | whether a catalog may be taken |
 //! | `host` | the loop that drives them |
 //!
@@ -17,6 +18,7 @@
 
 mod calls;
 mod host;
+mod inquiry;
 mod registry;
 mod state;
 mod verdict;
@@ -33,6 +35,7 @@ use cutwater_topology::{Catalog, Layout, NodeKind, Publisher};
 pub use self::{
     calls::Call,
     host::Host,
+    inquiry::Inquiry,
     registry::places_of,
     state::{Known, State},
     verdict::PASSING_OVER,

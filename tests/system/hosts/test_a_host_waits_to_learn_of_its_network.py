@@ -1,8 +1,10 @@
-"""At a full restart, a host without a log server does not refuse a network file before the registry can judge it."""
+"""At a full restart, a host does not refuse a network file before the others can judge it."""
 
 import pytest
 from harness import Cluster, eventually
 from harness.operated import FILES
+from harness.recovery import is_healthy
+from harness.steps import apply
 
 LATER = FILES["network.toml"] + 'views.item = { from = "s.item", public = true }\n'
 
@@ -29,3 +31,31 @@ def test_a_host_waits_to_learn_of_a_network_that_was_applied_while_it_was_down()
         cluster.launch(spare)
         assert cluster.ups[spare].wait(60) == 1 and "belongs to another network" in cluster.log(spare)
         del cluster.ups[spare]
+
+
+@pytest.mark.bug(501)
+def test_a_log_host_that_has_missed_a_network_may_start_first():
+    with Cluster(FILES, "--shards", 1, hosts=3) as cluster:
+        cluster.write("s", producer="w", seq=1, insert={"item": [[1]]})
+        eventually(lambda: is_healthy(cluster))
+        cluster.crash(3)
+        apply(cluster, {"network.toml": LATER})
+        cluster.crash()
+        cluster.launch(3)
+        eventually(lambda: "never had this network" in cluster.log(3) or cluster.ups[3].poll() is not None)
+        assert cluster.ups[3].poll() is None
+        for host in 1, 2:
+            cluster.launch(host)
+        assert cluster.write("s", producer="w", seq=2, insert={"item": [[2]]}) == 2
+        eventually(lambda: is_healthy(cluster))
+
+
+def test_log_hosts_that_all_have_a_wrong_network_do_not_wait_for_one_another():
+    with Cluster(FILES, "--shards", 1, hosts=3) as cluster:
+        eventually(lambda: is_healthy(cluster))
+        cluster.stop()
+        cluster.define({"network.toml": LATER})
+        for host in 1, 2:
+            cluster.launch(host)
+        for host in 1, 2:
+            assert cluster.ups[host].wait(60) == 1 and "belongs to another network" in cluster.log(host)

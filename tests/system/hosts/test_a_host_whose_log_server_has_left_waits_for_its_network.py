@@ -9,7 +9,7 @@ LATER = FILES["network.toml"] + 'views.item = { from = "s.item", public = true }
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(501, match="up exits with 1")
+@pytest.mark.bug(501)
 def test_a_host_whose_log_server_has_left_waits():
     with Cluster(FILES, "--shards", 1, "--log-servers", 3, "--move-after", "2s", hosts=4) as cluster:
         down = max(host for host in range(1, 5) if cluster.nodes("log", host))

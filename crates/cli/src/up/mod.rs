@@ -30,7 +30,7 @@ use cutwater_client::{Client, Credential};
 use cutwater_membership::{Known, Origin, State};
 use cutwater_protocol::catalog::HostReport;
 use cutwater_runtime::{AddressBook, Secrets};
-use cutwater_topology::{Catalog, Definition, Layout, Network, Node, NodeKind};
+use cutwater_topology::{Catalog, Definition, Layout, Network, Node};
 use reqwest::Url;
 
 use self::{
@@ -156,9 +156,8 @@ impl Up {
 
         let mut latest = wakeups.wait_for_catalog()?;
         if let Some(network) = network.filter(|_| held.is_some() && !is_replanned) {
-            let has_logs =
-                latest.0.catalog.layout.nodes_on(host).any(|(_, it)| matches!(it.kind, NodeKind::Log { .. }));
-            let can_wait = || Ok(!has_logs && !self.probes.has_leader()?);
+            let mut inquirer = network_file::Inquirer::new(host, &secrets)?;
+            let can_wait = |own: &Known| Ok(!inquirer.confirms_log_server(own) && !self.probes.has_leader()?);
             latest = network_file::check(network, latest, record.as_ref(), data, &log_folders, &wakeups, can_wait)?;
         }
         let (known, origin) = latest;

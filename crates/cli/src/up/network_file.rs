@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use cutwater_membership::{Known, Origin};
-use cutwater_topology::{Catalog, Network};
+use anyhow::{Context, Result, anyhow};
+use cutwater_membership::{Inquiry, Known, Origin};
+use cutwater_runtime::{Secrets, process::Datagrams};
+use cutwater_topology::{Catalog, Network, NodeKind};
 
 use super::{log_folders::LogFolders, wakeups::Wakeups};
 use crate::data_dir::{ClusterRecord, DataDir};
@@ -17,9 +18,31 @@ const ASKING_TIME: Duration = Duration::from_secs(3);
 /// How many differences between two networks are listed.
 const MAX_DIFFERENCES: usize = 50;
 
+/// Makes an [`Inquiry`] on a port of its own.
+pub struct Inquirer<'a> {
+    host: &'a str,
+    datagrams: Datagrams,
+    inquiry: Inquiry,
+}
+
+impl<'a> Inquirer<'a> {
+    pub fn new(host: &'a str, secrets: &Secrets) -> Result<Self> {
+        let datagrams = Datagrams::bind(host, 0, secrets.clone()).context("cannot open a UDP port")?;
+        Ok(Inquirer { host, inquiry: Inquiry::new(host.to_owned(), datagrams.port()?, fastrand::u64(..)), datagrams })
+    }
+
+    /// Whether the host has a log server by the latest catalog, as the answers so far show. It asks again.
+    pub fn confirms_log_server(&mut self, own: &Known) -> bool {
+        self.datagrams.receive().into_iter().for_each(|call| self.inquiry.receive(call));
+        self.inquiry.ask(own, |host, port, call| self.datagrams.send(host, port, call));
+        let mut nodes = own.catalog.layout.nodes_on(self.host);
+        self.inquiry.is_latest(own) && nodes.any(|(_, node)| matches!(node.kind, NodeKind::Log { .. }))
+    }
+}
+
 /// Gives the catalog to start by, and says what of the network is not in force; or refuses the network.
 ///
-/// A host `can_wait` for a registry that is down and needs none of its nodes. That may not start before it has heard this host.
+/// A host `can_wait` for a registry that is down, unless that is known to need its nodes. It may not start before it has heard this host.
 pub fn check(
     network: &Network,
     mut latest: (Known, Origin),
@@ -27,29 +50,31 @@ pub fn check(
     data: &DataDir,
     log_folders: &LogFolders,
     wakeups: &Wakeups,
-    can_wait: impl Fn() -> Result<bool>,
+    mut can_wait: impl FnMut(&Known) -> Result<bool>,
 ) -> Result<(Known, Origin)> {
     let mut own = record.into_iter().flat_map(|record| record.given.iter().chain([&record.definition]));
     let is_own = own.any(|definition| definition.describes(network));
     let mut has_warned = false;
     while !is_own && !latest.0.catalog.has_had(network) {
         // The other hosts may have gone on to this network while this one was down.
-        let (catalog, waits) = (&latest.0.catalog, can_wait()?);
+        let (catalog, waits) = (&latest.0.catalog, can_wait(&latest.0)?);
         let Some(later) = (catalog.layout.hosts.len() > 1).then(|| wakeups.wait(ASKING_TIME)).transpose()?.flatten()
         else {
-            if waits {
-                if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(
-                        "this host has never had this network, and waits for the log servers to say whether the cluster has"
-                    );
-                }
-                continue;
-            }
             // Or no host that is up could save its catalog. The supervisor gets that once the registry runs.
-            let Some(unsaved) = log_folders.registry_catalog(catalog).filter(|it| it.has_had(network)) else {
+            let unsaved = if has_warned { None } else { log_folders.registry_catalog(catalog) };
+            if let Some(unsaved) = unsaved.filter(|it| it.has_had(network)) {
+                return announce(network, &unsaved).map(|()| latest);
+            }
+            if !waits {
                 return Err(refusal(network, catalog, data)?);
-            };
-            return announce(network, &unsaved).map(|()| latest);
+            }
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    "this host has never had this network, and waits for the log servers to say whether the cluster has. Start \
+                     their hosts, or give this one a network that it has had"
+                );
+            }
+            continue;
         };
         latest = later;
     }

@@ -34,6 +34,11 @@ impl Datagrams {
         Ok(Datagrams { socket, secrets, names: Dialer::new(host, None).with_dns_ttl(Self::DNS_TTL) })
     }
 
+    /// The port that it has opened.
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.socket.local_addr()?.port())
+    }
+
     /// Sends a message, unless the host's name has yet to be looked up.
     pub fn send(&mut self, host: &str, port: u16, message: &impl Serialize) {
         let Some(address) = self.names.resolve(host) else { return };
