@@ -41,7 +41,7 @@ impl EarlyTokens {
         if self.lock().get(&subject) < Some(&issued) {
             let latest = record(&app.role, &subject, issued + RESERVE).await.map_err(|refusal| {
                 let why = format!(
-                    "the token's `iat` is ahead of this gateway's clock, which the registry must record: {refusal}"
+                    "the token's `iat` is ahead of this gateway's clock or the cluster's, which the registry must record: {refusal}"
                 );
                 Refusal::new(ErrorCode::Unavailable, why)
             })?;
@@ -61,10 +61,9 @@ pub(super) async fn void_until(app: &AppState, subject: &str) -> Result<SystemTi
     record(&app.role, subject, earliest + USUAL_LEAD).await
 }
 
-/// Whether a token is so far ahead that it must be recorded. Without a lease the cuts' time may be stale, and the registry down.
+/// Whether a token is so far ahead that it must be recorded.
 pub(super) fn is_early(lease: &Lease, issued: SystemTime, now: SystemTime) -> bool {
-    let (earliest, _) = lease.time_bounds(now);
-    issued > now + USUAL_LEAD || (issued > earliest + USUAL_LEAD && lease.is_running())
+    issued > now.min(lease.leased_time(now)) + USUAL_LEAD
 }
 
 /// Gives the latest time that has been recorded, this one included.

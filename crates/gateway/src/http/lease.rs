@@ -23,12 +23,23 @@ pub(crate) struct Lease {
     until_time: AtomicU64,
     /// The origin by the latest cut's time, in milliseconds since 1970, or 0 if that is unknown.
     origin_time: AtomicU64,
+    /// The same by the latest cut that came under the lease. Any other may have been an old one.
+    leased_origin_time: AtomicU64,
 }
 
 impl Lease {
     /// The time by the cuts, which no single wrong clock decides, or else this host's.
     pub(crate) fn agreed_time(&self, now: SystemTime) -> SystemTime {
-        match self.origin_time.load(Ordering::Relaxed) {
+        self.time_by(&self.origin_time, now)
+    }
+
+    /// The same, but by no cut that has come since the lease ran out, unless it runs again.
+    pub(crate) fn leased_time(&self, now: SystemTime) -> SystemTime {
+        self.time_by(if self.is_running() { &self.origin_time } else { &self.leased_origin_time }, now)
+    }
+
+    fn time_by(&self, origin_time: &AtomicU64, now: SystemTime) -> SystemTime {
+        match origin_time.load(Ordering::Relaxed) {
             0 => now,
             origin => UNIX_EPOCH + Duration::from_millis(origin) + self.origin.elapsed(),
         }
@@ -68,6 +79,7 @@ impl LeasePublisher {
             until: AtomicU64::new(0),
             until_time: AtomicU64::new(0),
             origin_time: AtomicU64::new(0),
+            leased_origin_time: AtomicU64::new(0),
         });
         LeasePublisher { lease, published: RoleInstant::START, role_start: origin, cut_time: (0, origin) }
     }
@@ -80,6 +92,9 @@ impl LeasePublisher {
         }
         let origin = if self.cut_time.1.elapsed() < STANDSTILL { time.saturating_sub(age) } else { 0 };
         self.lease.origin_time.store(origin, Ordering::Relaxed);
+        if self.lease.is_running() {
+            self.lease.leased_origin_time.store(origin, Ordering::Relaxed);
+        }
     }
 
     /// The catalog that it is for must have been published before.
