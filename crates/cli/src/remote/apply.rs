@@ -3,10 +3,18 @@
 //! The cluster carries the change out by itself. If `apply` is interrupted, running it again waits for the same one. A
 //! second `rollback` would instead undo the first, once that is in force.
 
-use std::{path::PathBuf, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail};
-use cutwater_api::{Apply as Request, NetworkText, RolloutState, Subject};
+use cutwater_api::{
+    Apply as Request, NetworkText, RolloutState, Subject,
+    status::{HostHealth, Status},
+};
 use cutwater_client::{Client, Error};
 use cutwater_topology::{Definition, Network};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -16,6 +24,8 @@ use super::{access::Access, preview, print_json, status::some_of};
 use crate::counted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the hosts are looked at. One that starts or stops is heard only in part for less than this.
+const HOSTS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Change the running cluster's network, at one cut
 ///
@@ -96,10 +106,16 @@ impl Terms {
             staged => staged?,
         };
         let mut progress = None;
+        let (mut silent, mut looked) = (SilentSupervisors::default(), Instant::now());
         loop {
             match rollout.state {
                 RolloutState::Building { revision, programs, caught_up } => {
-                    progress.get_or_insert_with(|| announce(revision, &programs)).set_position(caught_up as u64);
+                    let bar = progress.get_or_insert_with(|| announce(revision, &programs));
+                    bar.set_position(caught_up as u64);
+                    if looked.elapsed() >= HOSTS_INTERVAL {
+                        silent.look(client, bar);
+                        looked = Instant::now();
+                    }
                 }
                 RolloutState::InForce { revision, cut } => {
                     progress.inspect(ProgressBar::finish_and_clear);
@@ -113,6 +129,29 @@ impl Terms {
             }
             thread::sleep(POLL_INTERVAL);
             rollout = client.rollout(rollout.id).with_context(|| format!("the change goes on; {advice}"))?;
+        }
+    }
+}
+
+/// The hosts whose nodes are heard while their `up` is not, each with the number of looks in a row that have found it so.
+#[derive(Default)]
+struct SilentSupervisors(BTreeMap<String, u32>);
+
+impl SilentSupervisors {
+    /// Names each at the second look. Its nodes seem healthy, but get no catalog.
+    fn look(&mut self, client: &Client, bar: &ProgressBar) {
+        let Some(Status { hosts, .. }) = client.status().ok().and_then(|it| serde_json::from_value(it).ok()) else {
+            return;
+        };
+        let earlier = std::mem::take(&mut self.0);
+        for host in hosts.into_iter().filter(|it| it.health != HostHealth::Silent && it.processes.is_none()) {
+            let looks = earlier.get(&host.name).unwrap_or(&0) + 1;
+            if looks == 2 {
+                bar.suspend(|| {
+                    eprintln!("waiting for the `up` of {}, which is silent; continue or restart it", host.name)
+                });
+            }
+            self.0.insert(host.name, looks);
         }
     }
 }
