@@ -14,6 +14,8 @@ use crate::{Refusal, Reply, Request, http::AppState};
 
 /// Of the log servers that wait for others, and of those that are out of reach.
 const MAX_SERVERS_QUOTED: usize = 12;
+/// A server that cannot write ends, and no gateway learns why.
+const IF_THE_HOST_RUNS: &str = "Where such a host is running, read its log first, as its disk may be full or failing";
 
 /// The log servers that this gateway reaches, each with what it waits for.
 pub(super) struct Waits(BTreeMap<NodeId, Option<Waiting>>);
@@ -40,7 +42,8 @@ impl Waits {
         let silent = servers.filter(|(id, _)| !self.0.contains_key(id)).take(MAX_SERVERS_QUOTED);
         let whys =
             Vec::from_iter(said.chain(silent.map(|(_, it)| format!("{} on {} does not answer", it.name, it.host))));
-        let detail = format!("this gateway hears no cuts: {}. {}", whys.join("; "), Waiting::FOR_SERVERS_ADVICE);
+        let advice = Waiting::FOR_SERVERS_ADVICE;
+        let detail = format!("this gateway hears no cuts: {}. {IF_THE_HOST_RUNS}. {advice}", whys.join("; "));
         (!whys.is_empty()).then(|| Refusal::new(ErrorCode::Unavailable, detail))
     }
 
