@@ -6,3 +6,5 @@
 | The retry of an applied write gets `400` once its relation is removed. | That was part of [bug 296](bug-296-alone-at-an-old-gateway.md), and `test_a_retry_gets_its_position_though_its_relation_has_been_removed` holds it. |
 | A sink without a password tries for ever. | That was [bug 363](bug-363-sink-without-a-password.md). |
 | Thousands of tables exceed `max_locks_per_transaction`. | [They do](sink-staging.md), and the manual says to raise it. An event is one transaction, which must lock each table that it writes, so no sink can avoid that. Nothing takes effect until it fits. |
+| A feed trusts a page of the log that a proxy has cut off. | That was [bug 516](bug-516-a-feed-trusted-a-short-page.md). |
+| `eval` may begin a file with U+FEFF. | Only if its first value begins so. Like Soufflé it writes each value's bytes and adds none. `show`, whose output is meant to be read back, refuses such a value. |

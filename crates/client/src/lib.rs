@@ -279,7 +279,7 @@ impl Client {
         Ok(Some(state))
     }
 
-    /// Up to so many transactions of a source's log, from the one after a position, as `cutwater_api::Logged` or a part of it.
+    /// Up to so many transactions of a source's log, from the one after a position, with the members of `cutwater_api::Logged`.
     pub fn transactions<T: DeserializeOwned>(&self, source: &str, after: u64, limit: u64) -> Result<Vec<T>, Error> {
         let page = |request: RequestBuilder| request.query(&[("after", after), ("limit", limit)]);
         let lines = self.call(Method::GET, &["sources", source, "transactions"], page)?;
@@ -612,9 +612,10 @@ fn explain(attempt: &Attempt, error: &reqwest::Error) -> Error {
 fn is_cut_off(response: &Response, body: &[u8]) -> bool {
     let headers = response.headers();
     let is_framed = headers.contains_key("content-length") || headers.contains_key("transfer-encoding");
+    let is = |kind: &str| headers.get("content-type").is_some_and(|it| it.as_bytes().starts_with(kind.as_bytes()));
     !is_framed
-        && headers.get("content-type").is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"))
-        && parse::<serde::de::IgnoredAny>(body).is_err()
+        && (is("application/json") && parse::<serde::de::IgnoredAny>(body).is_err()
+            || is("application/x-ndjson") && body.last().is_some_and(|last| *last != b'\n'))
 }
 
 fn parse<T: DeserializeOwned>(body: impl AsRef<[u8]>) -> Result<T, Error> {

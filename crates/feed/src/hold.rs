@@ -3,12 +3,18 @@
 //! Whatever ends a hold shows those parts, so only a feed that writes all of these relations again may end it. The log keeps
 //! all that no cut has, and so has every part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+};
 
 use cutwater_client::{Client, Error, ErrorCode};
 use serde::{Deserialize, de::IgnoredAny};
 
-use crate::{PRODUCER, sink::retry};
+use crate::{
+    PRODUCER,
+    sink::{RETRY_AFTER, retry},
+};
 
 /// How many transactions are read at a time. Each part has about 4 MiB.
 const PAGE_TRANSACTIONS: u64 = 16;
@@ -36,6 +42,12 @@ pub(crate) fn partial_relations(client: &Client, source: &str, mut position: u64
             }
             page => page?,
         };
+        // A proxy may have cut it off at the end of a line, or its replica may be behind.
+        if (page.len() as u64) < position - after {
+            tracing::warn!("a page of the source's log ends before position {position}, so the feed asks again");
+            thread::sleep(RETRY_AFTER);
+            continue;
+        }
         for Outline { producer, continued, clear, delete, insert } in page.into_iter().rev() {
             if producer.as_deref() != Some(PRODUCER) {
                 cleared.extend(clear);

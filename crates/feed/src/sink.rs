@@ -41,7 +41,7 @@ const QUEUED_WRITES: usize = 2;
 /// How often an idle sink asks whether the source still has its last write.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// The pause between two attempts while the cluster is unavailable, and that between two warnings of it.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
 const WARN_EVERY: Duration = Duration::from_secs(5);
 const UNPOISONED: &str = "nothing panics while it holds a sink's queue";
 
