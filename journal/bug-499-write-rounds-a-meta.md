@@ -6,8 +6,8 @@
 
 **The cause.** The gateway keeps a `meta` as text, but the Rust client holds it as a `serde_json::Value`.
 
-**The fix.** The feature `float_roundtrip` mends the fraction. The integer is open: it needs `Meta` to keep its text, and a `RawValue` cannot be read within the flattened documents that hold one.
+**The fix.** A `Meta` keeps its text, and the gateway's check has moved into it. Serde drops that text within flattened documents, so in an explanation the `meta` belongs to the node and not to its kind. The JSON is the same. The feature `arbitrary_precision` was not tried: it changes how every number is read within such documents.
 
-**The cost.** Fractions are read more slowly, which was not timed.
+**The cost.** In Rust a `Meta` is parsed from text, and is no map. Fractions are read with `float_roundtrip`, which is slower, and was not timed.
 
-**The test.** `tests/system/clients/test_write_keeps_the_numbers_of_a_meta.py`, whose integer is expected to fail.
+**The tests.** `tests/system/clients/test_write_keeps_the_numbers_of_a_meta.py`, for `write`, `why` and `watch`. They failed before the fix.

@@ -56,6 +56,10 @@ pub struct Step {
     /// What it says of the row.
     #[serde(flatten)]
     pub kind: StepKind,
+    /// In a `fact`, its transaction's `meta`, if that has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub meta: Option<crate::Meta>,
 }
 
 /// What a node says of its row. Premises are indexes of nodes.
@@ -100,10 +104,6 @@ pub enum StepKind {
         #[serde(skip_serializing_if = "Option::is_none")]
         #[schema(format = DateTime)]
         time: Option<String>,
-        /// That transaction's `meta`, if it has any.
-        #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
-        #[schema(value_type = Option<Object>)]
-        meta: Option<crate::Meta>,
     },
     /// The relation has no such row.
     Absent,

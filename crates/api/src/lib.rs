@@ -22,7 +22,7 @@ pub use ask::{Ask, Asked, QueryChange, Supposed};
 pub use error::{ErrorCode, Problem, RuleError, StreamError};
 pub use hosts::{Join, Membership, Revocation, Scale, Shards};
 pub use inside::{Explanation, ListedCut, RelationRows, Step, StepKind, TenantQuery, Why};
-pub use meta::{Meta, parse_meta};
+pub use meta::Meta;
 pub use queries::{
     Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
     Waiting,

@@ -1,39 +1,96 @@
-//! A transaction's `meta`, which may be any JSON object.
-//!
-//! `serde_json::Value` takes an object whose first name is `$serde_json::private::RawValue` for the JSON in that member's text. So
-//! a `meta` is read here, where no name has a meaning.
+//! A transaction's `meta`. It is kept as it was written, so that no number is rounded, but for the space between its tokens.
 
-use std::{collections::BTreeMap, fmt, iter};
+use std::{fmt, str::FromStr};
 
 use serde::{
-    Deserialize, Deserializer,
-    de::{MapAccess, SeqAccess, Visitor},
+    Deserialize, Deserializer, Serialize,
+    de::{Error, MapAccess, SeqAccess, Visitor},
 };
-use serde_json::{Map, Value};
+use serde_json::value::RawValue;
 
-/// What a writer says of a transaction.
-pub type Meta = Map<String, Value>;
+/// The longest, without that space.
+const META_BYTES: usize = 1 << 10;
+/// It goes into the operator's events, and JSON parsers refuse a document that is nested much deeper.
+const MAX_DEPTH: usize = 32;
 
-struct AnyJson(Value);
+/// What a writer says of a transaction: a JSON object, on one line.
+///
+/// Serde drops the text of whatever is `flatten`ed, tagged or `untagged`, so it cannot be read within those.
+#[derive(Clone, Debug, Serialize)]
+pub struct Meta(Box<RawValue>);
 
-impl<'de> Deserialize<'de> for AnyJson {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(AnyVisitor).map(AnyJson)
+impl Meta {
+    /// Its JSON.
+    pub fn as_str(&self) -> &str {
+        self.0.get()
     }
 }
 
-struct AnyVisitor;
+impl PartialEq for Meta {
+    fn eq(&self, other: &Meta) -> bool {
+        self.as_str() == other.as_str()
+    }
+}
+
+impl FromStr for Meta {
+    type Err = serde_json::Error;
+
+    fn from_str(text: &str) -> serde_json::Result<Meta> {
+        serde_json::from_str(text)
+    }
+}
+
+impl<'de> Deserialize<'de> for Meta {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Meta, D::Error> {
+        let text = compact(&Box::<RawValue>::deserialize(deserializer)?).map_err(Error::custom)?;
+        serde_json::Deserializer::from_str(&text).deserialize_map(Readable).map_err(|_| {
+            Error::custom("`meta` must be an object, with strings of Unicode and numbers within a double's range")
+        })?;
+        RawValue::from_string(text).map(Meta).map_err(Error::custom)
+    }
+}
+
+fn compact(meta: &RawValue) -> Result<String, String> {
+    let (mut text, mut depth, mut is_in_string, mut is_escaped) = (String::new(), 0, false, false);
+    for character in meta.get().chars() {
+        match character {
+            _ if is_escaped => is_escaped = false,
+            '\\' => is_escaped = true,
+            '"' => is_in_string = !is_in_string,
+            _ if is_in_string => {}
+            '{' | '[' => depth += 1,
+            '}' | ']' => depth -= 1,
+            _ if character.is_ascii_whitespace() => continue,
+            _ => {}
+        }
+        text.push(character);
+        if text.len() > META_BYTES || depth > MAX_DEPTH {
+            return Err(format!("`meta` may be {META_BYTES} bytes, and {MAX_DEPTH} levels deep"));
+        }
+    }
+    Ok(text)
+}
+
+/// Any JSON whose strings and numbers every parser can read. `IgnoredAny` does not look at those, and `serde_json::Value` gives
+/// the name `$serde_json::private::RawValue` a meaning.
+struct Readable;
+
+impl<'de> Deserialize<'de> for Readable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Readable, D::Error> {
+        deserializer.deserialize_any(Readable)
+    }
+}
 
 macro_rules! scalars {
     ($($name:ident: $kind:ty),*) => {$(
-        fn $name<E>(self, value: $kind) -> Result<Value, E> {
-            Ok(value.into())
+        fn $name<E>(self, _: $kind) -> Result<Readable, E> {
+            Ok(self)
         }
     )*};
 }
 
-impl<'de> Visitor<'de> for AnyVisitor {
-    type Value = Value;
+impl<'de> Visitor<'de> for Readable {
+    type Value = Readable;
 
     scalars!(visit_bool: bool, visit_i64: i64, visit_u64: u64, visit_f64: f64, visit_str: &str);
 
@@ -41,29 +98,17 @@ impl<'de> Visitor<'de> for AnyVisitor {
         formatter.write_str("any JSON")
     }
 
-    fn visit_unit<E>(self) -> Result<Value, E> {
-        Ok(Value::Null)
+    fn visit_unit<E>(self) -> Result<Readable, E> {
+        Ok(self)
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Value, A::Error> {
-        iter::from_fn(|| elements.next_element().transpose()).map(|it| it.map(|AnyJson(value)| value)).collect()
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Readable, A::Error> {
+        while let Some(Readable) = elements.next_element()? {}
+        Ok(self)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Value, A::Error> {
-        let members = iter::from_fn(|| members.next_entry::<String, AnyJson>().transpose());
-        members.map(|it| it.map(|(name, value)| (name, value.0))).collect()
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Readable, A::Error> {
+        while let Some((Readable, Readable)) = members.next_entry()? {}
+        Ok(self)
     }
-}
-
-/// Reads the text of a [`Meta`].
-pub fn parse_meta(text: &str) -> serde_json::Result<Meta> {
-    serde_json::from_str(text).map(from_members)
-}
-
-pub(crate) fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Meta>, D::Error> {
-    Ok(Option::deserialize(deserializer)?.map(from_members))
-}
-
-fn from_members(members: BTreeMap<String, AnyJson>) -> Meta {
-    members.into_iter().map(|(name, value)| (name, value.0)).collect()
 }

@@ -126,7 +126,7 @@ pub struct Cause {
     /// Its position.
     pub position: u64,
     /// For the operator, its `meta`, if it has any.
-    #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub meta: Option<Meta>,
 }

@@ -50,7 +50,7 @@ pub struct Transaction {
     #[schema(value_type = BTreeMap<String, u64>)]
     pub if_positions: Positions,
     /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
-    #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub meta: Option<Meta>,
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
@@ -130,7 +130,7 @@ pub struct WriteHeader {
 #[serde(default)]
 pub struct Changes {
     /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
-    #[serde(default, deserialize_with = "crate::meta::read", skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub meta: Option<Meta>,
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.
@@ -177,7 +177,7 @@ pub struct Batch {
 }
 
 /// A transaction in its source's log.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct Logged {
     /// Its position.
     pub position: u64,

@@ -56,7 +56,7 @@ pub fn show_value(value: &Value) -> String {
 
 /// A transaction's `meta` after two spaces, or nothing.
 pub fn show_meta(meta: Option<&cutwater_client::Meta>) -> String {
-    meta.map(|meta| format!("  {}", show_value(&meta.clone().into()))).unwrap_or_default()
+    meta.map(|meta| format!("  {}", String::from_iter(meta.as_str().chars().map(escape_control)))).unwrap_or_default()
 }
 
 /// Rules on one line. They may be another's, too.

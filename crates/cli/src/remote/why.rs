@@ -138,9 +138,9 @@ impl Drawing<'_> {
             }
             StepKind::Time => writeln!(out, "now() = {}  {NOTE}the time of the cut{NOTE:#}", node.row[0])?,
             StepKind::View { .. } => writeln!(out, "{atom}  {NOTE}a view{NOTE:#}")?,
-            StepKind::Fact { source, position: Some(position), cut, time, meta } => {
+            StepKind::Fact { source, position: Some(position), cut, time } => {
                 let when = cut.zip(time.as_ref()).map(|(cut, time)| format!(", cut {cut}, {time}")).unwrap_or_default();
-                let meta = show_meta(meta.as_ref());
+                let meta = show_meta(node.meta.as_ref());
                 writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written at {source}:{position}{when}{meta}{NOTE:#}")?;
             }
             StepKind::Fact { .. } => writeln!(out, "{FACT}{atom}{FACT:#}  {NOTE}written before the retention{NOTE:#}")?,

@@ -231,5 +231,5 @@ impl Terms {
 }
 
 fn parse_meta(text: &str) -> Result<Meta, String> {
-    cutwater_api::parse_meta(text).map_err(|why| format!(r#"give a JSON object, such as '{{"user": "ann"}}': {why}"#))
+    text.parse().map_err(|why| format!(r#"give a JSON object, such as '{{"user": "ann"}}': {why}"#))
 }

@@ -136,8 +136,8 @@ impl<'n> Tree<'n> {
                 position: writer.map(|writer| writer.position.0),
                 cut: inclusion.map(|it| it.cut.0),
                 time: inclusion.map(|it| cutwater_protocol::format_time(it.time)),
-                meta: meta.map(|meta| cutwater_api::parse_meta(meta).expect("what a gateway has checked")),
             };
+            self.nodes[node].meta = meta.map(|meta| meta.parse().expect("what a gateway has checked"));
         }
         let (mut numbers, mut order) = (BTreeMap::new(), Vec::new());
         let mut number = |node: usize, order: &mut Vec<usize>| {
@@ -207,7 +207,7 @@ impl<'n> Tree<'n> {
         let program = if let Place::Program(id) = place { Some(self.network.programs[&id].name.clone()) } else { None };
         let row = self.describe(row);
         self.bytes += NODE_BYTES + relation.len();
-        self.nodes.push(Step { relation: relation.to_owned(), row, program, kind });
+        self.nodes.push(Step { relation: relation.to_owned(), row, program, kind, meta: None });
         self.nodes.len() - 1
     }
 

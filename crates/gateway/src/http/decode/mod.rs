@@ -3,8 +3,6 @@
 //! A body is read against its source's schema, straight into the encoding of its log's entry: there is no tree in between,
 //! and no nesting that the schema does not ask for. This is the only place where rows are checked, so the check is complete.
 
-mod meta;
-
 use std::{collections::HashSet, fmt, num::NonZeroU64};
 
 use cutwater_api::{ErrorCode, Pipelined};
@@ -114,8 +112,8 @@ impl Output<'_> {
             Member::Insert => members.next_value_seed(Seed(Lists(self, Sign::Insert)))?,
             Member::Alone => self.batch.note.alone = members.next_value::<Option<_>>()?.unwrap_or_default(),
             Member::Meta => {
-                let meta = members.next_value::<Option<_>>()?.map(meta::compact);
-                self.batch.note.meta = meta.transpose().map_err(Error::custom)?;
+                let meta: Option<cutwater_api::Meta> = members.next_value()?;
+                self.batch.note.meta = meta.map(|meta| meta.as_str().to_owned());
             }
             _ => return Err(Error::custom("this member is given for the whole batch")),
         }
