@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
 
+from . import processes
 from .waiting import HarnessError, wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -53,7 +54,8 @@ class Cluster:
     def __enter__(self) -> Self:
         try:
             self.start()
-            # Tests go on to name a gateway, and one may have started later than the first.
+            # Tests go on to name a node or a gateway, whose host may have started later than the first.
+            wait_for(lambda: all((self.data(host) / "nodes.json").exists() for host in self.ups), 30)
             wait_for(lambda: all(self.once(None, "GET", "/readyz", url=url)[0] == 200 for url in self.urls()), 30)
         except BaseException as error:
             self.__exit__(type(error))
@@ -137,14 +139,11 @@ class Cluster:
             up.wait()
 
     def crash(self, *hosts: int) -> None:
-        """SIGKILL to the supervisors of these hosts, or of all, and to their nodes."""
-        for host in hosts or list(self.ups):
-            nodes, up = self.nodes(host=host), self.ups.pop(host)
-            pids = [node["pid"] for node in nodes if node.get("pid")] if up.poll() is None else []
-            up.kill()
-            for pid in pids:
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGKILL)
+        """SIGKILL to the supervisors of these hosts, or of all, and to their nodes. All have ended on return."""
+        ups = [self.ups.pop(host) for host in hosts or list(self.ups)]
+        pids = [pid for up in ups if up.poll() is None for pid in (up.pid, *processes.children(up.pid))]
+        processes.send(pids, signal.SIGKILL)
+        for up in ups:
             up.wait()
 
     def restore(self, backup: Path) -> None:
@@ -164,7 +163,8 @@ class Cluster:
         return next(node for node in self.nodes() if node["name"] == name)
 
     def signal(self, name: str, number: int = signal.SIGKILL) -> None:
-        os.kill(self.node(name)["pid"], number)
+        os.kill(pid := self.node(name)["pid"], number)
+        processes.await_effect(pid, number)
 
     def urls(self) -> list[str]:
         return [node["url"] for node in self.nodes("gateway")]

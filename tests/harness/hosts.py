@@ -1,14 +1,14 @@
 """A cluster of several hosts with one relation, whose log servers a test can drive away from their first hosts."""
 
-import os
 import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from . import processes
 from .cluster import PORT, Cluster, Outcome
 from .waiting import eventually
 
@@ -101,10 +101,7 @@ class Hosts(Cluster):
         (self.folder / f"copy-{host}").rename(self.data(host))
 
     def signal_host(self, host: int, number: signal.Signals) -> None:
-        for pid in [self.ups[host].pid, *(node["pid"] for node in self.nodes(host=host))]:
-            # A supervisor that resumes ends the nodes that have moved away meanwhile.
-            with suppress(ProcessLookupError) if number == signal.SIGCONT else nullcontext():
-                os.kill(pid, number)
+        processes.send([pid := self.ups[host].pid, *processes.children(pid)], number)
 
     @contextmanager
     def paused(self, *hosts: int) -> Iterator[None]:
