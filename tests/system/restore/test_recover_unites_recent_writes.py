@@ -5,13 +5,33 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
-from harness.recovery import findings, recover
+from harness.faults import library
+from harness.recovery import findings, is_healthy, recover
 
 FILES = {
     "s.dl": ".decl r(n: number, text: symbol)",
     "network.toml": """sources.s = { schema = "s.dl", keys.r = ["n"] }""",
 }
 FLAGS = "--shards", 1, "--gateways", 3, "--move-after", "1h"
+# A checkpoint ends with a sync of the file that the next will take. While `hold` exists that hangs, so no other begins.
+NO_CHECKPOINTS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    char name[4096], path[4096] = {0};
+    snprintf(name, sizeof name, "/proc/self/fd/%d", file);
+    if (readlink(name, path, sizeof path - 1) > 0 && strstr(path, "/all.next.draft") && !access("FOLDER/hold", F_OK)) {
+        snprintf(name, sizeof name, "FOLDER/held-%d", getpid());
+        close(creat(name, 0600));
+        while (!access("FOLDER/hold", F_OK)) usleep(10000);
+    }
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(file);
+}
+"""
 
 
 def indexes(folder, kind):
@@ -32,9 +52,14 @@ def damage(folder, pattern, text):
 
 @pytest.mark.bug(269)
 @pytest.mark.parametrize("has_started", [False, True])
-def test_write_ahead_logs_that_are_damaged_in_different_entries_lose_no_write(has_started):
+def test_write_ahead_logs_that_are_damaged_in_different_entries_lose_no_write(has_started, monkeypatch):
     texts = ["".join(map(chr, random.Random(n).choices(range(48, 123), k=60))) for n in range(41)]
-    with Cluster(FILES, *FLAGS, hosts=3) as cluster:
+    cluster = Cluster(FILES, *FLAGS, hosts=3)
+    monkeypatch.setenv("LD_PRELOAD", library(cluster, NO_CHECKPOINTS.replace("FOLDER", str(cluster.folder))))
+    with cluster:
+        eventually(lambda: is_healthy(cluster))
+        (hold := cluster.folder / "hold").touch()
+        eventually(lambda: len(list(cluster.folder.glob("held-*"))) == 3)
         folders = [Path(node["dir"]) for node in cluster.nodes("log")]
         for n in range(1, 41):
             cluster.write("s", insert={"r": [[n, texts[n]]]})
@@ -44,6 +69,7 @@ def test_write_ahead_logs_that_are_damaged_in_different_entries_lose_no_write(ha
             )
         )
         cluster.crash()
+        hold.unlink()
         for n, folder in enumerate(folders, 1):
             damage(folder, "all.*.ahead", texts[10 * n][20:40])
         if has_started:
