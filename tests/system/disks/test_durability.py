@@ -15,6 +15,8 @@ FILES = {
     "s.dl": ".decl item(n: number, pad: symbol)",
     "network.toml": 'sources.s.schema = "s.dl"\nviews.item = { from = "s.item", public = true }',
 }
+PRODUCERS = 4
+"""They share 100 writes a second, so that the rate does not depend on how long a sync takes."""
 
 
 class OnThinVolume(Cluster):
@@ -44,22 +46,26 @@ class OnThinVolume(Cluster):
 
 
 def write_through_an_outage(cluster):
-    """Gives the number of confirmed writes, and whether some came after the outage."""
+    """Gives each producer's last confirmed position, and whether writes came after the outage."""
     confirmed, done = [], threading.Event()
 
-    def write():
+    def write(producer):
+        n = producer + 1
         while not done.is_set() and len(confirmed) < 5000:
-            n = len(confirmed) + 1
-            body = {"producer": "p", "seq": n, "insert": {"item": [[n, random.Random(n).randbytes(2000).hex()]]}}
+            row = [n, random.Random(n).randbytes(2000).hex()]
+            body = {"producer": f"p{producer}", "seq": n, "insert": {"item": [row]}}
             url = f"http://127.0.0.1:{PORT}"
-            if cluster.once("source:s", "POST", "/v1/sources/s/transactions", body, url=url, timeout=5)[0] == 200:
-                confirmed.append(n)
-            time.sleep(0.01)
+            status, answer = cluster.once("source:s", "POST", "/v1/sources/s/transactions", body, url=url, timeout=5)
+            if status == 200:
+                confirmed.append((body["producer"], answer["position"]))
+                n += PRODUCERS
+            time.sleep(0.01 * PRODUCERS)
 
     # A sync would leave the new folders' blocks in the journal alone, and so without room in the pool.
     cluster.sh("fsfreeze -f disk && fsfreeze -u disk")
-    writer = threading.Thread(target=write, daemon=True)
-    writer.start()
+    writers = [threading.Thread(target=write, args=[producer], daemon=True) for producer in range(PRODUCERS)]
+    for writer in writers:
+        writer.start()
     time.sleep(5)
     cluster.sh("fstrim disk && (cat /dev/zero > pool/filler 2>/dev/null; true)")
     time.sleep(2)
@@ -69,8 +75,9 @@ def write_through_an_outage(cluster):
     assert "os error" in cluster.log(), "no node met an error"
     has_recovered = not cluster.has_aborted() and wait_for(lambda: len(confirmed) > before + 300, 40)
     done.set()
-    writer.join()
-    return len(confirmed), has_recovered
+    for writer in writers:
+        writer.join()
+    return dict(confirmed), has_recovered
 
 
 @pytest.mark.bug(2)
@@ -87,7 +94,8 @@ def test_no_write_is_lost_by_a_failed_writeback_and_a_later_reboot():
             cluster.stop()
             cluster.sh("umount disk && mount -o loop pool/volume disk")
             cluster.start()
-            assert cluster.ok("source:s", "GET", "/v1/sources/s/producers/p")["position"] >= confirmed
+            for producer, position in confirmed.items():
+                assert cluster.ok("source:s", "GET", f"/v1/sources/s/producers/{producer}")["position"] >= position
             assert has_recovered, "writes did not go on after the disk's return"
             return
     raise HarnessError("the file system aborted in every run")

@@ -6,13 +6,14 @@ import pytest
 from harness import eventually
 from harness.hosts import Hosts
 from harness.recovery import await_more_cuts
-from harness.steps import run
+from harness.steps import run, status
 
 NEW = "127.0.0.4"
 
 
-def hosts(cluster):
-    return {host["name"]: host for host in cluster.ok("operator", "GET", "/v1/status")["hosts"]}
+def has_joined(cluster):
+    """By the registry's catalog. `/v1/status` goes by its gateway's, which may be behind."""
+    return {200: True, 404: False}[cluster.call("operator", "GET", f"/v1/hosts/{NEW}")[0]]
 
 
 def fail(cluster, why, *flags):
@@ -25,7 +26,7 @@ def with_tls(cluster):
     make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=x"
     subprocess.run(make.split(), cwd=cluster.folder, check=True, capture_output=True)
     fail(cluster, "if, and only if", "--tls-cert", cluster.folder / "cert", "--tls-key", cluster.folder / "key")
-    assert NEW not in hosts(cluster)
+    assert not has_joined(cluster)
 
 
 def with_too_few_files(cluster):
@@ -34,7 +35,7 @@ def with_too_few_files(cluster):
     cluster.binary.chmod(0o700)
     fail(cluster, "open files")
     cluster.binary = binary
-    assert NEW in hosts(cluster)
+    assert has_joined(cluster)
 
 
 def dies_once_it_has_asked(cluster):
@@ -43,7 +44,7 @@ def dies_once_it_has_asked(cluster):
 
 def dies_as_it_returns_from_a_drain(cluster):
     cluster.join(4)
-    eventually(lambda: hosts(cluster)[NEW]["health"] == "healthy")
+    eventually(lambda: (NEW, "healthy") in [(it["name"], it["health"]) for it in status(cluster)["hosts"]])
     run(cluster, "drain", NEW)
     cluster.empty(4)
     dies_once_it_has_asked(cluster)

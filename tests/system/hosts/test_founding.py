@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import Cluster, eventually
+from harness import Cluster, eventually, wait_for
 from harness.hosts import FILES, Hosts
 
 WAITS = "run `cutwater init --data DIR` once, on 127.0.0.1"
@@ -147,7 +147,8 @@ def test_an_empty_host_takes_the_catalog_from_the_cluster_whatever_its_file_and_
         cluster.add(2)
         cluster.assert_serves_all(2)
         assert "which is not this network" in cluster.log(2)
-        assert (cluster.data(2) / "catalog").read_bytes() == (cluster.data(1) / "catalog").read_bytes()
+        # Nodes may be moving, and then one host saves each catalog before the other.
+        assert wait_for(lambda: len({(cluster.data(host) / "catalog").read_bytes() for host in (1, 2)}) == 1)
         cluster.stop(2), cluster.launch(2)
         cluster.assert_serves_all(2)
 

@@ -2,6 +2,7 @@
 
 import os
 import stat
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -9,17 +10,24 @@ from harness import Cluster
 from harness.hosts import FILES
 
 
+def stats(paths):
+    """Of those that the running cluster has not removed or closed meanwhile."""
+    for path in paths:
+        with suppress(FileNotFoundError):
+            yield str(path), path.stat()
+
+
 def shared(*roots):
     """What the group or others have any right to."""
     paths = [path for root in roots for path in (root, *(root.rglob("*") if root.is_dir() else ()))]
-    return [str(path) for path in paths if path.exists() and path.stat().st_mode & 0o077]
+    return [path for path, it in stats(paths) if it.st_mode & 0o077]
 
 
-def unnamed_files(cluster):
-    """Shared memory, and temporary files that have no name."""
+def unnamed_modes(cluster):
+    """Those of shared memory, and of temporary files that have no name."""
     pids = [cluster.ups[1].pid, *(node["pid"] for node in cluster.nodes())]
     links = [link for pid in pids for link in Path(f"/proc/{pid}/fd").iterdir()]
-    return [link for link in links if link.exists() and stat.S_ISREG(link.stat().st_mode) and not link.stat().st_nlink]
+    return [it.st_mode for _, it in stats(links) if stat.S_ISREG(it.st_mode) and not it.st_nlink]
 
 
 @pytest.mark.parametrize("umask", [0o000, 0o022, 0o277])
@@ -31,8 +39,8 @@ def test_folders_backups_and_shared_memory_are_private_under_any_umask(umask):
         backup, restored, permitted = (cluster.folder / name for name in ("backup", "restored", "permitted"))
         for words in ("backup", backup), ("restore", backup, "--data", restored), ("init", "--data", permitted):
             assert cluster.cli(*words).returncode == 0
-        assert unnamed_files(cluster)
-        assert shared(cluster.data(), backup, restored, permitted, *unnamed_files(cluster)) == []
+        assert {mode & 0o077 for mode in unnamed_modes(cluster)} == {0}
+        assert shared(cluster.data(), backup, restored, permitted) == []
         assert stat.S_IMODE(cluster.data().stat().st_mode) == 0o700
 
 

@@ -1,5 +1,6 @@
 """Writes are refused once a program is 3 s behind and losing ground, also if it is a recursion on workers."""
 
+import threading
 import time
 from itertools import count
 
@@ -23,12 +24,20 @@ def cluster_with(rules):
 
 
 def assert_a_write_is_refused(cluster, first, seconds):
-    deadline = time.monotonic() + seconds
-    for n in count(first):
+    """Up to four writes are in flight. One at a time, a slow disk would let the program keep up with them."""
+
+    def write(n):
         code, answer = cluster.once("source:s", "POST", "/v1/sources/s/transactions", {"insert": {"n": [[n]]}})
         if code == 503 and "evaluation_lag" in str(answer):
+            is_refused.set()
+        in_flight.release()
+
+    deadline, is_refused, in_flight = time.monotonic() + seconds, threading.Event(), threading.Semaphore(4)
+    for n in count(first):
+        in_flight.acquire()
+        threading.Thread(target=write, args=[n], daemon=True).start()
+        if is_refused.wait(0.02):
             return
-        time.sleep(0.02)
         if time.monotonic() > deadline:
             break
     lag = max(node["lag_ms"] for node in status(cluster)["nodes"] if node["role"] == "program") / 1000

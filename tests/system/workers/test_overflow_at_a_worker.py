@@ -2,6 +2,7 @@
 
 import pytest
 from harness import Cluster, eventually
+from harness.steps import read
 
 MAX = 2**63 - 1
 GRANT = ".decl grant(from: symbol, to: symbol, term: number)\n"
@@ -26,7 +27,7 @@ def test_an_overflow_fails_a_program_that_has_workers():
             rows = [[owner, "team", 4_000_000_000], ["team", "vm-1", 60]]
             position = cluster.write("s", clear=["grant"], insert={"grant": rows})
             eventually(lambda: answer(position)[0] == 200, 60)  # noqa: B023
-            assert answer(position)[1]["rows"] == [[owner, "vm-1"]]
+            assert read(cluster, position)[1]["rows"] == [[owner, "vm-1"]]
             status, body = answer(cluster.write("s", insert={"grant": [["team", "vm-2", MAX]]}))
             if status == 200:
                 served.append(body["rows"])
