@@ -44,7 +44,7 @@ export class Acknowledger {
     await this.stop();
     if (this.number === undefined) return;
     const path = `${this.#path}/leases/${this.number}`;
-    await this.#gateways.send({ method: "DELETE", path, ...this.#once() }).catch(() => {});
+    await this.#once((how) => this.#gateways.send({ method: "DELETE", path, ...how }));
   }
 
   /** Those that ask for the lease. */
@@ -63,20 +63,27 @@ export class Acknowledger {
     if (performance.now() - this.#renewed >= (this.#leaseMs ?? Infinity)) await this.#acknowledge({ signal });
   }
 
-  /** A failure needs no more than the next attempt. If the lease is lost, the stream ends. */
-  #attempt(): Promise<void> {
-    return this.#acknowledge(this.#once()).catch(() => {});
+  async #attempt(): Promise<void> {
+    if (this.#isDue()) await this.#once((how) => this.#acknowledge(how));
   }
 
-  #once(): Partial<Call> {
+  /** Its time runs from when it has a token. A failure needs no more than the next attempt. */
+  async #once(send: (how: Partial<Call>) => Promise<unknown>): Promise<void> {
     const withinMs = Math.max(INTERVAL_MS, Math.round((this.#leaseMs ?? 0) / RENEWALS));
-    return { timeoutMs: 0, signal: AbortSignal.timeout(withinMs) };
+    await this.#gateways
+      .authorization()
+      .then((authorization) => send({ authorization, timeoutMs: 0, signal: AbortSignal.timeout(withinMs) }))
+      .catch(() => {});
+  }
+
+  #isDue(): boolean {
+    return this.applied !== this.#sent || this.number !== undefined;
   }
 
   async #acknowledge(how: Partial<Call>): Promise<void> {
+    if (!this.#isDue()) return;
     const [applied, began] = [this.applied, performance.now()];
     const text = JSON.stringify({ ...(applied !== this.#sent && applied), lease: this.number });
-    if (text === "{}") return;
     const call = { method: "POST", path: `${this.#path}/acks`, body: { type: "application/json", text } } as const;
     // An event from beyond the retention cannot be acknowledged. Later ones can.
     await this.#gateways.send({ ...call, ...how }).catch(ignore("cursor_gone"));

@@ -43,6 +43,8 @@ export interface Call {
   path: string;
   body?: { type: string; text: string };
   signal?: AbortSignal | undefined;
+  /** The header for all its attempts, if the caller has already waited for a token. */
+  authorization?: string;
   /** For how long it is repeated, if not for the client's timeout. */
   timeoutMs?: number;
   /** Counts the attempts that may have taken effect, or may yet. */
@@ -103,7 +105,7 @@ export class Gateways {
   constructor(urls: readonly string[], token: Token, timeoutMs: number, fetcher: typeof fetch) {
     // A browser's `fetch` must not be called as a method.
     this.#fetch = (url, options) => fetcher(url, options);
-    this.#health = new Health(urls, this.#fetch, () => this.#authorization());
+    this.#health = new Health(urls, this.#fetch, () => this.authorization());
     this.#token = token;
     this.timeoutMs = timeoutMs;
     this.sightings = Sightings.open(urls);
@@ -166,7 +168,7 @@ export class Gateways {
     const began = performance.now();
     let location = "";
     for (let attempts = 1, untrusted = 0; ; attempts++) {
-      const authorization = await this.#authorization();
+      const authorization = call.authorization ?? (await this.authorization());
       const headers = new Headers({ authorization, ...(call.body && { "content-type": call.body.type }) });
       this.#throwIfCancelled(call);
       const attempt = new Attempt(call.signal);
@@ -204,7 +206,7 @@ export class Gateways {
     }
   }
 
-  async #authorization(): Promise<string> {
+  async authorization(): Promise<string> {
     return `Bearer ${(typeof this.#token === "string" ? this.#token : await this.#token()).trim()}`;
   }
 
@@ -240,10 +242,9 @@ export function pause(): Promise<void> {
   return sleep(Math.random() * MAX_PAUSE_MS);
 }
 
-/** A proxy of HTTP/1.0 ends a body by closing the connection. Only the JSON then shows whether it was cut off. */
+/** A proxy that speaks HTTP/1.0 takes a gateway's death for a body's end. Only the JSON then shows it. */
 async function checkWhole({ headers }: Response, text: string): Promise<void> {
-  const isFramed = headers.has("content-length") || headers.has("transfer-encoding");
-  if (isFramed || !/^application\/(problem\+)?json/.test(headers.get("content-type") ?? "")) return;
+  if (!/^application\/(problem\+)?json/.test(headers.get("content-type") ?? "")) return;
   await parse(text).catch(() => Promise.reject(new Error("its answer was cut off")));
 }
 

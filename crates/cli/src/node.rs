@@ -40,7 +40,7 @@ use crate::{
     init::Permit,
     label::Label,
     logging::Logging,
-    recover::{ServingFiles, Stopped},
+    recover::{LogRole, ServingFiles, Stopped},
     saver::Saver,
     seen_cuts,
     shared_catalog::SharedCatalog,
@@ -196,11 +196,13 @@ impl RunNode {
         process.release_memory_with(Allocator::release);
         let role: Box<dyn Reconfigure> = match kind {
             NodeKind::Log { .. } => {
-                match LogServer::new(&mut process, catalog.clone(), me, settings.for_logs(Permit(&data).is_granted())) {
+                let settings = settings.for_logs(Permit(&data).is_granted());
+                let role: Box<dyn LogRole> = match LogServer::new(&mut process, catalog.clone(), me, settings) {
                     Err(Fatal::BadFile(_)) => Box::new(Salvage::new(&mut process, catalog, me)?),
                     Err(stop @ Fatal::NeedsRecovery(_)) => Box::new(Stopped::by(&stop)),
                     server => Box::new(server?.with_successions(successions)?),
-                }
+                };
+                Box::new(ServingFiles::new(role, data.node_dir(&self.name)))
             }
             NodeKind::Program { program, .. } => {
                 discard_other_rules(&*process.disk(), catalog.rules_digest(program))?;
@@ -224,7 +226,6 @@ impl RunNode {
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)
             }
         };
-        let role = if labelled.is_some() { Box::new(ServingFiles::new(role, data.node_dir(&self.name))) } else { role };
         let orders = read_orders(shared, data, labelled, process.waker())?;
         let mut role = Following { role, orders, is_stopping: false };
         let stop = process.run(&mut role);

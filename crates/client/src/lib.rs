@@ -608,14 +608,12 @@ fn explain(attempt: &Attempt, error: &reqwest::Error) -> Error {
     }
 }
 
-/// A proxy of HTTP/1.0 ends a body by closing the connection. Only the JSON then shows whether it is whole.
+/// A proxy that speaks HTTP/1.0 takes a gateway's death for a body's end. Only the JSON then shows it.
 fn is_cut_off(response: &Response, body: &[u8]) -> bool {
     let headers = response.headers();
-    let is_framed = headers.contains_key("content-length") || headers.contains_key("transfer-encoding");
     let is = |kind: &str| headers.get("content-type").is_some_and(|it| it.as_bytes().starts_with(kind.as_bytes()));
-    !is_framed
-        && (is("application/json") && parse::<serde::de::IgnoredAny>(body).is_err()
-            || is("application/x-ndjson") && body.last().is_some_and(|last| *last != b'\n'))
+    is("application/json") && parse::<serde::de::IgnoredAny>(body).is_err()
+        || is("application/x-ndjson") && body.last().is_some_and(|last| *last != b'\n')
 }
 
 fn parse<T: DeserializeOwned>(body: impl AsRef<[u8]>) -> Result<T, Error> {

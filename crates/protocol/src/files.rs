@@ -28,6 +28,8 @@ pub enum FileReply {
         names: Vec<String>,
         /// Whether it is sealed, and not known to be damaged.
         is_whole: bool,
+        /// Whether its server has caught up, and waits for nothing.
+        is_serving: bool,
     },
     /// Some bytes, or none at the file's end.
     Page(Bytes),

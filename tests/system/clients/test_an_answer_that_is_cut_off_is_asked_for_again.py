@@ -21,7 +21,8 @@ await client.close();
 
 
 @pytest.mark.bug(502)
-def test_an_answer_that_is_cut_off_is_asked_for_again():
+@pytest.mark.parametrize("framing", ["none", "chunks", "length"])
+def test_an_answer_that_is_cut_off_is_asked_for_again(framing):
     answers = []
 
     class Proxy(BaseHTTPRequestHandler):
@@ -35,7 +36,14 @@ def test_an_answer_that_is_cut_off_is_asked_for_again():
             if b'"rows"' in body:
                 answers.append(body)
                 body = body[:-5] if len(answers) % 2 else body
+            self.protocol_version = "HTTP/1.0" if framing == "none" else "HTTP/1.1"
             self.send_response(reply.status)
+            self.send_header("connection", "close")
+            if framing == "length":
+                self.send_header("content-length", str(len(body)))
+            elif framing == "chunks":
+                self.send_header("transfer-encoding", "chunked")
+                body = b"%x\r\n%b\r\n" % (len(body), body) * bool(body) + b"0\r\n\r\n"
             self.send_header("content-type", reply.getheader("content-type", "text/plain"))
             self.end_headers()
             return self.wfile.write(body)

@@ -227,9 +227,8 @@ def _gateways_problem(response: httpx.Response) -> dict[str, Any] | None:
 
 
 def _check_whole(response: httpx.Response) -> None:
-    """A proxy of HTTP/1.0 ends a body by closing the connection. Only the JSON then shows whether it was cut off."""
-    is_framed = "content-length" in response.headers or "transfer-encoding" in response.headers
-    if not is_framed and response.headers.get("content-type", "").startswith(JSON_TYPES):
+    """A proxy that speaks HTTP/1.0 takes a gateway's death for a body's end. Only the JSON then shows it."""
+    if response.headers.get("content-type", "").startswith(JSON_TYPES):
         try:
             parse(response.read().decode())
         except ValueError as error:

@@ -38,7 +38,7 @@ pub struct Copy {
     pub is_of_whole_folder: bool,
     /// Why its server waits for the operator. That shows losses which the files do not, as of a folder that is a copy.
     pub reason: Option<String>,
-    /// Whether its server has said that it waits for nothing.
+    /// Whether its server had caught up at the listing, and waited for nothing then or at the end.
     pub is_serving: bool,
 }
 
@@ -56,7 +56,7 @@ impl Copy {
     }
 
     pub fn of_folder(from: &Path, to: &Path) -> Result<Copy> {
-        let (source, mut copy, mut next) = (OpenFolder::open(from)?, Copy::new(to), Some(FileRequest::List));
+        let (source, mut copy, mut next) = (OpenFolder::open(from, false)?, Copy::new(to), Some(FileRequest::List));
         while let Some(request) = next {
             next = copy.take(source.answer(request))?;
         }
@@ -87,10 +87,10 @@ impl Copy {
     /// Takes a reply, and gives the next request unless the copy is whole. A listing begins it anew.
     fn take(&mut self, reply: FileReply) -> Result<Option<FileRequest>, Fatal> {
         match (reply, self.left.last()) {
-            (FileReply::Listing { names, is_whole }, _) if names.iter().all(|name| !name.contains('/')) => {
+            (FileReply::Listing { names, is_whole, is_serving }, _) if names.iter().all(|name| !name.contains('/')) => {
                 fs::create_dir_all(&self.folder).and_then(|()| fs::remove_dir_all(&self.folder))?;
                 fs::create_dir(&self.folder)?;
-                *self = Copy { left: names, is_of_whole_folder: is_whole, ..Copy::new(&self.folder) };
+                *self = Copy { left: names, is_of_whole_folder: is_whole, is_serving, ..Copy::new(&self.folder) };
             }
             (FileReply::Page(page), Some(name)) => {
                 OpenOptions::new().create(true).append(true).open(self.folder.join(name))?.write_all(&page)?;
@@ -135,11 +135,10 @@ impl Role for Download {
                 self.has_ended |= self.is_whole || io.now() - self.heard >= REFUSED_FOR;
             }
             (_, event) => {
-                if let Event::Received(message) = event {
-                    match decode(&message)? {
-                        Some(Waiting::ForOperator(reason)) => self.copy.reason = Some(reason),
-                        waiting => self.copy.is_serving = waiting.is_none(),
-                    }
+                let said = if let Event::Received(message) = event { Some(decode(&message)?) } else { None };
+                self.copy.is_serving &= said == Some(None);
+                if let Some(Some(Waiting::ForOperator(reason))) = said {
+                    self.copy.reason = Some(reason);
                 }
                 self.has_ended = true;
             }

@@ -21,7 +21,7 @@ use cutwater_runtime::{Address, NodeId, Secrets, process::FileDisk};
 use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind};
 
 use self::copy::Copy;
-pub use self::serve::{ServingFiles, Stopped};
+pub use self::serve::{LogRole, ServingFiles, Stopped};
 use crate::{
     data_dir::DataDir,
     label::Label,

@@ -14,6 +14,7 @@ use std::{
     sync::Arc,
 };
 
+use cutwater_log::{LogServer, Salvage};
 use cutwater_protocol::{
     Waiting,
     files::{FileReply, FileRequest},
@@ -27,6 +28,7 @@ const PAGE_BYTES: u64 = 1 << 20;
 pub struct OpenFolder {
     files: BTreeMap<String, Option<OpenFile>>,
     is_whole: bool,
+    is_serving: bool,
 }
 
 struct OpenFile {
@@ -71,7 +73,7 @@ fn start_of_padding(file: &File) -> io::Result<u64> {
 }
 
 impl OpenFolder {
-    pub fn open(folder: &Path) -> io::Result<OpenFolder> {
+    pub fn open(folder: &Path, is_serving: bool) -> io::Result<OpenFolder> {
         let mut files = BTreeMap::new();
         let mut entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
         // A batch may be under way, so the record of a write-ahead log's length must come before that file.
@@ -85,27 +87,48 @@ impl OpenFolder {
                 }
             }
         }
-        Ok(OpenFolder { files, is_whole: cutwater_log::is_whole(&FileDisk::open(folder)?) })
+        Ok(OpenFolder { files, is_whole: cutwater_log::is_whole(&FileDisk::open(folder)?), is_serving })
     }
 
     pub fn answer(&self, request: FileRequest) -> FileReply {
         let FileRequest::Read { name, offset } = request else {
-            return FileReply::Listing { names: self.files.keys().cloned().collect(), is_whole: self.is_whole };
+            return FileReply::Listing {
+                names: self.files.keys().cloned().collect(),
+                is_whole: self.is_whole,
+                is_serving: self.is_serving,
+            };
         };
         let Some(Some(file)) = self.files.get(&name) else { return FileReply::Unreadable };
         file.page(offset).map_or(FileReply::Unreadable, |page| FileReply::Page(page.into()))
     }
 }
 
+/// What runs in a log server's folder.
+pub trait LogRole: Reconfigure {
+    /// Whether the other servers have admitted it, and it has caught up with them.
+    fn is_serving(&self) -> bool {
+        false
+    }
+}
+
+impl LogRole for LogServer {
+    fn is_serving(&self) -> bool {
+        !self.is_recovering() && self.waiting().is_none()
+    }
+}
+
+impl LogRole for Salvage {}
+impl LogRole for Stopped {}
+
 /// A log server's role, and beside it the links of `Service::Files`.
 pub struct ServingFiles {
-    role: Box<dyn Reconfigure>,
+    role: Box<dyn LogRole>,
     folder: PathBuf,
     readers: BTreeMap<Link, OpenFolder>,
 }
 
 impl ServingFiles {
-    pub fn new(role: Box<dyn Reconfigure>, folder: PathBuf) -> Self {
+    pub fn new(role: Box<dyn LogRole>, folder: PathBuf) -> Self {
         ServingFiles { role, folder, readers: BTreeMap::new() }
     }
 }
@@ -118,7 +141,8 @@ impl Role for ServingFiles {
                 let request = decode(&message)?;
                 if let FileRequest::List = request {
                     self.readers.remove(&link);
-                    self.readers.extend(OpenFolder::open(&self.folder).map(|folder| (link, folder)));
+                    self.readers
+                        .extend(OpenFolder::open(&self.folder, self.role.is_serving()).map(|folder| (link, folder)));
                 }
                 match self.readers.get(&link) {
                     Some(folder) => io.send(link, &folder.answer(request)),

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, io::Write};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use cutwater_api::{
     RolloutState, Subject,
     status::{
@@ -11,6 +11,7 @@ use cutwater_api::{
     },
 };
 use cutwater_topology::{ByteSize, FORMAT};
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::{access::Access, notation::show_value, print_json, print_table};
@@ -36,12 +37,14 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<()> {
         let document = self.access.client(Subject::Operator)?.status()?;
-        if self.json {
-            return print_json(&document);
-        }
+        let cluster = Cluster::deserialize(&document)?;
+        let verdict = judge(&cluster);
+        if self.json { print_json(&document) } else { self.print(cluster) }.and(verdict)
+    }
+
+    fn print(&self, cluster: Cluster) -> Result<()> {
         let Cluster {
             waiting,
-            lost_history_on,
             hosts,
             single_points_of_failure,
             shards,
@@ -58,10 +61,9 @@ impl Status {
             programs,
             views,
             ..
-        } = serde_json::from_value(document)?;
+        } = cluster;
         if !waiting.is_empty() {
-            waiting.iter().try_for_each(|why| writeln!(io::stdout(), "{why}"))?;
-            bail!("the cluster waits for its operator");
+            return Ok(waiting.iter().try_for_each(|why| writeln!(io::stdout(), "{why}"))?);
         }
         let all = self.all || nodes.len() <= MAX_NODES_LISTED;
         let listed = nodes.iter().filter(|node| all || node.role != "program" || node.health != Health::Healthy);
@@ -124,15 +126,20 @@ impl Status {
         if overloaded {
             writeln!(out, "writes are being refused, as they come faster than the programs can follow")?;
         }
-        if !lost_history_on.is_empty() {
-            bail!(
-                "confirmed writes may have been lost: the log servers have gone on from older folders, and what they lack is \
-                 known on {}. See \"When a host knows of lost writes\" in docs/operations.md",
-                lost_history_on.join(", ")
-            );
-        }
         Ok(())
     }
+}
+
+/// Fails if the operator must act.
+fn judge(Cluster { waiting, lost_history_on, .. }: &Cluster) -> Result<()> {
+    ensure!(waiting.is_empty(), "the cluster waits for its operator");
+    ensure!(
+        lost_history_on.is_empty(),
+        "confirmed writes may have been lost: the log servers have gone on from older folders, and what they lack is \
+         known on {}. See \"When a host knows of lost writes\" in docs/operations.md",
+        lost_history_on.join(", ")
+    );
+    Ok(())
 }
 
 pub fn some_of(names: &[String]) -> String {
