@@ -1,10 +1,12 @@
 """`recover` unites write-ahead logs that are damaged in different places, and rows beside a refused write."""
 
 import random
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
+from harness.faults import leader_first, library
 from harness.recovery import findings, recover
 
 FILES = {
@@ -12,6 +14,21 @@ FILES = {
     "network.toml": """sources.s = { schema = "s.dl", keys.r = ["n"] }""",
 }
 FLAGS = "--shards", 1, "--gateways", 3, "--move-after", "1h"
+# While the file `HANGS` exists, no archive of the source is synced, so no write-ahead log is removed.
+UNSYNCED = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/source-s.") && strstr(path, ".entries"))
+        while (!access(getenv("HANGS"), F_OK)) usleep(10000);
+    return syscall(SYS_fdatasync, file);
+}
+"""
 
 
 def indexes(folder, kind):
@@ -54,6 +71,37 @@ def test_write_ahead_logs_that_are_damaged_in_different_entries_lose_no_write(ha
             cluster.crash()
         recovered = recover(cluster, "network.toml", *(f"--folder={it}" for it in folders))
         assert [it["position"] for it in recovered["sources"]] == [40], findings(recovered, "writes_lost")
+
+
+@pytest.mark.bug(520)
+def test_a_large_write_behind_damage_in_a_write_ahead_log_is_recovered(monkeypatch):
+    def has(folder, text):
+        return any(text.encode() in it.read_bytes() for it in folder.glob("all.*.ahead"))
+
+    def all_have(text):
+        with suppress(FileNotFoundError):
+            return all(has(folder, text) for folder in folders)
+
+    texts = [random.Random(n).randbytes(1000).hex() for n in range(1001)]
+    cluster = Cluster(FILES, *FLAGS, hosts=3)
+    monkeypatch.setenv("HANGS", str(hangs := cluster.folder / "hangs"))
+    monkeypatch.setenv("LD_PRELOAD", library(cluster, UNSYNCED))
+    with cluster:
+        cluster.write("s")
+        hangs.touch()
+        for keys in [0], range(1, 1000), [1000]:
+            last = cluster.write("s", insert={"r": [[n, texts[n]] for n in keys]})
+        folders = [Path(cluster.nodes("log", host)[0]["dir"]) for host in leader_first(cluster, "source-s")]
+        eventually(lambda: all_have(texts[1000][:40]))
+        cluster.crash()
+        hangs.unlink()
+        # The leader has written the large one in the longest records.
+        for folder, text in zip(folders, (texts[0], texts[100], texts[100]), strict=True):
+            damage(folder, "all.*.ahead", text[:40])
+            for archive in folder.glob("source-s.*.entries"):
+                archive.unlink()
+        recovered = recover(cluster, "network.toml", *(f"--folder={it}" for it in folders))
+        assert [it["position"] for it in recovered["sources"]] == [last], findings(recovered, "writes_lost")
 
 
 @pytest.mark.slow

@@ -15,8 +15,8 @@ use super::{EntryRange, LogFiles, Wal, archive, wal, wal_file};
 pub(super) const PREFIX: &str = "damaged.";
 /// What follows that if it is only the end of the file.
 const TAIL: &str = ".tail";
-/// No record of an archive is longer, and hardly one of a snapshot, which bounds the search for the next one.
-const LONGEST_RECORD: usize = 1 << 20;
+/// No record of an archive or a write-ahead log is longer, and hardly one of a snapshot. It bounds only the search after damage.
+const LONGEST_RECORD: usize = 2 << 20;
 
 impl LogFiles {
     pub(super) fn set_aside(&self, name: &str) -> io::Result<()> {
@@ -105,7 +105,8 @@ pub(super) fn whole_ranges(file: &dyn File) -> io::Result<impl Iterator<Item = E
 pub(super) fn whole_records(file: &dyn File) -> io::Result<impl Iterator<Item = Bytes> + use<>> {
     let mut rest = file.read(0, file.size() as usize)?;
     Ok(std::iter::from_fn(move || {
-        let found = |at| Some(at).zip(record::check(&rest[at..], LONGEST_RECORD).ok()?);
+        let longest = |at| if at == 0 { record::MAX_BYTES } else { LONGEST_RECORD };
+        let found = |at| Some(at).zip(record::check(&rest[at..], longest(at)).ok()?);
         let (at, length) = (0..rest.len()).find_map(found)?;
         Some(rest.split_to(at + length).slice(at + record::HEADER_BYTES..))
     }))
