@@ -13,16 +13,35 @@ The position was confirmed again.
 
 **The tests.** `test_the_cut_logs_servers_know_of_a_write_before_its_client_does` and `test_a_write_counts_though_its_host_has_told_nobody_and_stays_down` in `tests/system/history/test_writes_that_no_cut_names.py`. Both failed before the fix.
 
+## A source that is cut off too
+
+If the source is also cut off from the cut log's servers when it confirms the write, only the gateway's host knows. A start without that host confirmed the position again.
+
+**The fix.** Those servers cannot know of the write, but they do know that they have lost touch with the source. That is so once two of its servers have fallen silent for 2 s, have had no link for 30 s, or have not been heard since this process began.
+When such a server starts, they summon every undrained host to read its notes anew. Its roll call waits until two of the three have heard all hosts, and says which are missing. The way on is to start those, or `cutwater do-without` on the cut log's hosts.
+
+Two must agree, so that one which was frozen through the outage cannot let a start pass, and one which has just restarted cannot hold it up while the other two run. Earlier testimony does not count, as it may be from before the write.
+
+| option | why not |
+|---|---|
+| Confirm a write only once two of the cut log's servers have answered for it. | Writes go on while the cut log is down. `tests/system/hosts/test_outages.py` and others hold that. |
+| Let every start of a source wait for every host. | A source that is killed restarts beside a dead host. `test_no_write_and_no_start_of_a_source_waits_for_a_witness` holds that. |
+| Let the hosts dial each source's servers. | Links would grow with hosts times servers. |
+
+**The cost.** After a source's outage, a host that is down and not drained, or whose disk hangs, stops that source until it is back or waived. The cut log has long paid the same. One host or one disk alone stops nothing.
+Such a start also has each host read its notes some more times, within the 2 s for which it listens anyway.
+
+**The tests.** `test_a_source_that_has_been_away_waits_for_a_host_that_is_down` and `test_a_write_counts_though_its_source_was_cut_off_and_its_host_stays_down` failed before the fix.
+
 ## What is left
 
-The source is also cut off from the cut log's servers when it confirms the write. The loss is reported when the host is heard.
-`test_a_write_counts_though_its_source_was_cut_off_and_its_host_stays_down` is expected to fail.
+The revert passes for a quick restart: no links fall silent, and the source's servers are back on old volumes within 30 s of losing them. A partition that resets connections can do that, and so can one that heals after the leader has restarted.
+The loss is reported when the host is heard. `test_a_write_counts_though_a_partition_and_a_revert_pass_for_a_quick_restart` is expected to fail.
 
-Every running node is then, bit for bit, as after the same partition and a loss of power with no write. So a fix must give up one of two things that hold for sound disks:
+No fix keeps both properties of the table. Let a partition reset the links between hosts 2 and 3, which have most of the cut log, and the rest.
 
-| fix | what it gives up |
-|---|---|
-| Confirm a write only once two of the cut log's servers have answered for it. | Writes go on while the cut log is down or cut off. |
-| Let a source's servers wait for every host, as the cut log's do. | A source starts beside a dead host, without its operator. |
+1. To the rest, 2 and 3 have been killed. By the first property, host 1 confirms a write.
+2. To 2 and 3, the rest have been killed. The source's servers come back on volumes from before the write, and host 1 does not. Every running node is now, bit for bit, as after that kill with no write. By the second property, the source goes on.
 
-Each would work, and tests hold both properties. To wait only after links have fallen silent would spare plain kills, but not a loss of power, and would miss a partition that resets connections. None was built.
+Only time can keep those apart: a leader would have to confirm nothing for the first 30 s without the cut log. That gives up the first property for most outages, and its tests allow 5 s.
+To give up the second instead, have `Absences::has_lost_touch` always say yes.

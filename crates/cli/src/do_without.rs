@@ -18,11 +18,11 @@ use crate::data_dir::DataDir;
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Let this host's log servers start without hearing from hosts that are down
+/// Let log servers start without hearing from hosts that are down
 ///
 /// After two of the cut log's servers have restarted, they wait for every host that is not drained, as any may know that their
-/// folders have gone back. Run this on each host whose log server waits so, and only if no folder has been reverted to a snapshot or
-/// an old copy: otherwise confirmed writes can be lost. It holds for this start alone, so drain a host that is gone for good.
+/// folders have gone back. So do a source's servers after an outage. Run this on each host that has a server of the cut log, and only
+/// if no folder has been reverted to a snapshot or an old copy: otherwise confirmed writes can be lost. It holds for this start alone, so drain a host that is gone for good.
 #[derive(clap::Args)]
 pub struct DoWithout {
     /// The hosts that are down

@@ -168,6 +168,7 @@ impl<T> Client<T> {
             Notice::Cluster(..)
             | Notice::Probed(..)
             | Notice::LatestCut(_)
+            | Notice::Summons
             | Notice::Undone(_)
             | Notice::WriteUndone(_) => {
                 return Err(Fatal::protocol("a notice that is for supervisors"));

@@ -140,7 +140,7 @@ impl<E: Environment> Host<E> {
         Ok(())
     }
 
-    /// Testifies on a `new` link and on those that still wait, as soon as the disk has answered. To say less would count as having seen less.
+    /// Testifies on a link that is `new` or has brought a summons, and on those that still wait, as soon as the disk has answered. To say less would count as having seen less.
     /// On all links it tells of the writes that have been confirmed since.
     fn testify(&mut self, io: &mut dyn Io, new: Option<Link>) {
         self.owed_testimony.retain(|&link| self.registry.cluster_on(link).is_some());
@@ -266,6 +266,10 @@ impl<E: Environment> Role for Host<E> {
                 if self.registry.cluster_on(link).is_some_and(|named| Some(named) == self.state.cluster()) {
                     self.world.note_cut(seen);
                 }
+                return Ok(());
+            }
+            Some(Notice::Summons) => {
+                self.testify(io, Some(link));
                 return Ok(());
             }
             // On a visit it may be the replica that is left over.

@@ -56,7 +56,7 @@ pub enum FromSupervisor {
         /// How it is.
         report: HostReport,
     },
-    /// Once on each link, when the replica has named its cluster. One that is starting may wait for it, and one that has gone on
+    /// On each link when the replica has named its cluster, and again after each summons. One that is starting may wait for it, and one that has gone on
     /// [says](crate::log::envelope::Notice::Undone) if it lacks a cut.
     Testimony {
         /// Its host's name.

@@ -5,15 +5,17 @@ import shutil
 import signal
 import threading
 import time
+from contextlib import suppress
 
 import pytest
-from harness import eventually, recovery, wait_for
-from harness.faults import filter_packets, library, links
-from harness.folders import why_it_waits
+from harness import HarnessError, eventually, recovery, wait_for
+from harness.faults import filter_packets, library, links, pass_packets
+from harness.folders import do_without, why_it_waits
 from harness.hosts import FILES, Hosts, SixHosts
 from harness.steps import apply, run
 
 SOURCE = 4, 5, 6
+QUICK_RESTART = 30
 # Keeps the first host's witness files as of their last syncs. Their writes and syncs hang while `hangs` exists.
 DISK = r"""
 #include <fcntl.h>
@@ -240,7 +242,8 @@ def test_a_write_counts_though_its_host_goes_back_too_and_all_others_restart(clu
     assert "which knows of entries of the source s, up to position 5" in why_it_waits(cluster)
 
 
-@pytest.mark.known_issue(431, match="writes were confirmed")
+@pytest.mark.bug(431)
+@pytest.mark.slow
 def test_a_write_counts_though_its_source_was_cut_off_and_its_host_stays_down(cluster):
     old = snapshot(cluster)
     cluster.ups[1].send_signal(signal.SIGSTOP)
@@ -254,6 +257,86 @@ def test_a_write_counts_though_its_source_was_cut_off_and_its_host_stays_down(cl
     old.put_back()
     recovery.launch(cluster, *SOURCE)
     assert_confirms_nothing(cluster, 2, patience=90)
+
+
+def write_cut_off_and_crash(cluster, partition):
+    """With `resets`, the cut log's servers see only that the source's links close, and that they cannot dial it."""
+
+    def is_linked(pair):
+        with suppress(HarnessError):
+            return links(*pair)
+
+    def to(server):
+        return f"ip daddr {server['host']} tcp dport {server['port']}"
+
+    cluster.ups[1].send_signal(signal.SIGSTOP)
+    cut_servers, own = ([cluster.nodes("log", host)[0] for host in hosts] for hosts in ((1, 2, 3), SOURCE))
+    pairs = list(itertools.product(cut_servers, own))
+    if partition == "resets":
+        old = [f"{to(server)} tcp sport {links(dialer, server)}" for dialer, server in pairs]
+        new = [f"{to(server)} tcp flags & (syn | ack) == syn" for server in own]
+        filter_packets(*(f"{rule} reject with tcp reset" for rule in old + new))
+        eventually(lambda: not any(map(is_linked, pairs)))
+    else:
+        filter_packets(*(f"tcp sport {it['port']} tcp dport {links(dialer, it)} drop" for dialer, it in pairs))
+    hold(cluster)
+    cluster.add(1)
+    cluster.crash(1, *SOURCE)
+    if partition == "resets":
+        pass_packets()
+
+
+def waits_for_the_first_host(cluster):
+    status, report = cluster.once("operator", "GET", "/v1/status", timeout=5)
+    return status == 200 and any("has yet to hear 127.0.0.1 (" in (it.get("why") or "") for it in report["nodes"])
+
+
+def assert_waits_for_the_first_host(cluster):
+    """It offers what the next `add` will, as a write that has had no answer may yet be logged."""
+
+    def waits():
+        status, written = cluster.offer(len(cluster.keys) + 1, 2, patience=1)
+        assert status != 200, f"{len(cluster.keys)} writes were confirmed, and the next got {written}"
+        return waits_for_the_first_host(cluster)
+
+    eventually(waits, 90)
+
+
+@pytest.mark.bug(431)
+@pytest.mark.parametrize(
+    ("partition", "way_on"),
+    [("silence", "host"), ("silence", "waiver"), pytest.param("resets", "host", marks=pytest.mark.slow)],
+)
+def test_a_source_that_has_been_away_waits_for_a_host_that_is_down(cluster, partition, way_on):
+    old = snapshot(cluster)
+    write_cut_off_and_crash(cluster, partition)
+    latest = recovery.Snapshot(cluster, map(cluster.data, SOURCE))
+    if partition == "resets":
+        time.sleep(QUICK_RESTART + 10)  # So long the revert takes.
+    if way_on == "host":
+        old.put_back()
+    recovery.launch(cluster, *SOURCE)
+    assert_waits_for_the_first_host(cluster)
+    if way_on == "host":
+        recovery.launch(cluster, 1)
+        assert "which knows of entries of the source s, up to position 3" in why_it_waits(cluster)
+        cluster.crash(*SOURCE)
+        latest.put_back()
+        recovery.launch(cluster, *SOURCE)
+    else:
+        do_without(cluster, [1], [2, 3])
+    cluster.add(2)
+
+
+@pytest.mark.known_issue(431, match="writes were confirmed")
+def test_a_write_counts_though_a_partition_and_a_revert_pass_for_a_quick_restart(cluster):
+    old, began = snapshot(cluster), time.monotonic()
+    write_cut_off_and_crash(cluster, "resets")
+    old.put_back()
+    recovery.launch(cluster, *SOURCE)
+    assert_waits_for_the_first_host(cluster)
+    if time.monotonic() - began > QUICK_RESTART:
+        pytest.xfail("this machine was too slow for a quick restart")
 
 
 @pytest.mark.bug(454)

@@ -18,6 +18,7 @@
 //! The library's source is unmodified, but it is not used as its authors intend: [`group`] lists how. All groups of a
 //! server share one link to each of its [`Peers`].
 
+mod absences;
 mod branches;
 mod confirmed;
 mod fence;
@@ -36,6 +37,7 @@ mod tenure;
 mod transfer;
 mod witnesses;
 
+pub(crate) use absences::Absences;
 pub(crate) use branches::is_of_another_server;
 pub use branches::read_history;
 pub(crate) use confirmed::{ConfirmedWrites, Witness};

@@ -11,7 +11,8 @@
 //!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
 //!    word of its host, a [`Succession`], stands in for its answer.
 //! 3. In that case the cut log's servers also hear [every host](super::witnesses), and must have the latest cut that any has seen.
-//! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet.
+//! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet. If the
+//!    cut log's servers had [lost touch](super::absences) with its set, two of them must first have heard every host.
 //!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
@@ -83,6 +84,8 @@ pub(super) struct Answer<'a> {
     pub(super) holdings: Holdings,
     /// Its first on this link. A later one may be ahead of what the others have last said that they hold.
     pub(super) testimony: &'a Testimony,
+    /// The hosts that it has yet to hear on behalf of the server that asks.
+    pub(super) unheard_hosts: &'a [String],
 }
 
 /// Why a server does not go on.
@@ -90,7 +93,7 @@ pub(super) struct Answer<'a> {
 pub(crate) enum Obstacle {
     /// These have yet to answer; or, if they are no mates, to answer from a sealed folder or to go on themselves.
     Unheard(BTreeSet<NodeId>),
-    /// These hosts have yet to say which cuts they have seen.
+    /// These hosts have yet to say which cuts they have seen, and which writes they have confirmed.
     UnheardHosts(Vec<String>),
     /// The hosts of these have yet to get a catalog with all the logs of their set.
     OldCatalogs(BTreeSet<NodeId>),
@@ -239,7 +242,19 @@ impl RollCall<'_> {
             }
         }
         let has_begun = || self.own_logs().any(|(&log, servers)| ends(log, servers).any(|end| end.index > 0));
+        // A cluster that is founded or restored needs only its log hosts.
+        let has_run = self.answers[&self.me].last_tenure.is_some();
+        if let Some(unheard) = self.unheard_hosts().filter(|_| has_run && has_begun()) {
+            return Err(Obstacle::UnheardHosts(unheard.to_vec()));
+        }
         if self.confirmed.is_listening() && has_begun() { Err(Obstacle::Listening) } else { Ok(()) }
+    }
+
+    /// Those that keep a second of the cut log's servers from having heard all. One alone may have been frozen, and have missed an absence.
+    fn unheard_hosts(&self) -> Option<&[String]> {
+        let mut lists = Vec::from_iter(self.heard(&self.servers[&Publisher::Cuts]).map(|(_, it)| it.unheard_hosts));
+        lists.sort_by_key(|hosts| hosts.len());
+        lists.get(1).copied().filter(|hosts| !hosts.is_empty())
     }
 
     /// Whether one of a log's servers has an entry that was committed, or may have it among its parked logs.
@@ -403,6 +418,7 @@ mod tests {
                 history,
                 holdings: Holdings::default(),
                 testimony: &testimony,
+                unheard_hosts: &[],
             };
             let answers = [(old, answer(0, &none)), (witness, answer(1, &history))].into();
             let roll_call =

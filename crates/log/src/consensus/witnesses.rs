@@ -50,9 +50,8 @@ impl HostWitnesses {
     }
 
     /// Lets one tick pass. A server that has stalled has not listened meanwhile.
-    pub(super) fn tick(&mut self, disk: &dyn Disk) -> io::Result<()> {
+    pub(super) fn tick(&mut self) {
         self.listening = self.listening.saturating_sub(TICK);
-        self.take_waiver(disk)
     }
 
     pub(super) fn is_listening(&self) -> bool {
@@ -60,13 +59,10 @@ impl HostWitnesses {
     }
 
     /// Counts the hosts in a waiver as heard.
-    fn take_waiver(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        for host in Waiver(disk).withdraw()? {
-            tracing::warn!("does without the host {host} for this start, on the operator's word");
-            self.heard.entry(host).or_default();
-            disk.open(Waiver::RECEIPT)?;
+    pub(super) fn waive(&mut self, hosts: &[String]) {
+        for host in hosts {
+            self.heard.entry(host.clone()).or_default();
         }
-        Ok(())
     }
 
     pub(super) fn unheard(&self) -> Vec<String> {
@@ -86,7 +82,7 @@ impl HostWitnesses {
     }
 }
 
-/// The operator's word, in a log server's folder, that the process which is starting there need not hear some hosts.
+/// The operator's word, in a log server's folder, that the starts which it now hears the hosts for need not wait for some of those.
 pub struct Waiver<'a>(pub &'a dyn Disk);
 
 impl Waiver<'_> {
@@ -103,6 +99,16 @@ impl Waiver<'_> {
     pub fn was_taken(&self) -> io::Result<bool> {
         let has_receipt = self.hosts()?.is_empty() && self.0.list()?.iter().any(|name| name == Self::RECEIPT);
         if has_receipt { self.0.remove(Self::RECEIPT).map(|()| true) } else { Ok(false) }
+    }
+
+    /// For the server: gives the hosts that it names, and leaves a receipt in its place.
+    pub(super) fn take(&self) -> io::Result<Vec<String>> {
+        let hosts = self.withdraw()?;
+        for host in &hosts {
+            tracing::warn!("does without the host {host} for this start, on the operator's word");
+            self.0.open(Self::RECEIPT)?;
+        }
+        Ok(hosts)
     }
 
     /// Removes it, and gives the hosts that it has named.
@@ -132,10 +138,10 @@ mod tests {
         Waiver(&disk).give(&hosts).unwrap();
         let mut witnesses = HostWitnesses::new(&disk, &Layout::default()).unwrap();
         witnesses.awaited = hosts.clone().into();
-        witnesses.take_waiver(&disk).unwrap();
+        witnesses.waive(&Waiver(&disk).take().unwrap());
         assert!(witnesses.unheard() == hosts && !Waiver(&disk).was_taken().unwrap());
         Waiver(&disk).give(&hosts).unwrap();
-        witnesses.take_waiver(&disk).unwrap();
+        witnesses.waive(&Waiver(&disk).take().unwrap());
         assert!(witnesses.unheard().is_empty() && Waiver(&disk).was_taken().unwrap());
     }
 }

@@ -131,9 +131,13 @@ impl LogServer {
             ))),
             (None, Some(Obstacle::UnheardHosts(hosts))) => Some(Waiting::ForServers(format!(
                 "{} waits to hear from every host, as any may know of writes that its folder lacks, and has yet to hear {} (if \
-                 those cannot be started, and no folder has gone back, run `cutwater do-without` on its host)",
+                 those cannot be started, and no folder has gone back, run `cutwater do-without` on {})",
                 name(catalog, self.me),
                 hosts.join(", "),
+                match self.cutter {
+                    Some(_) => "its host".to_owned(),
+                    None => format!("two of the hosts of {}", names(catalog, &catalog.layout.copies(Publisher::Cuts))),
+                },
             ))),
             (None, Some(Obstacle::OldCatalogs(servers))) => Some(Waiting::ForServers(format!(
                 "{} waits for the latest catalog to reach {}",

@@ -71,4 +71,6 @@ pub enum Notice {
         /// That under which the position was written.
         mark: Mark,
     },
+    /// For a supervisor: it is to read its notes anew, and to testify again.
+    Summons,
 }

@@ -8,6 +8,7 @@
 //! A server takes its tenure only after the [roll call](crate::consensus::roll_call): see [`phase`]. Until then it has no admitted link, and so no
 //! part in any log.
 
+mod hosts;
 mod phase;
 
 use std::{
@@ -63,12 +64,14 @@ pub(crate) struct Standing {
     moved: AddressBook,
     /// Whether it hears another process in the peer's seat.
     has_other: bool,
-    /// On an admitted link this has only the branches, and the next three are empty.
+    /// On an admitted link this has only the branches, and the next four are empty.
     history: History,
     holdings: Holdings,
     testimony: Testimony,
     /// The [writes](crate::consensus::confirmed) that it has heard of, each with its witness.
     confirmed: Vec<(Witness, ConfirmedWrite)>,
+    /// The hosts that it has yet to hear since the [absence](crate::consensus::absences) of the peer's set.
+    unheard_hosts: Vec<String>,
     /// One that it has found. A server of the cut log also passes on that of another set.
     loss: Option<Loss>,
 }
@@ -119,6 +122,7 @@ impl Greeted {
             history,
             holdings,
             testimony,
+            unheard_hosts: &self.standing.unheard_hosts,
         }
     }
 }
@@ -221,8 +225,8 @@ impl Peers {
         if self.tenure().is_none() {
             self.sealer.check(&*io.disk())?;
             self.confirmed.tick();
-            self.hosts.iter_mut().try_for_each(|hosts| hosts.tick(&*io.disk()))?;
         }
+        self.tick_hosts(io)?;
         let is_settled = self.has_caught_up() && self.peers.values().all(|peer| peer.pending.is_none());
         let is_news = self.own.mark_taken(&*io.disk())? || self.told_loss.as_ref() != self.loss_to_tell(io.now());
         if is_settled && !is_news { Ok(()) } else { self.review(io) }
@@ -267,6 +271,7 @@ impl Peers {
         self.told_loss = self.loss_to_tell(io.now()).cloned();
         for node in nodes {
             self.admit(io, node);
+            self.observe(io.now(), node);
             self.tell(io, node);
         }
         Ok(())
@@ -298,6 +303,7 @@ impl Peers {
             holdings: self.holdings,
             testimony,
             confirmed: self.confirmed.iter().filter(|(_, write)| is_wanted(&write.log)).cloned().collect(),
+            unheard_hosts: self.unheard_hosts(peer),
             loss: self.told_loss.clone(),
         }
     }
@@ -408,8 +414,9 @@ impl Peers {
         }
         let pending = Standing { has_other: peer.holds_its_seat(io.now()), ..self.standing(node) };
         let history = History { branches: pending.history.branches.clone(), ..History::default() };
-        let (holdings, testimony, confirmed) = Default::default();
-        let admitted = Standing { has_other: false, history, holdings, testimony, confirmed, ..pending.clone() };
+        let (holdings, testimony, confirmed, unheard_hosts) = Default::default();
+        let admitted =
+            Standing { has_other: false, history, holdings, testimony, confirmed, unheard_hosts, ..pending.clone() };
         let peer = self.peers.get_mut(&node).expect("a peer");
         for (greeted, standing) in [(&mut peer.admitted, admitted), (&mut peer.pending, pending)] {
             if let Some(greeted) = greeted.as_mut().filter(|it| it.told.as_ref() != Some(&standing)) {

@@ -193,6 +193,7 @@ impl Peers {
             history: self.history(),
             holdings: self.holdings,
             testimony: &self.testimony,
+            unheard_hosts: &[],
         };
         let witnesses = self.peers.values().filter_map(Peer::greeted).filter(|it| self.is_witness(it));
         let answers = witnesses.map(|it| (it.link.peer, it.answer())).chain([(self.me, own)]).collect();
