@@ -16,14 +16,30 @@ And it was overwritten in place, so one torn write erased all that the witness k
 
 **The fix.** Each cut is synced at once, on a thread that nothing waits for. A host's file has one slot that gets each cut, and two that are written and synced in turn. A log server has two files that take turns, and the file that it rewrote every second is gone.
 
-**The cost.** Up to one sync for each batch of cuts, at each gateway and each server without the cut log, with one under way at most. No write or diff waits for them, but they may share a disk with a log. That was not measured.
+**The cost.** Up to one sync for each batch of cuts, at each gateway and each server without the cut log, with one under way at most. No diff waits for them, but they may share a disk with a log. That was not measured.
 
 **The tests.** `tests/system/history/test_a_witness_that_loses_power.py`, and `a_set_that_loses_power_still_knows_the_cuts_of_its_last_second` in `crates/log/tests/logs/history.rs`. They fail without the fix.
 
-**What is left** is a loss of power, at every witness, within that sync. `test_no_write_is_lost_though_the_power_fails_within_that_sync` is expected to fail.
-A gateway could hold a diff until its sync has ended, but that would save no write: a write is confirmed before any cut names it, and may then be on two disks alone. To confirm it only after a witness's sync would make that witness one more replica,
-and the same case would remain with its volume reverted too.
+## A loss of power within that sync
 
-**No check at a start can find it.** Once the volumes are reverted and the unsynced notes are gone, every disk is as after a loss of power at the time of the snapshots. A cluster that waits then also waits after every loss of power.
-The one thing left is that wait for the gateway's sync. It would turn this case into a wait for the operator, and bring no write back. Every write would take a second sync in turn, and a gateway whose disk hangs or is full could confirm none,
-which `test_no_write_and_no_start_of_a_source_waits_for_a_witness` forbids. It was not built.
+A gateway still answered before its sync had ended. With sound disks, a loss of power just after the answer erased its note, and a revert of the log's volumes then went unnoticed.
+No check at a start can find that, as every disk is as after a loss of power at the time of the snapshots.
+
+**The fix.** A gateway holds the answer to a write until its note is synced. So a confirmed write is on the disks of two replicas, and known to that of the host which confirmed it. A cluster of one host does not wait, as its notes would go back with its logs.
+No answer waits while a note has been unsynced for half a second, and the gateway logs that.
+
+**The cost.** With several hosts, each write takes a further sync in turn, and may wait for the end of one that is under way. Writes share those syncs. COST
+A disk that hangs delays its gateway's writes once, by half a second. One that is only slow delays each by up to that.
+
+**The test.** `test_a_host_has_synced_its_note_of_a_write_when_it_answers` in `tests/system/history/test_writes_that_no_cut_names.py` failed before the fix.
+
+## What is left
+
+The confirming host's disk has hung, is full or has taken over half a second, that host loses power, and all others that knew are reverted or lose power within their syncs. `test_no_write_is_lost_though_the_power_fails_within_that_sync` is expected to fail.
+
+Any fix must break the promise that two of three replicas suffice, so that one slow or hung disk stops no write (B1, I4d, H1). Take three hosts, of which the first has a disk that hangs.
+
+1. By that promise a write is confirmed, whichever gateway takes it. Only the disks of the second and the third can have any trace of it.
+2. Those two are reverted, and the first loses power. Every disk is now as after a loss of power before the write, and from that a cluster goes on by itself (H25).
+
+So in what is left, every disk that knew of the write has gone back. To have a gateway refuse writes while its disk hangs would only send them through the other two, and `test_no_write_and_no_start_of_a_source_waits_for_a_witness` forbids it.

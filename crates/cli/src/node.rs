@@ -218,7 +218,7 @@ impl RunNode {
                     identity_provider: flags.identity_provider(),
                     retention: settings.for_logs(false).retention,
                     audit_file: flags.audit_file(),
-                    on_seen: Arc::new(seen_cuts::recorder(&data, &self.name)?),
+                    witness: Arc::new(seen_cuts::Recorder::start(&data, &self.name, Some(process.waker()))?),
                     dir: data.node_dir(&self.name),
                 };
                 Box::new(cutwater_gateway::serve(&mut process, catalog, me, &options)?)

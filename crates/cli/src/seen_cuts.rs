@@ -1,7 +1,7 @@
 //! The latest cuts that a host has seen and the latest writes that it has confirmed, with which it testifies when log servers start.
 //!
 //! `up` hears of a cut every second, and a gateway of each that it may serve. Each has a file of its own in the data
-//! folder, written by threads that nothing waits for. So a disk that hangs or is full costs only a witness.
+//! folder, written by other threads. Only the answer to a write waits for those, and not for long. So a disk that hangs or is full costs only a witness.
 //! A host does not testify until it has read those files.
 //!
 //! A file has three slots. The first gets each change at once, which outlasts the process however slow a sync is. The other two take
@@ -13,14 +13,18 @@ use std::{
     fs, io,
     os::unix::fs::FileExt,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use cutwater_gateway::Witness;
 use cutwater_protocol::{ConfirmedWrite, Seen, SeenCut};
-use cutwater_runtime::record;
+use cutwater_runtime::{process::Waker, record};
 use cutwater_topology::Publisher;
 use serde::{Deserialize, Serialize};
 
@@ -137,37 +141,65 @@ pub fn files(folder: &Path) -> io::Result<Vec<String>> {
     Ok(names.filter(|name| name.starts_with(PREFIX)).collect())
 }
 
-/// Starts the threads of one witness, and gives the function that it is to call with whatever it sees.
-pub fn recorder(data: &DataDir, witness: &str) -> io::Result<impl Fn(Seen) + Send + Sync + use<>> {
-    let path = data.0.join(format!("{PREFIX}{witness}"));
-    let (synced_path, folder, is_first) = (path.clone(), data.0.clone(), Cell::new(true));
-    let syncer = start_thread(move |notes: &Notes| {
-        if is_first.get() {
-            // The file may be new, or an earlier process may have ended within a sync.
-            [&synced_path, &folder].into_iter().try_for_each(|path| fs::File::open(path)?.sync_all())?;
-            is_first.set(false);
-        }
-        let [_, one, other] = read_slots(&synced_path)?;
-        write(&synced_path, if one.serial <= other.serial { 1 } else { 2 }, notes)?.sync_data()
-    })?;
-    let of_process = Arc::<Mutex<Notes>>::default();
-    let unwritten = of_process.clone();
-    let writer = start_thread(move |()| {
-        let had = read(&path)?;
-        let (mut notes, new) = (had.clone(), unwritten.lock().expect("no thread panics").clone());
-        new.into_seen().for_each(|seen| notes.add(seen));
-        if notes != had {
-            notes.serial += 1;
-            write(&path, 0, &notes)?;
-            syncer.save_later(notes);
+/// Writes the file of one witness.
+pub struct Recorder {
+    /// All that this process has seen. Its serial counts the calls of [`Witness::note`].
+    of_process: Arc<Mutex<Notes>>,
+    /// That serial, as of the last sync.
+    synced: Arc<AtomicU64>,
+    writer: Arc<Saver<()>>,
+}
+
+impl Recorder {
+    /// Starts its threads, which use the `waker` after each sync.
+    pub fn start(data: &DataDir, witness: &str, waker: Option<Waker>) -> io::Result<Recorder> {
+        let path = data.0.join(format!("{PREFIX}{witness}"));
+        let (of_process, synced) = (Arc::<Mutex<Notes>>::default(), Arc::<AtomicU64>::default());
+        let (synced_path, folder, on_disk, progress) = (path.clone(), data.0.clone(), Cell::new(None), synced.clone());
+        let syncer = start_thread(move |(notes, number): &(Notes, u64)| {
+            if on_disk.get().is_none() {
+                // The file may be new, or an earlier process may have ended within a sync.
+                [&synced_path, &folder].into_iter().try_for_each(|path| fs::File::open(path)?.sync_all())?;
+            }
+            if on_disk.get() != Some(notes.serial) {
+                let [_, one, other] = read_slots(&synced_path)?;
+                write(&synced_path, if one.serial <= other.serial { 1 } else { 2 }, notes)?.sync_data()?;
+                on_disk.set(Some(notes.serial));
+            }
+            progress.store(*number, Ordering::Release);
+            waker.iter().for_each(Waker::wake);
+            Ok(())
+        })?;
+        let unwritten = of_process.clone();
+        let writer = start_thread(move |()| {
+            let had = read(&path)?;
+            let (mut notes, new) = (had.clone(), unwritten.lock().expect("no thread panics").clone());
+            let number = new.serial;
+            new.into_seen().for_each(|seen| notes.add(seen));
+            if notes != had {
+                notes.serial += 1;
+                write(&path, 0, &notes)?;
+            }
+            syncer.save_later((notes, number));
             thread::sleep(WRITE_INTERVAL);
-        }
-        Ok(())
-    })?;
-    Ok(move |seen| {
-        of_process.lock().expect("no thread panics").add(seen);
-        writer.save_later(());
-    })
+            Ok(())
+        })?;
+        Ok(Recorder { of_process, synced, writer })
+    }
+}
+
+impl Witness for Recorder {
+    fn note(&self, seen: Seen) -> u64 {
+        let mut notes = self.of_process.lock().expect("no thread panics");
+        notes.add(seen);
+        notes.serial += 1;
+        self.writer.save_later(());
+        notes.serial
+    }
+
+    fn synced(&self) -> u64 {
+        self.synced.load(Ordering::Acquire)
+    }
 }
 
 fn start_thread<T: Send + Sync + 'static>(

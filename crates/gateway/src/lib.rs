@@ -18,7 +18,7 @@ mod refusal;
 mod role;
 
 pub use cursor::Cursor;
-pub use http::{AuditFile, IdentityProvider, Options, Tls, openapi, serve};
+pub use http::{AuditFile, IdentityProvider, Options, Tls, Witness, openapi, serve};
 pub use quota_counter::QuotaShare;
 pub use refusal::Refusal;
 pub use role::{

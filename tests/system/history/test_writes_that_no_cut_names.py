@@ -5,6 +5,7 @@ import shutil
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
@@ -337,6 +338,42 @@ def test_a_write_counts_though_a_partition_and_a_revert_pass_for_a_quick_restart
     assert_waits_for_the_first_host(cluster)
     if time.monotonic() - began > QUICK_RESTART:
         pytest.xfail("this machine was too slow for a quick restart")
+
+
+@pytest.mark.bug(331)
+def test_a_host_has_synced_its_note_of_a_write_when_it_answers(cluster):
+    hangs = cluster.folder / "synced/hangs"
+
+    def synced():
+        return [file.read_bytes() for file in hangs.parent.glob("seen-by-gateway*")]
+
+    def write_promptly():
+        """Gives the snapshot from before a write, unless that took so long that the host's disk may count as hung."""
+        hangs.unlink(missing_ok=True)
+        old = snapshot(cluster)
+        for _ in range(4):  # By then the disk has caught up with all earlier writes.
+            before = synced()
+            eventually(lambda before=before: synced() != before)
+        hangs.touch()
+        with ThreadPoolExecutor() as pool:
+            began, write = time.monotonic(), pool.submit(cluster.add, 1)
+            if wait([write], 0.15).not_done:
+                hangs.unlink()
+            write.result()
+        hangs.touch()
+        return old if time.monotonic() - began < 0.5 else None
+
+    hold(cluster)
+    old = eventually(write_promptly, 120)
+    # No other host has synced anything of that write.
+    lose_power(cluster)
+    cluster.crash()
+    remove_the_servers_notes(cluster)
+    hangs.unlink()
+    old.put_back()
+    recovery.launch(cluster)
+    assert_confirms_nothing(cluster, 2)
+    assert "history has gone back" in why_it_waits(cluster)
 
 
 @pytest.mark.bug(454)

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use cutwater_gateway::Witness;
 use cutwater_membership::{Call, Environment, Host, HostLogs, Known, Origin, State};
 use cutwater_protocol::{
     ConfirmedWrite, Seen, SeenCut, Succession,
@@ -45,8 +46,8 @@ struct Machine {
     /// The latest cut that it has been told of, which it knows though the disk fails.
     seen: Option<SeenCut>,
     cuts_reader: seen_cuts::Reader,
-    record_cut: Box<dyn Fn(Seen) + Send>,
-    record_undone: Box<dyn Fn(Seen) + Send>,
+    cuts: seen_cuts::Recorder,
+    undone: seen_cuts::Recorder,
     heartbeat: Heartbeat,
     successions: Successions,
     probes: Arc<Probes>,
@@ -93,8 +94,8 @@ pub fn start(
     let machine = Machine {
         seen: None,
         cuts_reader: seen_cuts::Reader::start(&data)?,
-        record_cut: Box::new(seen_cuts::recorder(&data, "up")?),
-        record_undone: Box::new(seen_cuts::recorder(&data, "up.undone")?),
+        cuts: seen_cuts::Recorder::start(&data, "up", None)?,
+        undone: seen_cuts::Recorder::start(&data, "up.undone", None)?,
         data,
         host: host.clone(),
         is_local: up.placement.is_local(),
@@ -166,16 +167,16 @@ impl Environment for Machine {
     fn note_cut(&mut self, seen: SeenCut) {
         if !self.seen.is_some_and(|had| had == seen || had.is_after(seen)) {
             self.seen = Some(seen);
-            (self.record_cut)(Seen::Cut(seen));
+            self.cuts.note(Seen::Cut(seen));
         }
     }
 
     fn note_undone(&mut self, seen: SeenCut) {
-        (self.record_undone)(Seen::Cut(seen));
+        self.undone.note(Seen::Cut(seen));
     }
 
     fn note_undone_write(&mut self, write: ConfirmedWrite) {
-        (self.record_undone)(Seen::Write(write));
+        self.undone.note(Seen::Write(write));
     }
 
     fn note_successions(&mut self, successions: Vec<Succession>) {

@@ -33,6 +33,7 @@ mod revocable_body;
 mod role_handle;
 mod routes;
 mod tls;
+mod witness;
 
 use std::{
     io,
@@ -54,7 +55,7 @@ use cutwater_runtime::{
 use cutwater_topology::{Catalog, Layout, Network, Node, NodeKind, Reconfigure};
 use tokio::sync::watch;
 
-pub use self::{audit::AuditFile, oidc::IdentityProvider, routes::openapi, tls::Tls};
+pub use self::{audit::AuditFile, oidc::IdentityProvider, routes::openapi, tls::Tls, witness::Witness};
 use self::{
     audit::AuditLog,
     early_tokens::EarlyTokens,
@@ -89,11 +90,9 @@ pub struct Options {
     pub dir: PathBuf,
     /// That of its own host, for a host that joins while the cut log cannot say.
     pub retention: Duration,
-    /// Called with its latest cut before anything of that is served, and with its latest writes before their clients are answered.
-    pub on_seen: OnSeen,
+    /// It is given the latest cut before anything of that is served, and the latest writes before their clients are answered.
+    pub witness: Arc<dyn Witness>,
 }
-
-type OnSeen = Arc<dyn Fn(cutwater_protocol::Seen) + Send + Sync>;
 
 /// The state that the handlers of one HTTP thread share.
 struct AppState {
@@ -149,7 +148,7 @@ pub fn serve(
     let gateway = Gateway::new(process, catalog, me, &options.secrets)?;
     let accounts = Arc::new(Accounts::new(&network, network.limits.gateway_connections));
     accounts.reserve_files(gateway.catalog());
-    let mut driver = RoleDriver::new(gateway, accounts.clone(), options.on_seen.clone());
+    let mut driver = RoleDriver::new(gateway, accounts.clone(), options.witness.clone());
     let start_oidc = |provider| OidcVerifier::start(provider, &options.dir, &metrics).map(Arc::new);
     let oidc = options.identity_provider.clone().map(start_oidc).transpose()?;
     let start_audit_log = |file| AuditLog::start(file, layout.node(me).name.clone(), &metrics);

@@ -26,8 +26,13 @@ use tokio::sync::{
     oneshot, watch,
 };
 
-use super::{OnSeen, fair_queue::FairQueue, lease::LeasePublisher, limits::Accounts};
-use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId};
+use super::{
+    fair_queue::FairQueue,
+    lease::LeasePublisher,
+    limits::Accounts,
+    witness::{HeldAnswers, Witness},
+};
+use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId, role::LAST_REPLY_TIME};
 
 /// The weight in the fair queue of a reply that opens or ends a stream.
 const CONTROL_WEIGHT: usize = 1 << 10;
@@ -65,9 +70,13 @@ pub(crate) struct RoleDriver {
     pub(crate) epoch: Arc<AtomicU32>,
     pub(crate) lease: LeasePublisher,
     accounts: Arc<Accounts>,
-    on_seen: OnSeen,
-    /// The last cut that it was called with.
+    witness: Arc<dyn Witness>,
+    /// The last cut that it was given, and the number of its last note of a write.
     seen: Option<SeenCut>,
+    last_note: u64,
+    answers: HeldAnswers<(RequestId, Reply)>,
+    /// When the last of those was sent.
+    last_answer: Instant,
 }
 
 struct Outbox {
@@ -85,7 +94,7 @@ type Replies = Vec<(RequestId, Reply)>;
 const SERIAL_BITS: u32 = 56;
 
 impl RoleDriver {
-    pub(crate) fn new(gateway: Gateway, accounts: Arc<Accounts>, on_seen: OnSeen) -> Self {
+    pub(crate) fn new(gateway: Gateway, accounts: Arc<Accounts>, witness: Arc<dyn Witness>) -> Self {
         let (sender, commands) = std::sync::mpsc::channel();
         let (policy, catalog) = (watch::Sender::default(), watch::Sender::new(gateway.catalog().clone()));
         RoleDriver {
@@ -98,8 +107,11 @@ impl RoleDriver {
             epoch: Arc::default(),
             lease: LeasePublisher::new(),
             accounts,
-            on_seen,
+            witness,
             seen: None,
+            last_note: 0,
+            answers: HeldAnswers::new(),
+            last_answer: Instant::START,
         }
     }
 
@@ -111,6 +123,27 @@ impl RoleDriver {
         self.outboxes.push(Outbox { forwarder: reply_sender, replies: Vec::new() });
         let handle = RoleHandle { to_forwarder, next_id, hasher: RandomState::default() };
         (handle, forward(outgoing, replies, self.sender.clone(), waker))
+    }
+
+    fn send_replies(&mut self, now: Instant) {
+        // The notes of a cluster's only host would go back with its logs.
+        let has_other_hosts = self.gateway.catalog().layout.hosts.len() > 1;
+        let mut send = |request_id: RequestId, reply| {
+            self.outboxes[(request_id.0 >> SERIAL_BITS) as usize].replies.push((request_id, reply));
+        };
+        for (request_id, reply) in self.gateway.replies() {
+            match reply {
+                Reply::Written(..) if has_other_hosts => self.answers.hold(now, self.last_note, (request_id, reply)),
+                _ => send(request_id, reply),
+            }
+        }
+        for (request_id, reply) in self.answers.release(now, self.witness.synced()) {
+            send(request_id, reply);
+            self.last_answer = now;
+        }
+        for Outbox { forwarder, replies } in self.outboxes.iter_mut().filter(|outbox| !outbox.replies.is_empty()) {
+            forwarder.send(std::mem::take(replies)).expect("a forwarder lives as long as the role");
+        }
     }
 }
 
@@ -125,6 +158,8 @@ impl Reconfigure for RoleDriver {
 
     fn hand_over(&mut self, io: &mut dyn Io) -> bool {
         self.gateway.hand_over(io)
+            && self.answers.deadline().is_none()
+            && io.now() - self.last_answer >= LAST_REPLY_TIME
     }
 }
 
@@ -147,9 +182,11 @@ impl Role for RoleDriver {
             && self.seen.replace(seen) != Some(seen)
         {
             self.lease.note_cut(seen.time);
-            (self.on_seen)(Seen::Cut(seen));
+            self.witness.note(Seen::Cut(seen));
         }
-        self.gateway.take_confirmed().map(Seen::Write).for_each(&*self.on_seen);
+        for write in self.gateway.take_confirmed() {
+            self.last_note = self.witness.note(Seen::Write(write));
+        }
         let epoch = self.gateway.epoch().map_or(0, Epoch::digest);
         if self.epoch.load(Ordering::Relaxed) != epoch {
             self.epoch.store(epoch, Ordering::Relaxed);
@@ -157,13 +194,8 @@ impl Role for RoleDriver {
         if *self.policy.borrow() != *self.gateway.redirect_policy() {
             self.policy.send_replace(self.gateway.redirect_policy().clone());
         }
-        for (request_id, reply) in self.gateway.replies() {
-            self.outboxes[(request_id.0 >> SERIAL_BITS) as usize].replies.push((request_id, reply));
-        }
-        for Outbox { forwarder, replies } in self.outboxes.iter_mut().filter(|outbox| !outbox.replies.is_empty()) {
-            forwarder.send(std::mem::take(replies)).expect("a forwarder lives as long as the role");
-        }
-        Ok(deadline)
+        self.send_replies(io.now());
+        Ok(deadline.min(self.answers.deadline().unwrap_or(Instant::NEVER)))
     }
 }
 

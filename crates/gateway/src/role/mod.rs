@@ -68,7 +68,7 @@ const REACH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A gateway whose host stops takes requests for this long after it has begun to fail `/readyz`, which busy clients have seen by then.
 const STOPPING_NOTICE: Duration = Duration::from_millis(300);
 /// And it lasts for this long after its last reply, which is then written.
-const LAST_REPLY_TIME: Duration = Duration::from_millis(20);
+pub(crate) const LAST_REPLY_TIME: Duration = Duration::from_millis(20);
 
 /// Turns its clients' requests into calls to logs and subscriptions at evaluators.
 ///

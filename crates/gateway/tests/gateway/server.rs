@@ -103,7 +103,7 @@ fn run(network: Arc<Network>, layout: Arc<Layout>, me: NodeId, dir: &Path, tls: 
                 tls: Some(tls),
                 identity_provider: None,
                 audit_file: None,
-                on_seen: std::sync::Arc::new(drop),
+                witness: std::sync::Arc::new(NoWitness),
                 dir: dir.join(&node.name),
             },
         )
@@ -215,5 +215,17 @@ impl Iterator for Events {
                 None => return Some((kind, conforming(&data, &self.schema))),
             }
         }
+    }
+}
+
+struct NoWitness;
+
+impl cutwater_gateway::Witness for NoWitness {
+    fn note(&self, _: cutwater_protocol::Seen) -> u64 {
+        1
+    }
+
+    fn synced(&self) -> u64 {
+        1
     }
 }
