@@ -28,7 +28,7 @@ No check at a start can find that, as every disk is as after a loss of power at 
 **The fix.** A gateway holds the answer to a write until its note is synced. So a confirmed write is on the disks of two replicas, and known to that of the host which confirmed it. A cluster of one host does not wait, as its notes would go back with its logs.
 No answer waits while a note has been unsynced for half a second, and the gateway logs that.
 
-**The cost.** With several hosts, each write takes a further sync in turn, and may wait for the end of one that is under way. Writes share those syncs. COST
+**The cost.** With several hosts, each write takes a further sync in turn, and may wait for the end of one that is under way. Writes share those syncs. One producer on three hosts of one busy machine had a median of 3.2 to 4.0 ms for a write, against 2.0 to 2.2 ms before, in three runs of debug builds.
 A disk that hangs delays its gateway's writes once, by half a second. One that is only slow delays each by up to that.
 
 **The test.** `test_a_host_has_synced_its_note_of_a_write_when_it_answers` in `tests/system/history/test_writes_that_no_cut_names.py` failed before the fix.
