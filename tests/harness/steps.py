@@ -9,6 +9,8 @@ from .waiting import HarnessError, eventually
 
 FAILING = ".decl e, o, n(x: number) .input e .output o n(0) :- e(%d). n(x + 1) :- n(x). o(x) :- e(x), x >= 0, !n(-1)."
 """A program that copies the rows of `e` that are not negative, and runs away on the one that is put in for `%d`."""
+STEADY = "--round-trip", "250ms"
+"""With so much slack, a busy machine seldom makes a leader change, or a gateway send its watches away."""
 
 
 def numbers(*bounds: int) -> list[list[int]]:

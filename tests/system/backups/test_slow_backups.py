@@ -14,13 +14,11 @@ import pytest
 from harness import Cluster, HarnessError, eventually
 from harness.command import start
 from harness.faults import library
-from harness.steps import run
+from harness.steps import STEADY, run
 
 pytestmark = pytest.mark.timeout(300)
 
 FILES = {"s.dl": ".decl item(text: symbol)", "network.toml": 'sources.a.schema = "s.dl"\nsources.b.schema = "s.dl"'}
-STEADY = ("--round-trip", "250ms")
-"""With so much slack, leaders seldom change on a busy machine."""
 CLOCK_BEHIND = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>

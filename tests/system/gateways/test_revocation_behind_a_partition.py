@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import eventually
+from harness import PORT, Proxy, eventually
 from harness.faults import pass_packets, require_root
 from harness.halves import Halves
 from harness.hosts import FILES, SixHosts
@@ -18,9 +18,11 @@ def test_revoke_fails_and_names_the_gateways_while_a_source_is_out_of_reach():
     with Halves() as cluster:
         cluster.add(4)
         cluster.part()
+        # Through a proxy the command learns of no other gateway. It would try one, and print only that one's refusal.
+        proxy = Proxy(PORT + 1000, cluster.url(1))
 
         def revoke():
-            done = cluster.cli("revoke", "source:s", "--url", cluster.url(1))
+            done = cluster.cli("revoke", "source:s", "--url", proxy.url)
             assert done.returncode != 0, "the other half still serves the tokens"
             return done.stderr if "is recorded" in done.stderr else None
 

@@ -7,7 +7,7 @@ import time
 import httpx
 from harness import Cluster, events, eventually
 from harness.operated import FILES, QUERY, Operated
-from harness.steps import run
+from harness.steps import STEADY, run
 
 
 def codes(urls, token):
@@ -26,7 +26,7 @@ def served(url, token):
 
 
 def test_earlier_tokens_are_void_through_a_restart_and_a_restore():
-    with Cluster(FILES, "--shards", 1) as cluster:
+    with Cluster(FILES, "--shards", 1, *STEADY) as cluster:
         cluster.register("t", "q", QUERY)
         void = [cluster.token("tenant:t"), cluster.cli("token", "tenant:t").stdout.strip()]
         stream = events(cluster.open("tenant:t", "GET", "/v1/watch?queries=q"))

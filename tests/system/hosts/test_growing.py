@@ -1,7 +1,7 @@
 """A cluster grows from one host, under traffic, and no cursor is lost."""
 
 import pytest
-from harness import eventually
+from harness import eventually, wait_for
 from harness.operated import Operated, Traffic
 from harness.steps import run, status
 
@@ -19,7 +19,8 @@ def test_a_cluster_that_has_grown_from_one_host_outlasts_it():
             {"kind": "zone", "name": "a", "takes_down": logs},
         ]
         eventually(lambda: status(cluster)["single_points_of_failure"] == with_two)
-        assert 'single_point_of_failure{kind="zone",name="a"} 1' in cluster.ok("operator", "GET", "/metrics")
+        metric = 'single_point_of_failure{kind="zone",name="a"} 1'
+        assert wait_for(lambda: metric in cluster.ok("operator", "GET", "/metrics"))
 
         cluster.launch(3, "--move-after", "6s")
         eventually(lambda: not status(cluster)["single_points_of_failure"])

@@ -7,6 +7,8 @@ from harness.hosts import Hosts
 
 FIRST, LATER = (1, 2, 3), (4, 5, 6)
 REFUSES = "has another history of this cluster"
+FEW_NODES = "--replicas", 1
+"""With a gateway and four evaluators, a new host is as busy as the cut log's, and a source's server may go to those."""
 
 
 def go_on_from_before_the_moves(cluster):
@@ -71,12 +73,21 @@ def test_an_empty_host_follows_no_lone_leftover_of_the_other_history():
 
 def go_back_to_before_a_drain(cluster, servers):
     """Only the host that has taken the last log server runs on. That server has the highest id, and so dials nobody."""
+
+    def is_well():
+        report = cluster.ok("operator", "GET", "/v1/status")
+        return all(it["health"] == "healthy" for it in report["hosts"] + report["nodes"])
+
     first = range(1, servers + 1)
     cluster.add()
     cluster.join(servers + 1)
     cluster.stop(*first)
+    # The new host is slow after that outage. While it is so, or is avoided for that, the server would go to another.
+    quick, cluster.flags[1] = cluster.flags[1], "1h"
     for host in first:
         cluster.copy(host), cluster.launch(host)
+    cluster.flags[1] = quick
+    eventually(is_well)
     assert cluster.cli("drain", f"127.0.0.{servers}").returncode == 0
     cluster.add()
     assert cluster.nodes("log", servers + 1)
@@ -92,7 +103,7 @@ def go_back_to_before_a_drain(cluster, servers):
     ("servers", "is_lost"), [(3, False), (6, False), (6, True)], ids=["registry", "source", "empty"]
 )
 def test_hosts_that_have_gone_back_to_before_a_drain_first_hear_the_host_that_runs_on(servers, is_lost):
-    with Hosts("--log-servers", servers, hosts=servers) as cluster:
+    with Hosts("--log-servers", servers, *FEW_NODES, hosts=servers) as cluster:
         first = go_back_to_before_a_drain(cluster, servers)
         if is_lost:
             cluster.empty(servers)
@@ -111,7 +122,7 @@ def test_hosts_that_have_gone_back_to_before_a_drain_first_hear_the_host_that_ru
 
 @pytest.mark.bug(261)
 def test_a_leftover_host_with_the_server_of_a_source_keeps_nobody_waiting():
-    with Hosts("--log-servers", 6, hosts=6) as cluster:
+    with Hosts("--log-servers", 6, *FEW_NODES, hosts=6) as cluster:
         first = go_back_to_before_a_drain(cluster, 6)
         cluster.stop(7)
         cluster.keys, cluster.flags[1] = [1], "1h"

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, Cluster, eventually
 from harness.folders import copy_aside, swap, why_it_waits
-from harness.recovery import Snapshot, findings, is_healthy, launch, log_folders, recover, restore
+from harness.recovery import Snapshot, await_more_cuts, findings, is_healthy, launch, log_folders, recover, restore
 from harness.stored import Stored
 
 NETWORK = '[sources.s]\nschema = "s.dl"\n[views.item]\nfrom = "*.item"\npublic = true\n'
@@ -213,8 +213,10 @@ def test_log_servers_that_have_moved_are_found_from_a_host_that_has_not_heard_of
 
 def test_a_gateway_says_where_the_servers_are_and_they_answer_only_to_the_secret():
     with Cluster(FILES, hosts=3) as cluster:
+        eventually(lambda: is_healthy(cluster))
+        cluster.crash(3)  # So the write is at the first host.
         cluster.write("s", insert=items(1))
-        cluster.crash(2, 3)
+        cluster.crash(2)
         command = [BINARY, "recover", cluster.folder / "network.toml", cluster.folder / "recovered"]
         elsewhere = ["unshare", "--pid", "--fork", "--mount-proc", *command]
         ran = subprocess.run(elsewhere, env=cluster.access(), capture_output=True, check=True)
@@ -229,21 +231,27 @@ def test_a_gateway_says_where_the_servers_are_and_they_answer_only_to_the_secret
 @pytest.mark.bug(215)
 @pytest.mark.parametrize("undone_is_longer", [False, True])
 def test_the_operator_chooses_between_forked_replicas(undone_is_longer):
+    def write_at_first_and_last(*numbers):
+        """While the second server is paused, a write needs both others."""
+        cluster.start()
+        eventually(lambda: is_healthy(cluster))
+        cluster.signal("log-1", signal.SIGSTOP)
+        for number in numbers:
+            answer(cluster, f"s:{cluster.write('s', insert=items(number))}")
+        cluster.signal("log-1", signal.SIGCONT)
+        await_more_cuts(cluster)
+        cluster.stop()
+
     with Cluster(FILES) as cluster:
         cluster.register("t", "q", QUERY)
         cluster.write("s", insert=items(1))
         folders = log_folders(cluster, "s")
         cluster.stop()
         older = Snapshot(cluster, [cluster.data()])
-        cluster.start()
-        for _ in range(3 if undone_is_longer else 1):
-            answer(cluster, f"s:{cluster.write('s', insert=items(2))}")
-        cluster.stop()
+        write_at_first_and_last(*[2] * (3 if undone_is_longer else 1))
         undone = Snapshot(cluster, folders[2:])
         older.put_back()
-        cluster.start()
-        answer(cluster, f"s:{cluster.write('s', insert=items(3))}")
-        cluster.stop()
+        write_at_first_and_last(3)
         undone.put_back()
         fork = Snapshot(cluster, [cluster.data()])
         for choice, expected in ("log-2", [1, 2]), ("log-0", [1, 3]):

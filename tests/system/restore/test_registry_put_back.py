@@ -108,8 +108,8 @@ def test_the_newer_folders_lose_nothing(cluster):
 def test_a_relation_that_was_emptied_lends_neither_its_key_nor_its_held_rows_to_another(cluster):
     older = snapshot(cluster)
     apply(cluster, files("bastion", "allow", keys='keys.bastion = ["tenant"]'))
-    cluster.write("s", insert={"bastion": [["acme", "vm-0"]], "allow": [["acme", "vm-0"]]})
-    cluster.write("s", delete={"bastion": [["acme", "vm-0"]]})
+    cluster.write("s", producer="w", seq=1, insert={"bastion": [["acme", "vm-0"]], "allow": [["acme", "vm-0"]]})
+    cluster.write("s", producer="w", seq=2, delete={"bastion": [["acme", "vm-0"]]})
     cluster.write("s", producer="p", seq=1, continued=True, delete={"allow": [["acme", "vm-0"]]})
     put_back(cluster, older)
     cluster.define(files("quarantined", "deny", keys='keys.quarantined = ["name"]'))

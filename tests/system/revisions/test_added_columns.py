@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, Cluster, events
 from harness.recovery import log_folders, recover, restore
-from harness.steps import apply, await_floor, preview, read, run, status
+from harness.steps import STEADY, apply, await_floor, preview, read, run, status
 
 ADDED = [("zone", "symbol", '"none"'), ("rack", "number", "-1")]
 
@@ -63,7 +63,7 @@ def diffs(watch):
 
 
 def test_a_query_keeps_its_columns_through_two_widenings_a_restart_resharding_a_restore_and_a_recovery():
-    with Cluster(files(0), "--retention", "1s") as cluster:
+    with Cluster(files(0), "--retention", "1s", *STEADY) as cluster:
         cluster.write("s", insert={"open": [row("a")]})
         cluster.register("t", "old", OLD)
         cluster.ok("operator", "PUT", "/v1/queries/old", OLD)
@@ -107,7 +107,7 @@ def test_a_query_keeps_its_columns_through_two_widenings_a_restart_resharding_a_
 
 
 def test_a_row_that_lacks_a_column_is_the_row_with_its_default():
-    with Cluster(files(0)) as cluster:
+    with Cluster(files(0), *STEADY) as cluster:
         cluster.register("t", "old", OLD)
         rows = [row(vm) for vm in "abcd"]
         first = {"producer": "p", "seq": 1, "continued": True, "insert": {"open": rows, "keyed": rows}}
@@ -200,7 +200,7 @@ def test_an_evaluator_that_starts_before_such_a_rollback_replays_the_same_diffs(
         "s.dl": ".decl e(t: symbol, x: number)",
         "p.dl": ".decl w(t: symbol, x: number, y: number) .input e .output e, w w(t, x, 0) :- e(t, x).",
     }
-    with Cluster(narrow) as cluster:
+    with Cluster(narrow, *STEADY) as cluster:
         cluster.register("t", "q", ".decl q(x: number) .output q q(x) :- v(_, x).")
         apply(cluster, {"network.toml": narrow["network.toml"].replace("p.e", "p.w")})
         # The floor then stays within that revision.

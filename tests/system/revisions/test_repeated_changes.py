@@ -31,11 +31,11 @@ def network(cluster):
 
 
 def test_an_attempt_that_arrives_after_a_later_change_is_refused():
-    """The command has succeeded at another gateway meanwhile."""
+    """The command's next attempt has succeeded meanwhile."""
     with Cluster(FILES) as cluster:
-        relay = Relay(cluster, holds=lambda request: request.method != "GET")
+        relay = Relay(cluster, holds=lambda request: request.method != "GET" and not relay.held)
         for first, later in (["apply", cluster.folder / "bad.toml"], ["rollback"]), (["reshard", 3], ["reshard", 1]):
-            run(cluster, *first, "--url", f"{relay.url},{cluster.urls()[0]}")
+            run(cluster, *first, "--url", relay.url)
             run(cluster, *later)
             assert cluster.call("operator", *relay.held.pop())[0] == 409, first
 
