@@ -101,7 +101,8 @@ class Hosts(Cluster):
         (self.folder / f"copy-{host}").rename(self.data(host))
 
     def signal_host(self, host: int, number: signal.Signals) -> None:
-        processes.send([pid := self.ups[host].pid, *processes.children(pid)], number)
+        supervisor = self.ups[host].pid
+        processes.send([supervisor, *processes.children(supervisor)], number)
 
     @contextmanager
     def paused(self, *hosts: int) -> Iterator[None]:
