@@ -44,33 +44,32 @@ The ones whose own tables, reads and new texts do not fit beside those that have
 An independent test of the fixes showed that a preview could list a query for `memory` which the write did not end. Texts that a tenant's own views hold are free (`tenant/src/garbage.rs`).
 An evaluator has all those views, while a preview loaded only those that queries read.
 
-**The fix.** Once a query of a tenant lacks memory, the preview loads that tenant's other views and evaluates it again. To load them always would make each preview larger. A view that is in a gap is left out.
+A first fix had the preview load the other views too. But an evaluator does not wait for a view that no query reads. While such a view was late, its texts were charged, and two copies could end different queries.
+Another independent test showed that this took no fault. If one write put the same texts into a view that is read and into one that is not, the two raced: of 24 like tenants 4 had their query ended, and the preview listed all.
 
-**The cost.** Such a tenant is evaluated twice, and its preview waits for the programs of those views.
+**The fix.** Only the views that the tenant's queries read make a text free. The tenant waits for just those, so every copy and every preview has the same rows of them. The preview's second load is gone.
 
-**The tests.** The first two in `tests/system/preview/test_a_preview_frees_the_texts_of_unread_views.py` failed with 0ccb7223.
-
-## What is left
-
-An evaluator does not wait for a view that no query reads. While such a view is late, its texts are charged, so a query may end that would otherwise live, and two copies may end different ones.
-The last test in that file pauses the view's program, and is expected to fail. Only a tenant that is beyond its quota by the manual's count is affected. Neither of two fixes has been built.
+Only a sweep finds the exact charge, and none was made while the tenant seemed to fit. So a text that an own view had brought stayed free after that view had deleted it, at an evaluator but not in a preview.
+The tenant now keeps a bound on the texts that may have come to be charged since its last sweep, and sweeps before a verdict that they could change.
 
 | option | why not |
 |---|---|
 | Wait for all of a tenant's views. | A slow program would delay the queries that do not read it. |
-| Free only the texts of views that are read. | It would end queries that live today. And deleting a view's last reader would raise the need of the others, at a cut that differs between copies. |
+| Wait for an unread view if it has only the sources of those that are read. | It ends the race, but not the case of a late program. |
+| Wait only when a query is about to end. | Early verdicts and the meter cannot be undone. And a late delete would still hide a charge. |
+| Charge the texts of public rows whatever the own views have. | It ends more queries that lived, and texts that queries make would still need a rule. |
 
-An independent test showed that it takes no fault. If one write puts the same texts into a view that is read and into one that is not, the two race, and of 24 like tenants 4 had their query ended.
-The preview of that write lists all of them, as it loads unread views without the write's changes. `test_a_write_to_an_unread_view_ends_what_its_preview_lists.py` is expected to fail. These have not been built either:
+None of those was built.
 
-| option | why not |
-|---|---|
-| Give the preview those changes. | It is small, and belongs to any fix of the race. Alone it would list none of the 24, and so hide the 4 that end. |
-| Wait for an unread view if it has only the sources of those that are read. | It is the one to try next. It changes how far every tenant may advance, and a tenant's first rows in such a view would have to be waited for too. |
+**The cost.** A tenant that fitted only thanks to an unread view is now beyond its quota, as it always was by the manual's count. It keeps what it has, and a query ends when it next grows.
+The same goes once a view's last reader is deleted, fails or waits in a gap. Deleted rows of own views and rows with made texts are read once more at each cut, and a tenant that is nearly full is swept more often. That was not measured.
 
-A write that deletes such texts from the unread view ended no query of 8, and none was listed.
+**The tests.** `test_unread_views_change_no_verdict.py` and `test_a_write_to_an_unread_view_ends_what_its_preview_lists.py` in `tests/system/preview`. Five of their cases were seen to fail with 350a23fa.
+The test of a lowered quota had expected the texts of an unread view to be free. It now checks the preview against what the revision then does, with and without a reader.
 
-The rest is by reading, and none has been shown.
+## What is left
+
+These are by reading, and none has been shown.
 
 - Queries that are rebuilt together, after a gap or a skip, still share one ceiling. A shared plan runs at the place of its first member there.
 - So do rows that queries fetch of public views, which cannot be freed within a step. Their ceiling is now a quota higher.

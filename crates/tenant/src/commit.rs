@@ -93,6 +93,10 @@ impl Tenant {
     /// The same, but it also returns `None` after the query with which it has done `turn` units of work, and before a
     /// [long rebuild](Tenant::long_rebuild).
     pub fn commit_in_turns(&mut self, fuel: u64, turn: u64) -> Option<Vec<(QueryId, Outcome)>> {
+        if self.is_between_commits() {
+            self.apply_removals();
+            self.note_unread_views();
+        }
         let mut commit = self.unfinished.take().map_or_else(Commit::default, |commit| *commit);
         (commit.fuel, commit.turn_end) = (clamp_amount(fuel), self.work.saturating_add(turn));
         commit.is_fuel_limited = commit.fuel < Meter::UNLIMITED;
@@ -253,7 +257,8 @@ impl Tenant {
     }
 
     pub(crate) fn commit_views(&mut self) {
-        if self.need().size.bytes + self.abandoned_bytes as i64 > self.limit(None).size.bytes {
+        self.doubt_deleted_texts();
+        if self.most_bytes() + self.abandoned_bytes as i64 > self.limit(None).size.bytes {
             self.forget_texts_of_views();
         }
         self.views.store.commit_in_parallel(self.parallelism);

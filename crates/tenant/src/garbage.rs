@@ -1,6 +1,15 @@
 //! Says what a tenant is charged for its symbols, and frees those that nothing holds.
+//!
+//! A text is free if it is in an own view that some query reads. The other views play no part, as the tenant does not wait for
+//! them, so that their rows at a cut differ from copy to copy.
+//!
+//! Only a sweep gives the exact charge. In between, the need includes garbage, and lacks the *doubtful* texts: those that a view had
+//! brought, and that queries may have come to hold alone. So a verdict sweeps first if the two together exceed the limit.
 
-use cutwater_store::symbols::collector::bytes_only_in;
+use cutwater_store::{
+    symbols::{Symbols, collector::bytes_only_in},
+    table::Table,
+};
 
 use crate::Tenant;
 
@@ -19,6 +28,34 @@ impl Tenant {
         self.context.symbols.bytes() - self.view_symbol_bytes
     }
 
+    /// The most memory that a sweep could find it to need.
+    pub(crate) fn most_bytes(&self) -> i64 {
+        self.need().size.bytes + self.views.doubtful_bytes.min(self.view_symbol_bytes) as i64
+    }
+
+    /// Makes the texts of all its own views free, for a caller that stages the views of several queries and adds those one by one.
+    pub fn expect_readers(&mut self) {
+        self.views.are_all_read = true;
+    }
+
+    /// Begins to charge for the texts of the views that have lost their last reader. Only as a commit begins, so that the end of
+    /// one query does not end another at the same cut.
+    pub(crate) fn note_unread_views(&mut self) {
+        if std::mem::take(&mut self.has_lost_queries) {
+            let waiting = self.added.values().chain(self.moving.values()).map(|query| &query.views);
+            let read = self.slots.iter().flatten().map(|query| &query.views).chain(waiting);
+            self.views.retain_read(|view| read.clone().any(|views| views.contains(view)));
+        }
+    }
+
+    /// Caches and queries may be left alone with the texts that its own views lose in this step.
+    pub(crate) fn doubt_deleted_texts(&mut self) {
+        if self.makes_texts || self.views.caches_texts() {
+            let deleted = self.views.own_tables().map(|table| changed_text_bytes(table, -1, &self.context.symbols));
+            self.views.doubt(deleted.sum());
+        }
+    }
+
     pub(crate) fn sweep_now(&mut self) {
         self.collector.hasten();
         self.sweep();
@@ -26,21 +63,34 @@ impl Tenant {
 
     /// Frees unused symbols, if that is worth it or they might take much of the room that is left.
     pub(crate) fn sweep(&mut self) {
-        let doubtful = self.charged_symbol_bytes().saturating_sub(self.swept_bytes);
-        if doubtful > (self.room().bytes as usize).max(self.budget.bytes as usize / MIN_SWEPT_SHARE) / ROOM_SHARE {
+        let unswept = self.charged_symbol_bytes().saturating_sub(self.swept_bytes);
+        if unswept > (self.room().bytes as usize).max(self.budget.bytes as usize / MIN_SWEPT_SHARE) / ROOM_SHARE {
             self.collector.hasten();
         }
         let queries = self.slots.iter().flatten().map(|query| &query.derived);
-        let tables = queries.clone().flat_map(|derived| &derived.store.tables).chain(self.views.tables());
+        let derived = queries.clone().flat_map(|derived| &derived.store.tables);
+        let tables = derived.clone().chain(self.views.tables());
         let constants = queries.clone().flat_map(|derived| &derived.code.symbols);
         let held = constants.clone().chain(queries.flat_map(|derived| derived.store.summary_symbols()));
         let held = held.chain(self.views.store.summary_symbols());
         let table_bytes = (self.queries_size + self.views_size).bytes as usize;
         let before = self.collector.sweeps;
-        self.collector.sweep(&mut self.context.symbols, table_bytes, tables.clone(), held);
+        self.collector.sweep(&mut self.context.symbols, table_bytes, tables, held);
         if self.collector.sweeps > before {
-            self.swept_bytes = bytes_only_in((tables, constants), self.views.own_tables(), &self.context.symbols);
+            let needed = derived.chain(self.views.read_tables());
+            self.swept_bytes = bytes_only_in((needed, constants), self.views.own_tables(), &self.context.symbols);
             self.view_symbol_bytes = self.context.symbols.bytes() - self.swept_bytes;
+            self.views.doubtful_bytes = 0;
         }
     }
+}
+
+/// At least the memory of the texts in the rows that a table gains (1) or loses (-1) in this step.
+pub(crate) fn changed_text_bytes(table: &Table, change: i64, symbols: &Symbols) -> usize {
+    let offsets = table.symbol_offsets();
+    if offsets.is_empty() {
+        return 0;
+    }
+    let rows = table.changed(change);
+    rows.iter().flat_map(|&row| table.key(row, &offsets)).map(|word| Symbols::bytes_of(symbols.text(word).len())).sum()
 }

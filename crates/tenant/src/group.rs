@@ -118,6 +118,11 @@ impl Group {
         }
     }
 
+    /// The tables into which that has staged them.
+    pub fn tables_of_constants<'a>(&self, store: &'a Store) -> impl Iterator<Item = &'a Table> {
+        self.parameters.iter().map(|parameters| &store.tables[parameters.relation.0])
+    }
+
     /// What its members would need alone, beyond what it needs. Its code and its empty tables take `fixed_bytes`.
     pub fn surcharge(&self, store: &Store, fixed_bytes: usize) -> Size {
         let (own, others) = (self.is_tagged.len(), self.members.len().saturating_sub(1) as i64);

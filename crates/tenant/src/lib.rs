@@ -142,6 +142,10 @@ pub struct Tenant {
     /// The commit that ran out of fuel, or whose turn has ended.
     unfinished: Option<Box<Commit>>,
     collector: SymbolCollector,
+    /// Whether any of its queries has ever made texts.
+    makes_texts: bool,
+    /// Whether any has left its slot, or has ended without one, since the last commit began.
+    has_lost_queries: bool,
     /// The memory of the symbols that its own views have brought, which count against nothing, like their rows. Nor
     /// do those that only the garbage of a heap holds.
     view_symbol_bytes: usize,
@@ -259,6 +263,7 @@ impl Tenant {
     pub fn add(&mut self, query: QueryId, rules: impl Into<Rules>, views: &[usize]) {
         self.assert_finished();
         self.remove(query);
+        views.iter().for_each(|&view| self.views.note_read(view));
         let last = self.added.last_key_value().map(|(_, last)| &last.views).filter(|last| ***last == *views);
         let (rules, views) = (rules.into(), last.cloned().unwrap_or_else(|| views.into()));
         self.added.insert(
@@ -274,8 +279,8 @@ impl Tenant {
 
     /// Removes a query, if there is one, with the next commit or the rest of an unfinished one.
     pub fn remove(&mut self, query: QueryId) {
-        self.added.remove(&query);
-        self.moving.remove(&query);
+        self.has_lost_queries |= self.added.remove(&query).is_some();
+        self.has_lost_queries |= self.moving.remove(&query).is_some();
         self.last_answers.remove(&query);
         self.suspended.remove(&query);
         if self.slot_of.contains_key(&query) {
@@ -358,7 +363,7 @@ impl Tenant {
         self.views.release(query.refs);
         self.queries_size = self.queries_size - query.size;
         self.answer_bytes -= query.answer_bytes;
-        self.swept_bytes = 0;
+        (self.swept_bytes, self.has_lost_queries) = (0, true);
         self.measure_views();
     }
 

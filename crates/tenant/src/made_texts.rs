@@ -66,15 +66,14 @@ impl MadeTexts {
 }
 
 impl Tenant {
-    /// Leaves out the texts that are in views, as no query has made those. Until the views are committed, that includes their old rows.
+    /// Leaves out the texts that are in the views that are read, as no query has made those. Until the views are committed, that includes their old rows.
     pub(crate) fn forget_texts_of_views(&mut self) {
         if self.made_texts.is_empty() {
             return;
         }
         let mut made = HashSet::from_iter(self.made_texts.0.values().flat_map(HashMap::keys).copied());
         self.views
-            .tables()
-            .iter()
+            .read_tables()
             .flat_map(words)
             .for_each(|word| _ = made.remove(&Text::of(word, &self.context.symbols)));
         self.made_texts.0.values_mut().for_each(|counts| counts.retain(|text, _| made.contains(text)));

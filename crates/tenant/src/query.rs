@@ -110,6 +110,8 @@ impl Registration {
 pub(crate) struct Query {
     /// A group has that of its first member.
     pub id: QueryId,
+    /// The view of each input.
+    pub views: Arc<[usize]>,
     pub shape: Option<ShapeKey>,
     /// Those of one that has a shape.
     pub literals: Option<Literals>,
@@ -168,6 +170,7 @@ impl Query {
         });
         Ok(Query {
             id,
+            views: of_inputs.clone(),
             shape: registration.shape(),
             literals: rules.instance().map(|instance| instance.literals.clone()),
             is_moving: rebuild.is_some_and(|rebuild| rebuild.rewinds),

@@ -6,11 +6,12 @@ use cutwater_engine::{
     budget::{Limit, Meter, Metered, OverBudget},
     eval::{Run, join::Scratch, store::Uncounted},
 };
-use cutwater_store::table::OLD;
+use cutwater_store::{symbols::Symbols, table::OLD};
 
 use crate::{
     Outcome, Tenant, clamp_amount,
     commit::{Commit, Interrupted},
+    garbage::changed_text_bytes,
     query::{Query, Registration},
     read_set::QuerySlot,
     rebuild::{Basis, Rebuild},
@@ -68,7 +69,12 @@ impl Tenant {
             commit.growths.push(Growth { query: id, need: self.need() - before, freed: 0 });
         }
         Ok(match compiled? {
-            Ok(query) => Started::In(self.insert_query(query)),
+            Ok(query) => {
+                let constants = query.derived.code.symbols.iter().map(|&word| self.context.symbols.text(word));
+                self.views.doubt(constants.map(|text| Symbols::bytes_of(text.len())).sum());
+                self.makes_texts |= query.derived.makes_symbols();
+                Started::In(self.insert_query(query))
+            }
             Err(_) if is_group => {
                 self.stop_grouping(commit);
                 Started::Again
@@ -82,6 +88,7 @@ impl Tenant {
     }
 
     fn fail(&mut self, id: QueryId, reason: OverBudget, commit: &mut Commit) {
+        self.has_lost_queries = true;
         // It may have made this step in a group already.
         if self.last_answers.remove(&id).is_some() {
             commit.outcomes.retain(|(of, outcome)| *of != id || matches!(outcome, Outcome::Failed(_)));
@@ -242,6 +249,8 @@ impl Tenant {
         let rewinds = query.rebuild.is_some_and(|rebuild| rebuild.rewinds);
         if let Some(group) = &query.group {
             group.stage(query.uncounted == Uncounted::All, &mut query.derived.store, &mut self.context.symbols);
+            let constants = group.tables_of_constants(&query.derived.store);
+            self.views.doubt(constants.map(|table| changed_text_bytes(table, 1, &self.context.symbols)).sum());
         }
         QueryRecorder { views: &mut self.views, reads: &mut self.reads, slot }.lend(hits, |reader| {
             let (context, scratch) = (&mut self.context, &mut commit.scratch);
@@ -265,6 +274,10 @@ impl Tenant {
 
         for table in query.tables_of_made_texts().filter(|_| !rewinds) {
             self.made_texts.note(query.id, table, table.changes(), &self.context.symbols);
+        }
+        if query.derived.makes_symbols() {
+            let made = query.derived.store.tables.iter().map(|it| changed_text_bytes(it, 1, &self.context.symbols));
+            self.views.doubt(made.sum());
         }
         let (mut diffs, growth) = query.finish(room, &self.context.symbols, meter)?;
         self.answer_bytes += growth;

@@ -45,7 +45,7 @@ impl Tenant {
     /// version with more needs a commit, whichever keys it changes.
     pub fn affordable_sizes(&self) -> Vec<(usize, usize)> {
         let row_bytes = || self.views.charged_caches().map(|(_, cache)| cache.index_bytes() as i64).sum();
-        let spare_rows = || (clamp_amount(self.budget.bytes) - self.need().size.bytes).div_euclid(row_bytes());
+        let spare_rows = || (clamp_amount(self.budget.bytes) - self.most_bytes()).div_euclid(row_bytes());
         let size = |cache: &PublicCache| cache.size.saturating_add_signed(spare_rows() as isize);
         self.views.charged_caches().map(|(view, cache)| (view, size(cache))).collect()
     }

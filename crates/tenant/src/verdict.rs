@@ -125,11 +125,10 @@ impl Tenant {
     /// Whether the verdict might end a query.
     pub(crate) fn is_beyond(&mut self, basis: Option<Basis>) -> bool {
         let limit = self.limit(basis);
-        let mut excess = self.need() - limit;
-        if excess.size.bytes > 0 {
+        if self.most_bytes() > limit.size.bytes {
             self.sweep_now();
-            excess = self.need() - limit;
         }
+        let excess = self.need() - limit;
         excess.size.rows.max(excess.size.bytes).max(excess.answers) > 0
     }
 
@@ -172,7 +171,8 @@ impl Tenant {
         self.views.forget_changed();
         self.reads.forget_left();
         // Beyond the budget it may keep what it needs now, which must not include garbage.
-        if !self.made_texts.is_empty() && self.need().size.bytes > clamp_amount(self.budget.bytes) {
+        let is_inexact = !self.made_texts.is_empty() || self.views.doubtful_bytes.min(self.view_symbol_bytes) > 0;
+        if is_inexact && self.most_bytes() > clamp_amount(self.budget.bytes) {
             self.sweep_now();
         }
         (self.grown_views, self.freed, self.made_texts) = Default::default();
@@ -202,7 +202,7 @@ impl Tenant {
         (commit, shared): (&Commit, &OnceCell<Vec<Growth>>),
         before: Option<(&Footprints, &OnceCell<Footprints>)>,
     ) -> Option<(Vec<QueryId>, Limit, Measure)> {
-        if self.need().size.bytes > limit.size.bytes {
+        if self.most_bytes() > limit.size.bytes {
             self.sweep_now();
         }
         let excess = self.need() - limit;

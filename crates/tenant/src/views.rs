@@ -110,6 +110,11 @@ pub(crate) struct Views {
     surcharges: BTreeMap<TableId, usize>,
     /// All the memory that the tenant may have.
     pub budget: usize,
+    /// The numbers of the views that queries read, and whether all count as such.
+    read: Vec<usize>,
+    pub are_all_read: bool,
+    /// At least the memory of the texts that are doubtful, as `garbage` tells.
+    pub doubtful_bytes: usize,
     /// How many rows have ever been fetched.
     pub fetched_rows: usize,
     /// By how many bytes the summaries that were made within this step have grown in it.
@@ -224,10 +229,47 @@ impl Views {
         self.numbers.binary_search_by_key(&view, |&(view, _)| view).ok().map(|at| self.numbers[at].1)
     }
 
-    /// The tables of the views that are the tenant's own.
+    /// The tables of the views that are the tenant's own, and that queries read.
     pub fn own_tables(&self) -> impl Iterator<Item = &Table> {
-        let own = self.numbers.iter().filter(|(view, _)| !self.is_shared(*view));
+        let own = self.numbers.iter().filter(|&&(view, _)| !self.is_shared(view) && !self.is_unread(view));
         own.map(|&(_, table)| &self.store.tables[table as usize])
+    }
+
+    /// Those, the caches and the summaries.
+    pub fn read_tables(&self) -> impl Iterator<Item = &Table> {
+        let is_unread = |id| self.numbers.iter().any(|&(view, table)| table == id && self.is_unread(view));
+        (0..).zip(self.tables()).filter(move |&(id, _)| !is_unread(id)).map(|(_, table)| table)
+    }
+
+    /// Whether a view is the tenant's own, and no query reads it.
+    fn is_unread(&self, view: usize) -> bool {
+        !self.are_all_read && !self.is_shared(view) && !self.read.contains(&view)
+    }
+
+    /// A query is to read a view.
+    pub fn note_read(&mut self, view: usize) {
+        if !self.read.contains(&view) {
+            reserve(&mut self.read, 1);
+            self.read.push(view);
+        }
+    }
+
+    /// Keeps those of the views that are still read. Any text may have come from the others.
+    pub fn retain_read(&mut self, is_read: impl Fn(&usize) -> bool) {
+        let unread = Vec::from_iter(self.read.extract_if(.., |view| !is_read(view)));
+        if unread.into_iter().any(|view| self.own_table(view).is_some()) {
+            self.doubt(usize::MAX);
+        }
+    }
+
+    pub fn doubt(&mut self, bytes: usize) {
+        self.doubtful_bytes = self.doubtful_bytes.saturating_add(bytes);
+    }
+
+    /// Whether any cache holds a text.
+    pub fn caches_texts(&self) -> bool {
+        let mut tables = self.caches.values().filter_map(|cache| Some(&self.store.tables[cache.table? as usize]));
+        tables.any(|table| table.held() > 0 && table.kinds().contains(&Type::Symbol))
     }
 
     /// The table of a view, if that is the tenant's own and has had any rows.
@@ -251,6 +293,9 @@ impl Views {
 
     /// Stages the changes of a cache up to a version of its view. Only between steps.
     pub fn advance(&mut self, view: usize, (version, update): (u64, Update), symbols: &mut Symbols) {
+        if let Some(table) = self.caches[&view].table {
+            self.doubt(most_text_bytes(&self.store.tables[table as usize], &update.gained));
+        }
         let cache = self.caches.get_mut(&view).expect("a shared view");
         let changes = cache.advance(version, update);
         if let Some(table) = cache.table.filter(|_| changes.iter().any(|changes| !changes.is_empty())) {
@@ -303,10 +348,12 @@ impl Views {
         cache.fetched.extend(hashes);
         for rows in public.find(cache.version, &columns, hashes) {
             meter.spend(rows.iter().map(|row| COUNT_WORK + row.len() / BYTES_PER_WORK).sum())?;
+            let text_bytes = most_text_bytes(&store.tables[table as usize], &rows);
             let (before, changes) = (cache.bytes() + symbols.bytes(), cache.insert(rows));
             if changes.is_empty() {
                 continue;
             }
+            self.doubtful_bytes = self.doubtful_bytes.saturating_add(text_bytes);
             let mut rows = Vec::new();
             codec::load(&mut store.tables[table as usize], &[changes], symbols, |ids| rows.extend_from_slice(ids));
             self.fetched_rows += rows.len();
@@ -471,6 +518,14 @@ impl Catalog for QueryCatalog<'_> {
 
     fn path(&mut self, table: TableId, offsets: &[u32], meter: &mut Meter) -> Metered<PathId> {
         self.views.acquire_path(table, offsets, Purpose::Read, self.refs, meter)
+    }
+}
+
+/// At least the memory of the texts in some rows for a table.
+fn most_text_bytes<'a>(table: &Table, rows: impl IntoIterator<Item = &'a SharedRow>) -> usize {
+    match table.symbol_offsets().len() {
+        0 => 0,
+        texts => rows.into_iter().map(|row| row.len() + texts * Symbols::bytes_of(0)).sum(),
     }
 }
 

@@ -14,7 +14,7 @@ FILES = {
 
 
 @pytest.mark.parametrize(
-    "case", [pytest.param("trigger", marks=pytest.mark.known_issue(291, match="the previews listed")), "control"]
+    "case", [pytest.param("trigger", marks=pytest.mark.bug(291)), "control"]
 )
 @pytest.mark.slow
 def test_a_write_to_an_unread_view_ends_the_queries_that_its_preview_lists(case):

@@ -8,8 +8,6 @@
 //! others leave them. No evaluator runs them meanwhile, so none ends a runaway among them, and a rebuild may take thousands of quotas of
 //! work. A preview spends far less. The query with which that runs out is *undecided*, and so are those that come back after it.
 //! If they do not all fit, `culprits` finds which an evaluator would end.
-//!
-//! The texts in a tenant's own views cost no memory, even if no query reads those. They are loaded only once memory is found to lack.
 
 mod culprits;
 
@@ -23,7 +21,7 @@ use cutwater_protocol::{
 };
 use cutwater_rows::{Changes, Tally};
 use cutwater_tenant::{Basis, Outcome, Tenant, Usage};
-use cutwater_topology::{Audience, Catalog, Network, Shard, ViewId};
+use cutwater_topology::{Catalog, Network, Shard, ViewId};
 
 use super::{
     answers::{AFTER, BEFORE, Shares, Views, is_lowered, views_of},
@@ -33,7 +31,7 @@ use super::{
 };
 use crate::{
     scope::{budget, budget_of},
-    task::{Cluster, Wanted},
+    task::Cluster,
 };
 
 /// A load first asks the registry after a quota of work, or after this much if that is more.
@@ -66,8 +64,6 @@ pub(super) struct TenantPreview<'a> {
     /// Those that are not known to have ended. An evaluator takes them by their ids, which decides the one that is ended for a quota.
     queries: BTreeMap<QueryId, &'a RegisteredQuery>,
     read: BTreeSet<ViewId>,
-    /// Its rows of its other views, if they have been loaded.
-    unread: Option<Vec<(ViewId, Changes)>>,
     /// The highest quotas that it has had.
     highest: Budget,
 }
@@ -84,15 +80,12 @@ impl<'a> TenantPreview<'a> {
         let present = cluster.network.quotas.of(name);
         let highest = budget_of(catalog.former_quotas().map_or(present, |former| former.of(name).max(present)));
         let queries = queries.iter().map(|&query| (query.known.id, query)).collect();
-        TenantPreview { cluster, catalog, next, views, name, queries, read, unread: None, highest }
+        TenantPreview { cluster, catalog, next, views, name, queries, read, highest }
     }
 
     /// Adds the outcomes of queries that do not wait.
     pub async fn step(mut self, waiting: &Waiting, findings: &mut Findings) {
-        let (mut outcomes, mut usage) = self.load_and_step(waiting, findings).await;
-        if self.load_unread_views(&outcomes).await {
-            (outcomes, usage) = self.load_and_step(waiting, findings).await;
-        }
+        let (outcomes, usage) = self.load_and_step(waiting, findings).await;
         let (ends_any, quota) = (outcomes.iter().any(has_failed), budget(self.next, self.name));
         self.live(outcomes).for_each(|(query, outcome)| findings.add(query, outcome));
         // A tenant may keep what it has beyond its quota. But a standby copy may hear of those ends before it comes to their cut,
@@ -123,26 +116,6 @@ impl<'a> TenantPreview<'a> {
         (outcomes, tenant.usage())
     }
 
-    /// Loads the views that no query reads, if some query has lacked memory without them. Returns whether that has brought rows.
-    async fn load_unread_views(&mut self, outcomes: &[(QueryId, Outcome)]) -> bool {
-        let lacks_memory = outcomes.iter().any(|it| matches!(it.1, Outcome::Failed(OverBudget::Bytes(_))));
-        // The operator's evaluator has only the views that are read.
-        if !lacks_memory || self.unread.is_some() || self.name == Shard::OPERATOR {
-            return false;
-        }
-        let (network, mut unread) = (&self.cluster.network, Vec::new());
-        for (&id, view) in Vec::from_iter(network.views.iter().filter(|(id, _)| !self.read.contains(id))) {
-            let Audience::Tenant { column } = view.audience else { continue };
-            let wanted =
-                Vec::from_iter(view.from.iter().map(|&output| Wanted { output, having: Some((column, self.name)) }));
-            // It may be in a gap, which is nothing to the queries.
-            let loaded = self.cluster.load_at(wanted, self.cluster.at.cut).await.unwrap_or_default();
-            unread.extend(loaded.iter().map(|(it, rows)| (id, network.fit(it.output, view.columns.len(), rows))));
-        }
-        unread.retain(|(_, rows)| !rows.is_empty());
-        !self.unread.insert(unread).is_empty()
-    }
-
     /// Finds the last answers of queries that wait, from the rows before their gap.
     pub fn recall(self, waiting: &mut Waiting, findings: &mut Findings) {
         let mut tenant = self.engine(self.highest);
@@ -160,6 +133,7 @@ impl<'a> TenantPreview<'a> {
         findings: &mut Findings,
     ) -> Vec<(QueryId, Outcome)> {
         let (end, mut failures) = (tenant.usage().work.saturating_add(self.waiting_work()), Vec::new());
+        tenant.expect_readers();
         for (place, &id) in queries.iter().enumerate() {
             let mut outcomes = None;
             if !findings.is_undecided(id) {
@@ -202,10 +176,6 @@ impl<'a> TenantPreview<'a> {
         let mut tenant = self.load_others(waiting).await;
         let resuming = Vec::from_iter(self.queries.keys().copied().filter(|id| waiting.answers.contains_key(id)));
         let mut outcomes = self.rebuild_waiting(&mut tenant, &resuming, findings);
-        if self.load_unread_views(&outcomes).await {
-            drop(tenant);
-            return Box::pin(self.resume(waiting, findings)).await;
-        }
         let is_decided = !resuming.iter().any(|&id| findings.is_undecided(id));
         let mut guess = outcomes.iter().find(|it| lacks_room(it) && is_decided).map(|(id, _)| self.queries[id]);
         if guess.is_some()
@@ -248,6 +218,7 @@ impl<'a> TenantPreview<'a> {
             work: if after.work < before.work { after.work } else { u64::MAX },
         };
         let mut tenant = self.engine(only_lowered);
+        tenant.expect_readers();
         self.stage(&mut tenant, AFTER, &[&self.views.rows, &self.views.differences]);
         let mut outcomes = Vec::new();
         for (id, query) in self.queries.clone().into_iter().filter(|&(id, _)| !findings.is_listed(id)) {
@@ -256,10 +227,6 @@ impl<'a> TenantPreview<'a> {
             tenant.set_budget(Budget { work: only_lowered.work.saturating_mul(cuts), ..only_lowered });
             self.start(&mut tenant, id, None);
             outcomes.extend(self.commit(&mut tenant, u64::MAX).await);
-        }
-        drop(tenant);
-        if self.load_unread_views(&outcomes).await {
-            return Box::pin(self.add_beyond_lowered_quotas(view_rows, findings)).await;
         }
         self.live(outcomes).for_each(|(query, outcome)| findings.add_risk(query, outcome));
     }
@@ -277,7 +244,6 @@ impl<'a> TenantPreview<'a> {
         let mut tenant = Tenant::with_parallelism(budget, one_thread());
         let public = self.views.public.iter().filter(|(id, _)| self.read.contains(id));
         public.for_each(|(id, rows)| tenant.share(id.0, rows));
-        self.unread.iter().flatten().for_each(|(id, rows)| tenant.change(id.0, rows));
         tenant
     }
 

@@ -1,10 +1,10 @@
-"""Texts in a tenant's own views cost no `memory`, in a preview as at a write, even if no query reads those views."""
+"""A view that no query reads plays no part in a verdict on `memory`, in a preview as at a write."""
 
 import signal
 
 import pytest
 from harness import Cluster
-from harness.steps import ended, preview, read
+from harness.steps import ended, preview, read, run
 
 FILES = {
     "s.dl": ".decl mine(t: symbol, s: symbol)\n.decl all(s: symbol)",
@@ -15,6 +15,7 @@ quotas.default.memory = "1MiB"
 """,
 }
 TEXTS = ["x" * 500 + str(n) for n in range(3000)]
+READER = '.decl r(n: number) .output r r(1) :- mine(_, "none").'
 
 
 @pytest.mark.parametrize(
@@ -22,7 +23,7 @@ TEXTS = ["x" * 500 + str(n) for n in range(3000)]
     [pytest.param(True, marks=pytest.mark.bug(291)), False],
     ids=["trigger", "control"],
 )
-def test_a_preview_frees_the_texts_of_unread_views(trigger):
+def test_a_preview_counts_the_texts_of_unread_views_as_a_write_does(trigger):
     with Cluster(FILES) as cluster:
         cluster.register("t", "q", ".decl q(n: number) .output q q(strlen(s)) :- all(s).")
         if not trigger:
@@ -36,17 +37,40 @@ def test_a_preview_frees_the_texts_of_unread_views(trigger):
         assert found == listed, f"the preview listed {listed}, and the write ended {found}"
 
 
-@pytest.mark.bug(291)
-def test_so_does_the_preview_of_a_lower_quota():
+@pytest.mark.parametrize("is_read", [pytest.param(False, marks=pytest.mark.bug(291)), True])
+def test_so_does_the_preview_of_a_lower_quota(is_read):
     with Cluster(FILES | {"network.toml": FILES["network.toml"].replace("1MiB", "64MiB")}) as cluster:
         cluster.register("t", "q", ".decl q(n: number) .output q q(strlen(s)) :- all(s).")
+        if is_read:
+            cluster.register("t", "r", READER)
         rows = {"mine": [["t", s] for s in TEXTS], "all": [[s] for s in TEXTS]}
         assert not ended(cluster, cluster.write("s", insert=rows), "q")
-        assert not preview(cluster, FILES).get("broken")
+        listed = [it["query"] for it in preview(cluster, FILES).get("broken", [])]
+        assert listed == ([] if is_read else ["q"])
+        run(cluster, "apply", cluster.folder / "network.toml", "--break-queries")
+        assert ended(cluster, cluster.write("s", insert={"all": [["more"]]}), "q") == listed
+
+
+@pytest.mark.bug(291)
+@pytest.mark.parametrize("lost", ["reader", "rows"])
+def test_texts_that_cease_to_be_free_end_a_query_once_it_grows(lost):
+    with Cluster(FILES) as cluster:
+        cluster.register("t", "q", ".decl q(n: number) .output q q(strlen(s)) :- all(s).")
+        cluster.register("t", "r", READER)
+        mine = {"mine": [["t", s] for s in TEXTS]}
+        assert not ended(cluster, cluster.write("s", insert=mine | {"all": [[s] for s in TEXTS]}), "q")
+        if lost == "reader":
+            cluster.ok("tenant:t", "DELETE", "/v1/queries/r")
+        else:
+            cluster.write("s", delete=mine)
+        assert not ended(cluster, cluster.write("s", insert={"mine": [["t", "other"]]}), "q")
+        write = {"insert": {"all": [["more"]]}}
+        listed = [it["query"] for it in cluster.ok("operator", "POST", "/v1/ask", {"suppose": {"s": write}})["broken"]]
+        assert ended(cluster, cluster.write("s", **write), "q") == listed == ["q"]
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(291, match="the write ended")
+@pytest.mark.bug(291)
 def test_the_verdict_is_the_same_while_an_unread_view_is_late():
     """Writes are refused once the program has lagged for some seconds, so this depends on the load."""
     network = (
