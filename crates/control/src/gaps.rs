@@ -392,6 +392,9 @@ impl Verdict {
 fn notice(program: ProgramId, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) -> GapNotice {
     let elsewhere = cuts.failed_tenants.values().filter(|_| catalog.span(program).is_staged).flat_map(BTreeMap::keys);
     let own = cuts.tenants_of(program).map(|(tenant, it)| (tenant.clone(), it.attempt));
+    let layout = &catalog.layout;
+    let workers =
+        layout.copies(Publisher::Program(program)).into_iter().map(|it| layout.node(it).kind.partition().index);
     GapNotice {
         epoch,
         cut: cuts.cut,
@@ -399,7 +402,7 @@ fn notice(program: ProgramId, epoch: Epoch, cuts: &Cuts, catalog: &Catalog) -> G
         gaps: cuts.stream_gaps(program),
         attempts: elsewhere.map(|tenant| (tenant.clone(), Attempt::default())).chain(own).collect(),
         delay: None,
-        permits: cuts.permits.get(&program).cloned().unwrap_or_default(),
+        permits: workers.filter_map(|worker| Some((worker, cuts.permit(program, worker)?))).collect(),
         lineage: cuts.lineage.clone(),
     }
 }

@@ -91,15 +91,24 @@ pub(crate) struct OwnGaps {
     notice: Option<GapNotice>,
     /// The link on which that came, while it is open.
     link: Option<Link>,
-    /// The cut of the first notice of that epoch.
-    first_cut: Option<(Epoch, Cut)>,
+    /// What the first notice of that epoch has said.
+    first: Option<FirstNotice>,
     /// The latest cut at which another copy has stopped for a tenant. Everybody waits until this one has come there.
     awaited: Option<(Epoch, Cut)>,
 }
 
+/// How far the evaluations that ran before a notice can have come.
+#[derive(Clone, Copy)]
+struct FirstNotice {
+    epoch: Epoch,
+    cut: Cut,
+    /// They have served no heavy cut after this one.
+    last_permitted: Cut,
+}
+
 impl OwnGaps {
     /// A deposed leader's notice may come late. But after a restore, which closes every link, cuts do go back.
-    pub(crate) fn handle(&mut self, link: Link, event: Event) -> Result<(), Fatal> {
+    pub(crate) fn handle(&mut self, link: Link, event: Event, worker: u32) -> Result<(), Fatal> {
         let Event::Received(message) = event else {
             self.link.take_if(|known| *known == link);
             return Ok(());
@@ -107,8 +116,10 @@ impl OwnGaps {
         let notice: GapNotice = decode(&message)?;
         let is_late = self.notice.as_ref().is_some_and(|known| (notice.epoch, notice.cut) < (known.epoch, known.cut));
         if !(is_late && self.link.is_some()) {
-            self.first_cut =
-                Some((notice.epoch, self.first_cut(notice.epoch).map_or(notice.cut, |first| first.min(notice.cut))));
+            if self.first_cut(notice.epoch).is_none_or(|first| notice.cut < first) {
+                let last_permitted = notice.permits.get(&worker).copied().unwrap_or(notice.floor);
+                self.first = Some(FirstNotice { epoch: notice.epoch, cut: notice.cut, last_permitted });
+            }
             self.awaited = notice.delay.as_ref().map(|it| (it.epoch, it.cut)).or(self.awaited);
             (self.notice, self.link) = (Some(notice), Some(link));
         }
@@ -134,7 +145,12 @@ impl OwnGaps {
 
     /// The latest cut when they were first told. Nothing that ran before then can have published a later one.
     pub(crate) fn first_cut(&self, epoch: Epoch) -> Option<Cut> {
-        self.first_cut.filter(|&(of, _)| of == epoch).map(|(_, cut)| cut)
+        self.first.filter(|first| first.epoch == epoch).map(|first| first.cut)
+    }
+
+    /// The last cut that anything which ran before then can have published if it is heavy.
+    pub(crate) fn last_permitted(&self, epoch: Epoch) -> Option<Cut> {
+        self.first.filter(|first| first.epoch == epoch).map(|first| first.last_permitted)
     }
 
     /// The cut up to which gaps have been forgotten.
@@ -410,7 +426,7 @@ impl ProgramNode {
         // As in `start_again`. But the cuts that it has not written are still new, as no earlier evaluation of its own has.
         if matches!(self.state, State::Failed { .. }) {
             self.reporter.reconnect(io);
-            self.own_gaps = OwnGaps { first_cut: self.own_gaps.first_cut, ..OwnGaps::default() };
+            self.own_gaps = OwnGaps { first: self.own_gaps.first, ..OwnGaps::default() };
         }
         self.load(io, start, resumes_at);
         self.absences = Absences::without(without, &guess);

@@ -115,6 +115,8 @@ struct Setup {
     scopes: Scopes,
     /// How much of a step one tenant may take, unless it would help nobody to leave one out.
     turn: Option<Arc<Turn>>,
+    /// The work of a turn, even so. A later process may have turns, and relies on this one's permits.
+    turn_work: u64,
     kind: NodeKind,
     program: Program,
     share: Share,
@@ -188,6 +190,7 @@ impl ProgramNode {
         let setup = Setup {
             scopes: Scopes::new(&catalog, &inputs, |selection| program.tenant_column(selection.label)),
             turn,
+            turn_work: network.limits.tenant_turn_work,
             inputs,
             kind,
             program,
@@ -521,7 +524,7 @@ impl Role for ProgramNode {
             (Service::Relay, true) => _ = self.inlet.on_relay_event(io, &self.relays.handle(link, event)?)?,
             (Service::Report, true) => {
                 self.reporter.handle(link, &event);
-                self.own_gaps.handle(link, event)?;
+                self.own_gaps.handle(link, event, self.setup.kind.partition().index)?;
                 // A worker may have been well past the cut at which another has failed.
                 if self.setup.kind.partition() == Partition::WHOLE {
                     self.own_gaps.check(self.outlet.stream_mut(self.publisher))?;

@@ -88,7 +88,8 @@ impl ProgramNode {
             return None;
         }
         let Some(written) = self.cut else { return self.inlet.released().is_none().then_some(self.last_cut()) };
-        let bounds = self.replays_through().filter(|&last| written < last).into_iter().chain(self.closing_round());
+        let replays = [self.permitted_through(), self.replays_through()].into_iter().flatten();
+        let bounds = replays.filter(|&last| written < last).chain(self.closing_round());
         Some(bounds.fold(self.last_cut(), Cut::min))
     }
 

@@ -4,6 +4,7 @@
 //! *heavy* ones are logged: those that take half the work of a tenant's turn, or add half the program's memory. The entry is a *permit*.
 //!
 //! So if one copy has taken a whole turn or added the whole memory, and there is no permit, no other has finished that cut.
+//! Nor has an earlier process. So tenants have turns in a replay too, once that is past the last permit.
 
 use cutwater_engine::Cause;
 use cutwater_protocol::{Cut, Epoch};
@@ -17,11 +18,23 @@ impl ProgramNode {
     /// The heavy cut that it has evaluated, and has no permit to finish.
     pub(crate) fn awaited_permit(&self) -> Option<(Epoch, Cut)> {
         let ((cut, cost), epoch) = self.runner.next_end().zip(self.inlet.epoch())?;
-        let is_heavy = self.setup.turn.as_ref().is_some_and(|turn| cost.longest_turn > turn.work / HEAVY_SHARE)
+        let is_heavy = cost.longest_turn > self.setup.turn_work / HEAVY_SHARE
             || cost.growth > self.setup.limits(Standing::New).memory / HEAVY_SHARE
             || self.return_load() == Some(cut);
         let permit = || self.own_gaps.notice()?.permits.get(&self.setup.kind.partition().index).copied();
         (is_heavy && cut > self.floor() && Some(cut) > permit() && !self.is_kept(cut)).then_some((epoch, cut))
+    }
+
+    /// The last cut that an earlier evaluation may have published, however long a tenant has taken in it.
+    pub(crate) fn permitted_through(&self) -> Option<Cut> {
+        let epoch = self.inlet.epoch().filter(|_| self.setup.turn.is_some() && !self.span.is_staged)?;
+        let published = self.published.filter(|&(of, _)| of == epoch).map_or(Cut(0), |(_, cut)| cut);
+        Some(self.own_gaps.last_permitted(epoch)?.max(published))
+    }
+
+    /// Whether nobody has served the cut after this one, if a tenant takes a whole turn in it.
+    pub(crate) fn is_unpermitted_after(&self, written: Cut) -> bool {
+        self.permitted_through().is_some_and(|last| written >= last) && self.is_heavy(written.next(), &Cause::Delay)
     }
 
     /// Whether a failure shows that every copy needs a permit for its cut. That of a load says nothing of another copy's step.

@@ -21,6 +21,9 @@ use crate::{
     returns::Return,
 };
 
+/// A turn has so many times its work in a replay. That widens the margin of the permits, as the cut may have been served without one.
+const REPLAY_TURNS: u64 = 2;
+
 /// Who is absent from the cuts that one evaluator has been given.
 #[derive(Default)]
 pub(crate) struct Absences {
@@ -170,13 +173,15 @@ impl ProgramNode {
     /// How much of its next step one tenant may take. It is more at the cut of its return.
     pub(crate) fn turn(&self, standing: Standing) -> Option<Arc<Turn>> {
         let (usual, attempts) = (self.setup.turn.as_ref()?, &self.own_gaps.notice()?.attempts);
-        let longer = |tenant: &Arc<str>| (tenant.clone(), usual.work.saturating_add(self.extra_work(tenant)));
+        let written = self.cut.or(self.return_load().map(Cut::previous));
+        let is_new = standing == Standing::New || self.turns_after.is_some_and(|after| written >= Some(after));
+        let is_unpermitted = !is_new && written.is_some_and(|written| self.is_unpermitted_after(written));
+        let work = usual.work.saturating_mul(if is_unpermitted { REPLAY_TURNS } else { 1 });
+        let longer = |tenant: &Arc<str>| (tenant.clone(), work.saturating_add(self.extra_work(tenant)));
         let turn = |work_of, work| Some(Arc::new(Turn { time: usual.time, work_of, work }));
         let returning = self.absences.returning.as_ref().map(|it| it.tenants.iter().map(longer).collect());
-        let written = self.cut.or(self.return_load().map(Cut::previous));
-        let was_new = self.turns_after.is_some_and(|after| written >= Some(after));
-        // A replay's cuts may have been served. A return has a turn even so, as that only makes a load of its step.
-        if standing == Standing::Finished || standing != Standing::New && !was_new {
+        // A replay's other cuts may have been served. A return has a turn even so, as that only makes a load of its step.
+        if standing == Standing::Finished || !is_new && !is_unpermitted {
             return turn(returning?, u64::MAX);
         }
         if !attempts.is_empty() && self.unwritten_from().is_some_and(|cut| !self.may_leave_out(cut, 1)) {
@@ -192,6 +197,6 @@ impl ProgramNode {
             let tried = self.absent_from_stream().into_iter().filter(|tenant| attempts.contains_key(tenant));
             return turn(tried.map(|tenant| longer(&tenant)).collect(), u64::MAX);
         }
-        returning.map_or_else(|| Some(usual.clone()), |returning| turn(returning, usual.work))
+        if is_new && returning.is_none() { Some(usual.clone()) } else { turn(returning.unwrap_or_default(), work) }
     }
 }

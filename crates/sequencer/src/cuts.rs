@@ -253,17 +253,20 @@ impl Cuts {
 
     /// The reply to [`Request::Tip`](cutwater_protocol::log::Request::Tip).
     pub fn tip(&self) -> Reply {
-        let last_before_11 = self.first_in_11.map_or(Some(self.cut), |first| first.0.checked_sub(1).map(Cut));
         let tip = |epoch| {
             Reply::Tip(Tip {
                 epoch,
                 cut: self.cut,
                 lineage: self.lineage.clone(),
                 last_earlier: self.last_earlier,
-                last_before_11,
+                last_before_11: self.last_before_11(),
             })
         };
         self.epoch.map_or(Reply::Unknown, tip)
+    }
+
+    fn last_before_11(&self) -> Option<Cut> {
+        self.first_in_11.map_or(Some(self.cut), |first| first.0.checked_sub(1).map(Cut))
     }
 
     /// The sources that have been silent for as long as they may be.
@@ -291,7 +294,13 @@ impl Cuts {
 
     /// Whether a program's worker may have finished a cut, however long a tenant has taken in it.
     pub fn is_permitted(&self, program: ProgramId, worker: u32, cut: Cut) -> bool {
-        cut <= self.floor || self.permits.get(&program).and_then(|workers| workers.get(&worker)) >= Some(&cut)
+        cut <= self.floor || self.permit(program, worker) >= Some(cut)
+    }
+
+    /// The last such cut, if that is above the floor. Those before format 11 were finished without permits.
+    pub fn permit(&self, program: ProgramId, worker: u32) -> Option<Cut> {
+        let logged = self.permits.get(&program).and_then(|workers| workers.get(&worker)).copied();
+        logged.max(self.last_before_11()).filter(|&cut| cut > self.floor)
     }
 
     /// A program's own gaps for all.
@@ -369,7 +378,8 @@ mod tests {
     fn a_permit_is_of_one_worker_and_lasts_until_the_floor_is_there() {
         let (mut cuts, program) = (Cuts::default(), ProgramId(3));
         let mut apply = |begins, floor| {
-            cuts.apply(CutEntry { begins, floor, ..CutEntry::default() }, EntryId::default(), &mut Effects::default());
+            let entry = CutEntry { begins, floor, marks_11: true, ..CutEntry::default() };
+            cuts.apply(entry, EntryId::default(), &mut Effects::default());
             (
                 [(0, 1), (1, 1), (1, 2)].map(|(worker, cut)| cuts.is_permitted(program, worker, Cut(cut))),
                 cuts.permits.len(),

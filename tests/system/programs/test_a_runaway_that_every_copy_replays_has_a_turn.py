@@ -1,11 +1,13 @@
 """A tenant that runs away waits alone, though the program restarts before it has come to that cut."""
 
+import os
 import signal
 
 import pytest
-from harness import Cluster
-from harness.steps import is_served
+from harness import BINARY, Cluster, eventually
+from harness.steps import is_served, read
 
+EARLIER = os.environ.get("EARLIER_BINARY", "")
 FILES = {
     "network.toml": """sources.s.schema = "s.dl"
         programs.p = { rules = "p.dl", inputs = { e = "s.e", spin = "s.spin" }, tenant_turn = "0s" }
@@ -18,14 +20,40 @@ FILES = {
 }
 
 
-@pytest.mark.known_issue(451, match="another tenant waits")
-def test_a_runaway_that_every_copy_replays_has_a_turn():
-    with Cluster(FILES, "--replicas", 1) as cluster:
-        for view in "e", "o":
-            cluster.register("t", view, f".decl a(x: number) .output a a(x) :- {view}(_, x).")
-        assert is_served(cluster, cluster.write("s", insert={"e": [["t", 1]]}), "o")
-        cluster.signal("p-0", signal.SIGSTOP)
-        position = cluster.write("s", insert={"spin": [["big", 2**63 - 1]]})
-        assert is_served(cluster, position, "e")
-        cluster.signal("p-0")
-        assert is_served(cluster, position, "o", patience=10, timeout=2), "another tenant waits"
+def replay_a_spin(cluster, tenant, length):
+    """Writes a row that every copy first meets in a replay, and returns its position."""
+    for view in "e", "o":
+        cluster.register("t", view, f".decl a(x: number) .output a a(x) :- {view}(_, x).")
+    assert is_served(cluster, cluster.write("s", insert={"e": [["t", 1]]}), "o")
+    copies = [node["name"] for node in cluster.nodes("program")]
+    for copy in copies:
+        cluster.signal(copy, signal.SIGSTOP)
+    position = cluster.write("s", insert={"spin": [[tenant, length]], "e": [["t", 2]]})
+    assert is_served(cluster, position, "e")
+    for copy in copies:
+        cluster.signal(copy)
+    return position
+
+
+@pytest.mark.bug(451)
+@pytest.mark.parametrize("flags", [["--replicas", 1], []], ids=["one copy", "two copies"])
+def test_a_runaway_that_every_copy_replays_has_a_turn(flags):
+    with Cluster(FILES, *flags) as cluster:
+        position = replay_a_spin(cluster, "big", 2**63 - 1)
+        assert is_served(cluster, position, "o", timeout=2), "another tenant waits"
+
+
+@pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
+def test_a_long_cut_that_was_served_before_there_were_permits_has_no_turn():
+    def resume():
+        with cluster.open("tenant:t", "GET", f"/v1/watch?queries=o&after={cursor}") as watch:
+            return watch.status != 503 and watch.status
+
+    with Cluster(FILES, "--replicas", 1, binary=EARLIER) as cluster:
+        cursor = read(cluster, replay_a_spin(cluster, "t", 200_000_000), "o")[1]["cursor"]
+        cluster.crash()
+        cluster.binary = BINARY
+        cluster.start()
+        assert is_served(cluster, cluster.write("s", insert={"e": [["t", 3]]}), "o")
+        assert "keeps the other tenants waiting" not in cluster.log()
+        assert eventually(resume) == 200
