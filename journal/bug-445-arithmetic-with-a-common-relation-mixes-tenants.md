@@ -11,6 +11,16 @@ Random rules then showed the same of an aggregate's demand, and of the guard of 
 **A fix that was undone.** Those only spare work, and the rule that they serve repeats their conditions. So the analysis let them drop any column.
 An independent test found that such a program then asked its publisher for a tenant's column. If the publisher mixed tenants in that output, `with_tenant_columns` dropped all its columns. So a program that had kept tenants apart in 0.6.0 failed for all, and its earlier gaps voided other tenants' cursors.
 
-**To try.** The same, with a publisher that keeps the columns which it can offer.
+**The fix.** The columns are first found as in 0.6.0. Then they are found again for just the programs that have none, and now those *prefilters* may drop the tenant (`topology/src/tenancy.rs`).
+Such a program has had only gaps for all, so no earlier gap can widen.
 
-**The test.** `tests/system/programs/test_rules_that_keep_tenants_apart.py` is expected to fail.
+| option | why not |
+|---|---|
+| One pass, with a publisher that keeps the columns which it can offer. | By reading, a publisher that can offer the new column breaks the upgrade too. That output would lack a tenant's rows in its earlier gaps, and a public view of it would have gaps at cuts that were served. |
+
+**The cost.** Such a program now has turns and permits, like any other that keeps tenants apart. A network is analysed up to twice.
+
+**What is left.** A program that has some columns without this gains no more by it, and `check` still has its note there.
+
+**The tests.** Three cases of `tests/system/programs/test_rules_that_keep_tenants_apart.py`, and `tests/system/upgrades/test_a_product_comes_to_keep_tenants_apart.py`.
+That upgrades a stopped and a killed cluster of 0.6.0 in which a publisher of either kind has a tenant's gap. All were seen to fail with 350a23fa.

@@ -107,6 +107,16 @@ impl Relation {
     pub fn is_suspicion(&self) -> bool {
         self.name.contains("#suspicion")
     }
+
+    /// Whether planning has added it, to hold the long ranges that have passed some guards.
+    pub fn is_of_long_ranges(&self) -> bool {
+        self.name.contains("#long")
+    }
+
+    /// Whether it is a *prefilter*: one of those two, or an aggregate's demand. It only spares work, and other rules repeat its conditions.
+    pub fn is_prefilter(&self) -> bool {
+        self.is_suspicion() || self.is_of_long_ranges() || self.name.contains("#demand")
+    }
 }
 
 /// A relation that planning has added is named `NAME#…`, after the declared one that it serves. This is that name.

@@ -27,9 +27,19 @@ pub struct Unpreserved<'a> {
     pub column: usize,
 }
 
+/// What is asked of the rules of [prefilters](crate::plan::Relation::is_prefilter).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prefilters {
+    /// The same as of any other, so that the parts can be evaluated apart.
+    Preserve,
+    /// They may drop any column. To leave a part out of one evaluation still changes no other part's outputs.
+    MayDrop,
+}
+
 /// Which rules read and derive each relation of a plan.
 pub struct Analysis<'a> {
     plan: &'a Plan,
+    prefilters: Prefilters,
     /// By relation.
     readers: Vec<Vec<(&'a Rule, &'a Atom)>>,
     writers: Vec<Vec<&'a Rule>>,
@@ -40,8 +50,13 @@ pub struct Analysis<'a> {
 impl<'a> Analysis<'a> {
     /// Takes time in proportion to the plan's size, times its widest relation's.
     pub fn new(plan: &'a Plan) -> Self {
+        Analysis::with(plan, Prefilters::Preserve)
+    }
+
+    /// The same, with this rule for prefilters.
+    pub fn with(plan: &'a Plan, prefilters: Prefilters) -> Self {
         let (readers, writers) = (vec![Vec::new(); plan.relations.len()], vec![Vec::new(); plan.relations.len()]);
-        let mut analysis = Analysis { plan, readers, writers, dropped: BTreeMap::new() };
+        let mut analysis = Analysis { plan, prefilters, readers, writers, dropped: BTreeMap::new() };
         let rules = plan.strata.iter().flat_map(|stratum| &stratum.rules);
         for rule in rules.filter(|rule| !clock::is_of_deadlines(&plan.relations[rule.head.relation.0].name)) {
             analysis.writers[rule.head.relation.0].push(rule);
@@ -98,7 +113,12 @@ impl<'a> Analysis<'a> {
                 let (term, head) = (&atom.terms[column], &rule.head);
                 let chosen = |atom: &Atom| known.get(&atom.relation).or(new.get(&atom.relation)).copied();
                 let agrees = |other: &Atom| chosen(other).is_none_or(|column| other.terms[column] == *term);
-                if self.plan.only_signals_errors(head.relation) {
+                if self.may_drop(rule) {
+                    if let Some(column) = self.columns_with(head, term).next().filter(|_| chosen(head).is_none()) {
+                        new.insert(head.relation, column);
+                        unvisited.push((head.relation, column));
+                    }
+                } else if self.plan.only_signals_errors(head.relation) {
                     if !atoms(rule).all(agrees) {
                         return Err(Unpreserved { rule, relation, column });
                     }
@@ -131,7 +151,14 @@ impl<'a> Analysis<'a> {
         }
     }
 
+    fn may_drop(&self, rule: &Rule) -> bool {
+        self.prefilters == Prefilters::MayDrop && self.plan.relations[rule.head.relation.0].is_prefilter()
+    }
+
     fn drops(&self, rule: &'a Rule, atom: &Atom, column: usize) -> Option<Unpreserved<'a>> {
+        if self.may_drop(rule) {
+            return None;
+        }
         let (term, here) = (&atom.terms[column], Unpreserved { rule, relation: atom.relation, column });
         // Subsumption compares rows that differ in its column.
         let is_compared = self.plan.relations[atom.relation.0].pruning.is_some_and(|it| it.column == column);

@@ -11,7 +11,7 @@ use crate::{
     lower::lower,
     origin::{Origin, places_in},
     plan::{Atom, Column, Constant, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
-    preserved::Preserved,
+    preserved::{Prefilters, Preserved},
     tenancy::tenant_columns,
 };
 
@@ -29,7 +29,7 @@ pub fn columns(plan: &Plan, of_view: &dyn Fn(&str) -> Option<usize>) -> Result<P
     let (checks, mut plan) = (plan.checks(), plan.clone());
     plan.strata.iter_mut().for_each(|stratum| stratum.rules.retain(|rule| !checks[rule.head.relation.0]));
     let known = plan.inputs().filter_map(|(id, input)| Some((id, of_view(&input.name)?)));
-    tenant_columns(&plan, known).map_err(|mixing| {
+    tenant_columns(&plan, known, Prefilters::Preserve).map_err(|mixing| {
         let Rule { head, origin, .. } = mixing.rule();
         let head = declared_name(&plan.relations[head.relation.0].name).to_owned();
         MixingRule { head, origin: origin.clone(), help: mixing.help(&plan) }

@@ -6,7 +6,7 @@
 use crate::{
     Plan, clock,
     plan::{Literal, RelationId, Rule, Term, declared_name},
-    preserved::{Analysis, Preserved, Unpreserved},
+    preserved::{Analysis, Prefilters, Preserved, Unpreserved},
 };
 
 /// Why a plan does not keep tenants apart, or does so only in part.
@@ -54,8 +54,9 @@ impl<'a> Mixing<'a> {
 pub fn tenant_columns(
     plan: &Plan,
     known: impl IntoIterator<Item = (RelationId, usize)>,
+    prefilters: Prefilters,
 ) -> Result<Preserved, Mixing<'_>> {
-    let analysis = Analysis::new(plan);
+    let analysis = Analysis::with(plan, prefilters);
     let columns = analysis.follow(known).map_err(Mixing::Drops)?;
     let has_tenant =
         |literal: &Literal| matches!(literal, Literal::Present(atom) if columns.contains_key(&atom.relation));
@@ -87,6 +88,7 @@ pub fn first_without_tenant<'a>(plan: &'a Plan, columns: &Preserved) -> Option<M
                 && varies[head.0]
                 && !columns.contains_key(&head)
                 && !plan.only_signals_errors(head)
+                && !plan.relations[head.0].is_of_long_ranges()
         };
         stratum.rules.iter().find(multiplies).map(Mixing::Lacks)
     })

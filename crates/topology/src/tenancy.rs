@@ -1,13 +1,16 @@
 //! Which programs keep tenants apart, and how far one tenant's gap reaches.
 //!
 //! The views say which columns name tenants. Those are followed back through the programs, and then forward to the readers that no such view has.
+//!
+//! That is done again for the programs that are left without columns, and now their prefilters may drop the tenant. The others keep just the
+//! columns that they have. A publisher that cannot offer a further one would lose them all, and one that can would widen the gaps that it has had.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_datalog::{
     origin::places,
     plan::RelationId,
-    preserved::Preserved,
+    preserved::{Prefilters, Preserved},
     tenancy::{Mixing, first_without_tenant, tenant_columns},
 };
 
@@ -82,23 +85,32 @@ impl Wanted {
 
 impl Network {
     pub(crate) fn with_tenant_columns(mut self) -> Network {
+        self.find_tenant_columns(Prefilters::Preserve);
+        self.find_tenant_columns(Prefilters::MayDrop);
+        self
+    }
+
+    /// Finds the columns of the programs that have none.
+    fn find_tenant_columns(&mut self, prefilters: Prefilters) {
+        let open = self.programs.iter().filter(|(_, program)| program.tenant_columns.is_empty());
+        let open = BTreeSet::from_iter(open.map(|(&id, _)| id));
         let mut wanted = Wanted::default();
         wanted.add(self.views.values().flat_map(View::reads));
         for (id, program) in self.programs.iter_mut().rev() {
-            let columns = wanted.0.remove(id).and_then(|known| tenant_columns(&program.plan, known).ok());
-            program.tenant_columns = columns.unwrap_or_default();
+            if let Some(known) = wanted.0.remove(id).filter(|_| open.contains(id)) {
+                program.tenant_columns = tenant_columns(&program.plan, known, prefilters).unwrap_or_default();
+            }
             wanted.add(program.reads());
         }
-        for id in Vec::from_iter(self.programs.keys().copied()) {
+        for id in open {
             let program = &self.programs[&id];
             let known = Preserved::from_iter(self.offered_columns(program).chain(program.tenant_columns.clone()));
             if known != program.tenant_columns
-                && let Ok(columns) = tenant_columns(&program.plan, known)
+                && let Ok(columns) = tenant_columns(&program.plan, known, prefilters)
             {
                 self.programs.entry(id).and_modify(|program| program.tenant_columns = columns);
             }
         }
-        self
     }
 
     /// The columns of a program's inputs in which their publishers have tenants.
@@ -172,12 +184,16 @@ impl Network {
                 continue;
             }
             read.extend(program.reads().map(|(output, _)| output.publisher));
-            let known = self.offered_columns(program).chain(wanted.0.remove(&id).unwrap_or_default());
+            let known = Vec::from_iter(self.offered_columns(program).chain(wanted.0.remove(&id).unwrap_or_default()));
             let plan = &*program.plan;
-            let mixing = tenant_columns(plan, known).map_or_else(Some, |columns| {
+            let find = |prefilters| tenant_columns(plan, known.clone(), prefilters);
+            let found = find(Prefilters::Preserve).or_else(|mixing| {
+                find(Prefilters::MayDrop).and_then(|it| (it == program.tenant_columns).then_some(it).ok_or(mixing))
+            });
+            let mixing = found.map_or_else(Some, |columns| {
                 let any_rule =
                     plan.strata.iter().flat_map(|it| &it.rules).find(|it| it.origin.is_some() && columns.is_empty());
-                first_without_tenant(plan, &columns).or(any_rule.map(Mixing::Lacks))
+                first_without_tenant(plan, &program.tenant_columns).or(any_rule.map(Mixing::Lacks))
             });
             if let Some(mixing) = mixing {
                 let note = described
@@ -231,6 +247,8 @@ mod tests {
         for rules in [
             "o(t, x) :- i(t, x), c(x), !i(t, x + 1).",
             "o(t, x) :- i(t, x), i(t, y), x + y < now().",
+            "o(t, x * a) :- i(t, x), c(a).",
+            "o(t, n) :- c(a), i(t, x), a < x, n = range(0, a).",
             "o(t, x + y) :- o(t, x), i(t, y), x < 9. o(t, 0) :- i(t, _).",
             "o(t, n * 2) :- i(t, _), n = sum x * x : { i(t, x), !c(x) }.",
             "o(t, n) :- i(t, y), n = count : { i(t, x), x < y }. o(t, a) <= o(t, b) :- b <= a.",
@@ -249,6 +267,9 @@ mod tests {
     fn the_rule_that_mixes_tenants_is_named() {
         for rule in [
             "o(t, x) :- i(t, x), i(_, x + 1).",
+            "o(t, x * a) :- i(t, x), i(_, a).",
+            "o(t, n) :- i(_, a), i(t, x), a < x, n = range(0, a).",
+            "o(t, n) :- i(t, _), i(_, x), n = count : { j = range(0, x) }.",
             "o(t, x) :- i(t, x), !i(\"admin\", x).",
             "o(t, n) :- i(t, _), n = count : { i(_, _) }.",
             "o(cat(t, \"s\"), x) :- i(t, x).",

@@ -11,14 +11,20 @@ from harness.steps import is_served, read, status
         pytest.param(
             "r(t, x * a) :- o(t, x), k(a).",
             [12, 32],
-            marks=pytest.mark.known_issue(445, match="counts as mixing"),
+            marks=pytest.mark.bug(445),
             id="product",
         ),
         pytest.param(
             "r(t, x * 2) :- o(t, x). r(t, x) :- o(t, x), x < 9, k(a), i = range(a, x), k(i + 5).",
             [4, 8],
-            marks=pytest.mark.known_issue(445, match="counts as mixing"),
+            marks=pytest.mark.bug(445),
             id="range",
+        ),
+        pytest.param(
+            "r(t, x * 2) :- o(t, x). r(t, i) :- k(a), o(t, x), a < x, i = range(0, a).",
+            [0, 1, 2, 8],
+            marks=pytest.mark.bug(445),
+            id="guard",
         ),
         pytest.param(
             "r(t, n) :- o(t, x), n = count : { i = range(0, x), i band 1 = 2 }.",

@@ -20,7 +20,7 @@ use std::{borrow::Cow, collections::VecDeque, ops::Range, sync::Arc};
 use cutwater_datalog::{
     Plan,
     plan::RelationId,
-    preserved::{Analysis, Preserved},
+    preserved::{Analysis, Prefilters, Preserved},
     profile::Profile,
 };
 use cutwater_rows::{Changes, ChangesBuilder, Chunk, STREAM_CHUNK_BYTES};
@@ -140,7 +140,8 @@ impl DeltaRules {
         let tenants = &if tenants.is_empty() {
             Preserved::new()
         } else {
-            Analysis::new(plan).follow(tenants.clone()).unwrap_or_else(|_| tenants.clone())
+            let follow = |prefilters| Analysis::with(plan, prefilters).follow(tenants.clone());
+            follow(Prefilters::Preserve).or_else(|_| follow(Prefilters::MayDrop)).unwrap_or_else(|_| tenants.clone())
         };
         let derived = planner::compile_with_tenants(
             (plan, tenants),
