@@ -9,4 +9,9 @@
 **A fix that was undone.** Once the tenants' columns were known, such a program was planned again, with the tenant in the aggregate's group. That multiplies its rows by the number of tenants. In an independent test, a program of 22 MB exceeded its `memory` after the upgrade.
 To add every symbol of the head instead would have any program compute a rank once for each name, where once for each score is enough.
 
+**A part is fixed.** Since [bug 445](bug-445-arithmetic-with-a-common-relation-mixes-tenants.md) a demand may drop the tenant, with no change of the plan. So a failure in the program's other rules stops only its tenant.
+A runaway within the braces is still nobody's, as tenants share those rows.
+
+**To try.** Keep them shared, and have the sampler and the blame for memory look up a tenant that demands the group. That has not been built.
+
 **The test.** `tests/system/programs/test_rules_that_keep_tenants_apart.py` is expected to fail.

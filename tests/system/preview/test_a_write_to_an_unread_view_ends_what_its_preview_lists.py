@@ -13,9 +13,7 @@ FILES = {
 }
 
 
-@pytest.mark.parametrize(
-    "case", [pytest.param("trigger", marks=pytest.mark.bug(291)), "control"]
-)
+@pytest.mark.parametrize("case", [pytest.param("trigger", marks=pytest.mark.bug(291)), "control"])
 @pytest.mark.slow
 def test_a_write_to_an_unread_view_ends_the_queries_that_its_preview_lists(case):
     with Cluster(FILES) as cluster:

@@ -16,16 +16,21 @@ NETWORK = """sources.s.schema = "s.dl"
 FILES = {
     "network.toml": NETWORK,
     "s.dl": ".decl e, f(t: symbol, x: number) .decl k(a: number)",
-    "second.dl": ".input f, k .decl r(t: symbol, x: number) .output r r(t, x * a) :- f(t, x), k(a).",
 }
 FIRST = ".input e, f .decl a, b(t: symbol, x: number) .output a, b a(t, x * 2) :- e(t, x). "
+SECOND = ".input f, k .decl r(t: symbol, x: number) .output r r(t, x * a) :- f(t, x), k(a). "
+MIXES, COPIES = "b(t, x) :- f(t, x), f(_, x + 1).", "b(t, x) :- f(t, x)."
+COUNTS = "r(t, n) :- f(t, x), n = count : { k(a), a < x }."
 
 
 @pytest.mark.bug(445)
 @pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
-@pytest.mark.parametrize("end", ["stop", "crash"])
-@pytest.mark.parametrize("rule", ["b(t, x) :- f(t, x), f(_, x + 1).", "b(t, x) :- f(t, x)."], ids=["mixes", "copies"])
-def test_a_product_comes_to_keep_tenants_apart(rule, end):
+@pytest.mark.parametrize(
+    "first, second, end",
+    [(MIXES, "", "stop"), (MIXES, COUNTS, "crash"), (COPIES, "", "crash"), (COPIES, COUNTS, "stop")],
+    ids=["mixes", "mixes and counts", "copies", "copies and counts"],
+)
+def test_a_product_comes_to_keep_tenants_apart(first, second, end):
     def waiting():
         programs = status(cluster)["programs"]
         return {it["name"]: [each["tenant"] for each in it.get("waiting_tenants", [])] for it in programs}
@@ -34,7 +39,7 @@ def test_a_product_comes_to_keep_tenants_apart(rule, end):
         with cluster.open("tenant:t", "GET", f"/v1/watch?queries={query}&after={old[query]['cursor']}") as watch:
             return watch.status != 503 and watch.status
 
-    with Cluster(FILES | {"first.dl": FIRST + rule}, binary=EARLIER) as cluster:
+    with Cluster(FILES | {"first.dl": FIRST + first, "second.dl": SECOND + second}, binary=EARLIER) as cluster:
         apply(cluster, {"network.toml": NETWORK + 'views.r = { from = "second.r", tenant_column = "t" }'})
         for view in "abr":
             cluster.register("t", view, f".decl q(x: number) .output q q(x) :- {view}(_, x).")
