@@ -167,6 +167,11 @@ impl State {
         if let StateMachine::Source(source) = &self.machine { Some(&source.holders) } else { None }
     }
 
+    /// Whether this source has ever confirmed a heartbeat.
+    pub(crate) fn has_heartbeats(&self) -> bool {
+        matches!(&self.machine, StateMachine::Source(source) if source.has_heartbeats)
+    }
+
     /// The relations that this source has declared.
     pub(crate) fn table(&self) -> Option<&std::sync::Arc<RelationTable>> {
         if let StateMachine::Source(source) = &self.machine { Some(&source.table) } else { None }

@@ -58,6 +58,9 @@ pub(crate) struct Source {
     pub(super) unchanged: u64,
     #[serde(default, skip_serializing_if = "Fence::is_unset")]
     pub(crate) fence: Fence,
+    /// Whether it has ever confirmed a heartbeat. Snapshots before format 11 do not tell, so no reply may depend on it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_heartbeats: bool,
 }
 
 /// The producers whose latest write to a source was `continued`. A clone shares their names.
@@ -167,6 +170,7 @@ impl Source {
                 // The first attempt may be from before format 11.
                 let is_retry = write.seq == last.seq
                     && (write.digest == last.digest || digest(&batch, entry, false) == last.digest);
+                self.has_heartbeats |= is_retry && batch.is_heartbeat;
                 return Ok(if is_retry {
                     Reply::Written(last.position, self.marks.of(last.position))
                 } else {
@@ -191,6 +195,7 @@ impl Source {
         } else if has_changed {
             return Ok(Reply::Changed(head.position));
         }
+        self.has_heartbeats |= batch.is_heartbeat;
         self.holders.bytes_behind += if is_behind { entry.len() as u64 } else { 0 };
         self.apply_transactions(&batch, entry, (*head, was_held), effects)?;
         (head.position, head.mark) = (end, self.marks.of(end));
@@ -294,6 +299,7 @@ impl Source {
             pipelines: self.pipelines.clone(),
             unchanged: self.unchanged,
             fence: self.fence,
+            has_heartbeats: self.has_heartbeats,
         }
     }
 

@@ -348,6 +348,7 @@ impl Replica {
 
     fn start_from(&mut self, state: State) {
         (self.last_stable, self.stops) = (state.head, Stops::default());
+        self.stops.has_heartbeats = state.has_heartbeats();
         (self.holds, self.housekeeping.wants_image, self.housekeeping.image) = Default::default();
         state.table().into_iter().for_each(|table| _ = self.requests.declared.update(table));
         self.rows = state.rows();
@@ -458,6 +459,7 @@ impl Replica {
             if applier.state.table().is_some_and(|table| self.requests.declared.update(table)) {
                 self.requests.check_follows(io, None);
             }
+            self.stops.has_heartbeats = applier.state.has_heartbeats();
             self.rows = applier.state.rows();
             (self.sizes.rows, self.sizes.effects) = (applier.state.row_bytes(), applier.effects.size());
         }

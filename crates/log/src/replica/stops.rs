@@ -24,7 +24,7 @@ const WINDOW_BYTES: usize = cutwater_runtime::kib(32);
 #[derive(Default)]
 pub(crate) struct Stops {
     /// See [`Offer::has_heartbeats`].
-    has_heartbeats: bool,
+    pub(super) has_heartbeats: bool,
     waiting: VecDeque<Stop>,
     /// The batches that it has admitted and may have yet to apply, each with how many it may add.
     coming: Vec<(ReplyTo, usize)>,
@@ -98,11 +98,6 @@ impl Replica {
             return false;
         };
         source.latest_write(&key.producer).is_some_and(|latest| latest.has_used(key.seq))
-    }
-
-    /// Has its offers tell that its source gets heartbeats.
-    pub(crate) fn note_heartbeat(&mut self) {
-        self.stops.has_heartbeats = true;
     }
 
     /// How far the log can be cut, for a sequencer that may know nothing of it.

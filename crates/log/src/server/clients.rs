@@ -111,9 +111,6 @@ impl LogServer {
         {
             return Err(Overload::Held);
         }
-        if matches!(&request, Request::Write { batch, .. } if batch.is_heartbeat()) {
-            replica.note_heartbeat();
-        }
         let space = &self.disk.space;
         let mut room = Room { available: space.available(), spare: space.spare() };
         for (&peer, gossip) in self.gossip.iter().filter(|&(&peer, _)| replica.group.members.contains(peer)) {
