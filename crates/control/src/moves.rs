@@ -8,7 +8,7 @@
 //!    loading or trailing leaves a host whose disk is failing. Log servers, gateways and workers [leave their siblings](separation).
 //!    A staged program whose hosts are all down gets a copy elsewhere at once: its revision waits, and it has yet to be built anyway.
 //! 2. The evaluators of the wanted number of shards are added, are used once they have caught up, and the old ones are dropped.
-//!    Relays are added if the network has too few, and gateways come or go as the operator wants.
+//!    Relays are added if the network has too few, and gateways come or go as the operator wants. The only one is [replaced](gateways), not moved.
 //! 3. Once all has been calm for a while, copies that share a host or a zone are parted, and spare hosts are filled unless many are in use.
 //!    If CPU has been short all that while, busy hosts are also relieved by the others. Otherwise uneven loads harm nobody.
 //!
@@ -229,7 +229,7 @@ impl<'a> Plan<'a> {
                     let lacks_disk = kind.moves_by_itself()
                         && unchanged_for >= FRESH
                         && self.hosts.is_held_up_by_disk(self.now, self.layout, id);
-                    let is_to_leave = draining.contains(&host)
+                    let is_to_leave = draining.contains(&host) && !self.is_dropped_by_drain(kind)
                         || self.leaves_unasked(id)
                         || lacks_port
                         || lacks_disk
