@@ -10,6 +10,9 @@ use utoipa::ToSchema;
 
 use crate::Rollout;
 
+/// The header of a write that may be the net effect of several changes. A source that is `alone` refuses it.
+pub const NETTED_HEADER: &str = "cutwater-netted";
+
 /// The header of `/readyz` and `/v1/gateways` with a number that rises whenever a gateway comes, goes or moves.
 pub const GATEWAY_MOVES: &str = "cutwater-gateway-moves";
 

@@ -12,9 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use cutwater_api::{Pipelined, Written};
-use reqwest::header::CONTENT_TYPE;
 
-use crate::{Client, Error, RESPONSE_TIMEOUT, Trail, execute, gateways::below, parse, root_cause};
+use crate::{Client, Error, RESPONSE_TIMEOUT, Trail, execute, gateways::below, parse, root_cause, writes::with_write};
 
 /// The most writes in flight.
 pub const PIPELINE_DEPTH: usize = 8;
@@ -75,7 +74,19 @@ impl<T> Pipeline<T> {
 
     /// Makes the first attempt at a transaction whose JSON has the present [place](Pipeline::place), and calls `on_end` after it.
     pub fn send(&mut self, client: &Client, source: &str, write: (T, Bytes), on_end: impl FnOnce() + Send + 'static) {
-        self.post(client, &["v1", "sources", source, "transactions"], write, on_end);
+        self.send_netted(client, source, write, false, on_end);
+    }
+
+    /// The same for one that may be [netted](Client::post_netted).
+    pub fn send_netted(
+        &mut self,
+        client: &Client,
+        source: &str,
+        write: (T, Bytes),
+        is_netted: bool,
+        on_end: impl FnOnce() + Send + 'static,
+    ) {
+        self.post(client, &["v1", "sources", source, "transactions"], write, is_netted, on_end);
     }
 
     pub(crate) fn post(
@@ -83,10 +94,11 @@ impl<T> Pipeline<T> {
         client: &Client,
         path: &[&str],
         (write, body): (T, Bytes),
+        is_netted: bool,
         on_end: impl FnOnce() + Send + 'static,
     ) {
         let (http, gateways, attempt) = (client.http.clone(), client.gateways.clone(), client.gateways.attempt());
-        let request = http.post(below(&attempt.url, path)).header(CONTENT_TYPE, "application/json").body(body);
+        let request = with_write(http.post(below(&attempt.url, path)), body, is_netted);
         let (mut trail, end, sent) = (Trail::default(), Arc::<OnceLock<_>>::default(), Instant::now());
         let request = client.authorize(&attempt, request, &trail);
         self.writes.push_back((write, end.clone()));

@@ -279,7 +279,7 @@ impl Sender {
         let (delivery, shared) = (Delivery::new(&self.client, &self.source, progress), self.shared.clone());
         let (endpoint, body) = delivery.request(&encoded(&transactions));
         let batch = Batch { transactions, progress: delivery.progress };
-        self.pipeline.post(&self.client, &["v1", "sources", &self.source, endpoint], (batch, body), move || {
+        self.pipeline.post(&self.client, &["v1", "sources", &self.source, endpoint], (batch, body), false, move || {
             let _queue = shared.lock();
             shared.has_work.notify_one();
         });

@@ -111,10 +111,21 @@ impl Client {
 
     /// The same, with all of the gateway's answer.
     pub fn post_encoded(&self, source: &str, json: Bytes) -> Result<Written, Error> {
+        self.post_netted(source, json, false)
+    }
+
+    /// The same. If it `is_netted` from several changes, a source that is `alone` refuses it with `source_changed`.
+    pub fn post_netted(&self, source: &str, json: Bytes, is_netted: bool) -> Result<Written, Error> {
         let path = ["sources", source, "transactions"];
-        let complete = |request: RequestBuilder| request.header(CONTENT_TYPE, "application/json").body(json.clone());
+        let complete = |request| with_write(request, json.clone(), is_netted);
         let written: Written = parse(self.change(Method::POST, &path, &mut Trail::default(), complete)?)?;
         self.sightings.note(&written.history, 1);
         Ok(written)
     }
+}
+
+/// Gives a request the body and the headers of a write.
+pub(crate) fn with_write(request: RequestBuilder, json: Bytes, is_netted: bool) -> RequestBuilder {
+    let request = request.header(CONTENT_TYPE, "application/json").body(json);
+    if is_netted { request.header(cutwater_api::status::NETTED_HEADER, "true") } else { request }
 }

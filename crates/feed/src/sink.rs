@@ -4,7 +4,8 @@
 //! that outgrows one write goes in `continued` parts, which carry the checkpoint from *before* it. A feed that resumes
 //! there sends the transaction again from its start, over the parts that arrived, and only then do cuts move on.
 //!
-//! To a source that is `alone`, each transaction goes in a write of its own, as every state of it is to be seen.
+//! To a source that is `alone`, each transaction goes in a write of its own, as every state of it is to be seen. A feed's write that
+//! was made up for another source says that it is netted, and is refused if a revision has come between. The feed then reads it again.
 //!
 //! Each write is `consecutive`, so it succeeds only if the sink's last write is still the producer's latest: a
 //! compare-and-set. Of two sinks with one producer's name, one is therefore fenced before their writes can interleave.
@@ -54,6 +55,9 @@ pub enum SinkError {
     /// The source's log is no longer the one that the sink has written to. A new sink finds what is left.
     #[error("the source has lost writes that it had acknowledged, as in a restore, so they must be made again")]
     Rewound,
+    /// A feed's write may have had several transactions, and was refused for that. A new sink keeps them apart.
+    #[error("the source has become `alone`, so the latest changes must be read again and written one by one")]
+    BecameAlone,
     /// The sink's [guard](Sink::set_guard) has kept a write from leaving, for this reason.
     #[error("{0}")]
     Vetoed(String),
@@ -119,11 +123,14 @@ struct Write {
     changes: Changeset,
     checkpoint: Option<String>,
     continued: bool,
+    /// Whether it may hide a state that subscribers of a source that is `alone` would see.
+    is_netted: bool,
 }
 
 /// A write that has its `seq`.
 struct Encoded {
     json: Bytes,
+    is_netted: bool,
     encoded: Instant,
     /// The producer's after it, but for the position.
     state: ProducerState,
@@ -179,7 +186,7 @@ impl Sink {
     /// Flushes it, and gives back its client for another sink. What has not been sent of the open transaction is forgotten.
     pub fn close(mut self) -> Result<Client, SinkError> {
         match self.flush() {
-            Ok(_) | Err(SinkError::Rewound | SinkError::Vetoed(_)) => {}
+            Ok(_) | Err(SinkError::Rewound | SinkError::BecameAlone | SinkError::Vetoed(_)) => {}
             Err(error) => return Err(error),
         }
         let writer = self.writer.take().expect("a sink is closed once");
@@ -254,8 +261,9 @@ impl Sink {
 
     /// Ends the open transaction. It does not wait for the cluster, unless the queue is full.
     pub fn commit(&mut self, checkpoint: Option<String>) -> Result<(), SinkError> {
-        self.checkpoint = checkpoint;
-        self.send(false)
+        // A snapshot or a load follows no checkpoint, and has only one state.
+        let follows_checkpoint = std::mem::replace(&mut self.checkpoint, checkpoint).is_some();
+        self.send(false, follows_checkpoint)
     }
 
     /// Whether the open transaction is large. A caller who may commit at any row should then, and so never holds the source.
@@ -285,14 +293,15 @@ impl Sink {
     }
 
     fn send_part_if_full(&mut self) -> Result<(), SinkError> {
-        if self.open.bytes() < WRITE_BYTES { Ok(()) } else { self.send(true) }
+        if self.open.bytes() < WRITE_BYTES { Ok(()) } else { self.send(true, false) }
     }
 
-    fn send(&mut self, continued: bool) -> Result<(), SinkError> {
+    fn send(&mut self, continued: bool, may_be_several: bool) -> Result<(), SinkError> {
         self.is_held = continued;
-        let write = Write { changes: std::mem::take(&mut self.open), checkpoint: self.checkpoint.clone(), continued };
+        let (is_alone, changes) = (self.is_alone()?, std::mem::take(&mut self.open));
+        let is_netted = may_be_several && !is_alone;
+        let write = Write { changes, checkpoint: self.checkpoint.clone(), continued, is_netted };
         // A part joins no whole transaction, which it would keep out of the cuts.
-        let is_alone = self.is_alone()?;
         let joins =
             |last: &Write| !continued && !is_alone && last.changes.bytes() < WRITE_BYTES && last.changes.can_append();
         let mut queue =
@@ -300,7 +309,7 @@ impl Sink {
         match queue.waiting.back_mut().filter(|last| joins(last)) {
             Some(last) => {
                 last.changes.append(write.changes);
-                (last.checkpoint, last.continued) = (write.checkpoint, continued);
+                (last.checkpoint, last.continued, last.is_netted) = (write.checkpoint, continued, is_netted);
             }
             None => queue.waiting.push_back(write),
         }

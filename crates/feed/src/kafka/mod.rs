@@ -99,14 +99,15 @@ pub fn run(mut client: Client, source: &str, options: &Options) -> Result<Infall
         }
         let is_snapshot = sink.checkpoint().is_none();
         let is_doubt = error.is::<Unproven>() || (error.is::<Lapsed>() && !is_snapshot);
+        let reads_again = is_doubt || matches!(error.downcast_ref(), Some(SinkError::BecameAlone));
         // The operator has allowed one snapshot to lose expired records. A restore may have undone that one.
-        resnapshot = if is_doubt { is_snapshot } else { options.resnapshot };
+        resnapshot = if reads_again { is_snapshot } else { options.resnapshot };
         client = sink.close()?;
         ensure!(
             is_doubt || !error.is::<Lapsed>(),
             "{error}; make that longer than a snapshot takes, and then {RESNAPSHOT}"
         );
-        if !is_doubt && !matches!(error.downcast_ref(), Some(SinkError::Rewound)) {
+        if !reads_again && !matches!(error.downcast_ref(), Some(SinkError::Rewound)) {
             return Err(error);
         }
         tracing::warn!("beginning again: {error}");

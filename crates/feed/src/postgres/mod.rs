@@ -183,7 +183,8 @@ impl Attempts {
             // If a new slot was to be made already, another is of no more use.
             return self.has_connected && !std::mem::replace(&mut self.is_slot_spoilt, true);
         }
-        let is_outdated = matches!(error.downcast_ref(), Some(SinkError::Rewound | SinkError::Vetoed(_)));
+        let is_outdated =
+            matches!(error.downcast_ref(), Some(SinkError::Rewound | SinkError::BecameAlone | SinkError::Vetoed(_)));
         self.has_connected && (is_outdated || error.is::<CutOff>() || is_transient(error))
     }
 }

@@ -5,7 +5,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use cutwater_api::{ProducerState, Transaction, Written};
 use cutwater_client::{Client, Error, ErrorCode, PIPELINE_DEPTH, Pipeline};
 
@@ -69,7 +68,8 @@ impl Writer {
             self.history = latest.as_ref().map(|latest| latest.history.clone());
             (self.latest, self.confirmed) = (comparable(latest), Instant::now());
             let (checkpoint, continued) = (unmarked_checkpoint(&self.latest), self.latest.continued);
-            let empty = Write { changes: Changeset::default(), checkpoint: checkpoint.clone(), continued };
+            let empty =
+                Write { changes: Changeset::default(), checkpoint: checkpoint.clone(), continued, is_netted: false };
             match self.finish(&self.encode(empty), None) {
                 Err(SinkError::Fenced(_) | SinkError::Rewound) => {}
                 written => return written.map(|_| ProducerState { checkpoint, ..self.latest.clone() }),
@@ -114,7 +114,7 @@ impl Writer {
     }
 
     /// Numbers a write after those in flight.
-    fn encode(&self, Write { changes, checkpoint, continued }: Write) -> Encoded {
+    fn encode(&self, Write { changes, checkpoint, continued, is_netted }: Write) -> Encoded {
         let (place, unmarked) = (self.pipeline.place(), checkpoint.as_deref().unwrap_or_default());
         let has_mark = continued && unmarked.len() + MARK_BYTES <= CHECKPOINT_BYTES;
         let marked = has_mark.then(|| format!("{unmarked}{BEFORE_MARK}{:016x}", self.mark)).or(checkpoint.clone());
@@ -131,7 +131,7 @@ impl Writer {
             ..Transaction::default()
         });
         let state = ProducerState { seq, checkpoint: marked, continued, ..Default::default() };
-        Encoded { json: json.into(), encoded: Instant::now(), state, checkpoint }
+        Encoded { json: json.into(), is_netted, encoded: Instant::now(), state, checkpoint }
     }
 
     fn send_ahead(&mut self, write: Write, shared: Arc<Shared>) -> Result<(), SinkError> {
@@ -140,8 +140,8 @@ impl Writer {
         if self.pipeline.is_empty() && self.confirmed.elapsed() >= TRUSTED_FOR && retry(|| self.is_rewound())? {
             return Err(SinkError::Rewound);
         }
-        let json = write.json.clone();
-        self.pipeline.send(&self.client, &self.source, (write, json), move || shared.update(|_| ()));
+        let (json, is_netted) = (write.json.clone(), write.is_netted);
+        self.pipeline.send_netted(&self.client, &self.source, (write, json), is_netted, move || shared.update(|_| ()));
         Ok(())
     }
 
@@ -150,7 +150,11 @@ impl Writer {
         if written.is_some() {
             self.confirmed = write.encoded;
         }
-        let written = written.map_or_else(|| retry(|| self.attempt(&write.json)), |it| Ok(Some(it)))?;
+        let written = written.map_or_else(|| retry(|| self.attempt(write)), |it| Ok(Some(it)));
+        let written = written.map_err(|error| match error {
+            Error::Refused(why) if why.code == ErrorCode::SourceChanged => SinkError::BecameAlone,
+            other => other.into(),
+        })?;
         if let Some(Written { position, history, alone, expect_every_ms }) = written {
             self.history = Some(history);
             (self.is_alone, self.next_heartbeat) = (alone, next_heartbeat(expect_every_ms));
@@ -162,12 +166,12 @@ impl Writer {
     }
 
     /// Sends a write. `None` if it does not directly follow the producer's latest.
-    fn attempt(&mut self, json: &Bytes) -> Result<Option<Written>, Error> {
+    fn attempt(&mut self, write: &Encoded) -> Result<Option<Written>, Error> {
         if self.confirmed.elapsed() >= TRUSTED_FOR && self.is_rewound()? {
             return Ok(None);
         }
         let sent = Instant::now();
-        match self.client.post_encoded(&self.source, json.clone()) {
+        match self.client.post_netted(&self.source, write.json.clone(), write.is_netted) {
             Err(Error::Refused(why)) if why.code == ErrorCode::SeqConflict => Ok(None),
             Ok(written) => {
                 self.confirmed = sent;

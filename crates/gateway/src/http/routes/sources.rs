@@ -6,9 +6,13 @@ use axum::{
     Json,
     body::{Body, Bytes},
     extract::State,
+    http::HeaderMap,
     response::{IntoResponse, Response},
 };
-use cutwater_api::{BatchWritten, EarlierWrite, ErrorCode, ProducerState, Subject, Written, status::Relation};
+use cutwater_api::{
+    BatchWritten, EarlierWrite, ErrorCode, ProducerState, Subject, Written,
+    status::{NETTED_HEADER, Relation},
+};
 use cutwater_protocol::{
     Position,
     log::{
@@ -66,10 +70,13 @@ pub(super) async fn write_transaction(
     SourceCaller(caller): SourceCaller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response, HttpError> {
     let source = own_source(&app, &caller, &name).await?;
-    write(&app, source, BodyKind::Transaction, redirect, caller, body).await
+    // The headers are part of the connection's buffer, and are let go at once.
+    let is_netted = { headers }.get(NETTED_HEADER).is_some_and(|value| value == "true");
+    write(&app, source, (BodyKind::Transaction, is_netted), redirect, caller, body).await
 }
 
 /// Write a batch of transactions
@@ -93,13 +100,13 @@ pub(super) async fn write_batch(
     body: Body,
 ) -> Result<Response, HttpError> {
     let source = own_source(&app, &caller, &name).await?;
-    write(&app, source, BodyKind::Batch, redirect, caller, body).await
+    write(&app, source, (BodyKind::Batch, false), redirect, caller, body).await
 }
 
 async fn write(
     app: &Arc<AppState>,
     source: SourceId,
-    body_kind: BodyKind,
+    (body_kind, is_netted): (BodyKind, bool),
     redirect: RedirectCheck,
     Caller { account, expiry, .. }: Caller,
     body: Body,
@@ -114,7 +121,7 @@ async fn write(
         body = Bytes::copy_from_slice(&body);
     }
     loop {
-        if let Some(response) = try_write(app, source, (body_kind, &body), (&account, &expiry)).await? {
+        if let Some(response) = try_write(app, source, (body_kind, &body, is_netted), (&account, &expiry)).await? {
             return Ok(response);
         }
     }
@@ -124,7 +131,7 @@ async fn write(
 async fn try_write(
     app: &Arc<AppState>,
     source: SourceId,
-    (body_kind, body): (BodyKind, &Bytes),
+    (body_kind, body, is_netted): (BodyKind, &Bytes, bool),
     (account, expiry): (&Arc<Account>, &Expiry),
 ) -> Result<Option<Response>, HttpError> {
     // The write names this catalog to its log, so its token is checked by none that is earlier.
@@ -149,6 +156,10 @@ async fn try_write(
     let has_last_seq = batch.header().idempotency_key.as_ref().is_some_and(|key| key.seq == u64::MAX);
     let batch = if has_last_seq { batch.into_release() } else { batch };
     let is_alone = seen.writes_alone(source);
+    if is_alone && is_netted && !Box::pin(has_used_seq(app, source, &batch)).await? {
+        let why = "this source is `alone`, and the write is netted; write each of its changes by itself";
+        return Err(Refusal::new(ErrorCode::SourceChanged, why).into());
+    }
     let expected = seen.network().sources[source.0].expect_every.unwrap_or(Source::EXPECTED_WITH_HEARTBEATS);
     let expect_every_ms = (batch.is_heartbeat() && expected != Source::NEVER).then_some(expected);
     let batch = if is_alone { batch.with_changes_alone() } else { batch };
