@@ -8,15 +8,14 @@ from harness import eventually
 from harness.operated import FILES, QUERY, Operated
 from harness.steps import read, status
 
-QUICK = "--move-after", "3s"
 NEVER = "--move-after", "1h"
 
 
 @pytest.mark.bug(493)
 def test_a_new_program_is_not_placed_on_dead_hosts():
-    with Operated("--shards", 1, *QUICK) as cluster:
+    with Operated("--shards", 1, *NEVER) as cluster:
         for host in 4, 5:
-            cluster.launch(host, *QUICK)
+            cluster.launch(host, *NEVER)
         eventually(lambda: all((cluster.data(host) / "nodes.json").exists() for host in (4, 5)))
         cluster.crash(4, 5)
         eventually(lambda: sum(host["health"] == "silent" for host in status(cluster)["hosts"]) == 2)

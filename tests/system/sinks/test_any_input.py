@@ -69,7 +69,7 @@ def test_the_command_line_shows_each_meta(cluster):
 @pytest.mark.bug(478)
 def test_the_command_line_refuses_a_meta_that_it_cannot_write_as_it_is(cluster):
     done = cluster.cli("write", "s", "--meta", json.dumps({"labels": {SPECIAL: "[1]"}}), input="{}")
-    assert done.returncode == 1 and "RawValue" in done.stderr
+    assert done.returncode == 2 and "RawValue" in done.stderr
 
 
 @pytest.mark.bug(303)
