@@ -30,3 +30,5 @@ and syncs of 90 ms in single processes; and six tests on four shared cores. "See
 - `test_a_cluster_under_load_is_upgraded…` needs 200 writes of one writer in 60 s. It failed twice with syncs of 90 ms and pauses.
 - `test_copies_from_before_an_upgrade` did not fail again, and is unchanged.
 - Bug 535: a `revoke` that fails may print only a second gateway's refusal, and not that the revocation is recorded, or which gateways lack it. It does exit with 1.
+
+The first test of bug 493 let its spare hosts take both copies of an evaluator before it killed them. Nothing moves by itself there now. A `--meta` that cannot be written is now refused as a bad flag, so its test expects 2.

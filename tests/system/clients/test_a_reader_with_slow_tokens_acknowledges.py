@@ -22,7 +22,7 @@ def test_a_reader_with_slow_tokens_acknowledges():
     with Cluster(FILES) as cluster:
         cluster.register("t", "q", ".decl q(x: number) .output q q(x) :- e(x).")
         cluster.ok("tenant:t", "PUT", "/v1/subscriptions/sub", {"queries": ["q"]})
-        words = (ROOT / "clients/typescript/dist/index.js").as_uri(), cluster.url(), cluster.token("tenant:t")
+        words = (ROOT / "clients/typescript/dist/index.js").as_uri(), cluster.urls()[0], cluster.token("tenant:t")
         reader = Command("node", "--input-type=module", "-e", NODE, *words, environment=os.environ)
         eventually(lambda: "snapshot" in reader.said())
         assert wait_for(lambda: cluster.ok("tenant:t", "GET", "/v1/subscriptions/sub")["acked"]), reader.said()

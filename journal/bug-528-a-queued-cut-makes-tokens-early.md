@@ -1,0 +1,7 @@
+# Bug 528: a queued cut made fresh tokens seem early
+
+**Found by** an independent test of the fix of bug 525.
+
+A gateway that was paused for 4.4 s takes a cut that has waited so long for the present time. That fix stays, as a token that outlasts `revoke` is worse.
+
+**It is open.** It has no fix and no test yet.
