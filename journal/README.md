@@ -700,22 +700,22 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 513: a fetch could join the pieces of two saved answers](bug-513-pieces-of-two-saved-answers.md)
 - [Bug 514: `recover` reported losses of a sound, busy cluster](bug-514-recover-reports-losses-of-a-busy-cluster.md)
 - [Bug 515: a host failed its probes while its gateway took writes](bug-515-writes-crowd-out-the-probes.md)
-- [516](bug-516-a-feed-trusted-a-short-page.md): a feed trusted a short page of the log
-- [517](bug-517-recover-trusted-a-starting-server.md): `recover` took a starting server for one that serves
-- [518](bug-518-status-json-hid-a-wait.md): `status --json` exited with 0 while the cluster waited
-- [519](bug-519-slow-tokens-stopped-acknowledgements.md): a TypeScript reader with slow tokens never acknowledged
-- [520](bug-520-recover-skipped-long-records.md): `recover` skipped the longest records of a damaged write-ahead log
-- [521](bug-521-a-second-hold-loses-the-cursor.md): a sink lost its cursor at a second hold
-- [525](bug-525-an-early-token-without-a-lease.md): a fast gateway without a lease served a token that outlasted `revoke`
-- [526](bug-526-nothing-named-a-paused-supervisor.md): nothing named the paused `up` that held up an `apply`
-- [527](bug-527-wrong-advice-for-a-full-disk.md): `status` gave the wrong advice for a full disk
-- [528](bug-528-a-queued-cut-makes-tokens-early.md): a queued cut made fresh tokens seem early
-- [535](bug-535-revoke-prints-the-last-refusal.md): `revoke` printed only the last refusal
-- [545](bug-545-a-running-feed-missed-alone.md): a running feed merged transactions after its source had become `alone`
-- [546](bug-546-a-confirmed-heartbeat-was-forgotten.md): a confirmed heartbeat was forgotten
-- [547](bug-547-a-refused-heartbeat-counted.md): a refused heartbeat made its source stale
-- [548](bug-548-a-drain-of-the-only-gateway.md): a drain of the only gateway's host lost every client
-- [549](bug-549-a-trimmed-partial-cursor.md): a trimmed partial cursor could not be acknowledged
-- [550](bug-550-a-refused-reader-takes-a-lease.md): a refused reader took a lease
+- [Bug 516: a feed trusted a short page of the log](bug-516-a-feed-trusted-a-short-page.md)
+- [Bug 517: `recover` took a starting server for one that serves](bug-517-recover-trusted-a-starting-server.md)
+- [Bug 518: `status --json` exited with 0 while the cluster waited](bug-518-status-json-hid-a-wait.md)
+- [Bug 519: a TypeScript reader with slow tokens never acknowledged](bug-519-slow-tokens-stopped-acknowledgements.md)
+- [Bug 520: `recover` skipped the longest records of a damaged write-ahead log](bug-520-recover-skipped-long-records.md)
+- [Bug 521: a sink lost its cursor at a second hold](bug-521-a-second-hold-loses-the-cursor.md)
+- [Bug 525: a fast gateway without a lease served a token that outlasted `revoke`](bug-525-an-early-token-without-a-lease.md)
+- [Bug 526: nothing named the paused `up` that held up an `apply`](bug-526-nothing-named-a-paused-supervisor.md)
+- [Bug 527: `status` gave the wrong advice for a full disk](bug-527-wrong-advice-for-a-full-disk.md)
+- [Bug 528: a queued cut made fresh tokens seem early](bug-528-a-queued-cut-makes-tokens-early.md)
+- [Bug 535: `revoke` printed only the last refusal](bug-535-revoke-prints-the-last-refusal.md)
+- [Bug 545: a running feed merged transactions after its source had become `alone`](bug-545-a-running-feed-missed-alone.md)
+- [Bug 546: a confirmed heartbeat was forgotten](bug-546-a-confirmed-heartbeat-was-forgotten.md)
+- [Bug 547: a refused heartbeat made its source stale](bug-547-a-refused-heartbeat-counted.md)
+- [Bug 548: a drain of the only gateway's host lost every client](bug-548-a-drain-of-the-only-gateway.md)
+- [Bug 549: a trimmed partial cursor could not be acknowledged](bug-549-a-trimmed-partial-cursor.md)
+- [Bug 550: a refused reader took a lease](bug-550-a-refused-reader-takes-a-lease.md)
 
 Unsteady tests, and their causes: [of the servers](unsteady-tests-of-the-servers.md), and [of the readers](unsteady-tests-of-the-readers.md).

@@ -32,3 +32,4 @@ and syncs of 90 ms in single processes; and six tests on four shared cores. "See
 - Bug 535: a `revoke` that fails may print only a second gateway's refusal, and not that the revocation is recorded, or which gateways lack it. It does exit with 1.
 
 The first test of bug 493 let its spare hosts take both copies of an evaluator before it killed them. Nothing moves by itself there now. A `--meta` that cannot be written is now refused as a bad flag, so its test expects 2.
+`test_the_newer_folders_lose_nothing` found its write in the log, but read the rows without waiting for a cut that has it. It now waits.

@@ -101,6 +101,7 @@ def test_the_newer_folders_lose_nothing(cluster):
     newer.put_back()
     cluster.start()
     assert cluster.write("s") == position + 1
+    eventually(lambda: cluster.ok("operator", "GET", "/v1/relations/s/vm")["positions"]["s"] > position)
     assert (rows(cluster, "denied"), rows(cluster, "vm")) == ([["acme", "bad"]], [])
 
 
