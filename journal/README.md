@@ -705,7 +705,8 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 518: `status --json` exited with 0 while the cluster waited](bug-518-status-json-hid-a-wait.md)
 - [Bug 519: a TypeScript reader with slow tokens never acknowledged](bug-519-slow-tokens-stopped-acknowledgements.md)
 - [Bug 520: `recover` skipped the longest records of a damaged write-ahead log](bug-520-recover-skipped-long-records.md)
-- [Bug 521: a sink lost its cursor at a second hold](bug-521-a-second-hold-loses-the-cursor.md)
+- [Bug 521: a diff that is released beyond the retention cannot be acknowledged](bug-521-a-diff-released-beyond-the-retention.md)
+- [Bug 522: one reader's later hold hides another's earlier one](bug-522-a-later-hold-hides-an-earlier-one.md)
 - [Bug 525: a fast gateway without a lease served a token that outlasted `revoke`](bug-525-an-early-token-without-a-lease.md)
 - [Bug 526: nothing named the paused `up` that held up an `apply`](bug-526-nothing-named-a-paused-supervisor.md)
 - [Bug 527: `status` gave the wrong advice for a full disk](bug-527-wrong-advice-for-a-full-disk.md)

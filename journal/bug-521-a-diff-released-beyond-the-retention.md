@@ -13,4 +13,4 @@ A sink that only lagged beyond the retention was twice seen to lose its cursor t
 - Catching up after the release, as a resumed watch does, gives a cursor that can be acknowledged. But the merged diff ends beyond the released cut, so every late release would need a second one, as in bug 323.
 - Accepting the acknowledgement needs answers to be saved below the floor, where only the evaluator with the open watch still has the diffs.
 
-**The test.** None yet. The bug was seen with a Postgres sink. A test with a webhook, which took the restarted sink's first `waiting` for success, did not show it.
+**The test.** `tests/system/sinks/test_a_restart_at_a_second_hold.py`, expected to fail. A test with a webhook, which took the restarted sink's first `waiting` for success, did not show it.

@@ -4,4 +4,4 @@
 
 Its acknowledgement gets `410` within the retention, though a watch resumes from it. `Seals::for_cursor` assumes that its answers cannot be recomputed.
 
-**It is open.** It has no fix and no test yet.
+**It is open.** No fix has been tried. `tests/system/cursors/test_a_trimmed_partial_cursor_can_be_acknowledged.py` is expected to fail.

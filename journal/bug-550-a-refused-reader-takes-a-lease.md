@@ -4,4 +4,4 @@
 
 The gateway takes the lease before it checks the cursor. The last reader, whose lease had lapsed, then gets `409`.
 
-**It is open.** It has no fix and no test yet.
+**It is open.** No fix has been tried. `tests/system/subscriptions/test_a_refused_reader_takes_no_lease.py` is expected to fail.
