@@ -10,3 +10,4 @@ These were judged by reading.
 - **With completely full disks, errors say that a log server "does not answer".** See [bug 527](bug-527-wrong-advice-for-a-full-disk.md).
 - **A jump of the clock shortens a subscription's lease.** No bug, but [the design](subscriptions.md): a clock decides only when the next lease may be taken, and the number fences off the earlier reader, as after a pause. The manual now says so.
 - **TypeScript's tests of doubt and of watches have failed on a very busy machine.** Not examined.
+- **Two readings of a subscription with `partial=ok` differed once.** Its queries had changed while a tenant waited. A resume within the retention gave one empty merged diff, where a later replay gave two diffs. The rows were right in both. It was not repeated, and is not settled.
