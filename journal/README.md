@@ -718,5 +718,6 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 548: a drain of the only gateway's host lost every client](bug-548-a-drain-of-the-only-gateway.md)
 - [Bug 549: a trimmed partial cursor could not be acknowledged](bug-549-a-trimmed-partial-cursor.md)
 - [Bug 550: a refused reader took a lease](bug-550-a-refused-reader-takes-a-lease.md)
+- [Bug 551: a `meta` of 0.6.0 is beyond a double's range](bug-551-an-old-meta-beyond-a-double.md)
 
 Unsteady tests, and their causes: [of the servers](unsteady-tests-of-the-servers.md), and [of the readers](unsteady-tests-of-the-readers.md).

@@ -80,10 +80,12 @@ def go_back_to_before_a_drain(cluster, servers):
 
     first = range(1, servers + 1)
     cluster.add()
+    # Nothing is to move by itself. The new host would get an evaluator's only copy, or be avoided after the outage.
+    quick, cluster.flags[1] = cluster.flags[1], "1h"
+    cluster.stop()
+    cluster.start()
     cluster.join(servers + 1)
     cluster.stop(*first)
-    # The new host is slow after that outage. While it is so, or is avoided for that, the server would go to another.
-    quick, cluster.flags[1] = cluster.flags[1], "1h"
     for host in first:
         cluster.copy(host), cluster.launch(host)
     cluster.flags[1] = quick

@@ -137,7 +137,8 @@ impl<'n> Tree<'n> {
                 cut: inclusion.map(|it| it.cut.0),
                 time: inclusion.map(|it| cutwater_protocol::format_time(it.time)),
             };
-            self.nodes[node].meta = meta.map(|meta| meta.parse().expect("what a gateway has checked"));
+            // An earlier version may have logged a number just beyond a double's range.
+            self.nodes[node].meta = meta.and_then(|meta| meta.parse().ok());
         }
         let (mut numbers, mut order) = (BTreeMap::new(), Vec::new());
         let mut number = |node: usize, order: &mut Vec<usize>| {
