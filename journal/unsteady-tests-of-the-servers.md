@@ -34,3 +34,4 @@ and syncs of 90 ms in single processes; and six tests on four shared cores. "See
 The first test of bug 493 let its spare hosts take both copies of an evaluator before it killed them. Nothing moves by itself there now. A `--meta` that cannot be written is now refused as a bad flag, so its test expects 2.
 `test_the_newer_folders_lose_nothing` found its write in the log, but read the rows without waiting for a cut that has it. It now waits.
 With one replica, the drains of `test_two_histories` let an evaluator's only copy move to the host that is left behind. Moves are now off before that host joins.
+A test in `test_files_of_rows.py` once found no list at a refilled replica, just after the cluster was first healthy. It now waits for the list. That the list was merely late is inferred, and was not shown.

@@ -133,6 +133,8 @@ def test_a_delete_that_all_replicas_ignored_takes_effect_though_its_entry_is_com
 
 def assert_has_what_was_struck(cluster):
     assert wait_for(lambda: is_healthy(cluster))
+    # A refilled replica may count as healthy before it has written its list.
+    wait_for(lambda: len(files(cluster, "suspect-rows.source-s.jsonl")) == 3)
     lists = files(cluster, "suspect-rows.source-s.jsonl")
     assert len(lists) == 3
     for file in lists:
