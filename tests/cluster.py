@@ -154,7 +154,8 @@ class Demo(Cluster):
     def __init__(self, folder, port):
         self.folder = folder
         command = [BINARY, "demo", "--still", "--port", str(port)]
-        self.process = subprocess.Popen(command, env={"TMPDIR": folder}, stdout=subprocess.PIPE, text=True)
+        environment = {"TMPDIR": folder, "LD_PRELOAD": os.environ.get("LD_PRELOAD", "")}
+        self.process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
 
     @classmethod
     @contextmanager

@@ -28,10 +28,10 @@ def limit(cluster: Cluster, option: str, value: int) -> Cluster:
 
 
 def library(cluster: Cluster, source: str) -> str:
-    """Compiles C into a library for LD_PRELOAD, and gives its path."""
+    """Compiles C into a library for LD_PRELOAD, and gives that variable's value, which keeps the test's handicap."""
     cluster.define({"shim.c": source})
     subprocess.run(["cc", "-shared", "-fPIC", "-o", "shim.so", "shim.c", "-ldl"], cwd=cluster.folder, check=True)
-    return str(cluster.folder / "shim.so")
+    return f"{os.environ.get('HANDICAP_LIBRARY', '')} {cluster.folder / 'shim.so'}".strip()
 
 
 def mount_disk(folder: Path) -> None:

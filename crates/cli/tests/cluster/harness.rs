@@ -97,7 +97,8 @@ impl Cluster {
     pub fn command_of(&self, binary: impl AsRef<OsStr>, arguments: &[&str]) -> Command {
         let mut command = Command::new(binary);
         command.args(arguments).current_dir(&self.folder).env_clear().env("CUTWATER_DATA", "data").stdin(Stdio::null());
-        command.env("CUTWATER_LOG", "warn");
+        // That is how a handicap of `scripts/handicap` gets in.
+        command.env("CUTWATER_LOG", "warn").envs(std::env::var_os("LD_PRELOAD").map(|library| ("LD_PRELOAD", library)));
         command
     }
 
