@@ -1,3 +1,4 @@
+# mypy: allow-untyped-defs, allow-untyped-calls
 """Puts questions to the cluster that the audit is running, one after another, and times them."""
 
 import itertools
@@ -8,6 +9,7 @@ import statistics
 import subprocess
 import time
 from contextlib import contextmanager
+from typing import Any
 
 import samples
 
@@ -80,7 +82,7 @@ class Asker:
                         outcome = printed and {"seconds": time.monotonic() - began} | asked[1](printed)
                         outcomes.append((began, outcome))
 
-        outcomes = []
+        outcomes: list[Any] = []
         try:
             with samples.in_background(work):
                 yield

@@ -1,3 +1,4 @@
+# mypy: allow-untyped-defs, allow-untyped-calls
 """Samples /metrics of the cluster that the audit is running, into samples.jsonl beside the audit's record."""
 
 import json
@@ -9,6 +10,7 @@ import time
 import urllib.request
 from contextlib import contextmanager, suppress
 from http.client import HTTPException
+from typing import Any
 
 INTERVAL = 0.5
 #: A node counts as caught up once its lag is within this many seconds.
@@ -25,7 +27,7 @@ def read(url, token):
     """A sample, unless the gateway could not ask the cut log."""
     request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"})
     with urllib.request.urlopen(request, timeout=2) as reply:
-        sample = {name: {} for name in OF_NODES}
+        sample: dict[str, Any] = {name: {} for name in OF_NODES}
         for name, node, value in METRIC.findall(reply.read().decode()):
             if name in OF_NODES:
                 sample[name][node] = float(value)
@@ -63,7 +65,7 @@ def taking(record, binary):
                     turn += 1
                     taken.append(read(urls[turn % len(urls)], token))
 
-    taken = []
+    taken: list[Any] = []
     try:
         with in_background(work):
             yield

@@ -1,8 +1,22 @@
 """Tests of what is not Rust, against real clusters: the Python client, its example, the console and the documents."""
 
+import tempfile
+from pathlib import Path
+
 import pytest
 from cluster import Demo, free_ports
 from postgres import Postgres
+
+
+def pytest_itemcollected(item):
+    if item.path.parent.name == "disks":
+        item.add_marker("disk")
+
+
+@pytest.fixture
+def tmp_path():
+    """Unlike pytest's, it is among the test's own temporary files."""
+    return Path(tempfile.mkdtemp())
 
 
 @pytest.fixture

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# mypy: allow-untyped-defs, allow-untyped-calls
 """Writes the second workload, a watch on software supply chains, in the format of bench/workloads/README.md.
 
 Package indexes publish packages and advisories, and sites report on the services that ship them. It has the reference
@@ -16,6 +17,7 @@ import random
 import shutil
 from collections import defaultdict, deque
 from pathlib import Path
+from typing import Any
 
 RULES = Path(__file__).with_name("provenance_rules")
 RATE, LANES, INDEX_SHARE, HOT_SHARE = 40_000, 5000, 0.005, 0.25
@@ -91,7 +93,7 @@ class World:
     def network(self):
         for schema, places in [("index", self.indexes), ("site", self.sites)]:
             yield from (f'\n[sources.{place}]\nschema = "rules/{schema}.dl"' for place in places)
-        for kinds, places in [(OF_INDEX, self.indexes), (OF_SITE, self.sites), (OF_AREA, self.index_of)]:
+        for kinds, places in [(OF_INDEX, self.indexes), (OF_SITE, self.sites), (OF_AREA, list(self.index_of))]:
             for place, (kind, inputs) in itertools.product(places, kinds.items()):
                 yield f'\n[programs.{kind}_{place}]\nrules = "rules/{kind}.dl"'
                 yield from (f'inputs.{name} = ["{self.relation(by, place, name)}"]' for name, by in inputs.items())
@@ -104,6 +106,7 @@ class Source:
     """The facts that a source loads, and the rows that its traffic may flip, each a relation's name and its values."""
 
     def __init__(self, name):
+        self.flippable: dict[Any, dict[Any, Any]]
         self.name, self.facts, self.flippable = name, {}, defaultdict(dict)
 
     def add(self, *row, flips=False):
@@ -186,7 +189,7 @@ def build_stacks(rng, world, sites, indexes, entities, tenants):
     """Tenants are uneven, and each keeps to one area. The first site is six times as large as another."""
     homes = rng.choices(world.sites, [6] + [1] * (len(world.sites) - 1), k=tenants)
     sizes = list(itertools.accumulate(1 / (rank + 10) for rank in range(tenants)))
-    stacks = defaultdict(list)
+    stacks: dict[Any, list[Any]] = defaultdict(list)
     for i in itertools.count():
         if entities <= 0:
             return stacks
@@ -373,6 +376,7 @@ def traffic(rng, source, rate, lanes, seconds):
     """Yields (at_ms, line): Poisson arrivals. Each row belongs to one lane, so every transaction changes something."""
     rows = {relation: list(rows) for relation, rows in source.flippable.items()}
     relations, weights = list(rows), list(itertools.accumulate(source.WEIGHTS[relation] for relation in rows))
+    flipped: list[deque[Any]]
     flipped, now = [deque() for _ in range(lanes)], 0.0
     while (
         rows

@@ -3,6 +3,7 @@
 import base64
 import hmac
 import http.client
+import itertools
 import json
 import os
 import random
@@ -10,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -27,6 +29,8 @@ BINARY = str(
 )
 PORT = 21000
 """A cluster's first port. Each test has a network of its own, so all ports are free."""
+
+_PRODUCER, _SEQS = f"test-{os.urandom(4).hex()}", itertools.count(1)
 
 Body = str | bytes | dict[str, Any] | None
 Outcome = tuple[int | None, Any]
@@ -228,8 +232,31 @@ class Cluster:
         return answer
 
     def write(self, source: str, **transaction: Any) -> int:
-        """Writes a transaction, and gives its position."""
+        """Writes a transaction once, waits until a cut has it, and gives its position. A part is in no cut yet."""
+        position = self.append(source, **transaction)
+        if not transaction.get("continued"):
+            self.await_cut(source, position)
+        return position
+
+    def append(self, source: str, **transaction: Any) -> int:
+        """The same, but it returns at the acknowledgement: for a load, or while no cut can be taken.
+
+        Each thread is a producer, unless the transaction names one. So a retry writes nothing twice.
+        """
+        if "producer" not in transaction:
+            transaction |= {"producer": f"{_PRODUCER}-{threading.get_native_id()}", "seq": next(_SEQS)}
         return int(self.ok(f"source:{source}", "POST", f"/v1/sources/{source}/transactions", transaction)["position"])
+
+    def await_cut(self, source: str, position: int) -> None:
+        target = f"/v1/sources/{source}/transactions?after={position - 1}&limit=1&cuts=true"
+
+        def is_cut() -> bool:
+            status, logged = self.once(f"source:{source}", "GET", target)
+            # A log drops only what a cut has.
+            return status == 410 or (status == 200 and isinstance(logged, dict) and "cut" in logged)
+
+        if not wait_for(is_cut, pause=0.01):
+            raise HarnessError(f"no cut has {source}:{position}; use `append` if none can be taken")
 
     def register(self, tenant: str, name: str, rules: str) -> None:
         self.ok(f"tenant:{tenant}", "PUT", f"/v1/queries/{name}", rules)

@@ -3,6 +3,9 @@
 So all ports are free, and no process, thread, mount, firewall rule or temporary file outlasts its test. The network has
 only loopback addresses. A user who is not root gets a user namespace for that.
 
+Its temporary files are in memory, so that it does not wait for the syncs of other tests and of builds, unless it has
+the marker `disk`. Its limit on open files is the same on every machine.
+
 Three processes take part: one makes the namespaces, its child is their init, and that one's child runs the test. When
 the init ends, the kernel kills whatever is left.
 """
@@ -11,6 +14,7 @@ import ctypes
 import fcntl
 import os
 import pickle
+import resource
 import shutil
 import signal
 import socket
@@ -28,6 +32,8 @@ from _pytest.runner import runtestprotocol
 CLONE_NEWNS, CLONE_NEWUSER, CLONE_NEWPID, CLONE_NEWNET = 0x20000, 0x10000000, 0x20000000, 0x40000000
 MS_NOSUID_NODEV_NOEXEC, MS_REC, MS_PRIVATE = 0xE, 0x4000, 0x40000
 PR_SET_PDEATHSIG, SIOCSIFFLAGS, IFF_UP = 1, 0x8914, 1
+OPEN_FILES = 16_384
+"""With fewer, `up` warns."""
 GRACE_SECONDS = 30
 """What a test that has timed out gets to clean up and report, before it is killed."""
 
@@ -61,7 +67,11 @@ def _reports(item: pytest.Item) -> list[pytest.TestReport]:
 
 
 def _run(item: pytest.Item, folder: str, seconds: float, results: IO[bytes]) -> int:
+    if not (item.get_closest_marker("disk") or os.environ.get("KEEP")):
+        _libc("mount", b"test", folder.encode(), b"tmpfs", 0, b"mode=755,size=32g")
     os.environ["TMPDIR"] = tempfile.tempdir = folder
+    files = min(OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
     signal.setitimer(signal.ITIMER_REAL, seconds)
     reports = runtestprotocol(item, log=False)
     hook, config = item.config.hook, item.config
@@ -72,6 +82,7 @@ def _run(item: pytest.Item, folder: str, seconds: float, results: IO[bytes]) -> 
 
 def _isolate(test: Callable[[], int], seconds: float) -> int:
     def init() -> int:
+        os.setsid()  # Linux shares the CPU among sessions first, and each cluster has its own.
         _libc("mount", b"none", b"/", None, MS_REC | MS_PRIVATE, None)
         _libc("mount", b"proc", b"/proc", b"proc", MS_NOSUID_NODEV_NOEXEC, None)
         with socket.socket() as any_socket:

@@ -65,7 +65,7 @@ class Run:
 
     def read(self):
         """Returns the counts of the diff of each answer that has changed, and the queries that have ended."""
-        position = c.write("s", insert={"tick": [[self.step]]})
+        position = c.append("s", insert={"tick": [[self.step]]})
 
         def get(key):
             return c.call(f"tenant:{key[0]}", "GET", f"/v1/queries/{key[1]}/answer?at_least=s:{position}")
@@ -120,9 +120,9 @@ class Run:
                 for relation in "efg"
             }
 
-        c.write("s", delete=some())
+        c.append("s", delete=some())
         self.read()
-        c.write("s", insert=some())
+        c.append("s", insert=some())
 
     def register(self):
         for tenant in dice.sample(TENANTS, 20):
@@ -139,7 +139,7 @@ class Run:
 
     def fail_or_mend(self):
         name = dice.choice("pq")
-        c.write("s", **{"delete" if name in self.failed else "insert": {"trigger": [[name, self.triggers[name]]]}})
+        c.append("s", **{"delete" if name in self.failed else "insert": {"trigger": [[name, self.triggers[name]]]}})
         self.failed ^= {name}
         self.await_failures()
 

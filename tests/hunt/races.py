@@ -262,7 +262,7 @@ with Hosts(FILES | first | {"network.toml": first["n0.toml"]}, "--retention", "6
             time.sleep(SECONDS)
         cluster.settle()
     time.sleep(2)
-    end = cluster.write("s")
+    end = cluster.append("s")
     expect("W11", wait_for(lambda: tail(random) or len(log) >= end, 30), "the log cannot be read to its end")
     expect("B3", subscriber.reaches("s", end), lambda: cluster.cli("status").stdout[-800:])
     for host in (1, 2, 3):

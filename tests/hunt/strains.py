@@ -274,14 +274,14 @@ def peak():
             200000,
         )
         while held() < 130:
-            subscriber.reaches("s", cluster.write("s", insert={"n": [[size := size + 1]]})), time.sleep(2)
+            subscriber.reaches("s", cluster.append("s", insert={"n": [[size := size + 1]]})), time.sleep(2)
         counts["MiB before"], pids = int(held()), [node["pid"] for node in cluster.nodes("program")]
-        cluster.write("s", insert={"n": [[10**10]]})
+        cluster.append("s", insert={"n": [[10**10]]})
         expect("I9a", wait_for(lambda: "\ncutwater_failed_programs 1" in metrics(), 120, 1), "the program is not named")
         time.sleep(SECONDS)
         expect(
             "I9c",
-            subscriber.reaches("s", cluster.write("s", delete={"n": [[10**10]]})),
+            subscriber.reaches("s", cluster.append("s", delete={"n": [[10**10]]})),
             "the subscriber does not go on",
         )
         counts["MiB at the peak"] = most = max(

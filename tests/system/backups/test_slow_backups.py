@@ -33,12 +33,12 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 
 def fill(cluster, megabytes):
     for _ in range(megabytes // 2):
-        cluster.write("a", insert={"item": [[os.urandom(500).hex()] for _ in range(2000)]})
+        cluster.append("a", insert={"item": [[os.urandom(500).hex()] for _ in range(2000)]})
 
 
 def keep_writing(cluster, source, seconds):
     for _ in range(seconds):
-        cluster.write(source, insert={"item": [[os.urandom(500).hex()]]})
+        cluster.append(source, insert={"item": [[os.urandom(500).hex()]]})
         time.sleep(1)
 
 

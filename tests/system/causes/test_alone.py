@@ -121,7 +121,7 @@ def test_a_batch_is_divided_where_it_says_and_a_hold_is_not():
         batch[2] |= {"alone": True, "meta": meta}
         post(cluster, "net", "batches", transactions=batch)
         cluster.write("wall", insert=rows(6), producer="p", seq=1, continued=True, follows={"net": 5})
-        cluster.write("wall", insert=rows(7), alone=True)
+        cluster.append("wall", insert=rows(7), alone=True)
         post(cluster, "wall", "batches", producer="p", seq=2, transactions=[{"insert": rows(8)}, {"insert": rows(9)}])
         post(cluster, "wall", "batches", transactions=[{}, {"insert": rows(9)}, {"clear": ["open"]}])
 

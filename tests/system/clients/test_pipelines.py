@@ -68,7 +68,7 @@ def test_receipts_are_exact_though_writes_are_reordered_and_lost(write):
 
     def interleave():
         while not done.wait(0.02):
-            cluster.write("db")
+            cluster.append("db")
 
     with Cluster(network("rule(id: number)")) as cluster:
         link, other = FarLink(cluster, "source:db", jitter=0.025, loss=0.05), threading.Thread(target=interleave)

@@ -80,7 +80,7 @@ def test_two_agents_quarantine_and_release_each_port_once():
         expected = ["quarantine 0"]
         for port in range(1, ALARMS):
             eventually(lambda last=expected[-1]: last in actions())
-            cluster.write("db", delete={"open": [["vm", port - 1]]}, insert={"open": [["vm", port]]})
+            cluster.append("db", delete={"open": [["vm", port - 1]]}, insert={"open": [["vm", port]]})
             expected += [f"release {port - 1}", f"quarantine {port}"]
         eventually(lambda: expected[-1] in actions())
         assert (actions(), [agent.poll() for agent in agents]) == (expected, [None, None])

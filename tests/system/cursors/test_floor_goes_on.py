@@ -23,7 +23,7 @@ def test_history_is_dropped_though_the_cluster_restarts_more_often_than_once_a_r
         for _ in range(8):
             restart = time.monotonic() + 7
             while time.monotonic() < restart:
-                cluster.write("s", insert={"item": [[key, os.urandom(100).hex()] for key in range(1000)]})
+                cluster.append("s", insert={"item": [[key, os.urandom(100).hex()] for key in range(1000)]})
                 time.sleep(0.5)
             if cluster.call("source:s", "GET", "/v1/sources/s/transactions?after=0&limit=1")[0] == 410:
                 return

@@ -77,7 +77,7 @@ def test_the_agent_the_command_and_the_library_go_on_after_being_out_of_reach():
 def test_a_watch_with_progress_goes_on_after_it_was_suspended(begins_with_acked):
     def write_elsewhere(seconds):
         for _ in range(2 * seconds):
-            cluster.write("db", insert={"other": [[time.time_ns()]]})
+            cluster.append("db", insert={"other": [[time.time_ns()]]})
             time.sleep(0.5)
 
     with Cluster(FILES, "--retention", f"{RETENTION}s") as cluster:

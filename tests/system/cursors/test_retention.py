@@ -53,7 +53,7 @@ def fail(cluster, program):
 def test_the_id_of_a_merged_diff_is_good_for_a_retention_after_it_was_sent_and_through_a_restart():
     def write(seconds):
         for _ in range(4 * seconds):
-            cluster.write("s", insert={"r": [[time.time_ns()]]})
+            cluster.append("s", insert={"r": [[time.time_ns()]]})
             time.sleep(0.25)
 
     with Cluster(PLAIN, "--retention", "20s") as cluster:
@@ -89,7 +89,7 @@ def test_a_cursor_outlasts_a_second_failure_during_which_another_query_exceeds_t
         cursor = cursor_after(cluster, delete={"bad": [[0]]})
         fail(cluster, 0)
         for step in range(120):
-            cluster.write("s", delete={"on": [[step]]}, insert={"on": [[step + 1]]})
+            cluster.append("s", delete={"on": [[step]]}, insert={"on": [[step + 1]]})
             time.sleep(0.05)
         time.sleep(20)  # The retention.
         cursor_after(cluster, delete={"bad": [[0]]})

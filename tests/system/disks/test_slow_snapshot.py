@@ -67,7 +67,7 @@ def test_a_replica_catches_up_though_a_snapshot_takes_long_to_load(monkeypatch):
         eventually(is_healthy)
         cluster.stop(3)
         for part in range(18):
-            cluster.write("s", insert=rows(range(part * 5000, (part + 1) * 5000)))
+            cluster.append("s", insert=rows(range(part * 5000, (part + 1) * 5000)))
         threading.Thread(target=write, daemon=True).start()
         eventually(lambda: all(max(indexes(cluster, host), default=0) > 720 for host in (1, 2)))
 

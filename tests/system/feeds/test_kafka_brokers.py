@@ -98,7 +98,7 @@ def test_no_snapshot_passes_over_records_while_a_deposed_leader_answers():
                 assert offsets(cluster) == [len(settled(cluster, "item"))]
                 # Without a checkpoint the next feed takes a snapshot too.
                 seq = cluster.ok("operator", "GET", "/v1/sources/db/producers/feed")["seq"]
-                cluster.write("db", producer="feed", seq=seq + 1, clear=["item"])
+                cluster.append("db", producer="feed", seq=seq + 1, clear=["item"])
         kafka.leaders[2], kafka.ends = kafka.leaders[1], {1: [8], 2: [8]}
         with KafkaFeed(cluster, properties=both) as feed:
             feed.await_rows(cluster, "item", first(8))

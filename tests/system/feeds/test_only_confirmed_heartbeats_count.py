@@ -36,7 +36,7 @@ def test_a_heartbeat_that_no_cut_has_outlasts_a_restart():
         cluster.write("s", insert={"e": [[1]]})
         for name in [node["name"] for node in cluster.nodes("log") if "s" not in node.get("sources", [])]:
             cluster.signal(name, signal.SIGSTOP)
-        position = cluster.write("s", **HEARTBEAT)
+        position = cluster.append("s", **HEARTBEAT)
         cluster.crash()
         cluster.start()
         assert stale_after_silence(cluster, position) == ["s"]

@@ -33,7 +33,7 @@ def test_it_catches_up_without_exiting(retention):
         await_standby()
         cluster.signal(STANDBY, signal.SIGSTOP)
         for part in range(25):
-            position = cluster.write("s", clear=["r"], insert={"r": [[n, f"{part}{n:0900}"] for n in range(2000)]})
+            position = cluster.append("s", clear=["r"], insert={"r": [[n, f"{part}{n:0900}"] for n in range(2000)]})
             time.sleep(1)  # A stream waits 10 s for a silent reader.
         assert is_served(cluster, position)
         cluster.signal(STANDBY, signal.SIGCONT)

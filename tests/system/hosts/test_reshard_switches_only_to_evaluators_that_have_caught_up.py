@@ -30,7 +30,7 @@ def test_reshard_switches_only_to_evaluators_that_have_caught_up(trigger):
         def write():
             while not is_over.wait(0.1):
                 sent.append(time.monotonic())
-                cluster.write("s", insert={"ping": [["t", len(sent) - 1]]})
+                cluster.append("s", insert={"ping": [["t", len(sent) - 1]]})
 
         def read():
             for kind, _, event in watch:

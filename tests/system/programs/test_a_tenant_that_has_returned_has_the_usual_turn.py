@@ -44,7 +44,7 @@ def test_a_tenant_that_has_returned_has_the_usual_turn(runaway):
         change = {"insert": {"spin": [[runaway, MAX]]}}
         if runaway == "other":
             # The program loads again without the runaway, which takes as long as the rows of `big` do.
-            position, began = cluster.write("s", **change), time.monotonic()
+            position, began = cluster.append("s", **change), time.monotonic()
             eventually(lambda: status(cluster)["programs"][0].get("waiting_tenants"), 200)
             assert time.monotonic() - began < 10, "the runaway has had a longer turn"
             assert is_served(cluster, position, patience=200, timeout=2)
@@ -55,7 +55,7 @@ def test_a_tenant_that_has_returned_has_the_usual_turn(runaway):
             assert is_served(cluster, position, tenant="big", patience=200, timeout=2)
             eventually(lambda: not status(cluster)["programs"][0].get("waiting_tenants"), 200)
             change = {"insert": {"spin": [["third", MAX]]}}
-        position, began = cluster.write("s", **change), time.monotonic()
+        position, began = cluster.append("s", **change), time.monotonic()
         assert is_served(cluster, position, patience=200, timeout=2)
         print(took := time.monotonic() - began)
         assert took < 10, f"another tenant waited {took:.0f} s, at a tenant_turn of 1 s"

@@ -57,7 +57,7 @@ def test_a_tenant_that_cleans_up_stalls_nobody(trigger):
         waits, endings = [], []
         while cleaning.is_alive():
             began = time.monotonic()
-            position = cluster.write("s", insert={"e": [["other", 0, len(waits)]]})
+            position = cluster.append("s", insert={"e": [["other", 0, len(waits)]]})
             while (event := next(stream, ("error", None, {})))[0] == "comment" or event[2].get("positions", {}).get(
                 "s", 0
             ) < position:

@@ -153,7 +153,7 @@ def test_writes_behind_a_hold_are_kept_and_stay_out_of_the_answers_until_it_ends
         for number in before:
             cluster.write("s", insert=items(number))
         cluster.write("s", producer="p", seq=1, continued=True, delete=items(1), insert=items(2))
-        last = cluster.write("s", insert=items(3))
+        last = cluster.append("s", insert=items(3))
         recovered = recover(cluster)
         assert findings(recovered, "held") == [{"source": "s", "after": len(before), "producers": ["p"]}]
         restore(cluster)

@@ -18,7 +18,7 @@ FILES = {
 def test_three_busy_servers_count_as_whole():
     def write():
         for n in itertools.takewhile(lambda _: not is_over.is_set(), itertools.count()):
-            cluster.write("s", insert={"r": [[key, f"{n:0900}"] for key in range(100)]})
+            cluster.append("s", insert={"r": [[key, f"{n:0900}"] for key in range(100)]})
 
     is_over = threading.Event()
     with Cluster(FILES) as cluster, ThreadPoolExecutor() as pool:

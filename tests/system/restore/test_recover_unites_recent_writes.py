@@ -78,7 +78,7 @@ def test_write_ahead_logs_that_are_damaged_in_different_entries_lose_no_write(ha
         eventually(lambda: len(list(cluster.folder.glob("held-*"))) == 3)
         folders = [Path(node["dir"]) for node in cluster.nodes("log")]
         for n in range(1, 41):
-            cluster.write("s", insert={"r": [[n, texts[n]]]})
+            cluster.append("s", insert={"r": [[n, texts[n]]]})
         eventually(
             lambda: all(
                 any(texts[40][20:40].encode() in it.read_bytes() for it in f.glob("all.*.ahead")) for f in folders
@@ -115,7 +115,7 @@ def test_a_large_write_behind_damage_in_a_write_ahead_log_is_recovered(monkeypat
         cluster.write("s")
         hangs.touch()
         for keys in [0], range(1, 1000), [1000]:
-            last = cluster.write("s", insert={"r": [[n, texts[n]] for n in keys]})
+            last = cluster.append("s", insert={"r": [[n, texts[n]] for n in keys]})
         folders = [Path(cluster.nodes("log", host)[0]["dir"]) for host in leader_first(cluster, "source-s")]
         eventually(lambda: all_have(texts[1000][:40]))
         cluster.crash()
@@ -135,7 +135,7 @@ def test_a_large_write_behind_damage_in_a_write_ahead_log_is_recovered(monkeypat
 def test_a_refused_conditional_write_does_not_spoil_the_union(is_refused):
     def write_until(condition):
         def step():
-            positions.append(cluster.write("s", insert={"r": [[-1, random.randbytes(9000).hex()]]}))
+            positions.append(cluster.append("s", insert={"r": [[-1, random.randbytes(9000).hex()]]}))
             return condition()
 
         eventually(step, 70, pause=0.5)
@@ -144,7 +144,7 @@ def test_a_refused_conditional_write_does_not_spoil_the_union(is_refused):
     with Cluster(FILES, *FLAGS, "--retention", "20s", hosts=3) as cluster:
         one, _, three = (Path(cluster.nodes("log", host)[0]["dir"]) for host in (1, 2, 3))
         for start in range(0, 2400, 200):
-            cluster.write("s", insert={"r": [[n, texts[n]] for n in range(start, start + 200)]})
+            cluster.append("s", insert={"r": [[n, texts[n]] for n in range(start, start + 200)]})
         write_until(lambda: all(indexes(it, "entries")[0] > 1 and indexes(it, "state")[0] > 100 for it in (one, three)))
         write_until(lambda: True)
         cluster.write("s", delete={"r": [[100, None]]})

@@ -32,7 +32,7 @@ def test_a_reader_that_falls_behind_the_retention_keeps_its_lease(client):
         lease = state(cluster)["lease"]
 
         for port in range(80):
-            cluster.write("s", alone=True, insert={"e": [["vm", port]]})
+            cluster.append("s", alone=True, insert={"e": [["vm", port]]})
 
         assert wait_for(lambda: (now := state(cluster))["lease"] != lease or now["lag_ms"] > 20_000), reader.said()
         assert state(cluster)["lease"] == lease and not reader.has_ended(), reader.said()
