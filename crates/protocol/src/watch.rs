@@ -294,4 +294,6 @@ pub enum EndReason {
     Reached(Cut),
     /// The watch is partial, and the query would wait with any tenant. This is to be said of it.
     Mixes(usize, String),
+    /// As [`EndReason::Reached`], for a span that ends early, where the diffs of a failed query do.
+    CutShort(Cut),
 }

@@ -233,6 +233,14 @@ pub struct Member {
     pub query: Option<Query>,
 }
 
+impl Member {
+    /// Whether the registry says that it has no answer at a cut, or at any cut that includes a position.
+    pub fn has_ended_by(&self, position: Position, cut: Cut) -> bool {
+        let has_failed = |query: &Query| query.ended.is_some_and(|(logged, last)| logged <= position || last < cut);
+        self.query.as_ref().is_none_or(has_failed)
+    }
+}
+
 impl Record {
     /// A position at which it had the queries of a cut, if that is acknowledged or sealed, and they are still known.
     pub fn position_at(&self, epoch: Epoch, cut: Cut) -> Option<Position> {

@@ -139,7 +139,8 @@ impl Tenants {
 
     /// The past of some of a tenant's queries.
     pub(crate) fn past<'a>(&'a self, id: TenantId, queries: &'a [QueryId]) -> Past<'a> {
-        Past { tenant: &self.tenants[&id], foremost: self.foremost(id, queries), queries, floor: self.history.floor }
+        let (tenant, foremost) = (&self.tenants[&id], self.foremost(id, queries));
+        Past { tenant, foremost, queries, added: 0, floor: self.history.floor }
     }
 
     /// A query, unless it has been deleted.

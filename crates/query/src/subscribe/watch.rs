@@ -63,8 +63,8 @@ pub(crate) struct Watch {
     state: State,
     /// Only if its gateway takes no chunks.
     expander: Option<Expander>,
-    /// With the failure of a query, if it has been cut short for that.
-    span: Option<Box<(Span, Option<EndReason>)>>,
+    /// With whether it has been cut short for the failure of a query.
+    span: Option<Box<(Span, bool)>>,
     partial: Option<Box<PartialState>>,
 }
 
@@ -160,8 +160,8 @@ impl Watch {
             Ok(queries) => queries,
             Err(end_reason) => return Ok(Admission::Reject(end_reason)),
         };
-        let failure = match span::end_at_failure(&mut span, subscription, &queries) {
-            Ok(failure) => failure,
+        let is_cut_short = match span::end_at_failure(&mut span, subscription, &queries) {
+            Ok(is_cut_short) => is_cut_short,
             Err(end_reason) => return Ok(Admission::Reject(end_reason)),
         };
         let mut watch = Box::new(Watch {
@@ -183,7 +183,7 @@ impl Watch {
             start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
             expander: (!subscription.takes_chunks).then(Expander::default),
-            span: subscription.span.as_ref().map(|_| Box::new((span, failure))),
+            span: subscription.span.as_ref().map(|_| Box::new((span, is_cut_short))),
             partial: None,
         });
         let kept = &subscription.queries[..queries.len() - span.added];
@@ -453,7 +453,7 @@ impl Watch {
     fn gaps(&self, tenants: &Tenants) -> Gaps {
         match (&self.partial, &self.state) {
             (Some(partial), State::Reading(PieceKind::Diff | PieceKind::Merged)) => {
-                tenants.past(self.tenant, &self.queries).gaps_after((self.cut, &partial.behind))
+                self.past(tenants).gaps_after((self.cut, &partial.behind))
             }
             _ => self.stream_gaps(tenants).all,
         }
@@ -462,7 +462,7 @@ impl Watch {
     /// Those, and the cuts at which each tenant is behind.
     fn stream_gaps(&self, tenants: &Tenants) -> StreamGaps {
         if self.partial.is_some() {
-            return tenants.past(self.tenant, &self.queries).gaps();
+            return self.past(tenants).gaps();
         }
         let all = tenants.foremost(self.tenant, &self.queries).suspensions.gaps_of(&self.queries);
         StreamGaps { all, ..StreamGaps::default() }

@@ -42,6 +42,8 @@ pub(crate) struct Past<'a> {
     /// That or its fork, whichever has come further, and so has their gaps.
     pub(crate) foremost: &'a Tenant,
     pub(crate) queries: &'a [QueryId],
+    /// The client has no answers yet of the last so many.
+    pub(crate) added: usize,
     pub(crate) floor: Cut,
 }
 
@@ -70,7 +72,8 @@ impl Tenant {
         for tenant in self.suspensions.marks_at(query, cut).tenants() {
             names.push_values(Sign::Delete, [(**tenant).into()]);
         }
-        let behind = |queries: &[QueryId]| Past { tenant: self, foremost: self, queries, floor }.behind_at(cut).0;
+        let behind =
+            |queries: &[QueryId]| Past { tenant: self, foremost: self, queries, added: 0, floor }.behind_at(cut).0;
         let (mut seen, mut others) = (Vec::new(), BTreeSet::new());
         for (&id, gaps) in self.suspensions.gaps.iter().take_while(|_| self.is_operator()) {
             if !gaps.tenants.is_empty() && !seen.contains(&gaps) && self.queries[&id].acked_cuts().contains(&cut) {
@@ -256,9 +259,15 @@ impl Past<'_> {
         // Before a query's history the gap may go further back, to one of its gap answers.
         let unknown = with_tenants().map(|id| &self.tenant.queries[id]).filter(|query| before < query.since);
         let saved = unknown.flat_map(|query| query.gap_answers.range(..before).map(|(&cut, _)| cut));
-        let is_forgotten = |query: &Query, cut| query.failure.is_some() && cut < query.since;
+        // No answer is saved once its query has failed, but a client that has the query has those rows. One that is added needs them,
+        // so whether it has failed since makes no difference to its span.
+        let kept = &self.queries[..self.queries.len() - self.added];
+        let client_has = |id: QueryId, cut| {
+            let query = &self.tenant.queries[&id];
+            query.failure.is_some() && cut < query.since && kept.contains(&id)
+        };
         BTreeSet::from_iter(saved.chain([before])).into_iter().rfind(|&cut| {
-            with_tenants().all(|&id| self.has_rows(id, tenant, cut) || is_forgotten(&self.tenant.queries[&id], cut))
+            with_tenants().all(|&id| self.has_rows(id, tenant, cut) || client_has(id, cut))
                 && (cut >= self.floor || self.positions(cut).is_some())
         })
     }

@@ -35,7 +35,7 @@ impl WatchState {
                 self.request.queries[query]
             ))),
             EndReason::Mixes(query, why) => Err(Refusal::new(ErrorCode::MixesTenants, self.not_partial(query, &why))),
-            EndReason::Checked | EndReason::Reached(_) => unreachable!("that is no refusal"),
+            EndReason::Checked | EndReason::Reached(_) | EndReason::CutShort(_) => unreachable!("that is no refusal"),
             _ if is_check => {
                 Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))
             }

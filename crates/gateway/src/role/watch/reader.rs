@@ -10,7 +10,8 @@
 //! that the client has there, so every reader and every replay has the same events. No event goes out before the record is known
 //! to hold at its cut.
 //!
-//! A span ends early where the diffs of a failed query do. The reader waits there, and its next event is merged across the rest.
+//! A span ends early where the diffs of a failed query do, and the registry names that cut. The reader waits there, and its next event
+//! is merged across the rest. What an evaluator says of one span decides nothing about another.
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc, time::Duration};
 
@@ -58,8 +59,8 @@ pub(super) struct Reader {
     has_at: Position,
     /// Whether it has been told those of the span.
     is_announced: bool,
-    /// The failed queries of which it has had all diffs.
-    exhausted: BTreeSet<QueryId>,
+    /// A position of the last span that an evaluator has ended for a failed query. That counts once the registry shows a failure.
+    cut_short: Option<Position>,
     /// The spans before this position are over.
     position: Position,
     pub(super) span: Span,
@@ -100,7 +101,7 @@ impl Reader {
             needs_review: false,
             needs_locating: false,
             has: Vec::new(),
-            exhausted: BTreeSet::new(),
+            cut_short: None,
             has_at: Position(0),
             span_at: Position(0),
             is_announced: false,
@@ -124,7 +125,7 @@ impl Reader {
     fn return_to_released(&mut self, cuts: &Cuts, after: Option<Cut>) {
         let is_ahead = |&(epoch, cut): &_| epoch == cuts.epoch() && after.is_some_and(|after| after < cut);
         let Some((_, cut)) = self.record().summary.released.filter(is_ahead) else { return };
-        self.exhausted.clear();
+        self.cut_short = None;
         if cuts.follower.at(cut).is_some_and(|vector| vector.registry() < self.position) {
             self.position = self.has_at;
         }
@@ -140,10 +141,12 @@ impl Reader {
         let mut cut = not_before.max(after.unwrap_or_default());
         let mut position = self.position.max(record.complete_from);
         let has = BTreeSet::from_iter(self.has.iter().map(|&(id, _)| id));
-        let has_no_diffs = |it: &&Member| it.query.is_none() || after.is_none() || self.exhausted.contains(&it.id);
+        let is_over = |position| self.cut_short.is_some_and(|at| record.next_change(at).is_none_or(|it| position < it));
         let until = loop {
             cut = first_with(cut, position)?;
             position = cuts.follower.at(cut).ok_or(Obstacle::Cuts((Publisher::Cuts, cut.0)))?.registry();
+            let next_event = after.filter(|_| !is_over(position)).map(|after| cut.max(after.next()));
+            let has_no_diffs = |it: &&Member| next_event.is_none_or(|cut| it.has_ended_by(position, cut));
             match (record.members_at(position).filter(has_no_diffs).find_map(failure), record.next_change(position)) {
                 (None, until) => break until,
                 (Some(_), Some(next)) => position = next,
@@ -173,7 +176,7 @@ fn cut_of(reply: &watch::Reply) -> Option<Cut> {
         Piece(_, watch::Piece { cut, .. })
         | Held(_, cut, _)
         | Suspended(_, cut, _)
-        | Ended(_, EndReason::Reached(cut)) => Some(cut),
+        | Ended(_, EndReason::Reached(cut) | EndReason::CutShort(cut)) => Some(cut),
         _ => None,
     }
 }
@@ -371,7 +374,6 @@ impl WatchState {
         reader.has_at = reader.span_at;
         let (ids, names) = (BTreeSet::from_iter(&self.ids), self.request.queries.clone());
         let had = std::mem::replace(&mut reader.has, self.ids.iter().copied().zip(names.clone()).collect());
-        reader.exhausted.retain(|id| ids.contains(id));
         let removed =
             BTreeSet::from_iter(had).into_iter().filter(|(id, _)| !ids.contains(id)).map(|(_, name)| name).collect();
         Some(QueryChange { names, added: reader.span.added, removed }.into())
@@ -385,13 +387,13 @@ impl WatchState {
                 Duration::ZERO
             }
             (EndReason::Reached(_), None) => self.progress_interval(),
-            (&(EndReason::Deleted(index) | EndReason::Failed(index, _)), _) => {
-                let id = self.ids[index];
-                if self.reader().exhausted.insert(id) { Duration::ZERO } else { RETRY }
+            (EndReason::CutShort(_) | EndReason::Deleted(_) | EndReason::Failed(..), _) => {
+                let Reader { cut_short, span_at, .. } = self.reader();
+                if cut_short.replace(*span_at) == Some(*span_at) { RETRY } else { Duration::ZERO }
             }
             _ => return false,
         };
-        if let (&EndReason::Reached(reached), Some(cut)) = (ending, self.after()) {
+        if let (&(EndReason::Reached(reached) | EndReason::CutShort(reached)), Some(cut)) = (ending, self.after()) {
             self.pass(cut.max(reached));
             self.open(context.shared);
         }

@@ -97,7 +97,7 @@ impl Watch {
 
     /// If it is partial, the query for which it waits all the same within the gap that is open since a cut, and why.
     pub(in crate::subscribe) fn obstacle(&self, since: Cut, tenants: &Tenants) -> Option<(usize, String)> {
-        let past = self.partial.as_ref().map(|_| tenants.past(self.tenant, &self.queries))?;
+        let past = self.partial.as_ref().map(|_| self.past(tenants))?;
         if past.gaps().all.is_open() {
             return past.obstacle(since);
         }

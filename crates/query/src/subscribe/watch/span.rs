@@ -13,7 +13,10 @@ use cutwater_protocol::{
 use cutwater_rows::Changes;
 
 use super::{Admission, Next, NextEvent, State, Watch};
-use crate::{schedule::Tenants, tenant::Query};
+use crate::{
+    schedule::Tenants,
+    tenant::{Past, Query},
+};
 
 /// Serves a span that has no queries, and so perhaps no tenant, as far as the registry has been read.
 pub(super) fn without_queries(subscription: &Subscription, span: Span, tenants: &Tenants) -> Admission {
@@ -33,13 +36,13 @@ pub(super) fn without_queries(subscription: &Subscription, span: Span, tenants: 
     }
 }
 
-/// Cuts a span short where the diffs of a failed query end, and gives that failure if so. It is an error if nothing is left.
+/// Cuts a span short where the diffs of a failed query end, and says whether it has. It is an error if nothing is left.
 pub(super) fn end_at_failure(
     span: &mut Span,
     subscription: &Subscription,
     queries: &[&Query],
-) -> Result<Option<EndReason>, EndReason> {
-    let (kept, mut ending) = (&queries[..queries.len() - span.added], None);
+) -> Result<bool, EndReason> {
+    let (kept, mut is_cut_short) = (&queries[..queries.len() - span.added], false);
     for (index, query) in queries.iter().enumerate() {
         let Some(failure) = query.failure.clone().map(|reason| EndReason::Failed(index, reason)) else { continue };
         // None of its answers is saved, so the client must be at a cut from which all diffs lead on, or before a released one.
@@ -54,10 +57,10 @@ pub(super) fn end_at_failure(
             return Err(failure);
         };
         if span.until.is_none_or(|until| last.next() < until) {
-            (span.until, ending) = (Some(last.next()), Some(failure));
+            (span.until, is_cut_short) = (Some(last.next()), true);
         }
     }
-    Ok(ending)
+    Ok(is_cut_short)
 }
 
 /// The answers that failed queries had at their last cuts.
@@ -86,6 +89,11 @@ impl Watch {
         self.span.as_ref()?.0.until
     }
 
+    /// The past of its queries.
+    pub(super) fn past<'a>(&'a self, tenants: &'a Tenants) -> Past<'a> {
+        Past { added: self.span.as_ref().map_or(0, |span| span.0.added), ..tenants.past(self.tenant, &self.queries) }
+    }
+
     /// The failure of one of its queries, if any has failed.
     pub(super) fn failure(&self, tenants: &Tenants) -> Option<EndReason> {
         let failure = |(index, &id)| Some(EndReason::Failed(index, tenants.query(self.tenant, id)?.failure.clone()?));
@@ -100,7 +108,11 @@ impl Watch {
 
     /// How it ends, once it has sent all events up to a cut.
     fn ending(&self, reached: Cut) -> EndReason {
-        self.span.as_ref().and_then(|span| span.1.clone()).unwrap_or(EndReason::Reached(reached))
+        if self.span.as_ref().is_some_and(|span| span.1) {
+            EndReason::CutShort(reached)
+        } else {
+            EndReason::Reached(reached)
+        }
     }
 
     /// What it sends in place of its next event, if anything.
