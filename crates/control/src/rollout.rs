@@ -340,18 +340,17 @@ impl Reports<'_> {
             let new = staged.revision.network.programs.get(&program)?;
             let report = &self.of(id).filter(|_| self.is_staged(Publisher::Program(program)))?.report;
             let (tenant, _) = report.failed_trials.iter().find(|&(tenant, &(epoch, cut))| {
-                let cut = cut.max(self.cuts.floor);
+                // No trial is repeated while the rows stay the same. So this one also stands for the cut at which the tenant's last wait ended.
+                let gaps = |id| self.gaps_of(id, tenant).cloned().unwrap_or_default().union(&self.cuts.gaps(id));
+                let in_force = || self.catalog.network().programs.keys().copied();
+                let ends = in_force().filter_map(|id| gaps(id).iter().filter_map(|(_, end)| end).last());
+                let cut = ends.fold(cut.max(self.cuts.floor), Cut::max);
                 let has_finished = |it: &Report| it.progress.is_some_and(|it| it.epoch == epoch && it.cut >= cut);
-                let has_waited = |id| {
-                    self.gaps_of(id, tenant)
-                        .into_iter()
-                        .chain([&self.cuts.gaps(id)])
-                        .any(|it| it.first_within(cut).is_some())
-                };
-                let mut replaced = self.catalog.network().programs.keys().filter(|&&id| self.catalog.is_superseded(id));
+                let mut replaced = in_force().filter(|&id| self.catalog.is_superseded(id));
                 epoch == self.epoch
-                    && replaced.all(|&id| self.holds_for_each_worker(id, has_finished))
-                    && !self.is_held_up(tenant, (staged, program), has_waited)
+                    && has_finished(report)
+                    && replaced.all(|id| self.holds_for_each_worker(id, has_finished))
+                    && !self.is_held_up(tenant, (staged, program), |id| gaps(id).is_open())
             })?;
             Some(format!(
                 "the tenant `{tenant}` of the program `{}` did not catch up, as its rows fail the new rules",
