@@ -33,10 +33,10 @@ Such a start also has each host read its notes some more times, within the 2 s f
 
 **The tests.** `test_a_source_that_has_been_away_waits_for_a_host_that_is_down` and `test_a_write_counts_though_its_source_was_cut_off_and_its_host_stays_down` failed before the fix.
 
-## What is left
+## A revert that passes for a quick restart
 
 The revert passes for a quick restart: no links fall silent, and the source's servers are back on old volumes within 30 s of losing them. A partition that resets connections can do that, and so can one that heals after the leader has restarted.
-The loss is reported when the host is heard. `test_a_write_counts_though_a_partition_and_a_revert_pass_for_a_quick_restart` is expected to fail.
+The loss is reported when the host is heard. `test_a_write_counts_though_a_partition_and_a_revert_pass_for_a_quick_restart` failed in 0.7.0.
 
 No fix keeps both properties of the table. Let a partition reset the links between hosts 2 and 3, which have most of the cut log, and the rest.
 
@@ -44,4 +44,20 @@ No fix keeps both properties of the table. Let a partition reset the links betwe
 2. To 2 and 3, the rest have been killed. The source's servers come back on volumes from before the write, and host 1 does not. Every running node is now, bit for bit, as after that kill with no write. By the second property, the source goes on.
 
 Only time can keep those apart: a leader would have to confirm nothing for the first 30 s without the cut log. That gives up the first property for most outages, and its tests allow 5 s.
-To give up the second instead, have `Absences::has_lost_touch` always say yes.
+
+**The fix** gives up the second, as a loss outranks availability. Whenever two of a source's servers have started, they hear every undrained host. The cut log's servers no longer judge who has been absent, so `absences.rs` is gone, with its three timers.
+It had stored nothing. What is left, in `summons.rs`, asks each host anew after a server's hello.
+
+A loss needs both servers that had a write to start again after it. Each then says hello after the write, and so hears of it from the host that confirmed it. Neither passes by its mates' memory, which takes two that have caught up.
+
+The time of a hello now belongs to its link. Before, the first answer on a new link was made from the time of the last link's hello. A waiver ends when its server is admitted. Two of the cut log's servers must still agree, as one may have a catalog that lacks a host.
+
+| option | why not |
+|---|---|
+| Hear only the hosts that have a gateway. | Gateways move and are scaled, and a catalog does not say which hosts have had one. |
+| A shorter time for a quick restart. | Any time leaves the loss. |
+
+**The cost.** Two or three of a source's servers that restart beside a host which is down, and not drained, take no write until it is back or waived. The same holds if that host cannot read its notes. One server that restarts waits for no host, and nothing is added to a write.
+
+**The tests.** The test above passes. `test_no_write_and_no_start_of_a_source_waits_for_a_witness` held the property that was given up. It is now `test_no_write_and_no_start_of_one_server_waits_for_a_witness`, beside
+`test_each_restart_of_two_of_a_sources_servers_waits_for_a_host_that_is_down`. Two others ended by restarting the source beside the dead host, and now check that it waits, and goes on with a waiver.

@@ -26,8 +26,8 @@ use self::waiting::Announcer;
 use crate::{
     admission::{DiskAdmission, Reserve},
     consensus::{
-        Absences, Conditions, ConfirmedWrites, Envelope, Gossip, HostWitnesses, Identity, PeerMessage, Peers,
-        SlowPeers, TICK, Witness, check_not_retired,
+        Conditions, ConfirmedWrites, Envelope, Gossip, HostWitnesses, Identity, PeerMessage, Peers, SlowPeers, Summons,
+        TICK, Witness, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
     cutter::Cutter,
@@ -147,7 +147,7 @@ impl LogServer {
             replicas.first().ok_or_else(|| Fatal::config("a log server without logs"))?.log == Publisher::Cuts;
         if has_cut_log && settings.hears_hosts {
             peers.hosts.insert(HostWitnesses::new(&*io.disk(), &layout)?).follow(&catalog);
-            peers.absences.insert(Absences::default()).follow(&catalog);
+            peers.summons.insert(Summons::default()).follow(&catalog);
         } else if settings.hears_hosts {
             peers.confirmed = ConfirmedWrites::listening(&layout);
         }
@@ -223,7 +223,7 @@ impl LogServer {
             writes.retain(|write| Some(write.ancestry.cluster) == self.peers.cluster());
             writes.iter().for_each(|write| self.peers.hear_confirmed(&Witness::Host(host.clone()), write));
         }
-        self.peers.absences.iter_mut().for_each(|absences| absences.hear(io.now(), link, message.as_ref()));
+        self.peers.summons.iter_mut().for_each(|summons| summons.hear(io.now(), link, message.as_ref()));
         self.testimonies.handle(io, link, message.as_mut(), &self.cut_dispatcher, self.peers.history());
         let registry = self.replicas.iter().find(|replica| replica.log == Publisher::Registry);
         let catalogs = (&*self.catalog, registry.map_or(&[][..], Replica::catalogs_ahead));
@@ -481,7 +481,7 @@ impl Reconfigure for LogServer {
     fn reconfigure(&mut self, io: &mut dyn Io, catalog: &Arc<Catalog>) -> Result<(), Fatal> {
         self.follow(io, &catalog.layout)?;
         self.peers.hosts.iter_mut().for_each(|hosts| hosts.follow(catalog));
-        self.peers.absences.iter_mut().for_each(|absences| absences.follow(catalog));
+        self.peers.summons.iter_mut().for_each(|summons| summons.follow(catalog));
         let logs = self.replicas.len();
         startup::add_logs(io, catalog, self.me, &mut self.outlet, &mut self.replicas)?;
         if self.replicas.len() > logs {

@@ -16,7 +16,6 @@ from harness.hosts import FILES, Hosts, SixHosts
 from harness.steps import apply, run
 
 SOURCE = 4, 5, 6
-QUICK_RESTART = 30
 # Keeps the first host's witness files as of their last syncs. Their writes and syncs hang while `hangs` exists.
 DISK = r"""
 #include <fcntl.h>
@@ -127,6 +126,9 @@ def test_a_source_that_is_behind_what_a_host_has_confirmed_waits_for_its_latest_
     cluster.crash(*SOURCE)
     latest.put_back()
     recovery.launch(cluster, *SOURCE)
+    if witness == "stays down":
+        assert_waits_for_the_first_host(cluster)
+        do_without(cluster, [1], [2, 3])
     cluster.add(2)
 
 
@@ -226,6 +228,8 @@ def test_the_cut_logs_servers_know_of_a_write_before_its_client_does(cluster):
     cluster.crash(*SOURCE)
     latest.put_back()
     recovery.launch(cluster, *SOURCE)
+    assert_waits_for_the_first_host(cluster)
+    do_without(cluster, [1], [2, 3])
     cluster.add(2)
 
 
@@ -292,6 +296,21 @@ def waits_for_the_first_host(cluster):
     return status == 200 and any("has yet to hear 127.0.0.1 (" in (it.get("why") or "") for it in report["nodes"])
 
 
+def await_the_source(cluster):
+    """Until each of its servers has caught up, and has a cut that was taken after this call."""
+
+    def report():
+        status, report = cluster.once("operator", "GET", "/v1/status", url=cluster.url(2), timeout=5)
+        return report if status == 200 and report.get("cut") else None
+
+    def have_caught_up():
+        nodes = eventually(report)["nodes"]
+        return all(it["health"] == "healthy" and it["cut"] > cut for it in nodes if it["name"] in names)
+
+    names, cut = [cluster.nodes("log", host)[0]["name"] for host in SOURCE], eventually(report)["cut"]
+    eventually(have_caught_up)
+
+
 def assert_waits_for_the_first_host(cluster):
     """It offers what the next `add` will, as a write that has had no answer may yet be logged."""
 
@@ -304,16 +323,11 @@ def assert_waits_for_the_first_host(cluster):
 
 
 @pytest.mark.bug(431)
-@pytest.mark.parametrize(
-    ("partition", "way_on"),
-    [("silence", "host"), ("silence", "waiver"), pytest.param("resets", "host", marks=pytest.mark.slow)],
-)
-def test_a_source_that_has_been_away_waits_for_a_host_that_is_down(cluster, partition, way_on):
+@pytest.mark.parametrize(("partition", "way_on"), [("silence", "host"), ("silence", "waiver"), ("resets", "host")])
+def test_a_source_that_was_cut_off_waits_for_a_host_that_is_down(cluster, partition, way_on):
     old = snapshot(cluster)
     write_cut_off_and_crash(cluster, partition)
     latest = recovery.Snapshot(cluster, map(cluster.data, SOURCE))
-    if partition == "resets":
-        time.sleep(QUICK_RESTART + 10)  # So long the revert takes.
     if way_on == "host":
         old.put_back()
     recovery.launch(cluster, *SOURCE)
@@ -329,15 +343,30 @@ def test_a_source_that_has_been_away_waits_for_a_host_that_is_down(cluster, part
     cluster.add(2)
 
 
-@pytest.mark.known_issue(431, match="writes were confirmed")
+@pytest.mark.bug(431)
 def test_a_write_counts_though_a_partition_and_a_revert_pass_for_a_quick_restart(cluster):
-    old, began = snapshot(cluster), time.monotonic()
+    old = snapshot(cluster)
     write_cut_off_and_crash(cluster, "resets")
     old.put_back()
     recovery.launch(cluster, *SOURCE)
     assert_waits_for_the_first_host(cluster)
-    if time.monotonic() - began > QUICK_RESTART:
-        pytest.xfail("this machine was too slow for a quick restart")
+
+
+@pytest.mark.bug(431)
+def test_each_restart_of_two_of_a_sources_servers_waits_for_a_host_that_is_down(cluster):
+    cluster.crash(1, *SOURCE)
+    recovery.launch(cluster, *SOURCE)
+    assert_waits_for_the_first_host(cluster)
+    do_without(cluster, [1], [2, 3])
+    cluster.add(2)
+
+    await_the_source(cluster)
+    cluster.crash(4, 5)
+    recovery.launch(cluster, 4, 5)
+    assert_waits_for_the_first_host(cluster)
+    recovery.launch(cluster, 1)
+    cluster.add(2)
+    cluster.assert_serves_all(1)
 
 
 @pytest.mark.bug(331)
@@ -446,13 +475,15 @@ def test_recover_reports_the_writes_that_only_a_witness_knows_of(cluster, witnes
     assert losses() == [{"source": "s", "first": 2, "last": 3}]
 
 
-def test_no_write_and_no_start_of_a_source_waits_for_a_witness(cluster):
+def test_no_write_and_no_start_of_one_server_waits_for_a_witness(cluster):
     (cluster.folder / "synced/hangs").touch()
     hold(cluster)
     cluster.add(1)
-    for down in (), (1,):
-        cluster.crash(*SOURCE, *down)
-        recovery.launch(cluster, *SOURCE)
+    for host, down in zip(SOURCE, [(), (1,), ()], strict=True):
+        cluster.crash(host, *down)
+        cluster.add(2)
+        recovery.launch(cluster, host)
+        await_the_source(cluster)
         cluster.add(2)
 
 

@@ -2,7 +2,7 @@
 //!
 //! A source's leader tells the cut log's servers of each before it answers, and the gateway's host does afterwards. Both do so again on
 //! each new link. Such a server [notes](crate::noted_writes) them, and passes them on to each peer that starts.
-//! A source's servers listen for as long as a host that runs takes to speak. After an [absence](super::absences) they wait for every host.
+//! A source's servers wait for [every host that the catalog has](super::summons), and listen for as long as any other takes to speak.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

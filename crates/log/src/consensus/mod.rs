@@ -18,7 +18,6 @@
 //! The library's source is unmodified, but it is not used as its authors intend: [`group`] lists how. All groups of a
 //! server share one link to each of its [`Peers`].
 
-mod absences;
 mod branches;
 mod confirmed;
 mod fence;
@@ -33,11 +32,11 @@ mod roll_call;
 mod seal;
 mod slow_peers;
 mod stalls;
+mod summons;
 mod tenure;
 mod transfer;
 mod witnesses;
 
-pub(crate) use absences::Absences;
 pub(crate) use branches::is_of_another_server;
 pub use branches::read_history;
 pub(crate) use confirmed::{ConfirmedWrites, Witness};
@@ -49,6 +48,7 @@ pub(crate) use peers::{Envelope, Gossip, PeerEvent, PeerMessage, Peers};
 pub(crate) use roll_call::{Holdings, Lack, Loss, Obstacle, Testimony};
 pub use seal::{Seal, reseal};
 pub(crate) use slow_peers::SlowPeers;
+pub(crate) use summons::Summons;
 pub(crate) use tenure::check_not_retired;
 pub use tenure::has_run_since;
 pub(crate) use witnesses::HostWitnesses;

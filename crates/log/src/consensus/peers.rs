@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use self::admission::{Greeted, Phase, Standing};
 use super::{
-    Absences, ConfirmedWrites, HostWitnesses, Witness,
+    ConfirmedWrites, HostWitnesses, Summons, Witness,
     branches::OwnHistory,
     fence::Fence,
     identity::Identity,
@@ -49,7 +49,7 @@ const USUAL_FRAME_BYTES: usize = 4 << 10;
 /// A link is closed if its peer leaves this much unread.
 const UNSENT_BYTES: usize = cutwater_runtime::mib(512);
 /// A mate gossips at each tick, so one that has sent nothing for this long is not heard.
-pub(super) const UNHEARD_AFTER: Duration = Duration::from_secs(2);
+const UNHEARD_AFTER: Duration = Duration::from_secs(2);
 
 /// From one server to another. Any may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,7 +158,7 @@ pub(crate) struct Peers {
     /// Until its roll call is over, if that is to hear the hosts.
     pub(crate) hosts: Option<HostWitnesses>,
     /// If it has the cut log, and is to hear the hosts.
-    pub(crate) absences: Option<Absences>,
+    pub(crate) summons: Option<Summons>,
     pub(crate) confirmed: ConfirmedWrites,
     may_found: bool,
     is_confirmed: bool,
@@ -242,7 +242,7 @@ impl Peers {
             tenures_file: Writer::new(tenure::FILE, tenures.clone()),
             tenures,
             hosts: None,
-            absences: None,
+            summons: None,
             may_found,
             is_confirmed: false,
             ticks: 0,
@@ -333,7 +333,8 @@ impl Peers {
             if address.incarnation < self.fence.moved().incarnation(link.peer) {
                 return Ok(peer.close(io, link));
             }
-            self.on_hello(io, Greeted::new(link, address, standing));
+            let hello = Greeted::new(io.now(), link, address, standing);
+            self.on_hello(io, hello);
         }
         self.review(io)?;
         Ok(PeerEvent::Received(Vec::new()))

@@ -11,8 +11,8 @@
 //!    on first, so after a stop of all, no set goes on while another is behind. A server that has moved since is not dialed, so the
 //!    word of its host, a [`Succession`], stands in for its answer.
 //! 3. In that case the cut log's servers also hear [every host](super::witnesses), and must have the latest cut that any has seen.
-//! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet. If the
-//!    cut log's servers had [lost touch](super::absences) with its set, two of them must first have heard every host.
+//! 4. And each log must have the writes that [the gateways have confirmed](super::confirmed), which no cut may have named yet. For
+//!    another set, two of the cut log's servers first [summon every host](super::summons).
 //!
 //! While two of a log's servers are starting, it commits nothing. So they know where it ends, and begin a
 //! [branch](cutwater_protocol::History) there.
@@ -250,7 +250,7 @@ impl RollCall<'_> {
         if self.confirmed.is_listening() && has_begun() { Err(Obstacle::Listening) } else { Ok(()) }
     }
 
-    /// Those that keep a second of the cut log's servers from having heard all. One alone may have been frozen, and have missed an absence.
+    /// Those that keep a second of the cut log's servers from having heard all. One alone may have a catalog that lacks a host.
     fn unheard_hosts(&self) -> Option<&[String]> {
         let mut lists = Vec::from_iter(self.heard(&self.servers[&Publisher::Cuts]).map(|(_, it)| it.unheard_hosts));
         lists.sort_by_key(|hosts| hosts.len());

@@ -70,7 +70,7 @@ pub(crate) struct Standing {
     testimony: Testimony,
     /// The [writes](crate::consensus::confirmed) that it has heard of, each with its witness.
     confirmed: Vec<(Witness, ConfirmedWrite)>,
-    /// The hosts that it has yet to hear since the [absence](crate::consensus::absences) of the peer's set.
+    /// The hosts that it has yet to hear since the peer's hello on this link: see [`summons`](crate::consensus::summons).
     unheard_hosts: Vec<String>,
     /// One that it has found. A server of the cut log also passes on that of another set.
     loss: Option<Loss>,
@@ -80,6 +80,7 @@ pub(crate) struct Standing {
 pub(super) struct Greeted {
     pub(super) link: Link,
     pub(super) address: Address,
+    since: Instant,
     /// The peer's latest, but with its first testimony.
     standing: Standing,
     /// The latest that the peer was sent.
@@ -89,8 +90,8 @@ pub(super) struct Greeted {
 }
 
 impl Greeted {
-    pub(super) fn new(link: Link, address: Address, standing: Standing) -> Self {
-        Greeted { link, address, standing, told: None, turned_away: 0 }
+    pub(super) fn new(since: Instant, link: Link, address: Address, standing: Standing) -> Self {
+        Greeted { link, address, since, standing, told: None, turned_away: 0 }
     }
 
     pub(super) fn on_standing(&mut self, standing: Standing) {
@@ -271,7 +272,6 @@ impl Peers {
         self.told_loss = self.loss_to_tell(io.now()).cloned();
         for node in nodes {
             self.admit(io, node);
-            self.observe(io.now(), node);
             self.tell(io, node);
         }
         Ok(())
@@ -281,7 +281,7 @@ impl Peers {
         self.servers[&Publisher::Cuts].contains(&self.me)
     }
 
-    /// This server's for a link that is pending, but for what it says of the peer's seat.
+    /// This server's for a new link, but for what it says of the peer's seat.
     pub(super) fn standing(&self, peer: NodeId) -> Standing {
         let mut testimony = self.testimony.clone();
         let concerns = |servers: &Vec<NodeId>| self.peers[&peer].holds_cuts || servers.contains(&peer);
@@ -303,7 +303,7 @@ impl Peers {
             holdings: self.holdings,
             testimony,
             confirmed: self.confirmed.iter().filter(|(_, write)| is_wanted(&write.log)).cloned().collect(),
-            unheard_hosts: self.unheard_hosts(peer),
+            unheard_hosts: self.unheard_hosts(peer, None),
             loss: self.told_loss.clone(),
         }
     }
@@ -403,6 +403,7 @@ impl Peers {
         if peer.is_mate {
             peer.send(&Envelope::Saved(self.tenures_file.durable().clone()));
         }
+        self.summons.iter_mut().for_each(|summons| summons.on_admitted(node));
         self.newly_admitted.push(node);
     }
 
@@ -412,7 +413,9 @@ impl Peers {
         if peer.greeted().is_none() {
             return;
         }
-        let pending = Standing { has_other: peer.holds_its_seat(io.now()), ..self.standing(node) };
+        let (has_other, unheard_hosts) =
+            (peer.holds_its_seat(io.now()), self.unheard_hosts(node, peer.starting_since()));
+        let pending = Standing { has_other, unheard_hosts, ..self.standing(node) };
         let history = History { branches: pending.history.branches.clone(), ..History::default() };
         let (holdings, testimony, confirmed, unheard_hosts) = Default::default();
         let admitted =
