@@ -121,3 +121,5 @@ Then the third starts empty beside the two later hosts.
   The servers wait if one of those was taken with a predecessor of theirs, and they lack it. The case `by their branches` failed before. It costs those branches once on each link.
 - **The abandoned history had drained them,** and they are down. It then goes on, and `test_they_wait_though_they_have_drained_those` is expected to fail. No fix is possible. The three have the folders and the messages of a sound cluster that has drained
   two hosts and replaced a third, which must go on.
+
+**What is left is outside [the fault model](../docs/guarantees.md#the-fault-model),** which states it once for bugs 213, 331 and 356. Each needs two of a log's three disks to have gone back, and every witness to be gone. Its test stays, and is expected to fail.

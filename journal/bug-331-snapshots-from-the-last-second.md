@@ -43,3 +43,5 @@ Any fix must break the promise that two of three replicas suffice, so that one s
 2. Those two are reverted, and the first loses power. Every disk is now as after a loss of power before the write, and from that a cluster goes on by itself (H25).
 
 So in what is left, every disk that knew of the write has gone back. To have a gateway refuse writes while its disk hangs would only send them through the other two, and `test_no_write_and_no_start_of_a_source_waits_for_a_witness` forbids it.
+
+**What is left is outside [the fault model](../docs/guarantees.md#the-fault-model),** which states it once for bugs 213, 331 and 356. Each needs two of a log's three disks to have gone back, and every witness to be gone. Its test stays, and is expected to fail.

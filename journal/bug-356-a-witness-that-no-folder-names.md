@@ -31,3 +31,5 @@ To halt instead was rejected. By then both histories may have confirmed writes, 
 
 **The tests** are in `tests/system/history/test_a_host_that_joined_after_the_snapshots.py`. Four failed before the fix. `test_no_write_is_lost_though_that_host_is_down` is expected to fail.
 `crates/sim/src/witnesses.rs` has the late host without a race, and every simulated run with supervisors fails if a cut is reported as lost that is not.
+
+**What is left is outside [the fault model](../docs/guarantees.md#the-fault-model),** which states it once for bugs 213, 331 and 356. Each needs two of a log's three disks to have gone back, and every witness to be gone. Its test stays, and is expected to fail.

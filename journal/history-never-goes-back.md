@@ -64,7 +64,7 @@ about waiting. The first design put the roll call into each log's recovery. That
 - After a restart of two of the cut log's servers, a set with two servers down holds up the whole cluster.
 - Copying two folders to new disks stops a sound cluster until `reseal`.
 - A log server syncs an empty file every 3 s, and one without the cut log a small file every second, both on other threads.
-- Two cases remain that no server can notice. [Known limits](../docs/known-limits.md#losses-that-no-server-can-notice) has them.
+- Two cases remain that no server can notice. [The fault model](../docs/guarantees.md#the-fault-model) has them.
 
 ## Tests that went
 

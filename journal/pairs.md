@@ -55,7 +55,7 @@ The first form had a step for hearing a pledge, and 7.1 million states in place 
 
 What it found, all with a predecessor that runs on:
 
-1. **A leftover is an old disk.** A moved server still holds its half of a pair, and its partner returns to a snapshot with the other half. To both that is a restart, bit for bit. The third was the witness before. This is a [known limit](../docs/known-limits.md#losses-that-no-server-can-notice).
+1. **A leftover is an old disk.** A moved server still holds its half of a pair, and its partner returns to a snapshot with the other half. To both that is a restart, bit for bit. The third was the witness before. This is a [known limit](../docs/guarantees.md#the-fault-model).
 2. **So is a machine whose volume was cloned during a pair.** The clone starts without the third, which so never hears of its tenure. The old machine, the third and an empty partner then go on without the clone's writes. A limit too.
 3. **A newcomer could inherit its predecessor's pair** from a snapshot, with the same end. That one has a cure: a pair holds for one incarnation.
 4. One trace was the model's own fault: it took a clone beside a running original for a good disk.

@@ -140,9 +140,9 @@ def test_each_alert_names_the_runbook_that_the_guide_links_it_to():
 
 
 def test_each_known_issue_of_a_test_is_listed():
-    listed = re.findall(r"^\| (\d+) \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    listed = re.findall(r"^\| ([\d, ]+) \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
     tests = "".join(file.read_text() for file in (ROOT / "tests").rglob("test_*.py"))
-    assert set(re.findall(r"mark\.known_issue\(\s*(\d+)", tests)) <= set(listed)
+    assert set(re.findall(r"mark\.known_issue\(\s*(\d+)", tests)) <= set(", ".join(listed).split(", "))
 
 
 def test_the_demo_s_three_things_work_and_it_leaves_nothing_behind(demo):
