@@ -35,3 +35,5 @@ The first test of bug 493 let its spare hosts take both copies of an evaluator b
 `test_the_newer_folders_lose_nothing` found its write in the log, but read the rows without waiting for a cut that has it. It now waits.
 With one replica, the drains of `test_two_histories` let an evaluator's only copy move to the host that is left behind. Moves are now off before that host joins.
 A test in `test_files_of_rows.py` once found no list at a refilled replica, just after the cluster was first healthy. It now waits for the list. That the list was merely late is inferred, and was not shown.
+A later reading found no way for a replica to count as healthy before its refill has ended. Health needs its recovery to be over, that needs the snapshot installed, and the job that loads the snapshot writes the list before it returns.
+A replica that loads its snapshot again removes the list and writes it anew, while its last report may still be a healthy one. That fits the failure, and was not shown either.

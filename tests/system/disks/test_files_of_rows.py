@@ -133,7 +133,7 @@ def test_a_delete_that_all_replicas_ignored_takes_effect_though_its_entry_is_com
 
 def assert_has_what_was_struck(cluster):
     assert wait_for(lambda: is_healthy(cluster))
-    # A refilled replica may count as healthy before it has written its list.
+    # A replica that loads its snapshot again writes its list anew, and its last report may be from before that.
     wait_for(lambda: len(files(cluster, "suspect-rows.source-s.jsonl")) == 3)
     lists = files(cluster, "suspect-rows.source-s.jsonl")
     assert len(lists) == 3
