@@ -41,3 +41,38 @@ A repair makes no diff, since it changes the past. [The upgrade's steps](../docs
 [The other thresholds](thresholds-of-storage.md) were searched for the same mistake.
 
 **`recover` could miss a repair.** `test_recover_says_that_rows_are_missing` failed once. By reading, the finding came only from the old snapshot, which a refill or a compaction replaces. A repair now also writes its count beside its list, and `recover` reads that.
+
+## A repair begins an epoch
+
+**The problem.** 0.7.0 repaired rows in silence. A subscriber that resumed kept a row whose delete had been applied again, for ever, and only a step of the upgrade said so. Likewise for what was derived from a replica that was later outvoted.
+
+**The fix.** The replica withholds its stream, and names the epoch to the cut log's servers in its gossip. Their leader begins another, as a restore does. Positions and their marks stay. See `replica/repairs.rs`.
+
+The hard part was to do that once, and only if needed. Three replicas repair at different times, a restart or a refill repairs the same snapshot again, and so does a restored backup.
+
+| option | why not |
+|---|---|
+| Publish the difference as a diff. | The rows that were served are not known: each evaluator read one replica, and derived data is discarded by an upgrade. |
+| Begin an epoch at every upgrade from format 10, or for every oversized segment. | Most such repairs change nothing, and all cursors would go. |
+| Each replica ends the epoch that it first hears of after its repair. | A slow replica, a second source or a refill would end the next epoch too. |
+| It ends the epoch that its checkpoint's manifest names. | A snapshot that 0.6.0 was sent or restored has none. |
+| **It ends an epoch only if 0.6.0 has taken a cut in it, which has the first entry that differs.** | The cut log already knew its last cut before format 11. Its leader now tells the other servers. |
+
+What differs is found once, at the first start, before the suspect checkpoints are dropped. Either loading a state drops or puts back rows, or a replay finds the first entry that removes a hidden row. The index is kept in the name of an empty file.
+A delete that ended 0.6.0's servers is in no cut of that version, so it comes as an ordinary diff, and costs no cursor.
+
+| the folder | what happens |
+|---|---|
+| of format 9 or earlier | It has no segments, and nothing is repaired. |
+| opened by 0.7.0, still with the oversized snapshot | It is examined as any other. |
+| repaired and compacted by 0.7.0, with its list | Nothing says whether rows changed, so the epoch ends, once. |
+| the same, and the operator has removed the list | Nothing. Those steps had told them to start from a snapshot. |
+| a restored backup | Its epoch has no cut of 0.6.0, and the rows are repaired before they are served. |
+| an outvoted replica | It also ends the last epoch in which it has served, whatever the version, and gives up its rows only after that. |
+
+With slow syncs, a subscriber that resumed just after the start got `200`, as the new epoch was some ticks away. The cut log's leader now confirms no cursor while a repair is pending at its own server.
+With the source on other servers such a stream still opens, gets nothing of that source, and ends with the epoch.
+
+**The cost.** All cursors go, also those of queries that do not read that source. The first start of a folder with an oversized segment loads the source twice more or so. If only some replicas were wrong, a sound one serves the old epoch until they have said so.
+
+**The tests.** `tests/system/disks/test_a_repair_begins_a_history.py`, with one more folder of 0.6.0, and `a_replica_that_may_have_served_other_rows_ends_its_epoch_once_and_is_refilled`, which gives a replica the volume of a twin from the same seed.

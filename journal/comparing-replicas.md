@@ -26,5 +26,5 @@ It is refilled by the path for a damaged disk, and only while both mates are who
 ## Limits
 
 - A replica that 0.6.0 refilled from a wrong one may show no sign of it. The two then outvote a third that is right, which logs that it differs. The first still lists its suspect rows.
-- A replica that is not suspect serves until a difference shows, which takes up to about a second. What was derived from it meanwhile is not withdrawn, so the runbook says to restore a backup.
+- A replica that is not suspect serves until a difference shows, which takes up to about a second. Its epoch [then ends](bug-292-a-checkpoint-left-a-full-segment-open.md#a-repair-begins-an-epoch), so what was derived from it is rebuilt.
 - The registry and the cut log keep their states in memory, and are not compared.

@@ -60,8 +60,8 @@ impl Cutter {
         if phase == Phase::Following || must_wait || !group.takes_proposals() {
             return deadline;
         }
-        // A verdict waits until no cut is in flight, and so must not have new ones put before it.
-        let has_verdict = self.controller.has_verdict();
+        // A verdict or a new epoch waits until no cut is in flight, and so must not have new ones put before it.
+        let has_verdict = self.controller.has_verdict() || self.sequencer.must_end_epoch(cuts);
         let due = self.sequencer.due(cuts, term, has_verdict);
         let mut propose = |entry: &CutEntry| group.propose([encode_entry(entry)].into_iter());
         if io.now() < due {
@@ -76,6 +76,6 @@ impl Cutter {
 }
 
 /// `None` while it replays.
-fn cuts_of(replica: &Replica) -> Option<&Cuts> {
+pub(crate) fn cuts_of(replica: &Replica) -> Option<&Cuts> {
     if let Some(StateMachine::Cuts(cuts)) = replica.machine() { Some(cuts) } else { None }
 }

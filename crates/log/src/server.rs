@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cutwater_control::FLOOR_STEPS;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
-    Ancestry, ConfirmedWrite, Succession,
+    Ancestry, ConfirmedWrite, Epoch, Succession,
     catalog::FromSupervisor,
     log::envelope::Notice,
     report::{FloorHold, LogReport, Report},
@@ -30,12 +30,12 @@ use crate::{
         TICK, Witness, check_not_retired,
     },
     cut_dispatcher::CutDispatcher,
-    cutter::Cutter,
+    cutter::{Cutter, cuts_of},
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     latest_cut::LatestCut,
     noted_writes::NotedWrites,
-    replica::Replica,
+    replica::{CutsBefore11, Replica},
     salvage::Doubts,
     startup,
     storage::{Wal, survey},
@@ -95,8 +95,12 @@ pub struct LogServer {
     gossip: BTreeMap<NodeId, Gossip>,
     /// Those that wait for their senders' tenures to be saved: the latest by peer, log, and whether it is a request.
     recovery_messages: BTreeMap<(NodeId, Publisher, bool), PeerMessage>,
-    /// Whether it leads the cut log, as all its peers have been told.
-    told_leads_cuts: Option<bool>,
+    /// Whether it leads the cut log, and what it says as that leader, as all its peers have been told.
+    told_leads_cuts: Option<(bool, Option<CutsBefore11>)>,
+    /// As of the latest epoch that such a leader has told of.
+    cuts_before_11: Option<CutsBefore11>,
+    /// The latest that must end for a repair of its replicas' rows.
+    outdated_epoch: Option<Epoch>,
     head_notifier: HeadNotifier,
     slow_peers: SlowPeers,
     gateways: GatewayList,
@@ -166,6 +170,8 @@ impl LogServer {
             gossip: BTreeMap::new(),
             recovery_messages: BTreeMap::new(),
             told_leads_cuts: None,
+            cuts_before_11: None,
+            outdated_epoch: None,
             head_notifier: HeadNotifier::new(&layout),
             outlet,
             relays: RelayClient::default(),
@@ -282,11 +288,14 @@ impl LogServer {
             clock: cutwater_sequencer::own_clock(io),
             heads: others.iter().map(|replica| (replica.log, replica.offer())).collect(),
             leads_cuts: cuts.iter().any(|replica| replica.serving_term().is_some()),
+            cuts_before_11: cuts.iter().filter(|it| it.is_established()).find_map(|it| cuts_of(it)?.cuts_before_11()),
+            outdated_epoch: self.outdated_epoch,
             available_bytes: self.disk.space.available(),
             suspects: self.slow_peers.suspects().to_vec(),
         };
-        self.observe_all(&gossip.heads);
-        let is_news = self.told_leads_cuts.replace(gossip.leads_cuts) != Some(gossip.leads_cuts);
+        self.observe(&gossip);
+        let told = Some((gossip.leads_cuts, gossip.cuts_before_11));
+        let is_news = std::mem::replace(&mut self.told_leads_cuts, told) != told;
         self.peers.gossip(gossip, is_news);
     }
 

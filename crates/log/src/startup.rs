@@ -11,7 +11,7 @@ use crate::{
     consensus::{Group, Members, is_of_another_server, read_history},
     machine::{Effects, State, StateMachine},
     recorded_relations::RecordedRelations,
-    replica::Replica,
+    replica::{Replica, examine},
     storage::{
         LogFiles, LogStore, NAMES_DRAFT, Parking, Snapshot, SourceNames, Wal, read_source_names, survey,
         write_source_names,
@@ -69,6 +69,7 @@ pub(crate) fn recover(
             let log = &store.files.log;
             tracing::warn!("{log}: entries up to {last} follow one that is lost, and must come from other replicas");
         }
+        examine(log, &store)?;
         store.remove_leftovers(is_wal_damaged)?;
         let mut group = Group::new(log, members, me, store, catalog.layout.slack)?;
         // While its id stands for another source, a log is left out of the write-ahead log. Its records stay parked.
@@ -197,6 +198,7 @@ pub(crate) fn add_logs(
     for (log, members) in logs_of(catalog, me)?.skip(before) {
         let (mut store, state) =
             open(log, LogFiles::new(io.disk(), name(catalog, log)), policy(catalog, log, me), outlet)?;
+        examine(log, &store)?;
         store.remove_leftovers(false)?;
         replicas.push(Replica::new(log, Group::new(log, members, me, store, catalog.layout.slack)?, state)?);
     }

@@ -269,6 +269,13 @@ impl Cuts {
         self.first_in_11.map_or(Some(self.cut), |first| first.0.checked_sub(1).map(Cut))
     }
 
+    /// Its epoch, and the last cut of that which is of a format before 11. `None` until there is a later cut.
+    pub fn cuts_before_11(&self) -> Option<(Epoch, Option<Cut>)> {
+        // An epoch's first cut does not say its format, and has no branch.
+        let last = self.last_before_11().filter(|&cut| self.lineage.branch_at(cut).is_some());
+        self.first_in_11.and(self.epoch).map(|epoch| (epoch, last))
+    }
+
     /// The sources that have been silent for as long as they may be.
     pub fn stale(&self) -> impl Iterator<Item = SourceId> {
         let silences = self.expectations.iter().zip(self.heard.values().map(|heard| self.time - heard));

@@ -24,7 +24,7 @@ use std::{collections::VecDeque, time::Duration};
 pub use clocks::{Clocks, own_clock};
 pub use cuts::{Begins, CutEntry, Cuts, ProgramGaps, head_of};
 use cutwater_log_client::cut_follower::slot;
-use cutwater_protocol::{BranchId, Cause, Cut, EntryId, Head, Offer, Stop, report::Report};
+use cutwater_protocol::{BranchId, Cause, Cut, EntryId, Epoch, Head, Offer, Stop, report::Report};
 use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Catalog, Publisher, SourceId};
 use silence::Silence;
@@ -66,6 +66,8 @@ pub struct Sequencer {
     observed: Vec<Head>,
     /// All that lie before those heads, and after the latest cut.
     stops: Stops,
+    /// The latest epoch that has been asked to end.
+    outdated: Option<Epoch>,
     /// The pace that the operator has chosen.
     chosen: Option<Duration>,
     pace: Pace,
@@ -91,6 +93,7 @@ impl Sequencer {
         let mut sequencer = Sequencer {
             clocks: Clocks::default(),
             observed: Vec::new(),
+            outdated: None,
             chosen,
             silence: Silence::default(),
             pace,
@@ -130,6 +133,16 @@ impl Sequencer {
         }
         self.observed.resize(self.observed.len().max(slot(log) + 1), Head::default());
         self.observed[slot(log)] = head.max(self.furthest(log));
+    }
+
+    /// A source's replica may have served wrong rows in this epoch.
+    pub fn end_epoch(&mut self, epoch: Epoch) {
+        self.outdated = self.outdated.max(Some(epoch));
+    }
+
+    /// Whether the cut after these is to begin another epoch for that.
+    pub fn must_end_epoch(&self, cuts: &Cuts) -> bool {
+        cuts.epoch.is_some() && cuts.epoch == self.outdated
     }
 
     /// The furthest that has been observed of a log.
@@ -182,7 +195,7 @@ impl Sequencer {
         self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_verdict || cuts.entry.term != term)
     }
 
-    /// That cut. A cluster's first begins its epoch.
+    /// That cut. A cluster's first begins its epoch, and so does the first after a repair.
     pub fn next_entry(
         &self,
         io: &mut dyn Io,
@@ -193,7 +206,7 @@ impl Sequencer {
         let has_branch = cuts.has_branch_of(term);
         assert!(has_branch || self.in_flight(cuts, term) == 0, "an epoch or a term begins once");
         let mut time = self.clocks.time(io.now(), own_clock(io));
-        if cuts.epoch.is_none() {
+        if cuts.epoch.is_none() || self.must_end_epoch(cuts) {
             return CutEntry { begins: Begins::Epoch(io.random()), time, ..CutEntry::default() };
         }
         assert!((cuts.floor..=cuts.cut).contains(&floor), "the floor rises, and only to a cut that has been taken");

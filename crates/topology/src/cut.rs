@@ -40,7 +40,7 @@ impl fmt::Display for Cut {
 
 /// One history of the logs, within which a cut's number always names the same rows.
 ///
-/// A new cluster has a new epoch, and so has one that is restored from a backup. The greater epoch is the
+/// A new cluster has a new epoch, and so has one that is restored from a backup or whose rows are repaired. The greater epoch is the
 /// later, and whatever was derived in an earlier one is thrown away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {

@@ -48,9 +48,12 @@ class Maker(Cluster):
             self.write("s", insert={"rule": [[name, "allow"]]})
             self.write("s", insert={"note": [[-1 - number, "x" * 60_000]]})  # This ends the rule's block.
 
-    def ignore_changes(self) -> int:
+    def begin_another_file(self) -> None:
         for part in range(4):
             self.write("s", insert={"note": [[part * 150 + n, "x" * 60_000] for n in range(150)]})
+
+    def ignore_changes(self) -> int:
+        self.begin_another_file()
         position = self.write(
             "s", delete={"rule": [["ssh", "allow"]]}, insert={"rule": [["web", "deny"], ["dns", "allow"]]}
         )
@@ -76,6 +79,21 @@ class Maker(Cluster):
         position = self.write("s", delete={"rule": [["ftp", "allow"]]}, insert={"note": [[601, "x" * 60_000]]})
         assert ["ftp", "allow"] in self.answer(position)
         eventually(lambda: len(list(self.data().glob("nodes/log-*/source-s.*.checkpoint"))) == 3, 120)
+
+    def recent(self) -> None:
+        """All three have ignored one delete, after their last checkpoints. The file `cursor` is from after that."""
+        self.overfill()
+        self.begin_another_file()
+        self.write("s", insert={"note": [[600, "x" * 60_000]]})
+        self.compact()
+        self.stop()
+        self.flags = [*RETENTION]
+        self.start()
+        position = self.write("s", delete={"rule": [["ssh", "allow"]]})
+        answer = self.ok("tenant:t", "GET", f"/v1/queries/q/answer?at_least=s:{position}")
+        assert ["ssh", "allow"] in answer["rows"]
+        self.ok("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": answer["cursor"]})
+        (self.folder / "cursor").write_text(answer["cursor"])
 
     def differing(self) -> None:
         """Two have ignored changes before their snapshots, and the third has not."""
@@ -110,7 +128,7 @@ class Maker(Cluster):
             archive.add(self.folder, ".")
 
 
-KINDS = {"dying": Maker.dying, "ignoring": Maker.ignoring, "differing": Maker.differing, "striking": Maker.striking}
+KINDS = {kind.__name__: kind for kind in (Maker.dying, Maker.ignoring, Maker.recent, Maker.differing, Maker.striking)}
 
 for name in sys.argv[2:]:
     with Maker(FILES, "--retention", "5s", binary=sys.argv[1]) as maker:

@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_protocol::{ConfirmedWrite, EntryId, Offer};
+use cutwater_protocol::{ConfirmedWrite, EntryId, Epoch, Offer};
 use cutwater_runtime::{
     Address, AddressBook, Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode, decode_next,
     encode_into,
@@ -39,6 +39,7 @@ use super::{
 };
 use crate::{
     admission::{Neighbours, Usage},
+    replica::CutsBefore11,
     storage::{SnapshotChunk, small_file::Writer},
 };
 
@@ -121,6 +122,10 @@ pub(crate) struct Gossip {
     pub(crate) clock: u64,
     pub(crate) heads: Vec<(Publisher, Offer)>,
     pub(crate) leads_cuts: bool,
+    /// From that leader, once it has taken a cut of its own.
+    pub(crate) cuts_before_11: Option<CutsBefore11>,
+    /// The latest epoch that must end for a repair of its rows.
+    pub(crate) outdated_epoch: Option<Epoch>,
     /// The space that is available on its disk.
     pub(crate) available_bytes: u64,
     /// The servers that it finds [slow](super::SlowPeers).

@@ -81,6 +81,11 @@ impl Suspects {
         self.records.is_empty()
     }
 
+    /// Whether the heap has other rows than that version had.
+    pub(crate) fn change_rows(&self) -> bool {
+        self.has_struck || self.records.contains_key(&Fate::Dropped)
+    }
+
     /// Each with its relation.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (usize, Row<'_>, Fate)> {
         let each = self.records.iter();

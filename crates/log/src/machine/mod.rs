@@ -22,6 +22,7 @@ use cutwater_protocol::{
 };
 pub(crate) use cutwater_registry::Registry;
 use cutwater_rows::Changes;
+use cutwater_rows::Sign;
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
 use cutwater_topology::{Publisher, RelationTable};
@@ -160,6 +161,26 @@ impl State {
             applied(self, (self.head.position > before).then(|| sliced.as_deref().unwrap_or(data)));
         }
         self.heap_mut().map_or(Ok(()), |heap| heap.tidy(range.weight()))
+    }
+
+    /// Applies entries until one removes a row that `is_wanted`, or has too many effects to tell. Gives its index.
+    pub(crate) fn replay_until_removal(
+        &mut self,
+        range: &EntryRange,
+        is_wanted: impl Fn(usize, &[u8]) -> bool,
+    ) -> io::Result<Option<u64>> {
+        self.prefetch(range);
+        for (end, data) in range.iter() {
+            let mut effects = Effects::default();
+            self.apply(end, data, &mut effects)?;
+            let kept = || effects.in_memory.between(0, u64::MAX);
+            if effects.deleted_bytes > 0 && (kept().count() as u64) < effects.count
+                || kept().any(|(relation, sign, row)| sign == Sign::Delete && is_wanted(relation, row.as_bytes()))
+            {
+                return Ok(Some(end.index));
+            }
+        }
+        self.heap_mut().map_or(Ok(()), |heap| heap.tidy(range.weight())).map(|()| None)
     }
 
     /// The producers whose latest write to this source was `continued`.

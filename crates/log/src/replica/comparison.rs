@@ -9,11 +9,12 @@
 //!
 //! A replica serves its stream only if it outvotes all that differ, and a suspect one only once it has been compared with both mates,
 //! or agrees with a sound one. One that is outvoted gives up its snapshot and is refilled. That is like losing a disk, so it first waits
-//! until both mates are whole, and two take turns.
+//! until both mates are whole, and two take turns. It also waits for [the end of the epoch](super::repairs) in which it has served.
 
 use std::{
     cmp::{Ordering, Reverse},
     collections::{BTreeMap, VecDeque},
+    io,
     time::Duration,
 };
 
@@ -91,6 +92,12 @@ enum Verdict {
     Outvoted(NodeId),
 }
 
+impl Verdict {
+    fn is_outvoted(self) -> bool {
+        matches!(self, Verdict::Outvoted(_))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Comparison {
     own: VecDeque<Fingerprint>,
@@ -165,7 +172,7 @@ impl Comparison {
         let vouches = |&(&id, mate @ Mate { claim, .. }): &(&NodeId, &Mate)| {
             claim.is_whole && mate.is_up(now) && !(claim.is_outvoted && id < me)
         };
-        matches!(self.verdict, Verdict::Outvoted(_)) && self.mates.iter().filter(vouches).count() == 2
+        self.verdict.is_outvoted() && self.mates.iter().filter(vouches).count() == 2
     }
 }
 
@@ -184,7 +191,16 @@ impl Mate {
 impl Replica {
     /// Whether its rows may be wrong, so that it serves no stream.
     pub(crate) fn is_in_doubt(&self) -> bool {
-        self.comparison.trust != Trust::Sound || self.comparison.verdict != Verdict::Stands
+        self.comparison.trust != Trust::Sound
+            || self.comparison.verdict != Verdict::Stands
+            || self.repairs.are_pending()
+    }
+
+    /// Goes by what its folder has noted of its rows.
+    pub(super) fn read_doubts(&mut self) -> io::Result<()> {
+        let files = &self.group.store().files;
+        (self.comparison.trust, self.repairs.first_change) = (files.trust()?, files.first_change()?);
+        Ok(())
     }
 
     pub(crate) fn on_claim(&mut self, now: Instant, from: NodeId, claim: Claim) {
@@ -214,8 +230,15 @@ impl Replica {
         if !self.is_source() || Some(now) < self.comparison.next_claim {
             return Ok(());
         }
+        if !self.comparison.is_withheld {
+            self.repairs.served_in = self.published(outlet).map(|(epoch, _)| epoch).max(self.repairs.served_in);
+        }
+        let verdict = self.comparison.judge(me);
+        if verdict.is_outvoted() && !self.comparison.verdict.is_outvoted() {
+            self.on_outvoted()?;
+        }
         let (own, mates) = (&mut self.comparison, self.group.members.other_than(me));
-        (own.next_claim, own.verdict) = (Some(now + INTERVAL), own.judge(me));
+        (own.next_claim, own.verdict) = (Some(now + INTERVAL), verdict);
         if own.trust != Trust::Sound {
             let files = &self.group.store().files;
             let is_up = |id| own.mates.get(id).is_some_and(|mate| mate.is_up(now));
@@ -234,7 +257,7 @@ impl Replica {
             fingerprints: own.own.iter().rev().take(2).copied().collect(),
             agrees_with: own.agreeing().collect(),
             trust: own.trust,
-            is_outvoted: matches!(own.verdict, Verdict::Outvoted(_)),
+            is_outvoted: own.verdict.is_outvoted(),
             is_whole,
         };
         let envelope = Envelope::Claim(self.log, claim);
@@ -258,7 +281,10 @@ impl Replica {
             let log = &self.group.store().files.log;
             tracing::error!("{log}: this replica has other rows than another, and does not serve them. {way_on}");
         }
-        if own.turn_since.is_none_or(|since| now - since < TURN_LASTS) || self.is_housekeeping() {
+        if own.turn_since.is_none_or(|since| now - since < TURN_LASTS)
+            || self.is_housekeeping()
+            || self.repairs.are_pending()
+        {
             return Ok(());
         }
         outlet.stream_mut(self.log).discard()?;

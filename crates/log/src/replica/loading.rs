@@ -12,7 +12,7 @@ use super::{ApplierSlot, Replica};
 use crate::{
     heap::Heap,
     machine::State,
-    storage::{Checkpoint, Loaded, Trust, is_damage},
+    storage::{Checkpoint, Loaded, is_damage},
 };
 
 impl Replica {
@@ -43,7 +43,8 @@ impl Replica {
         if let Ok(Loaded { suspects, .. }) = &read
             && !suspects.is_empty()
         {
-            (self.comparison.trust, self.housekeeping.has_repaired) = (Trust::after(suspects), true);
+            self.read_doubts()?;
+            self.housekeeping.has_repaired = true;
             // The later checkpoints may have gone on from these rows as they were before their repair.
             self.group.store_mut().remove_checkpoints(|it| Some(it.head.ordinal()) > checkpoint)?;
         }

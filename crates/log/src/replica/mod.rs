@@ -20,6 +20,7 @@ mod housekeeping;
 mod loading;
 mod lookahead;
 mod positions;
+mod repairs;
 mod replay;
 mod requests;
 mod reserve;
@@ -39,6 +40,7 @@ use cutwater_protocol::{
 use cutwater_runtime::{Fatal, Io, Job};
 use cutwater_stream::Outlet;
 use cutwater_topology::{Catalog, Publisher, SourceId};
+pub(crate) use repairs::{CutsBefore11, await_repairs, examine};
 pub(crate) use requests::ReplyTo;
 
 use self::{
@@ -50,6 +52,7 @@ use self::{
     housekeeping::Housekeeping,
     lookahead::Lookahead,
     positions::PositionIndex,
+    repairs::Repairs,
     requests::{Needs, Requests},
     reserve::Sizes,
     stops::Stops,
@@ -98,6 +101,7 @@ pub(crate) struct Replica {
     housekeeping: Housekeeping,
     exports: Exports,
     comparison: Comparison,
+    repairs: Repairs,
 }
 
 /// Where the applier is.
@@ -133,12 +137,13 @@ impl Replica {
             housekeeping: Housekeeping::default(),
             exports: Exports::default(),
             comparison: Comparison::default(),
+            repairs: Repairs::default(),
         };
         replica.start_from(state);
         if replica.is_source() {
             replica.applier = ApplierSlot::Unloaded(None);
             replica.comparison.start_from(None);
-            replica.comparison.trust = replica.group.store().files.trust()?;
+            replica.read_doubts()?;
         }
         Ok(replica)
     }
@@ -286,7 +291,7 @@ impl Replica {
             if std::mem::take(&mut self.is_within_cut) || self.is_in_doubt() {
                 outlet.stream_mut(self.log).discard()?;
             }
-            self.comparison.trust = self.group.store().files.trust()?;
+            self.read_doubts()?;
             self.start_from(state);
             return Ok(true);
         }
@@ -518,7 +523,9 @@ impl Replica {
 
     fn answer_reads(&mut self, io: &mut dyn Io) -> io::Result<()> {
         // An earlier leader's last cut may be where a restore went back to, and so would not tell the histories apart.
-        if matches!(self.machine(), Some(StateMachine::Cuts(cuts)) if cuts.entry.term != self.group.term()) {
+        if matches!(self.machine(), Some(StateMachine::Cuts(cuts)) if cuts.entry.term != self.group.term())
+            || self.repairs.are_awaited
+        {
             return Ok(());
         }
         while let Some((reply_to, request)) = self.requests.next_read(self.head().end.index) {

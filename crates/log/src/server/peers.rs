@@ -2,14 +2,13 @@
 
 use std::io;
 
-use cutwater_protocol::Offer;
 use cutwater_runtime::{Event, Fatal, Io, Link, NodeId};
 use cutwater_topology::Publisher;
 
 use super::LogServer;
 use crate::{
-    consensus::{Envelope, PeerEvent, PeerMessage, Witness},
-    replica::Replica,
+    consensus::{Envelope, Gossip, PeerEvent, PeerMessage, Witness},
+    replica::{Replica, await_repairs},
 };
 
 /// A Raft message without entries is no larger than this.
@@ -145,7 +144,8 @@ impl LogServer {
                 if let Some(cutter) = self.cutter.as_mut().filter(|_| self.replicas[0].group.members.contains(peer)) {
                     cutter.sequencer.clocks.observe(io.now(), peer, gossip.clock);
                 }
-                self.observe_all(&std::mem::take(&mut gossip.heads));
+                self.observe(&gossip);
+                gossip.heads = Vec::new();
                 if self.slow_peers.on_suspects(peer, std::mem::take(&mut gossip.suspects)) {
                     self.avoid_slow_replicas();
                 }
@@ -187,7 +187,18 @@ impl LogServer {
         let is_whole = self.peers.has_caught_up() && !is_recovering && self.catalog.leaving.is_empty();
         for replica in &mut self.replicas {
             replica.compare_rows(io.now(), (self.me, is_whole), &mut self.peers, &mut self.outlet)?;
+            if let outdated @ Some(_) = replica.outdated_epoch(self.cuts_before_11)?
+                && outdated > self.outdated_epoch
+            {
+                self.outdated_epoch = outdated;
+                tracing::error!(
+                    "{}: this replica may have served other rows than it has after their repair. So a new history begins, in \
+                     which subscribers must start from a snapshot",
+                    replica.group.store().files.log
+                );
+            }
         }
+        await_repairs(&mut self.replicas);
         Ok(())
     }
 
@@ -197,8 +208,11 @@ impl LogServer {
         }
     }
 
-    pub(super) fn observe_all(&mut self, heads: &[(Publisher, Offer)]) {
+    /// Takes what a peer or this server says of the logs.
+    pub(super) fn observe(&mut self, gossip: &Gossip) {
+        self.cuts_before_11 = self.cuts_before_11.max(gossip.cuts_before_11);
         let Some(cutter) = &mut self.cutter else { return };
-        heads.iter().for_each(|(log, offer)| cutter.sequencer.observe(*log, offer.clone()));
+        gossip.heads.iter().for_each(|(log, offer)| cutter.sequencer.observe(*log, offer.clone()));
+        gossip.outdated_epoch.into_iter().for_each(|epoch| cutter.sequencer.end_epoch(epoch));
     }
 }

@@ -1,7 +1,7 @@
 //! The files by which a replica remembers that its snapshot had [`Suspects`].
 //!
-//! One lists them for the operator, who removes it, and one beside that counts the missing rows. The last is empty, and named for its [`Trust`]. It stays until the other replicas
-//! have confirmed its rows.
+//! One lists them for the operator, who removes it, and one beside that counts the missing rows. The others are empty. One is named for its [`Trust`], and stays until the
+//! other replicas have confirmed its rows. One says that it has been examined for what the repair changes, and one that an epoch may have to end for that.
 
 use std::io;
 
@@ -13,8 +13,11 @@ use serde_json::json;
 use super::LogFiles;
 use crate::heap::{Fate, RUN_BYTES, Suspects};
 
-/// What the names of both begin with.
+/// What the names of all begin with.
 pub(super) const PREFIX: &str = "suspect-rows.";
+const EXAMINED: &str = "examined";
+/// An index follows.
+const CHANGED: &str = "changed-at-";
 
 /// How far a replica's rows can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,8 +39,8 @@ impl LogFiles {
     /// Writes them, and says so.
     pub(crate) fn note_suspects(&self, suspects: &Suspects, table: &RelationTable) -> io::Result<()> {
         self.disk.open(&self.mark(Trust::after(suspects)))?;
-        self.disk.sync_names()?;
-        let name = format!("{PREFIX}{}.jsonl", self.log);
+        self.note_change(suspects.change_rows().then_some(0))?;
+        let name = self.suspect_file("jsonl");
         tracing::error!(
             "{}: version 0.6.0 may have ignored deletes of some rows, which {name} in this node's folder lists. See \"Rows \
              that 0.6.0 failed to delete\" in docs/upgrading.md",
@@ -58,7 +61,7 @@ impl LogFiles {
     }
 
     fn list_suspects(&self, name: &str, suspects: &Suspects, table: &RelationTable) -> io::Result<()> {
-        let count = self.disk.create(&format!("{PREFIX}{}.missing", self.log))?;
+        let count = self.disk.create(&self.suspect_file("missing"))?;
         count.append(&suspects.lacking.values().sum::<u64>().to_le_bytes())?;
         count.sync()?;
         let (file, mut lines) = (self.disk.create(name)?, String::new());
@@ -81,8 +84,7 @@ impl LogFiles {
 
     /// How many rows a repair has found missing, until the operator removes its list. The snapshot may have been replaced since.
     pub(crate) fn noted_missing(&self) -> io::Result<Option<u64>> {
-        let ([list, count], names) =
-            (["jsonl", "missing"].map(|end| format!("{PREFIX}{}.{end}", self.log)), self.disk.list()?);
+        let ([list, count], names) = (["jsonl", "missing"].map(|end| self.suspect_file(end)), self.disk.list()?);
         if !names.contains(&list) || !names.contains(&count) {
             return Ok(None);
         }
@@ -101,7 +103,40 @@ impl LogFiles {
     }
 
     fn mark(&self, trust: Trust) -> String {
-        format!("{PREFIX}{}.{}", self.log, if trust == Trust::Lacking { "lacking" } else { "unconfirmed" })
+        self.suspect_file(if trust == Trust::Lacking { "lacking" } else { "unconfirmed" })
+    }
+
+    pub(crate) fn has_listed_suspects(&self) -> io::Result<bool> {
+        Ok(self.disk.list()?.contains(&self.suspect_file("jsonl")))
+    }
+
+    /// Notes the index of the first entry after which its rows may differ from those that it has served, or that there is none.
+    pub(crate) fn note_change(&self, first: Option<u64>) -> io::Result<()> {
+        if let Some(index) = first {
+            self.disk.open(&self.suspect_file(&format!("{CHANGED}{index}")))?;
+            self.disk.sync_names()?;
+        }
+        self.disk.open(&self.suspect_file(EXAMINED))?;
+        self.disk.sync_names()
+    }
+
+    /// Whether either has ever been noted.
+    pub(crate) fn is_examined(&self) -> io::Result<bool> {
+        Ok(self.disk.list()?.contains(&self.suspect_file(EXAMINED)))
+    }
+
+    pub(crate) fn first_change(&self) -> io::Result<Option<u64>> {
+        let start = self.suspect_file(CHANGED);
+        Ok(self.disk.list()?.iter().filter_map(|name| name.strip_prefix(&start)?.parse().ok()).min())
+    }
+
+    pub(crate) fn forget_changes(&self) -> io::Result<()> {
+        let start = self.suspect_file(CHANGED);
+        self.disk.list()?.iter().filter(|name| name.starts_with(&start)).try_for_each(|name| self.disk.remove(name))
+    }
+
+    fn suspect_file(&self, end: &str) -> String {
+        format!("{PREFIX}{}.{end}", self.log)
     }
 }
 

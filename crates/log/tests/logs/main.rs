@@ -10,6 +10,7 @@ mod checker;
 mod checkpoints;
 mod client;
 mod cluster;
+mod comparison;
 mod continued;
 mod cuts;
 mod declarations;

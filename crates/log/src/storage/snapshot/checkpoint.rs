@@ -16,8 +16,6 @@ use crate::{
 
 pub(crate) const KIND: &str = "checkpoint";
 const ANCHORS_PER_PAGE: usize = if cutwater_runtime::IS_CRAMPED { 2 } else { 1 << 15 };
-/// That of version 0.6.0, the only one that has written oversized segments.
-const FORMAT_OF_OVERSIZED_SEGMENTS: u32 = 10;
 
 /// A checkpoint's file, which is not kept open.
 pub(crate) struct Checkpoint {
@@ -32,7 +30,7 @@ pub(crate) struct Checkpoint {
     /// When it was taken, if this process took it.
     pub(crate) taken: Option<Instant>,
     /// Whether it has an oversized segment, and so may have rows that a replay of its entries would delete.
-    pub(in crate::storage) is_suspect: bool,
+    pub(crate) is_suspect: bool,
 }
 
 fn draft_name(files: &LogFiles) -> String {
@@ -84,7 +82,7 @@ impl Checkpoint {
 
     fn describe(file @ Snapshot { files, name, .. }: &Snapshot) -> io::Result<Checkpoint> {
         let mut records = file.records_from(0);
-        let (Page::Begin(_, format, outline), Page::Manifest(Manifest { published, row_files })) =
+        let (Page::Begin(.., outline), Page::Manifest(Manifest { published, row_files })) =
             (Page::decode(name, &records.next()?)?, Page::decode(name, &records.next()?)?)
         else {
             return Err(unreadable(name, "it has no manifest"));
@@ -99,7 +97,7 @@ impl Checkpoint {
             size: file.size(),
             row_bytes: outline.rows.bytes,
             taken: None,
-            is_suspect: format == FORMAT_OF_OVERSIZED_SEGMENTS && file.has_oversized_segment()?,
+            is_suspect: file.is_suspect()?,
         })
     }
 

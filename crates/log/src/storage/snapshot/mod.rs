@@ -36,6 +36,8 @@ pub(super) const KIND: &str = "state";
 const SYNC_BYTES: u64 = cutwater_runtime::mib(8) as u64;
 /// No segment has so many blocks, not even one that is oversized.
 const BLOCK_NUMBERS: u64 = 1 << 24;
+/// That of version 0.6.0, the only one that has written oversized segments.
+const FORMAT_OF_OVERSIZED_SEGMENTS: u32 = 10;
 
 /// A state's file, open.
 #[derive(Clone)]
@@ -163,8 +165,22 @@ impl Snapshot {
         Ok(loaded)
     }
 
-    fn has_oversized_segment(&self) -> io::Result<bool> {
-        self.segments_among(self.records_from(0)).try_fold(false, |has, saved| Ok(has | saved?.is_oversized()))
+    /// Its state, with any rows that have to move in memory. No file is changed.
+    pub(crate) fn inspect(&self) -> io::Result<Loaded> {
+        self.read_records(Some(Heap::default()))
+    }
+
+    /// Whether it has an oversized segment.
+    pub(crate) fn is_suspect(&self) -> io::Result<bool> {
+        let mut records = self.records_from(0);
+        let first = records.next()?;
+        if !Page::is_begin(&first)
+            || !matches!(Page::decode(&self.name, &first)?, Page::Begin(_, FORMAT_OF_OVERSIZED_SEGMENTS, _))
+            || !matches!(Page::decode(&self.name, &records.next()?)?, Page::Manifest(_))
+        {
+            return Ok(false);
+        }
+        self.segments_among(records).try_fold(false, |has, saved| Ok(has | saved?.is_oversized()))
     }
 
     fn segments_among(&self, mut records: Records<'_>) -> impl Iterator<Item = io::Result<SavedSegment>> {
