@@ -103,6 +103,7 @@ def test_a_client_that_was_told_of_one_gateway_learns_of_the_other(demo):
     assert left.value.receipt.result() == producer.seq + 1
 
 
+@pytest.mark.no_handicap("late-replica", reason="a client leaves only for a gateway that is prompt")
 def test_a_watch_leaves_a_gateway_that_is_slow_but_never_silent(demo):
     tokens = []
 

@@ -1,9 +1,10 @@
 """What the tests on real processes share: a cluster, a Postgres, a feed and a proxy. See tests/README.md."""
 
-from .cluster import BINARY, PORT, ROOT, Cluster, events
+from .cluster import BINARY, PORT, ROOT, Cluster
 from .postgres import Feed, Postgres
 from .proxy import Proxy
 from .source_db import logged, network, rows, settled
+from .streams import events
 from .typescript import node
 from .waiting import HarnessError, eventually, wait_for
 

@@ -14,13 +14,15 @@ import tempfile
 import threading
 import time
 import tomllib
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from contextlib import closing, suppress
+from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, cast
 from urllib.parse import urlsplit
 
 from . import processes
+from .streams import Response
 from .waiting import HarnessError, wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -180,7 +182,7 @@ class Cluster:
         signed = _base64(b'{"alg":"HS256","typ":"JWT"}') + b"." + _base64(json.dumps(claims).encode())
         return (signed + b"." + _base64(hmac.digest(self.secret, signed, "sha256"))).decode()
 
-    def open(self, *request: Any, **how: Any) -> http.client.HTTPResponse:
+    def open(self, *request: Any, **how: Any) -> Response:
         """The response to `send`. Without a `url` it tries gateways until one serves, as a client would."""
         deadline = time.monotonic() + 30
         while not how.get("url") and time.monotonic() < deadline:
@@ -193,17 +195,24 @@ class Cluster:
 
     def send(
         self, who: str | None, method: str, target: str, body: Body = None, url: str | None = None, timeout: float = 40
-    ) -> http.client.HTTPResponse:
+    ) -> Response:
         """One request as the subject `who`, to `url` or to any gateway. It follows a 307."""
         headers = {"Content-Type": "text/plain" if isinstance(body, str) else "application/json"}
         headers |= {"Authorization": f"Bearer {self.token(who)}"} if who else {}
         text = json.dumps(body) if isinstance(body, dict) else body
         connection = http.client.HTTPConnection(urlsplit(url or random.choice(self.urls())).netloc, timeout=timeout)
+        connection.response_class, began = Response, datetime.now(UTC).isoformat()
         connection.request(method, target, text.encode() if isinstance(text, str) else text, headers)
-        response = connection.getresponse()
+        response = cast(Response, connection.getresponse())
         if response.status == 307:
             return self.send(who, method, target, body, response.getheader("Location"), timeout)
+        response.target, response.may_be_shed = target, lambda: self._has_shed_since(began)
+        response.reopen = lambda target: self.open(who, method, target, timeout=timeout)
         return response
+
+    def _has_shed_since(self, time: str) -> bool:
+        lines = (line for host in self.ups for line in self.log(host).splitlines())
+        return any(line > time for line in lines if "slower than the other gateways; sending clients" in line)
 
     def once(self, *request: Any, **how: Any) -> Outcome:
         """The status and the body of `send`, parsed if it is JSON. The status is None if no response came."""
@@ -271,24 +280,6 @@ class Cluster:
         """Runs a command of `cutwater` against it. `how` is for `subprocess.run`."""
         command = [self.binary, *map(str, words)]
         return subprocess.run(command, capture_output=True, text=True, timeout=timeout, env=self.access(), **how)
-
-
-def events(response: http.client.HTTPResponse) -> Iterator[tuple[str, str | None, Any]]:
-    """Each (kind, cursor, document) of a watch, until it ends. A comment line gives ("comment", None, None)."""
-    kind, cursor, data = None, None, []
-    while line := response.readline().decode():
-        field, _, value = line.rstrip("\n").partition(":")
-        if line.startswith(":"):
-            yield "comment", None, None
-        elif field == "event":
-            kind = value.strip()
-        elif field == "id":
-            cursor = value.strip()
-        elif field == "data":
-            data.append(value.removeprefix(" "))
-        elif line == "\n" and kind:
-            yield kind, cursor, json.loads("\n".join(data))
-            kind, cursor, data = None, None, []
 
 
 def _listed(file: Path) -> list[Node]:

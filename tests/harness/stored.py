@@ -10,8 +10,9 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from .cluster import ROOT, Cluster, events
+from .cluster import ROOT, Cluster
 from .folders import reseal
+from .streams import events
 from .waiting import eventually
 
 FIXTURES = ROOT / "tests/system/upgrades/fixtures"

@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness.cluster import Cluster, events
+from harness import Cluster, events
 
 FILES = {
     "s.dl": ".decl e, f(t: symbol, k: number)\n",

@@ -5,8 +5,7 @@ from contextlib import closing
 from urllib.parse import urlsplit
 
 import pytest
-from harness import Cluster, eventually
-from harness.cluster import events
+from harness import Cluster, events, eventually
 
 FILES = {
     "s.dl": ".decl r(n: number)",

@@ -111,6 +111,7 @@ def test_a_disk_that_hangs_just_before_a_drain_marks_its_mate_stops_the_logs_onl
 
 
 @pytest.mark.bug(150)
+@pytest.mark.no_handicap("slow-syncs", reason="it sets how long a sync takes, and its limit follows from that")
 def test_a_drain_ends_under_writes_though_every_sync_of_the_sources_servers_is_slow():
     def write():
         while cluster.ups:

@@ -244,6 +244,7 @@ def test_a_query_that_fails_while_a_tenant_waits_takes_no_earlier_diff_from_a_re
         cursor = cluster.ok("operator", "GET", f"/v1/queries/ends/answer?at_least=s:{log.position}")["cursor"]
         rules = f"a(n, t) :- port(t, n), !next(t, n). a({MAX} + strlen(t), t) :- next(t, 100)."
         cluster.ok("operator", "PUT", "/v1/queries/late", HEAD + rules)
+        cluster.ok("operator", "GET", "/v1/queries/late/answer")  # So its first cut is not that of the next write.
         for change in ("big", 7), ("big", MAX), ("small", 9):
             log.toggle(*change)
             cluster.ok("operator", "GET", f"/v1/queries/late/answer?partial=ok&at_least=s:{log.position}")

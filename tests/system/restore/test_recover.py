@@ -118,6 +118,7 @@ def test_a_sealed_folder_vouches_for_nothing_if_its_server_is_known_to_have_run_
         assert {"log": "source-s", "replicas": 1} in findings(recover(cluster, "network.toml", *named), "few_replicas")
 
 
+@pytest.mark.no_handicap("late-cuts", reason="it takes 400 cuts, one after another")
 def test_a_query_that_grew_slowly_outlives_a_recovery():
     files = FILES | {"network.toml": NETWORK + "[quotas.default]\nwork = 100000\n"}
     with Cluster(files) as cluster:

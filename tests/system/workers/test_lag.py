@@ -59,6 +59,7 @@ def test_a_recursion_of_3000_rounds_has_writes_refused():
 
 
 @pytest.mark.bug(194)
+@pytest.mark.no_handicap("late-cuts", reason="a refusal takes four cuts, and each would have 35 costly writes")
 def test_a_recursion_of_20_costly_rounds_has_writes_refused():
     rules = "r(x, i + 1) :- r(x, i), i < 20, j = range(0, 400000), j * (x + i + 1) % 1000003 = 0. item(x) :- r(x, 20)."
     with cluster_with(rules) as cluster:
