@@ -2,9 +2,8 @@
 //!
 //! Each record is judged by its own shape, so a topic may change from one form to another.
 
-use std::borrow::Cow;
-
 use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
 
 use super::connect::{Datum, Fields};
 use crate::Relation;
@@ -13,8 +12,17 @@ use crate::Relation;
 const ENVELOPE: [&str; 8] = ["before", "after", "source", "op", "ts_ms", "ts_us", "ts_ns", "transaction"];
 /// What the transformation `ExtractNewRecordState` adds to a row, if it rewrites deletes.
 const DELETED: &str = "__deleted";
-/// What stands for a large value that an update left as it was: as text, and as bytes in base 64.
-const UNAVAILABLE: [&str; 2] = ["__debezium_unavailable_value", "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="];
+/// What stands for a large value that an update left as it was.
+const PLACEHOLDER: &str = "__debezium_unavailable_value";
+/// That as text, its bytes in base 64 and in hexadecimal, and the UUID of version 3 that they name.
+const PLACEHOLDER_TEXTS: [&str; 4] = [
+    PLACEHOLDER,
+    "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==",
+    "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565",
+    "b68a35a7-17ad-35b3-af2a-ae46edb4545a",
+];
+/// No form of it is longer, even with indentation. So no large value is parsed again.
+const PLACEHOLDER_BYTES: usize = 1024;
 
 /// What a record's value says.
 pub(super) enum Event<'a> {
@@ -104,12 +112,25 @@ fn unquoted<'a>(fields: &Fields<'a>, name: &str) -> Option<&'a str> {
     Some(fields.get(name)?.json().trim_matches('"'))
 }
 
-pub(super) fn unless_unavailable(text: Cow<'_, str>) -> Result<Cow<'_, str>> {
-    // An array or a map has it as its only element.
-    let is_unavailable = UNAVAILABLE.iter().any(|it| text.trim_start_matches(['[', '{', '"']).starts_with(it));
+/// Fails if this string, or this JSON, is any form of the placeholder.
+pub(super) fn check_available(text: &[u8]) -> Result<()> {
+    let is_json = text.len() <= PLACEHOLDER_BYTES && matches!(text.first(), Some(b'[' | b'{'));
+    let is_unavailable = PLACEHOLDER_TEXTS.iter().any(|it| it.as_bytes() == text)
+        || (is_json && serde_json::from_slice(text).is_ok_and(|value| is_placeholder(&value)));
     ensure!(
         !is_unavailable,
         "Debezium has left out this large value, as the update did not change it; give the table REPLICA IDENTITY FULL"
     );
-    Ok(text)
+    Ok(())
+}
+
+/// An array of integers or dates has its bytes. Any other array, and a map, has it as the only element.
+fn is_placeholder(value: &Value) -> bool {
+    match value {
+        Value::String(text) => PLACEHOLDER_TEXTS.contains(&&**text),
+        Value::Array(elements) if elements.len() == 1 => is_placeholder(&elements[0]),
+        Value::Array(elements) => *elements == PLACEHOLDER.as_bytes(),
+        Value::Object(entries) => entries.len() == 1 && entries.values().all(is_placeholder),
+        _ => false,
+    }
 }

@@ -193,7 +193,7 @@ impl Topic {
             ensure!(is_single, "in the key: a key of several columns must be a JSON object");
             let convert = |index: usize| match payload {
                 Some(_) => self.convert_field(index, payload),
-                None => self.unless_taken(index, columns[index].parse_upstream(key)?),
+                None => self.unless_taken(index, parse(&columns[index], key)?),
             };
             return self.key_from(convert).context("in the key");
         };
@@ -231,10 +231,7 @@ impl Topic {
         };
         let value = match (field.json(), column.kind) {
             (truth @ ("true" | "false"), ColumnType::Number) => i64::from(truth == "true").into(),
-            _ => {
-                let text = field.text().and_then(debezium::unless_unavailable);
-                column.parse_upstream(text.with_context(|| format!("column `{}`", column.name))?.as_bytes())?
-            }
+            _ => parse(column, field.text().with_context(|| format!("column `{}`", column.name))?.as_bytes())?,
         };
         self.unless_taken(index, value)
     }
@@ -262,6 +259,11 @@ impl Change {
             Change::Truncate => 1,
         }
     }
+}
+
+fn parse(column: &Column, text: &[u8]) -> Result<Value> {
+    debezium::check_available(text).with_context(|| format!("column `{}`", column.name))?;
+    column.parse_upstream(text)
 }
 
 fn parse_value(value: &[u8]) -> Result<Message<'_>> {

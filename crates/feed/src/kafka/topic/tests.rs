@@ -1,3 +1,4 @@
+use base64::{Engine, prelude::BASE64_STANDARD};
 use serde_json::json;
 
 use super::*;
@@ -146,10 +147,32 @@ fn a_row_that_is_elsewhere_is_not_taken_for_nulls() {
         (r#"{"type": "INSERT", "data": [{"port": 1}]}"#, "has its columns within `data`"),
         (r#"{"PORT": 1}"#, "has the field `PORT`, but the column is `port`"),
         (r#"{"op": "c", "source": {}, "after": "{}"}"#, "Debezium's record has no object in `after`"),
-        (r#"{"port": 1, "zone": "__debezium_unavailable_value"}"#, "column `zone`: Debezium has left"),
         ("\0\0\0\0\x07{}", "schema registry"),
     ] {
         let said = convert(&["name"], Some("a"), Some(value));
         assert!(said.contains(error), "{said}");
+    }
+}
+
+#[test]
+fn no_form_of_debeziums_placeholder_is_a_value() {
+    let text = "__debezium_unavailable_value";
+    let (base64, hex) = (BASE64_STANDARD.encode(text), String::from_iter(text.bytes().map(|it| format!("{it:02x}"))));
+    let (map, uuid) = (json!({text: text}), "b68a35a7-17ad-35b3-af2a-ae46edb4545a");
+    let forms = json!([text, base64, hex, [text], [base64], text.as_bytes(), [uuid], map, map.to_string()]);
+    for form in forms.as_array().unwrap() {
+        let row = json!({"port": 1, "zone": form});
+        for value in [format!("{row:#}"), json!({"op": "u", "before": null, "after": row}).to_string()] {
+            let said = convert(&["name"], Some("a"), Some(&value));
+            assert!(said.starts_with("column `zone`: Debezium has left"), "{form}: {said}");
+        }
+    }
+    for key in [text.into(), json!({"name": text}).to_string()] {
+        assert!(convert(&["name"], Some(&key), None).contains("Debezium has left"), "{key}");
+    }
+    for value in [json!(format!("{text} is a placeholder")), json!([text, "b"]), json!(text.as_bytes()[1..]), json!([])]
+    {
+        let said = convert(&["name"], Some("a"), Some(&json!({"port": 1, "zone": value}).to_string()));
+        assert!(said.starts_with('+'), "{value}: {said}");
     }
 }
