@@ -80,25 +80,33 @@ class Kafka:
             listener = socket.create_server(("127.0.0.1", PORT + 80 + broker))
             threading.Thread(target=self._accept, args=(listener, broker), daemon=True).start()
 
-    def append(self, key: Any, value: Any, partition: int = 0, attributes: int = 0) -> None:
+    def append(self, key: Any, value: Any, partition: int = 0, attributes: int = 0, producer: int = 7) -> None:
         """One record, which shows once it is below an end. All but bytes and None is written as JSON."""
         key, value = (it if it is None or isinstance(it, bytes) else json.dumps(it).encode() for it in (key, value))
-        producer = (7, 0, 0) if attributes else (-1, -1, -1)
+        identity = (producer, 0, 0) if attributes else (-1, -1, -1)
         record = _sized(b"\0\0\0" + _sized(key) + _sized(value) + b"\0")
-        checked = pack("hiqqqhii", attributes, 0, 1, 1, *producer, 1) + record
+        checked = pack("hiqqqhii", attributes, 0, 1, 1, *identity, 1) + record
         log = self.logs[partition]
         log.append(pack("qiibI", len(log), len(checked) + 9, 0, 2, crc32c(checked)) + checked)
 
     def send(self, key: Any, value: Any, partition: int = 0) -> None:
         """One that all brokers know to be committed."""
         self.append(key, value, partition)
+        self.publish()
+
+    def publish(self) -> None:
+        """Lets all brokers know that all is committed."""
         self.ends = {broker: [len(log) for log in self.logs] for broker in BROKERS}
 
     def transact(self, *ids: int) -> None:
         """A committed transaction with a record in each partition."""
         for partition, id in enumerate(ids):
             self.append(None, {"id": id}, partition, TRANSACTIONAL)
-            self.append(pack("hh", 0, 1), pack("hi", 0, 0), partition, TRANSACTIONAL | CONTROL_BATCH)
+            self.commit(partition)
+
+    def commit(self, partition: int = 0, producer: int = 7) -> None:
+        """Appends the marker that ends a producer's transaction."""
+        self.append(pack("hh", 0, 1), pack("hi", 0, 0), partition, TRANSACTIONAL | CONTROL_BATCH, producer)
 
     def _accept(self, listener: socket.socket, broker: int) -> None:
         while True:
@@ -113,6 +121,8 @@ class Kafka:
                 connection.sendall(pack("i", len(answer)) + answer)
 
     def answer(self, broker: int, kind: int, body: bytes) -> bytes:
+        if kind == API_VERSIONS and not body:
+            return pack("hi", 0, len(VERSIONS)) + b"".join(pack("hhh", key, *span) for key, span in VERSIONS.items())
         if kind == API_VERSIONS:
             spans = b"".join(pack("hhhb", key, *span, 0) for key, span in VERSIONS.items())
             return pack("hb", 0, len(VERSIONS) + 1) + spans + pack("ib", 0, 0)
@@ -159,6 +169,11 @@ class Kafka:
         for number, leader in enumerate(leaders):
             answer += pack("hiii", 0, number, *leader) + 2 * pack("bii", 3, 1, 2) + b"\1\0"
         return answer + 2 * pack("ib", 0, 0)
+
+
+def is_for_headers(fetch: bytes) -> bool:
+    """Whether the body of a fetch asks for uncommitted records too, as only the feed's own connection does."""
+    return fetch[16] == 0
 
 
 class KafkaFeed(Feed):

@@ -1,20 +1,20 @@
-"""Plain records reach a source that is `alone` one by one, though the brokers go away while the feed looks ahead."""
+"""Plain records reach a source that is `alone` one by one, though the brokers go away while the feed reads headers."""
 
 import json
 import threading
 
 import pytest
 from harness import Cluster, eventually, network, rows
-from harness.kafka import BROKERS, Kafka, KafkaFeed
+from harness.kafka import BROKERS, Kafka, KafkaFeed, is_for_headers
 
 
 class Restarting(Kafka):
-    """Its brokers go away for a while at the first fetch from the middle of the backlog."""
+    """Its brokers go away for a while at the first fetch of headers."""
 
     outage, has_gone = 0, False
 
     def _fetch(self, broker, body, asked):
-        if self.outage and not self.has_gone and 100 < asked[0][2] < 290:
+        if self.outage and not self.has_gone and is_for_headers(body):
             self.has_gone, self.away = True, set(BROKERS)
             threading.Timer(self.outage, self.away.clear).start()
             raise OSError

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness import Cluster, events, network
-from harness.kafka import Kafka, KafkaFeed
+from harness.kafka import LIST_OFFSETS, TRANSACTIONAL, Kafka, KafkaFeed, pack
 from harness.source_db import logged
 
 pytestmark = pytest.mark.kafka
@@ -48,9 +48,8 @@ def test_a_kafka_source_is_a_prefix_of_a_compacted_topic(trigger, flags):
         assert not seen, f"a state that the topic never had: {json.dumps(seen)}"
 
 
-@pytest.mark.parametrize(
-    "flags", [[], pytest.param(["--split-transactions"], marks=pytest.mark.known_issue(341, match="never had"))]
-)
+@pytest.mark.bug(341)
+@pytest.mark.parametrize("flags", [[], ["--split-transactions"]])
 def test_it_is_so_too_if_a_record_is_compacted_away_at_once(flags):
     files = network("item(name: symbol, state: symbol)")
     files["network.toml"] = files["network.toml"].replace("keys.", "alone = true\nkeys.")
@@ -69,3 +68,22 @@ def test_it_is_so_too_if_a_record_is_compacted_away_at_once(flags):
         for transaction in logged(cluster):
             state.update(transaction.get("insert", {}).get("item", []))
             assert state != {"port": "open", "route": "public"}, "a state that the topic never had"
+
+
+def test_markers_do_not_hold_up_a_feed_that_splits_transactions():
+    class Busy(Kafka):
+        """Once it has a transaction, its end is always further than a fetch gets."""
+
+        def answer(self, broker, kind, body):
+            answer = super().answer(broker, kind, body)
+            is_ahead = kind == LIST_OFFSETS and answer.endswith(pack("q", 3))
+            return answer[:-8] + pack("q", 4) if is_ahead else answer
+
+    kafka = Busy(1)
+    kafka.send(b"a", {})
+    with Cluster(network("item(name: symbol)")) as cluster, KafkaFeed(cluster, "--split-transactions") as feed:
+        feed.await_rows(cluster, "item", [("a",)])
+        kafka.append(b"b", {}, 0, TRANSACTIONAL)
+        kafka.commit()
+        kafka.publish()
+        feed.await_rows(cluster, "item", [("a",), ("b",)])

@@ -6,8 +6,9 @@ from harness.kafka import BROKERS, CONTROL_BATCH, TRANSACTIONAL, Kafka, KafkaFee
 from harness.source_db import logged
 
 
+@pytest.mark.bug(342)
 @pytest.mark.kafka
-@pytest.mark.parametrize("trigger", [pytest.param(True, marks=pytest.mark.known_issue(342, match="in no diff")), False])
+@pytest.mark.parametrize("trigger", [True, False])
 def test_plain_kafka_records_behind_a_transaction_are_alone(trigger):
     files = network("item(name: symbol, state: symbol)")
     files["network.toml"] = files["network.toml"].replace("keys.", "alone = true\nkeys.")

@@ -10,19 +10,17 @@
 //! Offsets are therefore a boundary if they have reached the horizon of each record below them that may not be plain.
 //! Compaction leaves gaps too. What has superseded their records is below the horizon, so a boundary must reach that as well.
 //! Records share a horizon in batches: one is sealed and waits to be judged, while the next is read.
+//!
+//! That finds some boundaries, at no cost. Where the feed needs every one, a batch is *inspected*: the [headers](super::headers)
+//! tell where each record's transaction ends in its partition, and which gaps are compaction's.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    fmt, mem,
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, fmt, mem, ops::Range};
+
+use super::headers::{Kind, Span};
 
 /// Once so much has been read behind a sealed batch, that batch is no longer waited for, and counts as not plain
-/// unless a look ahead has found no gap up to its horizon.
+/// unless it is inspected.
 const BATCH_BYTES: usize = 16 << 20;
-/// Where transactions may be split, a gap among offsets that are younger is taken for a marker's. Kafka's cleaner sleeps for as long.
-const TOO_YOUNG_TO_COMPACT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Partition {
@@ -36,6 +34,8 @@ pub(super) type Offsets = BTreeMap<Partition, i64>;
 pub(super) struct Record<T> {
     pub(super) partition: Partition,
     pub(super) offset: i64,
+    /// Where its transaction ends in this partition, if an inspection has found it to be of one that must stay whole.
+    pub(super) transaction_end: Option<i64>,
     pub(super) content: T,
 }
 
@@ -43,15 +43,20 @@ pub(super) struct Batch<T> {
     pub(super) records: Vec<Record<T>>,
     /// The offsets that follow it.
     pub(super) ends: Offsets,
+    /// Whether compaction may have removed some of its records.
+    pub(super) may_lack_records: bool,
 }
 
 struct Sealed<T> {
     batch: Batch<T>,
+    /// Where the batch before it ends.
+    starts: Offsets,
     /// The first offset in each partition of which it has a record.
     firsts: Offsets,
     horizon: Offsets,
-    /// Whether it has a gap in a compacted topic.
-    may_lack_records: bool,
+    /// The partitions of compacted topics in which it has a gap.
+    suspects: Vec<Partition>,
+    is_inspected: bool,
 }
 
 /// Keeps what has been read until it is known where a commit may end.
@@ -61,20 +66,14 @@ pub(super) struct Boundaries<T> {
     read: Offsets,
     /// The end of each partition's latest gap.
     gaps: Offsets,
-    /// A look ahead has found no gap from what was read then up to these.
-    gapless: Offsets,
+    /// Where the latest batch that was sealed ends.
+    sealed_ends: Offsets,
     unsealed: Vec<Record<T>>,
     unsealed_bytes: usize,
-    /// The start of each partition's first gap among it.
-    unsealed_gaps: Offsets,
-    /// A horizon for each second of [`TOO_YOUNG_TO_COMPACT`], if transactions may be split.
-    recent_horizons: VecDeque<(Instant, Offsets)>,
     has_moved_since_seal: bool,
     sealed: Option<Sealed<T>>,
     /// What a boundary must reach, given all that has been released.
     needed: Offsets,
-    /// The same, without what only transactions need.
-    needed_by_state: Offsets,
 }
 
 impl<T> Boundaries<T> {
@@ -82,16 +81,13 @@ impl<T> Boundaries<T> {
     pub(super) fn new(read: Offsets, needed: Offsets, splits_transactions: bool) -> Self {
         Boundaries {
             splits_transactions,
+            sealed_ends: read.clone(),
             read,
             gaps: Offsets::new(),
-            gapless: Offsets::new(),
             unsealed: Vec::new(),
             unsealed_bytes: 0,
-            unsealed_gaps: Offsets::new(),
-            recent_horizons: VecDeque::new(),
             has_moved_since_seal: false,
             sealed: None,
-            needed_by_state: needed.clone(),
             needed,
         }
     }
@@ -107,7 +103,11 @@ impl<T> Boundaries<T> {
 
     /// Whether a topic has a gap among what has been read since the latest seal.
     pub(super) fn has_unsealed_gap(&self, topic: &str) -> bool {
-        self.unsealed_gaps.keys().any(|partition| partition.topic == topic)
+        self.unsealed_gaps().any(|partition| partition.topic == topic)
+    }
+
+    fn unsealed_gaps(&self) -> impl Iterator<Item = &Partition> {
+        self.gaps.keys().filter(|partition| self.gaps[partition] > offset_in(&self.sealed_ends, partition))
     }
 
     /// Whether reading must wait for a seal.
@@ -125,11 +125,9 @@ impl<T> Boundaries<T> {
 
     /// Notes that a partition has no more records to deliver below this offset.
     pub(super) fn pass_over(&mut self, partition: &Partition, offset: i64) {
-        let start = offset_in(&self.read, partition);
-        if offset > start {
+        if offset > offset_in(&self.read, partition) {
             self.read.insert(partition.clone(), offset);
             self.gaps.insert(partition.clone(), offset);
-            self.unsealed_gaps.entry(partition.clone()).or_insert(start);
             self.has_moved_since_seal = true;
         }
     }
@@ -141,7 +139,9 @@ impl<T> Boundaries<T> {
     /// The horizon is the high watermarks of all partitions, looked up after all that has been received.
     pub(super) fn seal(&mut self, horizon: Offsets, is_compacted: impl Fn(&str) -> bool) {
         assert!(self.sealed.is_none(), "one batch is sealed at a time");
-        let batch = Batch { records: mem::take(&mut self.unsealed), ends: self.read.clone() };
+        let suspects = Vec::from_iter(self.unsealed_gaps().filter(|it| is_compacted(&it.topic)).cloned());
+        let (records, may_lack_records) = (mem::take(&mut self.unsealed), !suspects.is_empty());
+        let batch = Batch { records, ends: self.read.clone(), may_lack_records };
         let mut firsts = Offsets::new();
         for Record { partition, offset, .. } in &batch.records {
             if !firsts.contains_key(partition) {
@@ -149,61 +149,80 @@ impl<T> Boundaries<T> {
             }
         }
         (self.unsealed_bytes, self.has_moved_since_seal) = (0, false);
-        self.recent_horizons.retain(|(sealed, _)| sealed.elapsed() < TOO_YOUNG_TO_COMPACT);
-        let is_young = |it, start| self.recent_horizons.front().is_some_and(|(_, ends)| start >= offset_in(ends, it));
-        let may_lack_records =
-            self.unsealed_gaps.iter().any(|(it, &start)| is_compacted(&it.topic) && !is_young(it, start));
-        self.unsealed_gaps.clear();
-        if self.splits_transactions && self.recent_horizons.back().is_none_or(|(last, _)| last.elapsed().as_secs() > 0)
-        {
-            self.recent_horizons.push_back((Instant::now(), horizon.clone()));
-        }
-        self.sealed = Some(Sealed { batch, firsts, horizon, may_lack_records });
+        let starts = mem::replace(&mut self.sealed_ends, self.read.clone());
+        self.sealed = Some(Sealed { batch, starts, firsts, horizon, suspects, is_inspected: false });
     }
 
-    /// If there is no room to read up to the sealed batch's horizon, has `first_gap` search the offsets that lead there.
-    pub(super) fn look_ahead<E>(
+    /// Judges the sealed batch by what `scan` finds at its offsets, if that could give boundaries that the feed needs.
+    /// One that splits transactions needs all but those after compaction. Another does only if it `needs_every_boundary`.
+    pub(super) fn inspect<E>(
         &mut self,
-        first_gap: impl Fn(&Partition, Range<i64>) -> Result<i64, E>,
+        needs_every_boundary: bool,
+        mut scan: impl FnMut(&Partition, Range<i64>) -> Result<Vec<Span>, E>,
     ) -> Result<(), E> {
-        let Some(Sealed { horizon, .. }) = self.sealed.as_ref().filter(|_| self.is_full()) else { return Ok(()) };
-        for partition in Vec::from_iter(self.awaited_by_sealed().cloned()) {
-            let end = first_gap(&partition, self.seen(&partition)..offset_in(horizon, &partition))?;
-            self.gapless.insert(partition, end);
+        let finds_transactions =
+            !self.splits_transactions && needs_every_boundary && (self.has_gap() || self.is_full());
+        let Some(Sealed { batch, starts, suspects, is_inspected, .. }) = &mut self.sealed else { return Ok(()) };
+        if !finds_transactions && !self.splits_transactions {
+            return Ok(());
         }
+        // With each partition's spans, how many of its offsets have, or have had, a committed record that was not read.
+        let mut scanned = BTreeMap::new();
+        for (partition, &end) in batch.ends.iter().filter(|(it, _)| finds_transactions || suspects.contains(it)) {
+            let offsets = offset_in(starts, partition)..end;
+            let spans = if offsets.is_empty() { Vec::new() } else { scan(partition, offsets)? };
+            let visible = spans.iter().filter(|span| span.kind != Kind::Hidden);
+            scanned.insert(partition, (visible.map(|span| span.offsets.end - span.offsets.start).sum::<i64>(), spans));
+        }
+        let mut has_lost_header = false;
+        for record in &mut batch.records {
+            let Some((unread, spans)) = scanned.get_mut(&record.partition) else { continue };
+            *unread -= 1;
+            match spans[spans.partition_point(|span| span.offsets.end <= record.offset)].kind {
+                Kind::Plain => {}
+                Kind::Committed { end } => record.transaction_end = finds_transactions.then_some(end),
+                Kind::Missing | Kind::Hidden | Kind::Open { .. } => has_lost_header = true,
+            }
+        }
+        batch.may_lack_records = has_lost_header || suspects.iter().any(|partition| scanned[partition].0 > 0);
+        *is_inspected = true;
         Ok(())
     }
 
-    /// The offset below which all gaps are known.
-    fn seen(&self, partition: &Partition) -> i64 {
-        offset_in(&self.read, partition).max(offset_in(&self.gapless, partition))
+    /// Whether the sealed batch has a gap in a compacted topic, or any gap after one of its records.
+    fn has_gap(&self) -> bool {
+        self.sealed.as_ref().is_some_and(|Sealed { suspects, firsts, .. }| {
+            !suspects.is_empty() || firsts.iter().any(|(it, &first)| offset_in(&self.gaps, it) > first)
+        })
     }
 
     /// Gives the sealed batch, once it is judged.
     pub(super) fn release(&mut self) -> Option<Batch<T>> {
-        let Sealed { firsts, may_lack_records, .. } = self.sealed.as_ref()?;
-        let has_gap = *may_lack_records || firsts.iter().any(|(it, &first)| offset_in(&self.gaps, it) > first);
-        let is_plain =
-            (self.splits_transactions && !may_lack_records) || (!has_gap && self.awaited_by_sealed().next().is_none());
-        if !is_plain && !has_gap && !self.is_full() {
-            return None;
-        }
-        let Sealed { batch, horizon, may_lack_records, .. } = self.sealed.take()?;
-        if may_lack_records {
-            raise(&mut self.needed_by_state, &horizon);
-        }
-        if !is_plain {
-            raise(&mut self.needed, &horizon);
+        let Sealed { batch, is_inspected, .. } = self.sealed.as_ref()?;
+        let needs_horizon = if *is_inspected || self.splits_transactions {
+            batch.may_lack_records
+        } else if self.has_gap() {
+            true
+        } else if self.awaited_by_sealed().next().is_some() {
+            self.is_full().then_some(true)?
+        } else {
+            false
+        };
+        let Sealed { batch, horizon, .. } = self.sealed.take()?;
+        if needs_horizon {
+            horizon.iter().for_each(|(partition, &offset)| self.require(partition, offset));
         }
         Some(batch)
     }
 
+    /// Lets no boundary come before this offset. It must be called with the `transaction_end` of each record that is passed.
+    pub(super) fn require(&mut self, partition: &Partition, offset: i64) {
+        self.needed.insert(partition.clone(), offset.max(offset_in(&self.needed, partition)));
+    }
+
     /// For offsets that are within the batch that was released last, or at its end.
     pub(super) fn is_boundary(&self, offsets: &Offsets) -> bool {
-        // With more partitions, one may have given a transaction's records, and have its marker beyond the horizon.
-        let is_past_markers =
-            self.needed.len() == 1 && reaches(&self.read, &self.needed) && reaches(offsets, &self.gaps);
-        reaches(offsets, if is_past_markers { &self.needed_by_state } else { &self.needed })
+        self.needed.iter().all(|(partition, &needed)| offset_in(offsets, partition) >= needed)
     }
 
     /// Whether nothing is waited for, given the end of the batch that was released last.
@@ -219,18 +238,8 @@ impl<T> Boundaries<T> {
 
     fn awaited_by_sealed(&self) -> impl Iterator<Item = &Partition> {
         self.sealed.iter().flat_map(|Sealed { firsts, horizon, .. }| {
-            firsts.keys().filter(|partition| self.seen(partition) < offset_in(horizon, partition))
+            firsts.keys().filter(|partition| offset_in(&self.read, partition) < offset_in(horizon, partition))
         })
-    }
-}
-
-fn reaches(offsets: &Offsets, needed: &Offsets) -> bool {
-    needed.iter().all(|(partition, &needed)| offset_in(offsets, partition) >= needed)
-}
-
-fn raise(offsets: &mut Offsets, least: &Offsets) {
-    for (partition, &offset) in least {
-        offsets.insert(partition.clone(), offset.max(offset_in(offsets, partition)));
     }
 }
 
@@ -245,164 +254,4 @@ impl fmt::Display for Partition {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const PARTITIONS: usize = 3;
-
-    #[derive(Clone, Copy, PartialEq)]
-    enum Entry {
-        Plain,
-        Of(usize),
-        Marker(usize),
-    }
-
-    /// Kafka and a feed, in which every step is taken on one partition at a time.
-    struct Model {
-        logs: [Vec<Entry>; PARTITIONS],
-        /// The open transaction of each producer.
-        open: [usize; 2],
-        transactions: usize,
-        /// Markers that are on their way.
-        markers: Vec<(usize, usize)>,
-        boundaries: Boundaries<()>,
-        /// The part of a horizon that has been looked up. The feed reads nothing meanwhile.
-        horizon: Offsets,
-        committed: Offsets,
-    }
-
-    fn partition(number: usize) -> Partition {
-        Partition { topic: "vms".into(), number: number as i32 }
-    }
-
-    impl Model {
-        fn new() -> Model {
-            Model {
-                logs: Default::default(),
-                open: [0, 1],
-                transactions: 2,
-                markers: Vec::new(),
-                boundaries: Boundaries::new(Offsets::new(), Offsets::new(), false),
-                horizon: Offsets::new(),
-                committed: Offsets::new(),
-            }
-        }
-
-        fn end_transaction(&mut self, producer: usize) {
-            let ended = mem::replace(&mut self.open[producer], self.transactions);
-            self.transactions += 1;
-            let touched = (0..PARTITIONS).filter(|&it| self.logs[it].contains(&Entry::Of(ended)));
-            self.markers.extend(touched.map(|it| (it, ended)));
-        }
-
-        fn write_marker(&mut self, choice: usize) {
-            if !self.markers.is_empty() {
-                let (number, transaction) = self.markers.remove(choice % self.markers.len());
-                self.logs[number].push(Entry::Marker(transaction));
-            }
-        }
-
-        fn read(&mut self, number: usize) {
-            let (log, partition) = (&self.logs[number], partition(number));
-            let offset = offset_in(self.boundaries.read(), &partition);
-            match log.get(offset as usize).filter(|_| self.horizon.is_empty()) {
-                None => {}
-                Some(Entry::Of(transaction)) if !log.contains(&Entry::Marker(*transaction)) => {}
-                Some(Entry::Marker(_)) => self.boundaries.pass_over(&partition, offset + 1),
-                Some(_) => self.boundaries.receive(Record { partition, offset, content: () }, 0),
-            }
-        }
-
-        fn look_up_and_commit(&mut self) {
-            if self.boundaries.wants_seal() {
-                let next = self.horizon.len();
-                self.horizon.insert(partition(next), self.logs[next].len() as i64);
-            }
-            if self.horizon.len() == PARTITIONS {
-                self.boundaries.seal(mem::take(&mut self.horizon), |_| false);
-            }
-            if let Some(batch) = self.boundaries.release().filter(|batch| self.boundaries.is_boundary(&batch.ends)) {
-                self.committed = batch.ends;
-            }
-        }
-
-        fn run_feed(&mut self, steps: usize) {
-            for _ in 0..steps {
-                (0..PARTITIONS * 4).for_each(|it| self.read(it % PARTITIONS));
-                (0..PARTITIONS).for_each(|_| self.look_up_and_commit());
-            }
-        }
-
-        fn committed(&self, number: usize) -> usize {
-            offset_in(&self.committed, &partition(number)) as usize
-        }
-
-        fn is_whole(&self) -> bool {
-            let taken = (0..PARTITIONS).flat_map(|it| &self.logs[it][..self.committed(it)]);
-            let is_left = |entry| (0..PARTITIONS).any(|it| self.logs[it][self.committed(it)..].contains(entry));
-            !taken.filter(|entry| matches!(entry, Entry::Of(_))).any(is_left)
-        }
-    }
-
-    #[test]
-    fn no_boundary_is_within_a_transaction_and_there_is_one_once_all_have_ended() {
-        for seed in 1..=2000_u64 {
-            let (mut model, mut state) = (Model::new(), seed);
-            let mut below = |bound: usize| {
-                state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-                (state >> 33) as usize % bound
-            };
-            for _ in 0..300 {
-                match below(30) {
-                    0 => model.logs[below(PARTITIONS)].push(Entry::Plain),
-                    1..3 => model.logs[below(PARTITIONS)].push(Entry::Of(model.open[below(2)])),
-                    3..6 => model.end_transaction(below(2)),
-                    6..10 => model.write_marker(below(10)),
-                    10..20 => model.read(below(PARTITIONS)),
-                    _ => model.look_up_and_commit(),
-                }
-                assert!(model.is_whole(), "seed {seed}");
-            }
-            (0..2).for_each(|producer| model.end_transaction(producer));
-            (0..model.markers.len()).for_each(|_| model.write_marker(0));
-            model.run_feed(30);
-            assert!((0..PARTITIONS).all(|it| model.committed(it) == model.logs[it].len()), "seed {seed}");
-        }
-    }
-
-    #[test]
-    fn a_gap_in_a_compacted_topic_is_no_boundary_before_its_horizon() {
-        let mut boundaries = Boundaries::<()>::new(Offsets::new(), Offsets::new(), false);
-        let horizon = Offsets::from([(partition(0), 100)]);
-        boundaries.pass_over(&partition(0), 10);
-        boundaries.seal(horizon.clone(), |_| true);
-        let batch = boundaries.release().unwrap();
-        assert!(!boundaries.is_boundary(&batch.ends) && boundaries.is_boundary(&horizon));
-    }
-
-    #[test]
-    fn markers_in_a_compacted_topic_do_not_hold_up_a_feed_that_splits_transactions_and_keeps_up() {
-        let mut boundaries = Boundaries::<()>::new(Offsets::new(), Offsets::new(), true);
-        let commits = [10, 20, 30, 40].map(|offset| {
-            boundaries.pass_over(&partition(0), offset);
-            boundaries.seal(Offsets::from([(partition(0), offset + 5)]), |_| true);
-            let batch = boundaries.release().unwrap();
-            boundaries.is_boundary(&batch.ends)
-        });
-        assert_eq!(commits, [false, false, true, true]);
-    }
-
-    #[test]
-    fn plain_records_that_never_pause_do_not_hold_a_transaction_up() {
-        let mut model = Model::new();
-        (0..2).for_each(|number| model.logs[number].push(Entry::Of(0)));
-        model.end_transaction(0);
-        (0..2).for_each(|_| model.write_marker(0));
-        for _ in 0..10 {
-            (0..PARTITIONS * 4).for_each(|it| model.read(it % PARTITIONS));
-            model.logs.iter_mut().for_each(|log| log.push(Entry::Plain));
-            (0..PARTITIONS).for_each(|_| model.look_up_and_commit());
-        }
-        assert!((0..PARTITIONS).all(|it| model.committed(it) > 2));
-    }
-}
+mod tests;

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rdkafka::{
-    ClientConfig, ClientContext, Message, Offset, TopicPartitionList,
+    ClientConfig, ClientContext, Offset, TopicPartitionList,
     config::RDKafkaLogLevel,
     consumer::{BaseConsumer, Consumer, ConsumerContext},
     error::{KafkaError, RDKafkaErrorCode as Code},
@@ -25,10 +25,12 @@ use rdkafka::{
 use super::{
     Options, RESNAPSHOT,
     boundary::{Offsets, Partition},
+    connection::Connection,
     describe::{Description, configuration, describe},
+    headers::{Content, Header, Scan, Span},
 };
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const UNPOISONED: &str = "nothing panics while it logs";
@@ -73,6 +75,9 @@ pub(super) struct Brokers {
     metadata: BaseConsumer<Log>,
     /// Nor does this. For it a partition ends at its high watermark, and for the other before its first open transaction.
     uncommitted: BaseConsumer<Log>,
+    /// These two are for headers. A connection goes by its broker's host and port.
+    connections: BTreeMap<(String, u16), Connection>,
+    scans: BTreeMap<Partition, Scan>,
 }
 
 /// Reads some partitions.
@@ -102,7 +107,7 @@ impl Brokers {
         })?;
         let uncommitted =
             config.clone().set("isolation.level", "read_uncommitted").create_with_context(Log::default())?;
-        Ok(Brokers { config, metadata, uncommitted })
+        Ok(Brokers { config, metadata, uncommitted, connections: BTreeMap::new(), scans: BTreeMap::new() })
     }
 
     /// Fails unless a broker answers. Not every kind of broker has an id.
@@ -210,21 +215,42 @@ impl Brokers {
         Err(Behind).context(Unanswered(format!("{partition}, offset {offset}")))
     }
 
-    /// The first of `offsets` at which no record comes, or else their end.
-    pub(super) fn first_gap(&self, partition: &Partition, mut offsets: Range<i64>) -> Result<i64> {
-        let reader = self.read(&Offsets::from([(partition.clone(), offsets.start)]))?;
-        let mut moved = Instant::now();
-        while !offsets.is_empty() {
-            let left = REQUEST_TIMEOUT.checked_sub(moved.elapsed()).ok_or(Behind);
-            match reader.poll(left.with_context(|| Unanswered(format!("{partition}, offset {}", offsets.start)))?)? {
-                Polled::Record(record) if record.offset() == offsets.start => {
-                    (offsets.start, moved) = (offsets.start + 1, Instant::now());
-                }
-                Polled::Record(_) | Polled::End => break,
-                Polled::Nothing => {}
-            }
+    /// What is at these offsets, which a reader has passed.
+    pub(super) fn spans(&mut self, partition: &Partition, offsets: Range<i64>) -> Result<Vec<Span>> {
+        let (mut scan, start) = (self.scans.remove(partition).unwrap_or_default(), offsets.start);
+        let spans = scan.spans(offsets, |offset| self.headers(partition, offset));
+        if spans.is_ok() {
+            self.scans.insert(partition.clone(), scan);
+        } else {
+            let has_expired = self.kept(partition)?.start > start;
+            ensure!(!has_expired, "{partition}: offset {start} has expired while the feed read it; {RESNAPSHOT}");
         }
-        Ok(offsets.start)
+        spans.with_context(|| Unanswered(format!("the headers of {partition}")))
+    }
+
+    /// Those of the batches from this offset on, from the partition's leader. The last reaches beyond the offset.
+    fn headers(&mut self, partition: &Partition, offset: i64) -> Result<Vec<Header>> {
+        let metadata = self.metadata.fetch_metadata(Some(&partition.topic), REQUEST_TIMEOUT)?;
+        let own = metadata.topics().iter().flat_map(|topic| topic.partitions()).find(|it| it.id() == partition.number);
+        let leader = metadata.brokers().iter().find(|it| own.is_some_and(|own| own.leader() == it.id()));
+        let leader = leader.context("it has no leader")?;
+        let address = (leader.host().to_owned(), leader.port().try_into()?);
+        // The broker may have closed a connection that was idle.
+        let reused = self.connections.remove(&address).and_then(|mut it| Some((it.fetch(partition, offset).ok()?, it)));
+        let (data, connection) = match reused {
+            Some(reused) => reused,
+            None => {
+                let mut connection = Connection::open(&self.config, &address.0, address.1)?;
+                (connection.fetch(partition, offset)?, connection)
+            }
+        };
+        self.connections.insert(address, connection);
+        let mut headers = Header::parse_all(data.records.unwrap_or_default())?;
+        if headers.is_empty() {
+            headers.push(Header { offsets: offset..data.high_watermark, content: Content::Nothing });
+        }
+        ensure!(headers.last().is_some_and(|last| last.offsets.end > offset), Behind);
+        Ok(headers)
     }
 
     /// Reads these partitions, given the next offset of each.

@@ -7,16 +7,21 @@
 //! before the topics' [continuity] and [tombstones] have been checked. The snapshot, which is all that the topics hold at first,
 //! is one commit, so subscribers do not see old history replayed.
 //!
+//! To a source that is `alone`, a commit ends at every boundary. Only within one partition can all be found, so there a feed of
+//! several stops at a transaction.
+//!
 //! Partitions interleave differently each time that they are read, so a feed cannot repeat a commit of which the source has
 //! a part. Its first commit then reaches to where the topics end when it starts, which is beyond any such part.
 
 mod boundary;
 mod checkpoint;
 mod connect;
+mod connection;
 mod consumer;
 mod continuity;
 mod debezium;
 mod describe;
+mod headers;
 mod spelling;
 mod tombstones;
 mod topic;
@@ -123,6 +128,8 @@ struct Feed<'a> {
     skip_bad_rows: bool,
     /// Whether this run began with a snapshot that was ordered, and so has no row that was made of an [`AmbiguousKey`].
     has_fresh_rows: bool,
+    /// Whether it has looked for every boundary since its latest commit, as the source was `alone` then.
+    is_alone: bool,
     /// What has been read, and not yet given to the sink.
     boundaries: Boundaries<Content>,
     /// How far the sink has been given the topics, committed or not.
@@ -194,13 +201,17 @@ impl<'a> Feed<'a> {
         }
         let boundaries = Boundaries::new(given.offsets(), needed, options.split_transactions);
         let (skip_bad_rows, renewals, now) = (options.skip_bad_rows, BTreeMap::new(), Instant::now());
-        let has_fresh_rows = options.resnapshot;
+        let (has_fresh_rows, is_alone) = (options.resnapshot, !is_snapshot && sink.is_alone()?);
+        if is_alone && sink.is_held() {
+            tracing::warn!("the source has part of a change, so all that the topics have now becomes one write");
+        }
         Ok(Feed {
             sink,
             brokers,
             topics,
             skip_bad_rows,
             has_fresh_rows,
+            is_alone,
             boundaries,
             given,
             renewals,
@@ -224,12 +235,15 @@ impl<'a> Feed<'a> {
 
     fn step(&mut self, reader: &Reader) -> Result<()> {
         self.read(reader)?;
+        if self.boundaries.is_boundary(&self.given.offsets()) {
+            self.is_alone = self.sink.is_alone()?;
+        }
         match self.look_up(reader) {
             Err(error) if error.is::<Unanswered>() => {
                 self.report(|_| format!("waiting for Kafka: {error:#}"));
                 thread::sleep(IDLE_POLL);
-                // Without the look ahead, the batch would be taken for part of a transaction.
-                if self.boundaries.is_full() && self.sink.is_alone()? {
+                // Without its inspection, the batch could become one write.
+                if self.is_alone {
                     return Ok(());
                 }
             }
@@ -283,7 +297,7 @@ impl<'a> Feed<'a> {
         let bytes = change.as_ref().ok().and_then(Option::as_ref).map_or(1, Change::bytes);
         let content =
             Content { change, is_bad, spelling: topic.spelling_of(record.key()), witness: Witness::of(record) };
-        self.boundaries.receive(Record { partition, offset, content }, bytes);
+        self.boundaries.receive(Record { partition, offset, transaction_end: None, content }, bytes);
         bytes
     }
 
@@ -318,10 +332,7 @@ impl<'a> Feed<'a> {
                 self.boundaries.seal(horizon, |topic| self.given.topic(topic).lease.is_some());
             }
         }
-        if self.sink.is_alone()? {
-            self.boundaries.look_ahead(|partition, offsets| self.brokers.first_gap(partition, offsets))?;
-        }
-        Ok(())
+        self.boundaries.inspect(self.is_alone, |partition, offsets| self.brokers.spans(partition, offsets))
     }
 
     /// Fails unless the topics are the same as before, and finds their new partitions.
@@ -386,13 +397,28 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    fn apply(&mut self, Batch { records, ends }: Batch<Content>) -> Result<()> {
-        let is_alone = self.sink.is_alone()?;
-        for Record { partition, offset, content } in records {
-            if is_alone {
+    fn apply(&mut self, Batch { records, ends, may_lack_records }: Batch<Content>) -> Result<()> {
+        if self.is_alone && may_lack_records {
+            tracing::warn!(
+                "Kafka has compacted records away before the feed read them, so all that the topics have now becomes one \
+                 write. To see every state, make `min.compaction.lag.ms` longer than the feed is ever behind"
+            );
+        }
+        for Record { partition, offset, transaction_end, content } in records {
+            if self.is_alone {
                 // The marker that ends a transaction may lie just before.
                 self.given.advance(&partition, offset);
                 self.commit_at_boundary()?;
+            }
+            if let Some(end) = transaction_end {
+                ensure!(
+                    self.given.offsets().len() == 1,
+                    "{partition}, offset {offset}: this record is of a transaction, and Kafka does not tell which records \
+                     of other partitions are of it too. So the feed cannot write each transaction by itself, as a source \
+                     that is `alone` needs. To write each record by itself, give --split-transactions. To keep \
+                     transactions whole, feed one partition, or a source that is not `alone`"
+                );
+                self.boundaries.require(&partition, end);
             }
             let admitted = match content.change {
                 Ok(Some(change)) => self.admit(change, &content.spelling, &partition, offset),
@@ -464,11 +490,14 @@ impl<'a> Feed<'a> {
         }
         let (checkpoint, is_snapshot) = (self.given.to_json(), self.sink.checkpoint().is_none());
         if self.sink.checkpoint() != Some(&checkpoint) {
+            // The sink would not mark this write as netted.
+            ensure!(self.is_alone || is_snapshot || !self.sink.is_alone()?, SinkError::BecameAlone);
             self.sink.commit(Some(checkpoint))?;
             self.reported = Instant::now();
         }
         if is_snapshot {
             tracing::info!(position = self.sink.flush()?, "the snapshot is written");
+            self.is_alone = self.sink.is_alone()?;
         }
         Ok(())
     }
