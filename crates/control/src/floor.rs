@@ -1,7 +1,7 @@
 //! Raises the floor, the cut below which history may be dropped: Materialize's `since`, or Kafka's low watermark.
 //!
-//! Each step chooses a cut, seals it in the registry, waits until the seal has *settled* (every answer that is
-//! acknowledged below it has been saved), and publishes it.
+//! Each step chooses a cut, and seals it in the registry, so that nothing more is acknowledged below it. It is published once every shard
+//! reports an `upper` there: its pins below that cut are archived.
 //!
 //! The floor is a cut that every unit had reached one retention ago. That [age](super::ages) is measured on this node's monotonic
 //! clock and never by the cuts' own times, which a jump of the calendar would make a day old at once. All three replicas keep
@@ -44,8 +44,8 @@ pub(super) struct Floor {
     /// The highest cut that is sealed, or about to be.
     sealed: Cut,
     asking: bool,
-    /// The highest cut at which the registry is known to have settled.
-    settled: Cut,
+    /// The highest cut that the registry is known to have sealed.
+    confirmed: Cut,
     /// The floor at the last sample.
     published: Cut,
     /// The earliest hold that each replica has last reported, and when. These are not repeated, or they would never end.
@@ -69,7 +69,7 @@ impl Floor {
             candidate: Cut(0),
             sealed: Cut(0),
             asking: false,
-            settled: Cut(0),
+            confirmed: Cut(0),
             published: Cut(0),
             peer_holds: BTreeMap::new(),
         }
@@ -81,8 +81,17 @@ impl Floor {
 
     /// The floor that the next cut may publish, if it is above the `current` one.
     pub(super) fn to_publish(&self, now: Instant, health: &Health, current: Cut) -> Cut {
-        let next = self.settled.min(self.candidate);
-        if next > current && health.allows(now, self.epoch, next) { next } else { current }
+        let next = self.candidate;
+        if next > current && self.is_archived(now, health) && health.allows(now, self.epoch, next) {
+            next
+        } else {
+            current
+        }
+    }
+
+    /// Whether the candidate is sealed, and all pins below it are archived.
+    fn is_archived(&self, now: Instant, health: &Health) -> bool {
+        self.confirmed >= self.candidate && health.upper(now, self.epoch) >= Some(self.candidate)
     }
 
     /// Chooses no floor above a cut for so long, or for one retention if that is less.
@@ -116,8 +125,8 @@ impl Floor {
     /// The registry has answered the seal of a cut, or has failed to.
     pub(super) fn on_seal_reply(&mut self, (epoch, cut): (Epoch, Cut), reply: &Reply) {
         self.asking = false;
-        if epoch == self.epoch && *reply == (Reply::Sealed { settled: true }) {
-            self.settled = self.settled.max(cut);
+        if epoch == self.epoch && *reply == Reply::Sealed {
+            self.confirmed = self.confirmed.max(cut);
         }
     }
 
@@ -148,28 +157,33 @@ impl Floor {
         health.allowed(now, self.epoch, self.ages.held().map_or(due, |held| held.min(due)))
     }
 
-    /// At the leader: whether the next step is late because the seal of this one has not settled.
-    pub(super) fn is_overdue(&self, now: Instant, current: Cut) -> bool {
-        self.candidate > current.max(self.settled) && now >= self.next_step + SEAL_TIMEOUT
+    /// At the leader: whether the next step is late because this one waits for its seal, or for the pins below that.
+    pub(super) fn is_overdue(&self, now: Instant, health: &Health, current: Cut) -> bool {
+        let waits = self.candidate > current && health.allows(now, self.epoch, self.candidate);
+        waits && !self.is_archived(now, health) && now >= self.next_step + SEAL_TIMEOUT
     }
 
-    /// At the leader: chooses the next floor if that is due, and asks the registry to seal it until it has settled.
+    /// At the leader: chooses the next floor if that is due, and asks the registry to seal it.
     pub(super) fn seal(&mut self, io: &mut dyn Io, health: &Health, client: &mut Client<(Epoch, Cut)>, current: Cut) {
         self.choose(io.now(), health, current);
         let (epoch, cut) = (self.epoch, self.candidate);
-        if cut > current.max(self.settled) && !self.asking {
+        if cut > current.max(self.confirmed) && !self.asking {
             self.asking = true;
             client.submit(io, (epoch, cut), Request::Change(Command::SealAndExpire { epoch, cut }), SEAL_TIMEOUT);
         }
     }
 
     /// A copy that was silent at the last choice may need less. It may also wait for the floor to rise that far, so the choice is lowered.
+    /// So it is for a pin whose answers lack room until the floor has passed those of an earlier one.
     fn choose(&mut self, now: Instant, health: &Health, current: Cut) {
         if now < self.next_step {
             return;
         }
         let chosen = if self.candidate > current {
-            health.allowed(now, self.epoch, self.candidate).filter(|&cut| current < cut && cut < self.candidate)
+            let upper = health.upper(now, self.epoch).filter(|&upper| upper > current).unwrap_or(self.candidate);
+            health
+                .allowed(now, self.epoch, self.candidate.min(upper))
+                .filter(|&cut| current < cut && cut < self.candidate)
         } else {
             // A replica that has been down for long may bring back a hold that the floor has passed.
             let held = self.peer_holds.values().filter(|&&(cut, at)| cut >= current && now - at < PEER_HOLD);
@@ -198,7 +212,7 @@ mod tests {
         let returning = layout.iter().find(|(_, node)| node.kind.shards().is_some()).unwrap().0;
         let (epoch, retention, current) = (Epoch { began: 1, nonce: 1 }, Duration::from_secs(10), Cut(62));
         let needing = |cut| Report { progress: Some(Progress { epoch, cut, needs: cut }), ..Report::default() };
-        for has_later_seal_settled in [false, true] {
+        for is_later_cut_sealed in [false, true] {
             let (disk, mut health, mut now) = (SimulatedDisk::new(0), Health::new(&layout), Instant::START);
             let mut floor = Floor::new(&disk, now, retention, epoch);
             for cut in (100..130).map(Cut) {
@@ -210,13 +224,13 @@ mod tests {
                 floor.choose(now, &health, current);
             }
             assert_eq!(floor.candidate, Cut(100));
-            floor.on_seal_reply((epoch, Cut(100)), &Reply::Sealed { settled: has_later_seal_settled });
+            floor.on_seal_reply((epoch, Cut(100)), if is_later_cut_sealed { &Reply::Sealed } else { &Reply::Unknown });
 
             health.on_report(now, returning, needing(Cut(96)), Duration::ZERO);
             floor.choose(now, &health, current);
-            if !has_later_seal_settled {
+            if !is_later_cut_sealed {
                 assert_eq!((floor.candidate, floor.to_publish(now, &health, current)), (Cut(96), current));
-                floor.on_seal_reply((epoch, Cut(96)), &Reply::Sealed { settled: true });
+                floor.on_seal_reply((epoch, Cut(96)), &Reply::Sealed);
             }
             assert_eq!(floor.to_publish(now, &health, current), Cut(96));
             assert!(floor.hold_where_due(now, current) >= Cut(100), "no hold begins below the seal");

@@ -121,6 +121,13 @@ impl Health {
         self.units.iter().map(best).fold(Some(latest), Option::min)
     }
 
+    /// The cut below which every unit has its pins archived, by any of its copies. A program has none.
+    pub(super) fn upper(&self, now: Instant, epoch: Epoch) -> Option<Cut> {
+        let upper = |last: &LastReport| last.needs(epoch).and(last.report.upper.or(Some(Cut(u64::MAX))));
+        let best = |unit: &Vec<NodeId>| self.live(now, unit).filter_map(upper).max();
+        self.units.iter().map(best).fold(Some(Cut(u64::MAX)), Option::min)
+    }
+
     /// Whether the floor may rise to a cut now.
     pub(super) fn allows(&self, now: Instant, epoch: Epoch, floor: Cut) -> bool {
         self.allowed(now, epoch, floor) == Some(floor)

@@ -220,7 +220,7 @@ impl Controller {
         }
         let due = self.floor.as_ref().and_then(|next| next.due(now)).unwrap_or(floor);
         let floor_holders = self.health.holders(now, epoch, due, |cut| lag_at(Progress { epoch, cut, needs: cut }));
-        let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, floor));
+        let seal_is_overdue = self.floor.as_ref().is_some_and(|next| next.is_overdue(now, &self.health, floor));
         let mut nodes = self.health.statuses(now, |node| sequencer.cost(node));
         // A failed program reports cut after cut, but has no rows for any since its gap began.
         for (program, (failure, _)) in cuts.failures() {
@@ -283,9 +283,14 @@ impl Controller {
         self.gaps.has_verdict()
     }
 
+    /// The floor of the cut after these.
+    pub fn next_floor(&self, now: Instant, cuts: &Cuts) -> Cut {
+        self.floor.as_ref().map_or(cuts.floor, |floor| floor.to_publish(now, &self.health, cuts.floor))
+    }
+
     /// What the cut after these is to carry.
     pub fn signals(&mut self, now: Instant, cuts: &Cuts) -> Signals<impl FnOnce(&mut dyn Io) -> Begins> {
-        let floor = self.floor.as_ref().map_or(cuts.floor, |floor| floor.to_publish(now, &self.health, cuts.floor));
+        let floor = self.next_floor(now, cuts);
         let lagging = self.health.is_lagging(now);
         Signals { floor, lagging, take_verdict: |io: &mut dyn Io| self.gaps.take_verdict(io) }
     }

@@ -78,7 +78,7 @@ pub enum QueryAttribute<'a> {
     Saved(Cut, u64),
     /// What formats 8 and 9 have recorded of its work. It is to be ignored.
     Work(u64),
-    /// The floor does not wait for its answer at its acknowledged cut, which has yet to be saved.
+    /// What formats 8 to 11 have recorded of an answer that was saved late. It is to be ignored.
     Postponed(Cut),
     /// Its answer at the last cut before a gap has been saved whole.
     GapAnswer {

@@ -62,7 +62,7 @@ impl Cutter {
         }
         // A verdict or a new epoch waits until no cut is in flight, and so must not have new ones put before it.
         let has_verdict = self.controller.has_verdict() || self.sequencer.must_end_epoch(cuts);
-        let due = self.sequencer.due(cuts, term, has_verdict);
+        let due = self.sequencer.due(cuts, term, has_verdict, self.controller.next_floor(io.now(), cuts) > cuts.floor);
         let mut propose = |entry: &CutEntry| group.propose([encode_entry(entry)].into_iter());
         if io.now() < due {
             deadline = deadline.min(due);

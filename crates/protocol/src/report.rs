@@ -47,6 +47,8 @@ pub struct Report {
     pub in_force: Option<(RevisionId, Cut)>,
     /// The staged revision, once a query evaluator could switch to it without a wait.
     pub prepared: Option<RevisionId>,
+    /// A query evaluator has archived all pins below this cut that the floor is to wait for.
+    pub upper: Option<Cut>,
     /// The tenant whose cut a query evaluator needs, if that is behind the evaluator's own.
     pub slowest_tenant: Option<String>,
     /// Whether a query evaluator has yet to bring some tenant to where it would have been, but for its start; or a gateway

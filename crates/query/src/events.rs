@@ -22,8 +22,8 @@ pub(crate) struct WatchKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Requester {
     Watch(WatchKey),
-    /// The saving of a query's answer at a cut.
-    Save(QueryId, Cut),
+    /// The archiving of a pin.
+    Save(Pin),
 }
 
 /// What to read once a tenant has reached a cut. A request for a query that has ended is dropped.
@@ -32,15 +32,8 @@ pub(crate) enum ReadRequest {
     Progress(Arc<[QueryId]>),
     /// These answers at the tenant's cut.
     Latest(Arc<[QueryId]>),
-    /// These answers as of the requested cut, or of the start of their history if that is later. If earlier answers of
-    /// the same queries are given, they are subtracted.
-    AsOf(Arc<[QueryId]>, Vec<Changes>),
-    /// For each of some queries, the net effect of its diffs after this cut, up to the requested one. If some of those are
-    /// gone, only the notice that the cut has been reached.
-    Sum(Arc<[QueryId]>, Cut),
-    /// That for the first so many queries, and [`ReadRequest::AsOf`] for the others, at one cut. With the last answers of those
-    /// others that have failed.
-    Change(Arc<[QueryId]>, Cut, usize, Vec<(QueryId, Arc<Changes>)>),
+    /// These answers as of the requested cut, or of the start of their history if that is later.
+    AsOf(Arc<[QueryId]>),
     /// A combination for each of some queries. If the history no longer has what one needs, only the notice that the cut has been reached.
     Combined(Arc<[QueryId]>, Vec<Combination>),
 }
@@ -50,10 +43,8 @@ impl ReadRequest {
         match self {
             ReadRequest::Progress(queries)
             | ReadRequest::Latest(queries)
-            | ReadRequest::AsOf(queries, _)
-            | ReadRequest::Change(queries, ..)
-            | ReadRequest::Combined(queries, _)
-            | ReadRequest::Sum(queries, _) => queries,
+            | ReadRequest::AsOf(queries)
+            | ReadRequest::Combined(queries, _) => queries,
         }
     }
 }
@@ -62,7 +53,7 @@ impl ReadRequest {
 pub(crate) enum TenantEvent {
     /// These queries have diffs at these cuts, which their tenant may have yet to reach.
     Diffs(Vec<(QueryId, Cut)>),
-    /// A query's history has changed in any other way: a gap has ended, its tenant has skipped some cuts, or a gap answer has come or gone.
+    /// A query's history has changed in any other way: a gap has ended, its tenant has skipped some cuts, or an answer at a wait has come or gone.
     Changed(QueryId),
     /// A query has been deleted or given up.
     Ended(QueryId),
@@ -70,12 +61,10 @@ pub(crate) enum TenantEvent {
     Deleted(QueryId),
     /// This evaluator has given a query up, and the registry has yet to hear of it.
     Failed { tenant: Arc<str>, query: QueryId, reason: String, last_answered: Option<Cut> },
-    /// These answers are to be saved, for one reason.
-    SaveAnswers(Reason, Vec<SavedAnswer>),
+    /// These pins are to be archived now.
+    PinsDue(Vec<Pin>),
     /// Nobody waits any more at this last cut before a gap.
-    DropGapAnswers(TenantId, Cut),
-    /// A tenant's history is beyond its quota, so some queries are to lose their diffs up to these cuts.
-    Trim(TenantId, Vec<(QueryId, Cut)>),
+    WaitOver(TenantId, Cut),
     /// A watch waits for this saved answer.
     FetchAnswer(SavedAnswer),
     /// A query that starts at this cut reads this view.
@@ -90,16 +79,25 @@ pub(crate) enum TenantEvent {
     ReadCompleted(ReadResult),
 }
 
-/// Why the registry is to have an answer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reason {
-    /// Its cut is acknowledged.
-    Acked,
-    /// Its cut is the last before a gap.
-    Gap,
+/// A cut at which a query's answer is to outlast its diffs. They are ordered by their cuts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pin {
+    pub(crate) cut: Cut,
+    pub(crate) tenant: TenantId,
+    pub(crate) kind: PinKind,
+    pub(crate) query: QueryId,
 }
 
-/// A query's answer at a cut, which the registry has or is to have.
+/// Why it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PinKind {
+    /// The cut is acknowledged.
+    Ack,
+    /// It is the last before a gap of any of the tenant's queries.
+    Wait,
+}
+
+/// A query's answer at a cut, which the registry has.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SavedAnswer {
     pub(crate) tenant: TenantId,

@@ -4,7 +4,7 @@
 //!   registry ─┐
 //!   view ─────┼─▶ ingest ─▶ schedule ─▶ history ─▶ subscribe ══▶ gateways
 //!   view ─────┘               │  ▲         │
-//!                             ▼  │         └─▶ registry_client ◀═▶ the registry: failures and saved answers
+//!                             ▼  │         └─▶ archiver ─▶ registry_client ◀═▶ the registry
 //!                            tenant
 //! ```
 //!
@@ -12,6 +12,7 @@
 //! - [`schedule`] picks the tenants that can advance, and runs a task for each, inline or in a worker pool.
 //! - [`tenant`] is the state of one tenant: its queries, its frontier, and the task that applies its next cuts.
 //! - [`history`] keeps every query's diffs since the floor, and [`subscribe`] sends them to the watches.
+//! - The [`archiver`] has the registry keep the answers at pins, which are to outlast their diffs.
 //! - [`recompute`] evaluates the past answers to which no diffs lead back.
 //! - [`spool`] holds the queued rows, and spills them to disk.
 //!
@@ -27,6 +28,7 @@
 //! No answer is saved. A process loads the views at the cut of its last [`checkpoint`], and keeps the diffs up to there. Without
 //! one it replays from the floor.
 
+mod archiver;
 mod backlog;
 mod checkpoint;
 mod events;
@@ -55,10 +57,11 @@ use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role, Service, d
 use cutwater_topology::{Catalog, Layout, NodeKind, Reconfigure, RevisionId, Shard};
 
 use self::{
+    archiver::Archiver,
     checkpoint::Checkpoint,
     events::{ReadResult, Requester, TenantEvent},
     history::Manifest,
-    ingest::{InputStreams, NO_LIMIT, PositionReader},
+    ingest::{InputStreams, PositionReader},
     recompute::Recomputations,
     registry_client::RegistryClient,
     reload::Reload,
@@ -78,6 +81,7 @@ pub struct QueryEvaluator {
     tenants: Tenants,
     watches: Watches,
     registry_client: RegistryClient,
+    archiver: Archiver,
     recomputations: Recomputations,
     positions: PositionReader,
     checkpoint: Checkpoint,
@@ -92,7 +96,8 @@ pub struct QueryEvaluator {
     load_began: Option<Instant>,
     startup: Startup,
     next_heartbeat: Instant,
-    next_report: Instant,
+    /// It comes with a report. One that is sent early does not put it off.
+    next_upkeep: Instant,
 }
 
 /// How far the tenants have come since the evaluator started. It only moves on: a tenant that is slow later is no fault
@@ -145,11 +150,12 @@ impl QueryEvaluator {
             watches: Watches::default(),
             positions: PositionReader::default(),
             registry_client: RegistryClient::new(io, &catalog),
+            archiver: Archiver::default(),
             reporter: Reporter::new(&catalog),
             reload: Reload::new(io.now(), catalog.clone(), me),
             inputs: InputStreams::new(catalog, me, shard, resume),
             next_heartbeat: Instant::START,
-            next_report: Instant::START,
+            next_upkeep: Instant::START,
         })
     }
 
@@ -157,12 +163,6 @@ impl QueryEvaluator {
     pub fn saving_in(mut self, pieces: usize) -> Self {
         self.registry_client.pieces = pieces;
         self
-    }
-
-    /// Where it holds the floor until the logs have room for a gap's answers, if no other answer and no revision holds it.
-    /// Its report does not tell that from the other holds, which the simulation must.
-    pub fn hold_for_room(&self) -> Option<Cut> {
-        self.tenants.hold_for_room().filter(|_| self.inputs.floor_limit(self.tenants.applied()) == NO_LIMIT)
     }
 
     /// Opens the views that queries have just asked for. The registry's next delta may be a revision, which would open one from its own cut.
@@ -177,22 +177,17 @@ impl QueryEvaluator {
     /// Dispatches the tenants' events. This runs before any watch is served, so no progress is sent for a query that
     /// has ended.
     fn dispatch_events(&mut self, io: &mut dyn Io) -> Result<(), Fatal> {
-        let QueryEvaluator { inputs, tenants, watches, registry_client, .. } = self;
+        let QueryEvaluator { inputs, tenants, watches, registry_client, archiver, .. } = self;
         for event in std::mem::take(&mut tenants.events) {
             match event {
                 TenantEvent::Diffs(diffs) => watches.note_diffs(&diffs),
                 TenantEvent::Changed(query) => watches.changed(query),
-                TenantEvent::Ended(query) => {
-                    watches.ended(io, query, tenants);
-                    registry_client.forget(query);
-                }
-                TenantEvent::Deleted(query) => watches.ended(io, query, tenants),
+                TenantEvent::Ended(query) | TenantEvent::Deleted(query) => watches.ended(io, query, tenants),
                 TenantEvent::Failed { tenant, query, reason, last_answered } => {
                     registry_client.fail(&tenant, query, reason, last_answered);
                 }
-                TenantEvent::SaveAnswers(reason, answers) => registry_client.queue_saves(reason, answers),
-                TenantEvent::DropGapAnswers(tenant, cut) => registry_client.drop_gap_answers(tenant, cut),
-                TenantEvent::Trim(tenant, cuts) => registry_client.trim(tenant, cuts),
+                TenantEvent::PinsDue(pins) => archiver.add(io.now(), pins),
+                TenantEvent::WaitOver(tenant, cut) => registry_client.drop_wait(tenant, cut),
                 TenantEvent::FetchAnswer(answer) => registry_client.fetch(answer),
                 TenantEvent::OpenView(view, cut) => {
                     inputs.open(io, view, cut, tenants.applied())?.into_iter().for_each(|event| tenants.apply(event));
@@ -207,8 +202,8 @@ impl QueryEvaluator {
                 TenantEvent::ReadCompleted(result @ ReadResult { requester: Requester::Watch(key), .. }) => {
                     watches.complete_read(io.now(), key, Some(result));
                 }
-                TenantEvent::ReadCompleted(ReadResult { requester: Requester::Save(query, requested), cut, parts }) => {
-                    registry_client.save(query, requested, cut, &parts);
+                TenantEvent::ReadCompleted(ReadResult { requester: Requester::Save(pin), cut, parts }) => {
+                    archiver.on_read((pin, cut), &parts, tenants, registry_client)?;
                 }
             }
         }
@@ -237,12 +232,12 @@ impl QueryEvaluator {
     /// The evaluator's lag is that of its streams. One busy tenant holds the floor for a while, but must not have writes refused.
     fn report(&mut self, io: &mut dyn Io) -> Result<Report, Fatal> {
         let stats = self.tenants.stats(io);
-        let gap = self.tenants.review_gap_answers()?;
-        let floor_limit = gap.into_iter().fold(self.inputs.floor_limit(self.tenants.applied()), Cut::min);
+        let floor_limit = self.inputs.floor_limit(self.tenants.applied());
         let (ingested, stream) = self.tenants.backlog.slowest();
         let oldest = self.lag.oldest(io.now(), ingested.unwrap_or_default());
         self.tenants.backlog.released = oldest;
-        self.registry_client.review_awaited(io.now(), self.lag.limit, oldest, &mut self.tenants);
+        let upper =
+            self.archiver.review((io.now(), self.lag.limit, oldest), &mut self.tenants, &mut self.registry_client)?;
         let slowest = stats.slowest.map(|(cut, name)| (cut.max(oldest), name)).filter(|&(cut, _)| Some(cut) < ingested);
         let progress = self.inputs.origin().zip(ingested).map(|(origin, cut)| Progress {
             epoch: origin.epoch,
@@ -259,6 +254,8 @@ impl QueryEvaluator {
         let is_rebuilding = self.startup != Startup::Done;
         Ok(Report {
             progress,
+            // A tenant that has yet to come to a cut does not know its waits up to there.
+            upper: Some(progress.map_or(Cut(0), |progress| upper.min(progress.needs))),
             waiting_for,
             in_force,
             prepared,
@@ -338,6 +335,7 @@ impl QueryEvaluator {
         let mut deadline = self.inputs.poll(io).min(collection);
         if let Some(origin) = self.inputs.origin() {
             deadline = deadline.min(self.registry_client.poll(io, origin.epoch, &mut self.tenants));
+            self.archiver.poll(io.now(), &mut self.tenants, &mut self.registry_client);
             deadline = deadline.min(self.watches.poll(io, origin, self.inputs.lineage(), &mut self.tenants)?);
         }
         for link in std::mem::take(&mut self.watches.probes) {
@@ -357,10 +355,15 @@ impl QueryEvaluator {
                 |tenants: &Tenants, view| self.inputs.waiting_for(Upstream::View(view), tenants.applied()).is_some();
             self.tenants.review_forks(io.now(), self.watches.queries(), is_awaited);
         }
-        let is_due = io.now() >= self.next_report;
+        let is_due = io.now() >= self.next_upkeep;
         if is_due {
             self.tenants.maintain(io)?;
-            self.recomputations.maintain(io, &self.inputs, &mut self.tenants, &mut self.registry_client)?;
+            self.recomputations.maintain(
+                io,
+                &self.inputs,
+                &mut self.tenants,
+                (&mut self.archiver, &mut self.registry_client),
+            )?;
         }
         let revisions = (self.tenants.revisions.latest().0, self.inputs.prepared());
         let startup = self.startup;
@@ -368,10 +371,12 @@ impl QueryEvaluator {
         if startup != Startup::Done && (is_due || !self.tenants.has_more() && self.tenants.slowest_busy().is_none()) {
             self.startup = startup.next(&self.tenants, self.tenants.backlog.slowest().0);
         }
-        if std::mem::replace(&mut self.reported, revisions) != revisions || self.startup != startup || is_due {
+        let has_news = self.startup != startup || self.archiver.has_news(&self.tenants);
+        if std::mem::replace(&mut self.reported, revisions) != revisions || has_news || is_due {
             self.reporter.expedite();
             let report = self.report(io)?;
-            self.next_report = self.reporter.poll(io, || report);
+            let next = self.reporter.poll(io, || report);
+            self.next_upkeep = if is_due { next } else { self.next_upkeep };
         }
         deadline = deadline.min(self.recomputations.poll(io, &self.inputs, &mut self.tenants));
         deadline = deadline.min(self.positions.poll(io, &self.inputs, self.tenants.operator()));
@@ -381,7 +386,12 @@ impl QueryEvaluator {
         let is_spilling = self.tenants.spill(io)?;
         self.checkpoint.poll(io, &mut self.tenants, &self.registry_client)?;
         let has_more = is_spilling || self.tenants.has_more() || self.inputs.has_more(self.tenants.applied());
-        Ok(if has_more { Instant::START } else { deadline.min(self.next_heartbeat).min(self.next_report) })
+        let deadline = self.inputs.origin().map_or(deadline, |_| deadline.min(self.registry_client.next_due()));
+        Ok(if has_more || self.archiver.has_more() {
+            Instant::START
+        } else {
+            deadline.min(self.next_heartbeat).min(self.next_upkeep)
+        })
     }
 }
 

@@ -1,11 +1,8 @@
 //! Acknowledged cursors, and the answers that are saved for them.
 //!
-//! An acknowledged cut stays good beyond the retention, but the floor must move on. So the cut log first seals a cut here, after
-//! which nothing is acknowledged below it, and waits until each cursor that already is has had its answer saved, or has
-//! expired. All are entries of this one log, so an acknowledgement is either refused or waited for. An evaluator
-//! seals a single query in the same way, before it drops diffs ahead of the floor. A cursor below that seal can still be acknowledged,
-//! since its answer can be recomputed until the floor comes. The answer of a tenant that is far behind is
-//! *postponed*: nothing waits for it any more, and it is saved once the tenant has come to the cut.
+//! An acknowledged cursor is a *pin*: its cut stays good beyond the retention, though the floor moves on. The cut log first seals a cut
+//! here, after which nothing is acknowledged below it. An evaluator that sees the seal has therefore seen every pin below it, and has
+//! their answers saved before it lets the floor come. It may save one earlier, to drop diffs for a quota, or later, for a slow tenant.
 //!
 //! A query may have several cursors: its own, and that of each subscription. Equal ones share an answer, by a reference count.
 //!
@@ -18,7 +15,7 @@ use bytes::Bytes;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     BehindDigest, Cut, Epoch, QueryId,
-    log::{AnswerId, GapAnswerPiece, Reply},
+    log::{AnswerId, Reply},
 };
 use cutwater_rows::{Effects, Sign};
 use cutwater_topology::{Quota, QuotaExceeded};
@@ -36,6 +33,7 @@ pub(super) type Cursors = BTreeMap<(QueryId, Cursor), KeptCursor>;
 pub(super) struct KeptCursor {
     pub(super) references: u32,
     pub(super) answer: Saving,
+    /// Only by formats 8 to 11, as is the next.
     pub(super) is_postponed: bool,
     /// Whether it was acknowledged below its query's seal. The diffs are gone then, so no later seal of the query waits for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -75,7 +73,7 @@ impl Registry {
 
     /// The reply to `Request::Fetch`.
     pub fn fetch(&self, id: &AnswerId, offset: u64) -> Reply {
-        let answer = self.sealed(id).and_then(|acked| self.cursors[&(id.query, acked)].saved());
+        let answer = self.pinned(id).and_then(|acked| self.cursors[&(id.query, acked)].saved());
         let answer = answer.or_else(|| self.gap_answers.get(id)).or_else(|| self.kept_rows(id));
         answer.map_or(Reply::Gone, |answer| Reply::Fetched(answer.piece(offset), answer.size))
     }
@@ -142,7 +140,7 @@ impl Registry {
         }
     }
 
-    fn kept(&mut self, id: QueryId, cursor: Cursor) -> &mut KeptCursor {
+    pub(super) fn kept(&mut self, id: QueryId, cursor: Cursor) -> &mut KeptCursor {
         self.cursors.get_mut(&(id, cursor)).expect("a cursor that is acknowledged")
     }
 
@@ -159,16 +157,20 @@ impl Registry {
         Some(cursor) < self.seal.max(self.seals.get(&id).copied())
     }
 
-    /// The cursor of an answer, if its query is live and is acknowledged there, below the seal.
-    fn sealed(&self, id: &AnswerId) -> Option<Cursor> {
+    /// The cursor of an answer, if its query is live and is acknowledged there.
+    fn pinned(&self, id: &AnswerId) -> Option<Cursor> {
         self.queries.get(&id.query).filter(|query| query.is_live_for(&id.tenant))?;
-        Some((id.epoch, id.cut))
-            .filter(|&it| self.cursors.contains_key(&(id.query, it)) && self.is_sealed(id.query, it))
+        Some((id.epoch, id.cut)).filter(|&it| self.cursors.contains_key(&(id.query, it)))
     }
 
-    /// The same, if it has yet to be saved.
+    /// The same, if that is below a seal.
+    pub(super) fn sealed(&self, id: &AnswerId) -> Option<Cursor> {
+        self.pinned(id).filter(|&it| self.is_sealed(id.query, it))
+    }
+
+    /// The cursor of an answer that has yet to be saved.
     fn awaited(&self, id: &AnswerId) -> Option<Cursor> {
-        self.sealed(id)
+        self.pinned(id)
             .filter(|&it| self.cursors[&(id.query, it)].is_postponed || self.unsaved.contains(&(it, id.query)))
     }
 
@@ -216,38 +218,14 @@ impl Registry {
         if answer.extend(offset, piece) { self.continue_saving(id.query, acked, effects) } else { Reply::Conflict }
     }
 
-    /// Lets the floor pass an answer unsaved, and replies with the `reason`, unless the floor does not wait for it anyway.
+    /// Gives up an answer that has yet to be saved, and replies with the `reason`.
     pub(super) fn expire(&mut self, id: &AnswerId, reason: Reply, effects: &mut Effects) -> Reply {
         let Some(acked) = self.awaited(id) else { return Reply::Done };
         self.reset_cursor(id.query, acked, Saving::Expired, effects);
         reason
     }
 
-    pub(super) fn postpone(&mut self, id: &AnswerId, effects: &mut Effects) -> Reply {
-        if let Some(acked) = self.sealed(id).filter(|&acked| self.unsaved.remove(&(acked, id.query))) {
-            self.kept(id.query, acked).is_postponed = true;
-            self.queries[&id.query].emit(effects, Sign::Insert, QueryAttribute::Postponed(id.cut));
-        }
-        Reply::Done
-    }
-
-    pub(super) fn save_gap_answer(
-        &mut self,
-        piece: GapAnswerPiece,
-        note: Bytes,
-        lasts: bool,
-        effects: &mut Effects,
-    ) -> Reply {
-        let AnswerId { ref tenant, query, epoch, cut } = piece.answer;
-        let is_live = self.queries.get(&query).is_some_and(|query| query.is_live_for(tenant));
-        if is_live && Some((epoch, cut)) >= self.seal {
-            self.gap_answers.save(piece, note, lasts, effects)
-        } else {
-            Reply::Gone
-        }
-    }
-
-    /// Says where an answer goes on, or lets the floor pass it.
+    /// Says where an answer goes on, or that it is whole.
     fn continue_saving(&mut self, id: QueryId, acked: Cursor, effects: &mut Effects) -> Reply {
         let kept = self.kept(id, acked);
         let Saving::Granted(answer) = &kept.answer else { panic!("an answer is granted before it is saved") };
@@ -285,19 +263,6 @@ impl Registry {
             self.gap_answers.seal(cursor, effects);
             self.drop_needless_rows();
         }
-        Reply::Sealed { settled: self.unsaved.first().is_none_or(|&(acked, _)| acked >= cursor) }
-    }
-
-    pub(super) fn seal_queries(&mut self, tenant: &str, epoch: Epoch, cuts: Vec<(QueryId, Cut)>) -> Reply {
-        let mut settled = true;
-        for (id, cut) in cuts {
-            if self.queries.get(&id).is_some_and(|query| query.is_live_for(tenant)) {
-                let own = self.seals.entry(id).or_insert((epoch, cut));
-                *own = (epoch, cut).max(*own);
-                let needs_diffs = |it| self.unsaved.contains(&(it, id)) && !self.cursors[&(id, it)].is_trimmed;
-                settled &= self.cursors_of(id).into_iter().all(|it| it >= (epoch, cut) || !needs_diffs(it));
-            }
-        }
-        Reply::Sealed { settled }
+        Reply::Sealed
     }
 }

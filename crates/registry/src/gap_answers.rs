@@ -1,8 +1,7 @@
-//! Gap answers: the answers at the last cut before a gap, from which the subscribers that wait there go on.
+//! The answers at *waits*: at the last cut before a gap, from which the subscribers that wait there go on.
 //!
-//! An evaluator that starts within a gap cannot work them out, so they are saved when the gap begins, and dropped when it is
-//! over. Those at one cut have as much room as the answers at acknowledged cursors. They take none of that, nor of another gap's:
-//! subscribers may depend on both gaps' answers at once.
+//! Only evaluators know of those pins, so they say when one is over. The answers at one cut have as much room as those at acknowledged
+//! cursors. They take none of that, nor of another gap's: subscribers may depend on both gaps' answers at once.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -17,7 +16,7 @@ use cutwater_topology::{Quota, QuotaExceeded};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Effects,
+    Effects, Registry,
     answers::{Answer, Usage},
     emit,
 };
@@ -142,6 +141,27 @@ impl GapAnswers {
             self.usage.remove(&(key.1, key.2));
         }
         saved.emit(key, Sign::Delete, effects);
+    }
+}
+
+impl Registry {
+    pub(super) fn save_wait(&mut self, piece: GapAnswerPiece, note: Bytes, effects: &mut Effects) -> Reply {
+        match self.queries.get(&piece.answer.query) {
+            Some(query) if query.tenant == piece.answer.tenant => self.gap_answers.save(piece, note, true, effects),
+            _ => Reply::Done,
+        }
+    }
+
+    /// Drops a tenant's answers at a cut. If it `spares` any, those are of the subscriptions that may still be waiting there.
+    pub(super) fn drop_wait(&mut self, tenant: &str, cut: Cut, spares: bool, effects: &mut Effects) -> Reply {
+        let is_over = |&&id: &&QueryId| !(spares && self.subscriptions.may_wait_with(tenant, id, cut));
+        for &id in self.names.get(tenant).into_iter().flat_map(BTreeMap::values).filter(is_over) {
+            self.gap_answers.drop_of(id, |at, _| at == cut, effects);
+        }
+        for &id in self.subscriptions.deleted.get(tenant).into_iter().flatten().filter(is_over) {
+            self.gap_answers.drop_of(id, |at, lasts| at == cut && lasts, effects);
+        }
+        Reply::Done
     }
 }
 

@@ -1,7 +1,7 @@
 //! A tenant's rows of the views at an acknowledged cut, for as long as an answer there has yet to be saved.
 //!
-//! The floor passes a postponed answer, and the streams then no longer have its cut. From these rows even an evaluator that has lost its
-//! disk can work that answer out. They have as much room as the tenant's answers, and take none of that.
+//! The floor waits only so long for a slow tenant, and the streams then no longer have that cut. From these rows even an evaluator that has
+//! lost its disk can work the answer out. They take none of the answers' room.
 
 use std::collections::BTreeMap;
 

@@ -5,6 +5,7 @@
 mod answers;
 mod catalog;
 mod cursors;
+mod earlier;
 mod format3_limits;
 mod gap_answers;
 mod kept_rows;
@@ -63,7 +64,7 @@ pub struct Registry {
     #[serde(skip)]
     texts: Option<Usage>,
     cursors: Cursors,
-    /// The seals of single queries, while they are above that of all.
+    /// The seals of single queries that formats 8 to 11 have made, while they are above that of all.
     seals: BTreeMap<QueryId, Cursor>,
     gap_answers: GapAnswers,
     #[serde(deserialize_with = "Subscriptions::indexed")]
@@ -120,50 +121,45 @@ impl Registry {
                 self.acknowledge(&tenant, names, cursor, registry, Seals::All, effects)
             }
             Command::AcknowledgeCursor { tenant, names, cursor, registry } => {
-                self.acknowledge(&tenant, names, cursor, registry, Seals::for_cursor(cursor.2), effects)
+                let seals = Seals::for_cursor(cursor.2);
+                self.acknowledge(&tenant, names, cursor, registry, seals, effects)
             }
             Command::Fail { tenant, id, reason } => self.fail(&tenant, id, reason, None, effects),
             Command::FailAfter { tenant, id, reason, last } => self.fail(&tenant, id, reason, Some(last), effects),
-            Command::GrantWithin { answer, size, quota, capacity } => {
+            Command::GrantAnswer { answer, size, quota, capacity } => {
                 self.grant_within(&answer, size, quota, capacity, effects)
             }
             Command::Save { answer, offset, piece } => self.save(&answer, offset, piece, effects),
-            Command::Expire(answer) => self.expire(&answer, Reply::Gone, effects),
+            Command::Expire(answer) if self.sealed(&answer).is_some() || self.bytes_to_come(&answer).is_some() => {
+                self.expire(&answer, Reply::Gone, effects)
+            }
             Command::Seal { epoch, cut } => self.seal((epoch, cut), false, effects),
             Command::SealAndExpire { epoch, cut } => self.seal((epoch, cut), true, effects),
-            Command::SealQueries { tenant, epoch, cuts } => self.seal_queries(&tenant, epoch, cuts),
-            Command::Postpone(answer) => self.postpone(&answer, effects),
-            Command::SaveGapAnswer(piece, note) => self.save_gap_answer(piece, note, true, effects),
-            Command::SaveFormat10GapAnswer(piece, note) => self.save_gap_answer(piece, note, false, effects),
-            Command::SaveBareGapAnswer(piece) => self.save_gap_answer(piece, Default::default(), false, effects),
-            Command::SaveRows(piece) => self.save_rows(piece),
-            Command::DropGapAnswers { tenant, cut } => {
-                for &id in self.names.get(&tenant).into_iter().flat_map(BTreeMap::values) {
-                    self.gap_answers.drop_of(id, |at, _| at == cut, effects);
-                }
-                for &id in self.subscriptions.deleted.get(&tenant).into_iter().flatten() {
-                    self.gap_answers.drop_of(id, |at, lasts| at == cut && lasts, effects);
-                }
-                Reply::Done
+            Command::SaveWait(piece, note) => self.save_wait(piece, note, effects),
+            Command::DropWait { tenant, cut } => {
+                let is_spared = self.subscriptions.latest_waits(&tenant).contains(&cut);
+                self.drop_wait(&tenant, cut, is_spared, effects)
             }
+            Command::SaveRows(piece) => self.save_rows(piece),
             Command::RecordIssue { subject, time } => {
                 let latest = self.latest_issues.entry(subject).or_default();
                 *latest = time.max(*latest);
                 Reply::LatestIssue(*latest)
             }
-            Command::RecordWork { tenant, id, work } => self.record_work(&tenant, id, work, effects),
             Command::SetCatalog(change) if self.catalog.is_followed_by(&change) => self.set_catalog(change, effects),
             Command::ResumeCatalog(change) if self.catalog.stored.tag.version == 0 => self.set_catalog(change, effects),
             Command::SetCatalog(_) | Command::ResumeCatalog(_) => Reply::Conflict,
-            // Only logs of format 3 have these two.
-            Command::Register(registration) => self.register(next, registration, format3_limits::QUERIES, effects),
-            Command::Grant { answer, size, allowance } => {
-                if self.is_new(&answer) && !self.shares.allows(&self.saved, &answer.tenant, size, allowance) {
-                    self.fail(&answer.tenant, answer.query, format3_limits::TOO_LARGE.to_owned(), None, effects)
-                } else {
-                    self.grant(&answer, size, effects)
-                }
-            }
+            Command::Expire(_) => Reply::Done,
+            earlier @ (Command::Register(_)
+            | Command::Grant { .. }
+            | Command::GrantWithin { .. }
+            | Command::SealQueries { .. }
+            | Command::Postpone(_)
+            | Command::SaveBareGapAnswer(_)
+            | Command::SaveFormat10GapAnswer(..)
+            | Command::SaveGapAnswer(..)
+            | Command::DropGapAnswers { .. }
+            | Command::RecordWork { .. }) => self.apply_earlier(earlier, effects),
         };
         if effects.entry_had_effect() || self.subscriptions.have_changed_at(self.next) {
             position.0 += 1;
@@ -472,17 +468,6 @@ impl Registry {
             // Its diffs are replayed, and a reader may come to those from before a gap.
             let is_replayed = self.queries[&id].last_answered.is_some();
             self.gap_answers.drop_of(id, |_, lasts| !(lasts && is_replayed), effects);
-        }
-        Reply::Done
-    }
-
-    fn record_work(&mut self, tenant: &str, id: QueryId, work: u64, effects: &mut Effects) -> Reply {
-        let is_more = self.work.get(&id).is_none_or(|&known| known < work);
-        if let Some(query) = self.queries.get(&id).filter(|query| is_more && query.is_live_for(tenant)) {
-            if let Some(less) = self.work.insert(id, work) {
-                query.emit(effects, Sign::Delete, QueryAttribute::Work(less));
-            }
-            query.emit(effects, Sign::Insert, QueryAttribute::Work(work));
         }
         Reply::Done
     }

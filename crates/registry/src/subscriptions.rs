@@ -245,6 +245,22 @@ impl Subscriptions {
         }
     }
 
+    /// The latest few cuts at which any of a tenant's may be waiting for a query that has been forgotten. Only those keep their answers.
+    pub(super) fn latest_waits(&self, tenant: &str) -> Vec<Cut> {
+        let waits = self.all.range(of_tenant(tenant)).flat_map(|(_, it)| &it.waits);
+        BTreeSet::from_iter(waits.map(|wait| *wait.end()))
+            .into_iter()
+            .rev()
+            .take(REMEMBERED_WAITS)
+            .map(|(_, cut)| cut)
+            .collect()
+    }
+
+    /// Whether one that has a query may be waiting at a cut, for another that has been forgotten.
+    pub(super) fn may_wait_with(&self, tenant: &str, id: QueryId, cut: Cut) -> bool {
+        self.having(tenant, id).any(|key| self.all[&key].waits.iter().any(|wait| wait.end().1 == cut))
+    }
+
     pub(super) fn on_failed(&mut self, tenant: &str, id: QueryId, next: Position) {
         Vec::from_iter(self.having(tenant, id)).iter().for_each(|key| self.note(next, key));
     }

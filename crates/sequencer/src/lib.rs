@@ -186,13 +186,14 @@ impl Sequencer {
     }
 
     /// When the leader of a term is to take the next ordinary cut. Reads wait for its first.
-    pub fn due(&self, cuts: &Cuts, term: u64, has_verdict: bool) -> Instant {
+    pub fn due(&self, cuts: &Cuts, term: u64, has_verdict: bool, floor_rises: bool) -> Instant {
         let in_flight = self.in_flight(cuts, term);
         let is_full = self.ordinary.len() == MAX_IN_FLIGHT && self.ordinary[0] > cuts.entry.index;
         if !self.clocks.has_any() || in_flight > 0 && (is_full || has_verdict || !cuts.has_branch_of(term)) {
             return Instant::NEVER;
         }
-        self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_verdict || cuts.entry.term != term)
+        let has_news = has_verdict || floor_rises && in_flight == 0;
+        self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_news || cuts.entry.term != term)
     }
 
     /// That cut. A cluster's first begins its epoch, and so does the first after a repair.

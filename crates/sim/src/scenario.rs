@@ -8,12 +8,7 @@ use std::{future::Ready, time::Duration};
 
 use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request};
-use cutwater_protocol::{
-    Cut,
-    log::{NodeStatus, Status},
-    report::Report,
-};
-use cutwater_query::QueryEvaluator;
+use cutwater_protocol::log::{NodeStatus, Status};
 use cutwater_runtime::{
     NodeId,
     simulated::{Latencies, World},
@@ -41,8 +36,6 @@ pub(crate) const TENANTS: [&str; 3] = ["ada", "bob", "cy"];
 
 /// How long a cluster in which all is healed may take over anything.
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// A hold on the floor is waited for like any lag, until only so much of that time is left.
-const LAST_LOOKS: Duration = Duration::from_secs(5);
 /// After this long, a link that died in a phase of faults has been noticed.
 const SETTLING_TIME: Duration = Duration::from_secs(11);
 /// In some runs one symbol is this long, so that a few rows fill a chunk, a block and a piece.
@@ -350,13 +343,8 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     let skipped_cuts = cluster.history().skipped_cuts.max(total("skipped_cuts_total"));
     cluster.history().skipped_cuts = skipped_cuts;
     fail_on_timeout(cluster, "a node does not catch up");
-    let last_looks = cluster.now() + TIMEOUT - LAST_LOOKS;
-    let passed = |id, NodeStatus { report, .. }: &NodeStatus| {
-        report.progress.is_some_and(|progress| progress.needs > cut)
-            || cluster.now() >= last_looks && only_awaits_room(cluster, id, report, cut)
-    };
-    let straggler =
-        |Status { nodes, .. }| nodes.into_iter().find(|(id, node)| !node.as_ref().is_some_and(|it| passed(*id, it)));
+    let passed = |NodeStatus { report, .. }: &NodeStatus| report.progress.is_some_and(|progress| progress.needs > cut);
+    let straggler = |Status { nodes, .. }| nodes.into_iter().find(|(_, node)| !node.as_ref().is_some_and(passed));
     while let Some(straggler) = straggler(status().await) {
         tracing::info!("{:?} waits for {straggler:?}", cluster.now());
         if cluster.spec.has_hosts {
@@ -374,16 +362,6 @@ pub(crate) async fn recover(cluster: &Cluster, rng: &mut Rng) {
     while cluster.closing.get() && cluster.retention < SETTLING_TIME && has_replaced() {
         cluster.sleep(Duration::from_millis(500)).await;
     }
-}
-
-/// Whether an evaluator and all its tenants are past a cut, and it holds the floor only until there is room for a gap's answers.
-/// That may last until the floor has come to the hold, and so for a retention.
-fn only_awaits_room(cluster: &Cluster, id: NodeId, report: &Report, cut: Cut) -> bool {
-    let Some(progress) = report.progress else { return false };
-    let (machine, floor) = (World::machine(id, report.incarnation), cluster.history().floor);
-    let hold = cluster.world().try_role::<QueryEvaluator>(machine).and_then(QueryEvaluator::hold_for_room);
-    let has_caught_up = progress.cut > cut && report.slowest_tenant.is_none();
-    has_caught_up && hold == Some(progress.needs) && progress.needs > floor && cluster.retention > TIMEOUT
 }
 
 async fn time_a_write(mut writer: Writer<'_>, mut subscriber: Subscriber<'_>) {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use cutwater_api::ErrorCode;
 use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
 use cutwater_protocol::watch::{Piece, PieceKind, RowRun};
-use cutwater_rows::Sign;
+use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::{NodeId, simulated::World};
 use cutwater_topology::{Network, NodeKind, Placement, SourceId};
 use fastrand::Rng;
@@ -250,6 +250,30 @@ fn two_queries_resume_together_when_the_quota_of_history_has_trimmed_only_one() 
         write(cluster, Sign::Insert, &[["a", "new", "row"]]).await;
         cluster.sleep(2 * RETENTION).await;
         assert_eq!(first_event(cluster, &QUERIES, WatchStart::Acked).await.1[0].kind, PieceKind::Merged);
+    });
+}
+
+#[test]
+fn a_subscriber_that_returns_after_a_hundred_retentions_gets_one_exact_diff() {
+    tell_among(0, &QUERIES, [ROOM; 2], async |cluster, before| {
+        write(cluster, Sign::Delete, &[TRIGGER, ["an", "old", "row"]]).await;
+        for turn in 0..100 {
+            let [last, next] = [turn - 1, turn].map(|turn: i32| turn.to_string());
+            write(cluster, Sign::Delete, &[["a", "row", &last]]).await;
+            write(cluster, Sign::Insert, &[["a", "row", &next]]).await;
+            let reads = |&node: &_| matches!(cluster.node(node).kind, NodeKind::Query { .. } | NodeKind::Gateway);
+            let readers = cluster.nodes().into_iter().filter(reads).filter(|_| turn % 30 == 9);
+            readers.for_each(|node| cluster.world().restart_empty(node));
+            cluster.sleep(RETENTION).await;
+        }
+        cluster.sleep(2 * RETENTION).await;
+        let (_, pieces) = first_event(cluster, &QUERIES, WatchStart::After(before.cursor.parse().unwrap())).await;
+        assert_eq!(pieces[0].kind, PieceKind::Merged);
+        let text =
+            |rows: Changes| Vec::from_iter(rows.iter().flat_map(|(_, row)| row.values().map(|it| it.to_string())));
+        let lists = RowRun::join(pieces).into_iter().map(|(query, sign, rows)| (query, sign, text(rows).join(" ")));
+        let expected = |query| [(query, Sign::Insert, "a row 99".into()), (query, Sign::Delete, "an old row".into())];
+        assert_eq!(Vec::from_iter(lists), [0, 1].map(expected).concat());
     });
 }
 

@@ -44,7 +44,7 @@ def test_a_cursor_from_before_a_failure_outlasts_the_replacement_of_its_query(tr
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(326, match="the cursor is gone")
+@pytest.mark.bug(326)
 def test_it_outlasts_the_deletion_of_its_waiting_query_while_another_stays():
     with Cluster(FILES, "--retention", "3s") as cluster:
         cluster.register("t", "q", RULES)

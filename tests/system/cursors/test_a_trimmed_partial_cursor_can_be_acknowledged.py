@@ -16,7 +16,7 @@ FILES = {
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(549, match="cursor_gone")
+@pytest.mark.bug(549)
 def test_a_trimmed_partial_cursor_can_be_acknowledged():
     def answer(position):
         return cluster.ok("operator", "GET", f"/v1/queries/q/answer?partial=ok&at_least=s:{position}")

@@ -117,3 +117,27 @@ def test_a_released_diff_is_sent_after_the_whole_history_has_been_replaced():
 
         cluster.write("s", delete={"port": [["late", MAX]]})
         assert sorted(first(reader, "changes")[1]["changes"]["plain"]["insert"]) == [["late", "0"], ["late", "20000"]]
+
+
+@pytest.mark.bug(323)
+def test_a_released_diff_is_sent_though_it_has_been_trimmed_and_a_query_has_failed_since():
+    files = FILES | {"network.toml": FILES["network.toml"] + "quotas.''.history = '64KiB'"}
+    with Cluster(files, "--replicas", 1) as cluster:
+        cluster.ok("operator", "POST", f"{S}/acks", {"cursor": leave_a_tenant_behind(cluster, hold_above=500)})
+        held = [["other", n] for n in range(2, 1002)]
+        cluster.write("s", insert={"port": held})
+        _, notice = first(stream(cluster, f"{EVENTS}&after=acked"), "changes")
+        assert (notice.get("code"), notice.get("rows")) == ("held", len(held)), notice
+
+        cluster.write("s", insert={"port": [["other", n * 0x9E3779B97F4A7C15 % 2**60] for n in range(1, 30_000)]})
+        later = cluster.ok("operator", "GET", "/v1/queries/plain/answer")["cursor"]
+        before = cluster.ok("operator", "GET", S)["acked"]
+        replay = f"/v1/watch?queries=plain,waiting&partial=ok&after={before}"
+        eventually(lambda: first(stream(cluster, replay), "changes")[1]["cut"] >= int(later.split("-")[0]), pause=0.5)
+        position = cluster.write("s", insert={"port": [["other", MAX - 1]]})
+        assert cluster.call("operator", "GET", f"/v1/queries/waiting/answer?partial=ok&at_least=s:{position}")[0] == 409
+
+        cluster.ok("operator", "POST", f"{S}/release", {"cursor": notice["cursor"]})
+        _, diff = first(stream(cluster, f"{EVENTS}&after=acked"), "changes")
+        assert diff.get("cut") == notice["since_cut"], f"the released diff does not come: {diff}"
+        assert sorted(diff["changes"]["waiting"]["insert"]) == [[tenant, 2 * (n + 1)] for tenant, n in held]

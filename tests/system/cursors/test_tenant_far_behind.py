@@ -75,17 +75,7 @@ def test_an_acknowledged_cursor_outlasts_a_rebuild_that_the_floor_does_not_wait_
 @pytest.mark.slow
 @pytest.mark.timeout(1200)
 @pytest.mark.bug(132)
-@pytest.mark.parametrize(
-    "quota",
-    [
-        "",
-        pytest.param(
-            'quotas.default.saved_answers = "16KiB"',
-            marks=pytest.mark.known_issue(132, match="dear query's cursor is gone"),
-        ),
-    ],
-    ids=["rows fit", "rows do not fit"],
-)
+@pytest.mark.parametrize("quota", ["", 'quotas.default.saved_answers = "16KiB"'], ids=["usual quota", "small quota"])
 def test_the_cursor_of_the_query_that_is_slow_to_rebuild_outlasts_the_disks_too(quota):
     with Cluster(FILES | {"network.toml": FILES["network.toml"] + quota}, "--retention", "10s") as cluster:
         cursor, position = fall_behind(cluster, ["dear", "q"])

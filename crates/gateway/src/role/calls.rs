@@ -106,10 +106,9 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
         log::Reply::Gone if purpose == Purpose::Source => {
             Refusal::new(ErrorCode::LogGone, "this part of the log is older than the retention, and is gone")
         }
-        log::Reply::Gone => Refusal::new(
-            ErrorCode::CursorGone,
-            "the cursor is older than the retention or one of the queries, or has tenants behind and is beyond the quota `history`",
-        ),
+        log::Reply::Gone => {
+            Refusal::new(ErrorCode::CursorGone, "the cursor is older than the retention or one of the queries")
+        }
         log::Reply::TimedOut => Refusal::new(
             ErrorCode::NotReached,
             format!("the positions in `follows` were not reached within {FOLLOWS_TIMEOUT:?}"),

@@ -39,6 +39,8 @@ const MEMBER_BYTES: usize = 16;
 const REPLICAS: u64 = 3;
 /// A write that releases a source leaves this part of the low watermark, for the cuts.
 const KEPT_FROM_A_RELEASE: u64 = 8;
+/// A slow tenant's rows may take its quota `saved_answers`, and at least the room of all answers divided by this.
+const ROWS_SHARE: u64 = 8;
 /// The texts of a tenant's queries may take its quota `memory`, and at least this.
 const MIN_TEXT_BYTES: u64 = 4 << 20;
 
@@ -59,15 +61,16 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
         }
         Request::BeginSaving { answer, size } => {
             let quota = network.quotas.of(&answer.tenant).saved_answers;
-            Command::GrantWithin { answer, size, quota, capacity: network.limits.log_saved_answers }
+            Command::GrantAnswer { answer, size, quota, capacity: network.limits.log_saved_answers }
         }
-        Request::Change(Command::SaveGapAnswer(piece, note)) => {
+        Request::Change(Command::SaveWait(piece, note)) => {
             let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
-            Command::SaveGapAnswer(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece }, note)
+            Command::SaveWait(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece }, note)
         }
         Request::Change(Command::SaveRows(piece)) => {
-            let quota = network.quotas.of(&piece.answer.tenant).saved_answers;
-            Command::SaveRows(GapAnswerPiece { quota, capacity: network.limits.log_saved_answers, ..piece })
+            let capacity = network.limits.log_saved_answers;
+            let quota = network.quotas.of(&piece.answer.tenant).saved_answers.max(capacity / ROWS_SHARE);
+            Command::SaveRows(GapAnswerPiece { quota, capacity, ..piece })
         }
         Request::Change(Command::Subscription(command)) => {
             let quotas = network.quotas.of(&command.name.0);
@@ -183,16 +186,22 @@ impl DiskAdmission {
             return Ok(request);
         }
         match request {
-            Request::Change(Command::GrantWithin { answer, .. } | Command::Save { answer, .. })
+            Request::Change(Command::GrantAnswer { answer, size, quota, .. })
+                if registry.is_some_and(|registry| registry.bytes_to_come(&answer).is_none())
+                    && now - *self.waiting_since.get_or_insert(now) >= self.grace =>
+            {
+                Ok(Request::Change(Command::GrantAnswer { answer, size, quota, capacity: 0 }))
+            }
+            Request::Change(Command::GrantAnswer { answer, .. } | Command::Save { answer, .. })
                 if now - *self.waiting_since.get_or_insert(now) >= self.grace =>
             {
                 Ok(Request::Change(Command::Expire(answer)))
             }
-            Request::Change(Command::SaveGapAnswer(piece, _))
+            Request::Change(Command::SaveWait(piece, _))
                 if now - *self.waiting_since.get_or_insert(now) >= self.grace =>
             {
                 let refused = GapAnswerPiece { bytes: Bytes::new(), capacity: 0, ..piece };
-                Ok(Request::Change(Command::SaveGapAnswer(refused, Bytes::new())))
+                Ok(Request::Change(Command::SaveWait(refused, Bytes::new())))
             }
             _ => Err(Overload::Disk),
         }
@@ -239,8 +248,8 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         Request::Change(
             Command::SealAndExpire { .. } | Command::Fail { .. } | Command::FailAfter { .. } | Command::Expire(_),
         ) => None,
-        Request::Change(Command::SealQueries { .. } | Command::Postpone(_) | Command::DropGapAnswers { .. }) => None,
-        Request::Change(Command::SaveGapAnswer(piece, _) | Command::SaveRows(piece)) => {
+        Request::Change(Command::DropWait { .. }) => None,
+        Request::Change(Command::SaveWait(piece, _) | Command::SaveRows(piece)) => {
             Some(piece.size.min(piece.quota).saturating_sub(piece.offset))
         }
         // It may be what lets programs stop, or the floor rise.
@@ -262,8 +271,8 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
             action: Action::AcknowledgeCursor { .. },
             ..
         })) => Some((request.size() + MEMBER_BYTES * registry.map_or(0, |registry| registry.members_of(name))) as u64),
-        Request::Change(Command::GrantWithin { size, quota, .. }) if *size == 0 || size > quota => None,
-        Request::Change(Command::GrantWithin { answer, size, .. }) => rest(answer).or(Some(*size)),
+        Request::Change(Command::GrantAnswer { size, quota, .. }) if *size == 0 || size > quota => None,
+        Request::Change(Command::GrantAnswer { answer, size, .. }) => rest(answer).or(Some(*size)),
         Request::Change(Command::Save { answer, piece, .. }) => rest(answer).or(Some(piece.len() as u64)),
         Request::Write { .. } | Request::Change(_) => Some(request.size() as u64),
         _ => None,

@@ -84,8 +84,9 @@ impl TestClient {
     fn report(&mut self, io: &mut dyn Io) {
         let progress = self.cut_follower.epoch().zip(self.cut_follower.latest());
         let progress = progress.map(|(epoch, cut)| Progress { epoch, cut, needs: cut });
+        let upper = Some(crate::registry::upper(self));
         self.next_report = match (self.report_script)(progress) {
-            Some(report) => self.reporter.poll(io, || report),
+            Some(report) => self.reporter.poll(io, || Report { upper, ..report }),
             None => io.now() + Duration::from_secs(1),
         };
     }

@@ -99,6 +99,22 @@ fn facts(client: &TestClient) -> Vec<RegistryRow<'_>> {
     (0..RELATIONS).flat_map(|relation| rows.of(relation).map(move |row| RegistryRow::decode(relation, row))).collect()
 }
 
+/// What an evaluator that has read the registry would report: the seal, or the first cursor below it whose answer is unsaved.
+pub fn upper(client: &TestClient) -> Cut {
+    let about_queries = facts(client).into_iter().filter_map(|fact| match fact {
+        RegistryRow::Query { id, about, .. } => Some((id, about)),
+        _ => None,
+    });
+    let facts = Vec::from_iter(about_queries);
+    let is_over =
+        |id| facts.iter().any(|it| it.0 == id && matches!(it.1, QueryAttribute::Saved(..) | QueryAttribute::Failed(_)));
+    let unsaved = facts.iter().filter_map(|&(id, about)| match about {
+        QueryAttribute::Acked(_, cut) if !is_over(id) => Some(cut),
+        _ => None,
+    });
+    unsaved.fold(seal(client).unwrap_or_default(), Cut::min)
+}
+
 fn seal(client: &TestClient) -> Option<Cut> {
     facts(client).into_iter().find_map(|fact| if let RegistryRow::Seal(cut) = fact { Some(cut) } else { None })
 }
@@ -444,7 +460,7 @@ fn no_evaluator_is_told_to_go_on_with_an_answer_that_is_unlike_its_own() {
     let mut first_piece = |size: u64, note: &'static str| {
         let (answer, bytes) = (answer.clone(), vec![1; size as usize / 2].into());
         let piece = GapAnswerPiece { answer, since: Cut(0), size, offset: 0, bytes, quota: 0, capacity: 0 };
-        cluster.ask(Request::Change(Command::SaveGapAnswer(piece, note.into())))
+        cluster.ask(Request::Change(Command::SaveWait(piece, note.into())))
     };
     assert_eq!(first_piece(4, "lacks a"), Reply::Saving(2));
     assert_eq!(first_piece(0, "lacks a"), Reply::Stale);

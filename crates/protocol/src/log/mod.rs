@@ -73,7 +73,7 @@ pub enum Request {
         /// How large the page may be, unless it has only one query.
         bytes: usize,
     },
-    /// Begins to save an answer, or asks how far that has come. The leader makes it a [`Command::GrantWithin`], or if
+    /// Begins to save an answer, or asks how far that has come. The leader makes it a [`Command::GrantAnswer`], or if
     /// the disks have long had no room for the answer, a [`Command::Expire`].
     BeginSaving {
         /// Which.
@@ -242,10 +242,7 @@ pub enum Reply {
     /// A piece of a saved answer, and the size of the whole.
     Fetched(Bytes, u64),
     /// The seal is durable.
-    Sealed {
-        /// Whether the answer of every query that is acknowledged below it has been saved.
-        settled: bool,
-    },
+    Sealed,
     /// For each name, in order, its query if there is one.
     Found(Vec<Option<Query>>),
     /// A page of queries, in the order of their names.

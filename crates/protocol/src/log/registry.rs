@@ -126,7 +126,7 @@ pub enum Command {
         /// What the share is of.
         allowance: Format3Allowance,
     },
-    /// Saves the next piece of an answer: the replies of [`Command::GrantWithin`], or [`Reply::Conflict`] if it is
+    /// Saves the next piece of an answer: the replies of [`Command::GrantAnswer`], or [`Reply::Conflict`] if it is
     /// not the next. Any copy of the evaluator may go on where another has stopped, so all must have the same bytes.
     Save {
         /// Which.
@@ -150,8 +150,7 @@ pub enum Command {
         /// How many its tenant may have.
         quota: u64,
     },
-    /// What a leader makes of [`Request::BeginSaving`]: [`Reply::Saving`] or [`Reply::Begun`]; or [`Reply::Done`] if the answer is whole, or the floor
-    /// does not wait for it. If it does not fit, its cursor expires: [`Reply::QuotaExceeded`], or [`Reply::Gone`] for lack of space.
+    /// Only in logs before format 12: as [`Command::GrantAnswer`], but only for a cursor below a seal.
     GrantWithin {
         /// Which.
         answer: AnswerId,
@@ -162,8 +161,7 @@ pub enum Command {
         /// And all tenants'.
         capacity: u64,
     },
-    /// Lets a cursor expire, as its answer cannot be saved: [`Reply::Gone`], or [`Reply::Done`] if the floor does not wait
-    /// for that answer.
+    /// Lets a cursor expire, as its answer cannot be saved: [`Reply::Gone`], or [`Reply::Done`] if that answer is not wanted.
     Expire(AnswerId),
     /// Replaces the catalog: [`Reply::Done`]; [`Reply::Conflict`] if another version has come first; or [`Reply::WouldBreak`].
     SetCatalog(CatalogChange),
@@ -195,7 +193,7 @@ pub enum Command {
         /// The floor to be.
         cut: Cut,
     },
-    /// As [`Command::Seal`], for some queries whose diffs are to be dropped ahead of the floor.
+    /// Only in logs of formats 8 to 11: as [`Command::Seal`], for some queries whose diffs are to be dropped ahead of the floor.
     SealQueries {
         /// Whose.
         tenant: String,
@@ -204,12 +202,11 @@ pub enum Command {
         /// Each query, with the last cut whose diff it is to lose.
         cuts: Vec<(QueryId, Cut)>,
     },
-    /// Lets the floor pass an answer that is to be saved later: [`Reply::Done`]. The leader refuses it, with
-    /// [`Reply::Overloaded`], while the logs have room for the floor to wait.
+    /// Only in logs of formats 8 to 11: lets the floor pass an answer that is to be saved later.
     Postpone(AnswerId),
     /// Only in logs of formats 8 and 9: a [`Command::SaveGapAnswer`] without a note.
     SaveBareGapAnswer(GapAnswerPiece),
-    /// Drops a tenant's gap answers at a cut: [`Reply::Done`].
+    /// Only in logs of formats 8 to 11: as [`Command::DropWait`], whatever a subscription may wait for.
     DropGapAnswers {
         /// Whose.
         tenant: String,
@@ -292,11 +289,33 @@ pub enum Command {
         /// The registry's position at that cut; 0 if the cut is below the floor.
         registry: Position,
     },
-    /// Saves the next piece of an answer at the last cut before a gap, with the replies of [`Command::Save`].
-    /// A first piece that has come before is answered with [`Reply::Begun`]. The bytes are a note, for the evaluators to read.
+    /// Only in logs of format 11: as [`Command::SaveWait`], but refused below the seal, and for a query that has failed.
     SaveGapAnswer(GapAnswerPiece, Bytes),
-    /// The same for a tenant's rows at a cut where it owes an acknowledged answer. They go by the query [`AnswerId::ROWS`].
+    /// Saves the next piece of a tenant's rows at a cut where it owes an acknowledged answer. They go by the query [`AnswerId::ROWS`].
     SaveRows(GapAnswerPiece),
+    /// What a leader makes of [`Request::BeginSaving`]: [`Reply::Saving`] or [`Reply::Begun`]; or [`Reply::Done`] if the answer is whole, or is
+    /// not wanted. If it does not fit, its cursor expires: [`Reply::QuotaExceeded`], or [`Reply::Gone`] for lack of space.
+    GrantAnswer {
+        /// Which.
+        answer: AnswerId,
+        /// How many bytes it has.
+        size: u64,
+        /// How many its tenant's answers may have together.
+        quota: u64,
+        /// And all tenants'.
+        capacity: u64,
+    },
+    /// Saves the next piece of an answer at a cut where readers wait, with the replies of [`Command::Save`].
+    /// A first piece that has come before is answered with [`Reply::Begun`]. The bytes are a note, for the evaluators to read.
+    SaveWait(GapAnswerPiece, Bytes),
+    /// Drops a tenant's answers at a cut where none of its present queries' readers wait: [`Reply::Done`]. Those stay
+    /// that belong to a subscription which has lost a query there.
+    DropWait {
+        /// Whose.
+        tenant: String,
+        /// The last cut before a gap.
+        cut: Cut,
+    },
 }
 
 impl AnswerId {

@@ -60,7 +60,6 @@ pub(crate) struct KeptQuery {
     pub(crate) first_cut: Cut,
     pub(crate) since: Cut,
     pub(crate) trimmed: Cut,
-    pub(crate) sealed: Cut,
 }
 
 impl Kept {

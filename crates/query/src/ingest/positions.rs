@@ -1,4 +1,4 @@
-//! Reads the positions of the cuts at which the operator's gap answers are saved, one cut at a time, from the cut log's stream.
+//! Reads the positions of the operator's waits, one cut at a time, from the cut log's stream.
 //!
 //! A partial watch names those for as long as a tenant waits, and nothing else keeps them once the floor has passed.
 
@@ -44,7 +44,7 @@ impl PositionReader {
             // If the branches differ, one of the two streams is about to tell of a restore, which stops the node.
             let is_of_this_history = follower.lineage().branch_at(cut) == inputs.lineage().branch_at(cut);
             let Some(vector) = follower.at(cut).filter(|_| is_of_this_history) else { return deadline };
-            operator.gap_answers.positions.insert(cut, vector.sources());
+            operator.pins.positions.insert(cut, Some(vector.sources()));
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Recomputes past answers from scratch, where no diffs lead back to them.
 //!
 //! The streams have every cut from the floor on. So a cursor whose diffs have gone to the quota `history` is still good: its
-//! answers are evaluated over the views at its cut, and the watch goes on from those with a merged diff. If such a cursor is
-//! acknowledged, they are saved when the floor comes, from kept rows as below.
+//! answers are evaluated over the views at its cut, and the watch goes on from those with a merged diff. So is a pin's
+//! answer, if its diffs have gone before it was [archived](crate::archiver).
 //!
-//! The floor does not wait for a *postponed* answer. So before an evaluator asks for that, it [keeps](kept) the tenant's rows at
-//! the acknowledged cut on its disk, and [in the registry](transfers) if they fit. It tries at once to save the answer from those. If that takes too much
-//! work, it leaves the answer to the tenant, unless it restarts before the tenant has come there.
+//! The floor waits only so long for the pin of a slow tenant. Before that ends, the evaluator [keeps](kept) the tenant's rows at an
+//! acknowledged cut on its disk, and [in the registry](transfers) if they fit. It tries at once to save the answer from those. If that takes too
+//! much work, it leaves the answer to the tenant, unless it restarts before the tenant has come there.
 //!
-//! Either reads whole views, for one tenant's sake. So a tenant has one recomputation at a time and then rests for as long as that
+//! Either reads whole views, for one tenant's sake. So a tenant has one of each at a time and then rests for as long as that
 //! took, and the tenants share `MAX_RUNNING` in round robin.
 
 mod kept;
@@ -22,7 +22,8 @@ use cutwater_runtime::{Disk, Event, Instant, Io, Job, Link};
 
 use self::{kept::KeptRows, transfers::Transfer};
 use crate::{
-    events::SavedAnswer,
+    archiver::Archiver,
+    events::{Pin, PinKind},
     ingest::{InputStreams, PastViews, Reading, ViewRows},
     registry_client::RegistryClient,
     schedule::Tenants,
@@ -51,7 +52,7 @@ enum Purpose {
     Keep,
     /// From the disk to the registry: the answers of these queries.
     Save(Arc<[QueryId]>),
-    /// From the streams to a watch.
+    /// From the streams to a watch or the archiver.
     Watch(Arc<[QueryId]>),
     /// As `Save`, ahead of the tenant.
     SaveEarly(Arc<[QueryId]>),
@@ -83,7 +84,11 @@ impl Requests {
 
     /// Has a tenant's rows at an acknowledged cut kept. Returns whether that has been done, or cannot be.
     pub(crate) fn keep_rows(&mut self, tenant: TenantId, cut: Cut) -> bool {
-        self.ask(Request { tenant, purpose: Purpose::Keep, cut }).is_ready()
+        let is_over = self.ask(Request { tenant, purpose: Purpose::Keep, cut }).is_ready();
+        if is_over {
+            self.save_rows(tenant, cut);
+        }
+        is_over
     }
 
     /// Whether they are on the disk, so that the answers there will be saved.
@@ -105,11 +110,14 @@ impl Requests {
 /// The requests that are being worked on.
 #[derive(Default)]
 pub(crate) struct Recomputations {
-    running: BTreeMap<TenantId, Running>,
+    running: BTreeMap<Slot, Running>,
     /// Until when each tenant rests.
     resting: BTreeMap<TenantId, Instant>,
     last_begun: Option<TenantId>,
 }
+
+/// A tenant, and whether it is for keeping rows. That must not wait for an evaluation, which may outlast the floor's patience.
+type Slot = (TenantId, bool);
 
 struct Running {
     request: Request,
@@ -153,12 +161,12 @@ impl Recomputations {
         io: &mut dyn Io,
         inputs: &InputStreams,
         tenants: &mut Tenants,
-        client: &mut RegistryClient,
+        (archiver, client): (&mut Archiver, &mut RegistryClient),
     ) -> io::Result<()> {
         let now = io.now();
         self.resting.retain(|_, until| now < *until);
         tenants.history.recomputed.all.retain(|request, (_, idle)| {
-            *idle += u8::from(self.running.get(&request.tenant).is_none_or(|it| it.request != *request));
+            *idle += u8::from(self.running.get(&request.slot()).is_none_or(|it| it.request != *request));
             *idle < IDLE_SECONDS
         });
         // Until then an acknowledgement may be yet to come.
@@ -188,10 +196,12 @@ impl Recomputations {
             let queries = Arc::<[_]>::from(if is_early { owed } else { lost });
             let purpose = if is_early { Purpose::SaveEarly } else { Purpose::Save };
             let request = Request { tenant: id, purpose: purpose(queries.clone()), cut };
-            match if queries.is_empty() || client.is_saving(id) { Poll::Pending } else { requests.ask(request) } {
+            let outcome =
+                if queries.is_empty() || archiver.is_saving(id) { Poll::Pending } else { requests.ask(request) };
+            match outcome {
                 Poll::Ready(Some(answers)) => {
                     for (query, rows) in answers {
-                        client.save_recomputed(SavedAnswer { tenant: id, query, cut }, &rows);
+                        archiver.send(Pin { cut, tenant: id, kind: PinKind::Ack, query }, &rows, tenants, client)?;
                     }
                 }
                 Poll::Ready(None) if !is_early => {
@@ -200,7 +210,7 @@ impl Recomputations {
                 }
                 Poll::Ready(None) | Poll::Pending => {}
             }
-            requests.kept.push(kept);
+            tenants.history.recomputed.kept.push(kept);
         }
         Ok(())
     }
@@ -209,11 +219,11 @@ impl Recomputations {
         while let Some(request) = self.next(&tenants.history.recomputed) {
             let stage = request.begin(io, inputs, tenants).unwrap_or(Stage::Over(None));
             self.last_begun = Some(request.tenant);
-            self.running.insert(request.tenant, Running { request, began: io.now(), stage });
+            self.running.insert(request.slot(), Running { request, began: io.now(), stage });
         }
         let polled = self.running.values_mut().map(|running| running.poll(io, inputs, tenants));
         let mut deadline = polled.fold(Instant::NEVER, Instant::min);
-        for (tenant, over) in self.running.extract_if(.., |_, running| matches!(running.stage, Stage::Over(_))) {
+        for ((tenant, _), over) in self.running.extract_if(.., |_, running| matches!(running.stage, Stage::Over(_))) {
             let Running { request, began, stage: Stage::Over(answers) } = over else { unreachable!() };
             tenants.history.recomputed.all.insert(request, (Poll::Ready(answers), 0));
             self.resting.insert(tenant, io.now() + (io.now() - began).min(LONGEST_REST));
@@ -224,9 +234,8 @@ impl Recomputations {
 
     /// The request that is to begin now, if any.
     fn next(&self, requests: &Requests) -> Option<Request> {
-        let is_free = |tenant| !self.running.contains_key(&tenant) && !self.resting.contains_key(&tenant);
-        let waiting =
-            requests.all.iter().filter(|(request, (outcome, _))| outcome.is_pending() && is_free(request.tenant));
+        let is_free = |it: &Request| !self.running.contains_key(&it.slot()) && !self.resting.contains_key(&it.tenant);
+        let waiting = requests.all.iter().filter(|(request, (outcome, _))| outcome.is_pending() && is_free(request));
         let next = waiting.map(|(request, _)| request).min_by_key(|request| Some(request.tenant) <= self.last_begun);
         next.filter(|_| self.running.len() < MAX_RUNNING).cloned()
     }
@@ -242,8 +251,7 @@ impl Running {
                     .or(Some(Stage::Over(None))),
             },
             Stage::Keeping(job) => job.finished().map(|kept| {
-                let kept =
-                    kept.inspect_err(|error| tracing::warn!(%error, "the rows of a postponed answer are not kept"));
+                let kept = kept.inspect_err(|error| tracing::warn!(%error, "the rows of a slow tenant are not kept"));
                 tenants.history.recomputed.kept.extend(kept);
                 Stage::Over(None)
             }),
@@ -256,6 +264,10 @@ impl Running {
 }
 
 impl Request {
+    fn slot(&self) -> Slot {
+        (self.tenant, self.purpose == Purpose::Keep)
+    }
+
     /// Its first stage; `None` if there is nothing to do, or nothing can be done.
     fn begin(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Option<Stage> {
         let tenant = tenants.get(self.tenant)?;

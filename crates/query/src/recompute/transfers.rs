@@ -31,7 +31,7 @@ pub(super) enum Transfer {
 
 impl Requests {
     /// Has the registry get a tenant's kept rows.
-    pub(crate) fn save_rows(&mut self, tenant: TenantId, cut: Cut) {
+    pub(super) fn save_rows(&mut self, tenant: TenantId, cut: Cut) {
         self.transfers.entry((tenant, cut)).or_insert(Transfer::ToSave);
     }
 

@@ -14,7 +14,7 @@ use cutwater_topology::{Network, Shard, ViewId};
 use super::Tenants;
 use crate::{
     backlog::{Backlog, Upstream},
-    events::{Reason, SavedAnswer, TenantEvent},
+    events::{Pin, PinKind, TenantEvent},
     ingest::{Applied, Ingested, Origin, ViewUpdate},
     revisions::Revisions,
     tenant::{Compiler, QueryText, Tenant},
@@ -181,9 +181,21 @@ impl Tenants {
             (_, _, Some(query)) => {
                 query.apply_attribute(sign, about);
                 self.events.extend((about == QueryAttribute::Deleted).then_some(TenantEvent::Deleted(id)));
-                if let QueryAttribute::GapAnswer { .. } = about {
-                    tenant.gap_answers.are_saved = true;
-                    self.events.push(TenantEvent::Changed(id));
+                match (sign, about) {
+                    (_, QueryAttribute::GapAnswer { .. }) => {
+                        tenant.pins.are_saved = true;
+                        self.upkeep.note_gaps(tenant);
+                        self.events.push(TenantEvent::Changed(id));
+                    }
+                    (Sign::Insert, QueryAttribute::Acked(_, cut)) if cut < self.backlog.sealed => {
+                        self.events.push(TenantEvent::PinsDue(vec![Pin {
+                            cut,
+                            tenant: owner,
+                            kind: PinKind::Ack,
+                            query: id,
+                        }]));
+                    }
+                    _ => {}
                 }
                 false
             }
@@ -195,21 +207,21 @@ impl Tenants {
         }
     }
 
-    /// The floor is to rise to `seal`, once the answers that are acknowledged below it have been saved. The registry says so at `cut`.
+    /// The floor is to rise to `seal`, once the pins below it are archived. The registry says so at `cut`.
     fn seal(&mut self, seal: Cut, cut: Cut) {
         // Only the seal of an earlier epoch can lie ahead.
-        if seal <= cut {
-            self.backlog.sealed = seal;
+        if seal > cut {
+            return;
         }
-        let mut unsaved = Vec::new();
-        for (&id, tenant) in &self.tenants {
-            for (&query, state) in &tenant.queries {
-                for cut in state.unsaved().filter(|&acked| acked < seal) {
-                    unsaved.push(SavedAnswer { tenant: id, query, cut });
-                }
+        self.backlog.sealed = seal;
+        let mut due = Vec::new();
+        for (&tenant, Tenant { queries, .. }) in &self.tenants {
+            for (&query, state) in queries {
+                let acks = state.unsaved().filter(|&acked| acked < seal);
+                due.extend(acks.map(|cut| Pin { cut, tenant, kind: PinKind::Ack, query }));
             }
         }
-        self.events.push(TenantEvent::SaveAnswers(Reason::Acked, unsaved));
+        self.events.push(TenantEvent::PinsDue(due));
     }
 
     /// Finds or makes a tenant.

@@ -20,9 +20,10 @@ mod pool;
 mod upkeep;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
@@ -36,8 +37,9 @@ use indexmap::IndexMap;
 use self::{forks::Forks, pool::WorkerPool, upkeep::Upkeep};
 use crate::{
     backlog::{Backlog, Upstream},
-    events::{ReadRequest, Requester, SavedAnswer, TenantEvent},
+    events::{Pin, ReadRequest, Requester, SavedAnswer, TenantEvent},
     history::{History, Kept},
+    registry_client::Refusal,
     revisions::Revisions,
     spool::SPILL_BYTES,
     tenant::{Compiler, Past, Query, Step, Task, Tenant},
@@ -203,23 +205,6 @@ impl Tenants {
         }
     }
 
-    /// The saved answers of some queries at a cut. Any that is not in memory is fetched from the registry.
-    pub(crate) fn saved(&mut self, tenant: TenantId, ids: &[QueryId], cut: Cut) -> Option<Vec<Changes>> {
-        let queries = &self.tenants.get(&tenant)?.queries;
-        let wanted = |&query: &QueryId| {
-            let cut = queries[&query].saved_at(cut).filter(|saved| saved.rows.is_none())?.cut;
-            Some(TenantEvent::FetchAnswer(SavedAnswer { tenant, query, cut }))
-        };
-        self.events.extend(ids.iter().filter_map(wanted));
-        // The quota may have trimmed only some of them. Nothing else would have the rest saved before the floor comes.
-        if ids.iter().any(|id| cut < queries[id].sealed) {
-            let unsaved = ids.iter().filter(|&id| queries[id].is_unsaved(cut));
-            let cuts = Vec::from_iter(unsaved.map(|&id| (id, cut.next())));
-            self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(tenant, cuts)));
-        }
-        ids.iter().map(|id| queries[id].saved_at(cut)?.rows.clone()).collect()
-    }
-
     /// Keeps a saved answer for as long as the registry has it. Gives false if the registry has yet to tell of one of that size.
     pub(crate) fn set_fetched(&mut self, answer: SavedAnswer, bytes: Vec<u8>) -> bool {
         let query = self.tenants.get_mut(&answer.tenant).and_then(|tenant| tenant.queries.get_mut(&answer.query));
@@ -232,23 +217,44 @@ impl Tenants {
         true
     }
 
-    /// The registry has refused a gap answer: for the tenant's quota, or because the logs have no room.
-    pub(crate) fn give_up_gap_answer(&mut self, SavedAnswer { tenant, query, cut }: SavedAnswer, lacks_room: bool) {
-        if let Some(tenant) = self.tenants.get_mut(&tenant) {
-            tenant.gap_answers.without_room.extend(lacks_room.then_some(cut));
-            tenant.gap_answers.refused.insert((cut, query));
-        }
+    /// Whether the registry is still to get a pin's answer.
+    pub(crate) fn is_unarchived(&self, pin: Pin) -> bool {
+        self.get(pin.tenant).is_some_and(|tenant| tenant.is_unarchived(pin, self.history.floor))
     }
 
-    /// The floor can wait no longer for those that a tenant owes.
-    pub(crate) fn give_up_gap_answers(&mut self, id: TenantId) {
-        if let Some(Tenant { name, gap_answers, .. }) = self.tenants.get_mut(&id) {
-            tracing::info!(
-                tenant = &**name,
-                "the answers before a gap are not saved, as a task has outlasted `tenant_lag`"
-            );
-            gap_answers.refused.extend(gap_answers.due.keys());
+    /// This copy does not archive a pin.
+    pub(crate) fn give_up(&mut self, pin: Pin, refusal: Refusal) {
+        self.tenants.get_mut(&pin.tenant).into_iter().for_each(|tenant| tenant.give_up(pin, refusal));
+    }
+
+    /// The answers of some queries at a cut from the floor on, from scratch. An error is the index of one that cannot be had.
+    pub(crate) fn recompute(
+        &mut self,
+        id: TenantId,
+        queries: &[QueryId],
+        cut: Cut,
+    ) -> Poll<Result<Vec<Changes>, usize>> {
+        // It goes by the tenant's gaps, though a fork or the other copy may have served that cut.
+        let (reached, tenant) = (self.cut(id), &self.tenants[&id]);
+        if reached < cut && tenant.is_operator() && !queries.is_empty() {
+            return Poll::Pending;
         }
+        // Queries are evaluated together if they lack the same tenants.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (index, &query) in queries.iter().enumerate() {
+            groups.entry(tenant.lacks(&[query], cut)).or_default().push(index);
+        }
+        let (mut answers, mut is_pending) = (vec![Changes::default(); queries.len()], false);
+        for group in groups.into_values() {
+            match self.history.recomputed.answers(id, &group.iter().map(|&index| queries[index]).collect(), cut) {
+                Poll::Pending => is_pending = true,
+                Poll::Ready(None) => return Poll::Ready(Err(group[0])),
+                Poll::Ready(Some(found)) => {
+                    group.into_iter().zip(found).for_each(|(index, rows)| answers[index] = rows)
+                }
+            }
+        }
+        if is_pending { Poll::Pending } else { Poll::Ready(Ok(answers)) }
     }
 
     /// Whether the last round is over.
@@ -280,13 +286,6 @@ impl Tenants {
     /// Whether a tenant has yet to reach a cut and waits for no thread, or else is in a long rebuild.
     pub(crate) fn is_working_towards(&self, id: TenantId, cut: Cut) -> bool {
         self.get(id).is_some_and(|tenant| tenant.cut < cut) && !self.pool.is_queued(id) || self.pool.is_rebuilding(id)
-    }
-
-    /// Drops some queries' diffs up to these cuts, ahead of the floor. The registry has sealed those.
-    pub(crate) fn trim(&mut self, id: TenantId, cuts: &[(QueryId, Cut)]) {
-        if let Some(tenant) = self.tenants.get_mut(&id) {
-            cuts.iter().for_each(|&(query, cut)| tenant.trim(query, cut, &mut self.history));
-        }
     }
 
     /// Goes on with the round, or begins the next. Returns by when to look for finished tasks.
@@ -394,6 +393,7 @@ impl Tenants {
         }
         self.reconcile_fork(id, earlier_events);
         if let Some(owner) = self.tenants.get_mut(&id.parent()) {
+            self.upkeep.note_gaps(owner);
             owner.history_bound = owner.history_bound.saturating_add(self.history.diffs.size().saturating_sub(size));
         }
         if self.history.diffs.resident() > before + SPILL_BYTES && self.history.should_spill() {

@@ -1,4 +1,4 @@
-//! What is done for the tenants once a second, and when the floor rises: statistics, quotas of history, and gap answers.
+//! What is done for the tenants once a second, and when the floor rises: statistics, quotas of history, and waits.
 //!
 //! A tenant changes only if it is scheduled. So the totals, and the sets of those that need attention, are kept up at its steps,
 //! and a second costs nothing for an idle tenant. Its `cut` is then out of date, until [`Tenant::catch_up`].
@@ -13,7 +13,7 @@ use cutwater_protocol::{Cut, QueryId};
 use cutwater_runtime::Io;
 
 use super::{Tenants, find};
-use crate::{earliest, events::TenantEvent, tenant::Tenant, tenant_id::TenantId};
+use crate::{events::Pin, tenant::Tenant, tenant_id::TenantId};
 
 /// The counters that are sums over the tenants.
 const SUMS: [&str; 5] = ["queries", "suspended_queries", "view_rows", "derived_rows", "undefined_expressions_total"];
@@ -24,7 +24,7 @@ pub(super) struct Upkeep {
     totals: Counts,
     /// The tenants whose history may be beyond their quota.
     long_histories: BTreeSet<TenantId>,
-    /// Those that have had gaps or gap answers at their last review, or since.
+    /// Those that have had gaps or archived waits at their last review, or since.
     with_gaps: BTreeSet<TenantId>,
 }
 
@@ -44,6 +44,11 @@ impl Upkeep {
         if tenant.history_bound as u64 > tenant.quotas.history {
             self.long_histories.insert(tenant.id);
         }
+        self.note_gaps(tenant);
+    }
+
+    /// The same for its gaps alone. The floor must not hear of a tenant's cut before its waits up to there are known.
+    pub(super) fn note_gaps(&mut self, tenant: &Tenant) {
         if tenant.has_gaps() {
             self.with_gaps.insert(tenant.id);
         }
@@ -75,22 +80,25 @@ impl Tenants {
         self.history.review_reserve(|| self.backlog.slowest().0);
     }
 
-    /// Has gap answers saved and dropped. Returns the cut at which the floor must wait for one, if any.
-    pub(crate) fn review_gap_answers(&mut self) -> io::Result<Option<Cut>> {
-        let mut first = None;
+    /// Has the waits that are over dropped, and returns the pins of those that are due.
+    pub(crate) fn review_waits(&mut self) -> Vec<Pin> {
+        let mut due = Vec::new();
         for id in std::mem::take(&mut self.upkeep.with_gaps) {
             let tenant = &mut self.tenants[&id];
             tenant.catch_up(&self.backlog);
-            self.upkeep.with_gaps.extend(tenant.has_gaps().then_some(id));
-            first = earliest(first, tenant.review_gap_answers(self.backlog.registry, &self.history, &mut self.events)?);
+            self.upkeep.note_gaps(tenant);
+            due.extend(tenant.review_waits((self.history.floor, self.backlog.sealed), &mut self.events));
         }
-        Ok(first)
+        due
     }
 
-    /// The first cut whose gap answers wait for room, unless any others are being saved.
-    pub(crate) fn hold_for_room(&self) -> Option<Cut> {
-        let all = || self.upkeep.with_gaps.iter().map(|id| &self.tenants[id].gap_answers);
-        all().filter_map(|it| it.first_without_room()).min().filter(|_| all().all(|it| it.due.is_empty()))
+    /// The first wait whose answers are to be tried again once the floor has come there.
+    pub(crate) fn first_wait_without_room(&self) -> Cut {
+        self.upkeep
+            .with_gaps
+            .iter()
+            .filter_map(|id| self.tenants[id].pins.first_without_room())
+            .fold(Cut(u64::MAX), Cut::min)
     }
 
     /// Lets the spools age, and holds each tenant's history to its quota. This is due once a second.
@@ -109,8 +117,7 @@ impl Tenants {
             tenant.history_bound = tenant.queries.keys().map(|&query| self.history.diffs.size_of(query)).sum();
             if tenant.history_bound as u64 > tenant.quotas.history {
                 self.upkeep.long_histories.insert(id);
-                let cuts = tenant.excess_history(&self.history);
-                self.events.extend((!cuts.is_empty()).then_some(TenantEvent::Trim(id, cuts)));
+                tenant.trim(&mut self.history, &mut self.events);
             }
         }
         self.history.maintain(io)

@@ -1,8 +1,8 @@
 //! One watch at its evaluator: whether it can be served, and its next piece.
 //!
 //! A watch keeps only its position in the history, like a Kafka consumer's offset. So a live subscriber, one that
-//! resumes and one that is slow are served by the same code, from the same bytes. Only a snapshot or a merged diff is
-//! computed on request. The history keeps what an open watch has yet to send, below the floor too, within the tenant's quota.
+//! resumes and one that is slow are served by the same code, from the same bytes. Only a snapshot or another
+//! [change] is computed on request. The history keeps what an open watch has yet to send, below the floor too, within the tenant's quota.
 //!
 //! Pieces are split from those bytes without regard to rows, so a long row costs a watch no more than as many short
 //! ones.
@@ -10,7 +10,7 @@
 //! No event is of a cut at which one of its queries is in a gap. The first cut after a gap brings one merged diff, even
 //! an empty one.
 
-mod merged;
+mod change;
 mod partial;
 mod span;
 
@@ -24,7 +24,7 @@ use cutwater_protocol::{
 use cutwater_rows::{Changes, Expander, Sign, packed};
 use cutwater_runtime::Instant;
 
-use self::partial::PartialState;
+use self::{change::Wanted, partial::PartialState};
 use super::next_diffs::{NextDiff, NextDiffs};
 use crate::{
     events::{ReadRequest, Requester, SavedAnswer, SignedRows, WatchKey},
@@ -66,6 +66,8 @@ pub(crate) struct Watch {
     /// With whether it has been cut short for the failure of a query.
     span: Option<Box<(Span, bool)>>,
     partial: Option<Box<PartialState>>,
+    /// What it reads, unless that is the latest answers as a task has them.
+    wanted: Option<Box<Wanted>>,
 }
 
 enum State {
@@ -129,7 +131,7 @@ pub(crate) enum Next {
     Nothing,
     /// Nothing, until its tenant has reached this cut.
     AwaitCut(Cut),
-    /// A merged diff at this cut, once it has been read.
+    /// A change up to this cut, once it has been read.
     Read(Cut, ReadRequest),
     /// That the diff of this cut is held, for so many rows.
     Held(Cut, u64),
@@ -185,6 +187,7 @@ impl Watch {
             expander: (!subscription.takes_chunks).then(Expander::default),
             span: subscription.span.as_ref().map(|_| Box::new((span, is_cut_short))),
             partial: None,
+            wanted: None,
         });
         let kept = &subscription.queries[..queries.len() - span.added];
         if let Err(admission) = watch.make_partial(subscription, kept, tenants) {
@@ -213,8 +216,9 @@ impl Watch {
         let cursor = match subscription.start {
             Start::After(cursor) => cursor,
             Start::Snapshot if !may_read => return Ok(Admission::Defer),
-            Start::Snapshot if span.until.is_some() => {
-                return Ok(Admission::Accept(watch, Some((first, ReadRequest::AsOf(ids, Vec::new())))));
+            Start::Snapshot | Start::Answer | Start::StaleAnswer if span.until.is_some() || watch.partial.is_some() => {
+                watch.want(PieceKind::Snapshot, Wanted { first, is_latest: span.until.is_none(), ..Wanted::default() });
+                return Ok(Admission::Accept(watch, None));
             }
             Start::Snapshot | Start::Answer | Start::StaleAnswer => {
                 return Ok(Admission::Accept(watch, Some((first, ReadRequest::Latest(ids)))));
@@ -246,8 +250,8 @@ impl Watch {
         if !may_read {
             return Ok(Admission::Defer);
         }
-        Ok(match watch.plan_merged(subscription, span, first, tenants) {
-            Poll::Ready(Ok(read)) => Admission::Accept(watch, Some(read)),
+        Ok(match watch.plan_first_change(subscription, span, first, tenants) {
+            Poll::Ready(Ok(())) => Admission::Accept(watch, None),
             Poll::Ready(Err(end_reason)) => Admission::Reject(end_reason),
             Poll::Pending => Admission::Defer,
         })
@@ -255,11 +259,6 @@ impl Watch {
 
     /// Requests a read, in place of any earlier one.
     pub(crate) fn request_read(&mut self, key: WatchKey, cut: Cut, request: ReadRequest, tenants: &mut Tenants) {
-        if let Some(partial) = &mut self.partial
-            && !matches!(request, ReadRequest::Progress(_) | ReadRequest::Combined(..))
-        {
-            return partial.wanted = Some((cut, request));
-        }
         if let Some(earlier) = self.read_cut.replace(cut) {
             tenants.cancel_read(self.tenant, earlier, Requester::Watch(key));
         }
@@ -271,7 +270,8 @@ impl Watch {
     pub(crate) fn receive(&mut self, cut: Cut, parts: Vec<SignedRows>) {
         let State::Reading(kind) = self.state else { panic!("rows for a watch that requested none") };
         let kind = if kind == PieceKind::Diff && cut > self.cut.next() { PieceKind::Merged } else { kind };
-        let Some(kind) = self.settle(kind, &parts) else {
+        let is_void = self.wanted.take().is_some_and(|wanted| wanted.may_be_void) && parts.is_empty();
+        let Some(kind) = self.settle(kind, is_void) else {
             (self.state, self.cut) = (State::Following, cut);
             return self.pass_read();
         };
@@ -344,7 +344,11 @@ impl Watch {
     /// How many of its queries it has to look at to find its next event.
     pub(super) fn effort(&self) -> usize {
         let looks = matches!(self.state, State::Following | State::SendingDiff(_));
-        if looks && (self.is_stale || self.has_gaps) { self.queries.len() } else { 1 }
+        if looks && (self.is_stale || self.has_gaps) || self.wanted.is_some() && self.read_cut.is_none() {
+            self.queries.len()
+        } else {
+            1
+        }
     }
 
     /// Why it cannot go on, if one of its queries has ended.
@@ -368,10 +372,8 @@ impl Watch {
 
     /// The next thing to send, as far as its credit allows.
     pub(crate) fn next(&mut self, tenants: &mut Tenants) -> io::Result<Next> {
-        if self.partial.is_some()
-            && let Some(next) = self.next_of_partial(tenants)?
-        {
-            return Ok(next);
+        if let Some(untold) = self.take_untold() {
+            return Ok(Next::Behind(untold));
         }
         if self.span.is_some()
             && let Some(next) = self.next_of_span(tenants)?
@@ -382,8 +384,7 @@ impl Watch {
         let piece = match self.state {
             State::Following if matches!(self.start, Start::Answer | Start::StaleAnswer) => return Ok(Next::Over),
             State::Reading(_) | State::Checking(_) if self.read_cut.is_some() => return Ok(Next::Nothing),
-            // The diffs that were to be merged are gone.
-            State::Reading(_) => return Ok(Next::Ended(EndReason::Gone)),
+            State::Reading(_) => return self.read_change(tenants),
             // The fork that had come there has been dropped.
             State::Checking(cut) if tenants.cut_of(self.tenant, &self.queries) < cut => {
                 return Ok(Next::AwaitCut(cut));
@@ -410,10 +411,17 @@ impl Watch {
                     None => return Ok(Next::Ended(EndReason::Gone)),
                 },
                 Some(NextEvent::Merged(cut)) => {
-                    self.state = State::Reading(PieceKind::Merged);
-                    return Ok(Next::Read(cut, ReadRequest::Sum(self.queries.clone(), self.cut)));
+                    self.want(PieceKind::Merged, Wanted { first: cut, kept: self.queries.len(), ..Wanted::default() });
+                    return self.read_change(tenants);
                 }
-                Some(NextEvent::Partial(_)) => unreachable!("a partial watch has read that"),
+                Some(NextEvent::Partial(cut)) => {
+                    self.cut = cut.previous();
+                    self.want(
+                        PieceKind::Diff,
+                        Wanted { first: cut, kept: self.queries.len(), may_be_void: true, ..Wanted::default() },
+                    );
+                    return self.read_change(tenants);
+                }
                 None => {
                     let reached = tenants.foremost(self.tenant, &self.queries).cut;
                     let ahead = self.next_diffs.cut().filter(|&cut| cut > reached && self.read_cut != Some(cut));

@@ -72,8 +72,7 @@ impl Tenant {
         for tenant in self.suspensions.marks_at(query, cut).tenants() {
             names.push_values(Sign::Delete, [(**tenant).into()]);
         }
-        let behind =
-            |queries: &[QueryId]| Past { tenant: self, foremost: self, queries, added: 0, floor }.behind_at(cut).0;
+        let behind = |queries: &[QueryId]| Past::of(self, queries, floor).behind_at(cut).0;
         let (mut seen, mut others) = (Vec::new(), BTreeSet::new());
         for (&id, gaps) in self.suspensions.gaps.iter().take_while(|_| self.is_operator()) {
             if !gaps.tenants.is_empty() && !seen.contains(&gaps) && self.queries[&id].acked_cuts().contains(&cut) {
@@ -104,7 +103,7 @@ impl Tenant {
                     }
                     Some(saved) => saved.is_partial() || !saved.others.is_empty(),
                     None => {
-                        query.saved_as(cut).is_some_and(Saved::is_partial)
+                        query.saved_at(cut).is_some_and(Saved::is_partial)
                             || !self.suspensions.marks_at(id, cut).tenants().is_empty()
                     }
                 };
@@ -119,19 +118,23 @@ impl Tenant {
         if !self.is_operator() {
             return Some(Bytes::new());
         }
-        let positions = self.gap_answers.positions.get(&cut)?.clone();
+        let positions = self.pins.positions.get(&cut)?.clone()?;
         let lacks = self.suspensions.marks_at(query, cut).tenants().clone();
         Some(cutwater_runtime::encode(&GapNote { lacks, positions }).into())
     }
 
     /// A cut whose positions some note waits for.
     pub(crate) fn wants_positions(&self) -> Option<Cut> {
-        let mut cuts = self.gap_answers.due.keys().map(|&(cut, _)| cut);
-        cuts.find(|cut| !self.gap_answers.positions.contains_key(cut))
+        self.pins.positions.iter().find_map(|(&cut, read)| read.is_none().then_some(cut))
     }
 }
 
-impl Past<'_> {
+impl<'a> Past<'a> {
+    /// As a tenant itself knows it, whatever its fork does.
+    pub(super) fn of(tenant: &'a Tenant, queries: &'a [QueryId], floor: Cut) -> Self {
+        Past { tenant, foremost: tenant, queries, added: 0, floor }
+    }
+
     /// The gaps of a partial watch: it has no event within those for all, and a tenant is behind within its own.
     pub(crate) fn gaps(self) -> StreamGaps {
         let mut distinct =
@@ -200,7 +203,7 @@ impl Past<'_> {
                 continue;
             } else {
                 let unfetched = Lack::Unfetched(SavedAnswer { tenant: self.tenant.id, query: id, cut });
-                query.saved_as(cut).ok_or(Lack::Gone)?.lacks.clone().ok_or(unfetched)?
+                query.saved_at(cut).ok_or(Lack::Gone)?.lacks.clone().ok_or(unfetched)?
             });
         }
         let known = self.behind_at(cut);
@@ -231,7 +234,7 @@ impl Past<'_> {
         }
         let before = since.previous();
         let lacks =
-            |id: &QueryId| self.tenant.queries[id].since > before && self.tenant.queries[id].saved_as(before).is_none();
+            |id: &QueryId| self.tenant.queries[id].since > before && self.tenant.queries[id].saved_at(before).is_none();
         let youngest = self.queries.iter().enumerate().filter(|&(_, id)| lacks(id)).max_by_key(|&(_, id)| id)?;
         let why = "has no answer from before a tenant began to wait: it is younger, or that answer could not be saved";
         Some((youngest.0, why.to_owned()))
@@ -248,7 +251,7 @@ impl Past<'_> {
         if self.has_answer(id, cut) {
             self.foremost.suspensions.gaps.get(&id).is_none_or(|gaps| !gaps.lack(tenant, cut))
         } else {
-            let lacks = self.tenant.queries[&id].saved_as(cut).and_then(|saved| saved.lacks.as_ref());
+            let lacks = self.tenant.queries[&id].saved_at(cut).and_then(|saved| saved.lacks.as_ref());
             lacks.is_some_and(|lacks| !lacks.contains(tenant))
         }
     }
@@ -275,6 +278,6 @@ impl Past<'_> {
     fn positions(self, cut: Cut) -> Option<SourcePositions> {
         let noted =
             || self.queries.iter().find_map(|id| self.tenant.queries[id].gap_answers.get(&cut)?.positions.as_ref());
-        self.tenant.gap_answers.positions.get(&cut).or_else(noted).cloned()
+        self.tenant.pins.positions.get(&cut).and_then(Option::as_ref).or_else(noted).cloned()
     }
 }

@@ -1,7 +1,7 @@
-//! The rows of a partial watch's event, as a signed sum of answers and diffs, each of which counts only for some tenants.
+//! The change of an answer between two cuts, as a signed sum of answers and diffs, each of which counts only for some tenants.
 //!
 //! For each tenant, an event is the answer at that tenant's new cut less the answer at its old one. So the tenants fall into
-//! classes by those two cuts, and each class has a few [`Term`]s.
+//! classes by those two cuts, and each class has a few [`Term`]s. Only a partial watch has more than one class.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -57,48 +57,74 @@ enum Class {
 
 impl Class {
     fn has(&self, row: Row<'_>) -> bool {
-        let is_of = |column: usize, tenants: &Tenants| match row.values().nth(column) {
-            Some(Value::Symbol(name)) => tenants.contains(str::from_utf8(name).expect("a symbol is text")),
+        let (Class::Only(column, _) | Class::Except(column, _)) = self else { return true };
+        match row.values().nth(*column) {
+            Some(Value::Symbol(name)) => self.includes(str::from_utf8(name).expect("a symbol is text")),
             _ => panic!("a row of an answer names no tenant"),
-        };
+        }
+    }
+
+    fn includes(&self, tenant: &str) -> bool {
         match self {
             Class::All => true,
-            Class::Only(column, tenants) => is_of(*column, tenants),
-            Class::Except(column, tenants) => !is_of(*column, tenants),
+            Class::Only(_, tenants) => tenants.contains(tenant),
+            Class::Except(_, tenants) => !tenants.contains(tenant),
         }
     }
 }
 
 impl Past<'_> {
-    /// What takes a client from one version of a query's answer, or else from no rows, to another.
+    /// A query's archived answer at a cut before its history, if that lacks no tenant which `counts`; `None` if it is to be recomputed.
+    pub(crate) fn archived(
+        self,
+        id: QueryId,
+        cut: Cut,
+        counts: impl Fn(&str) -> bool,
+    ) -> Result<Option<Changes>, Lack> {
+        let Some(saved) = self.tenant.queries[&id].saved_at(cut) else {
+            return if self.has_answer(id, cut) { Ok(None) } else { Err(Lack::Gone) };
+        };
+        let unfetched = Lack::Unfetched(SavedAnswer { tenant: self.tenant.id, query: id, cut: saved.cut });
+        let (rows, lacks) = saved.rows.as_ref().zip(saved.lacks.as_ref()).ok_or(unfetched)?;
+        if lacks.iter().any(|tenant| counts(tenant)) { Err(Lack::Gone) } else { Ok(Some(rows.clone())) }
+    }
+
+    /// What takes a client from one version of a query's answer, or else from no rows, to another. The answer at the `earlier` version's
+    /// own cut may be known.
     pub(crate) fn combination(
         self,
         id: QueryId,
         (from, to): (Option<Version>, Version),
+        earlier: Option<&Changes>,
         history: &History,
     ) -> Result<Combination, Lack> {
         let (query, mut terms) = (&self.tenant.queries[&id], Vec::new());
-        let answer = |cut| match query.saved_as(cut).filter(|_| cut < query.since) {
-            Some(saved) => (saved.rows.clone().map(Rows::Saved)).ok_or(Lack::Unfetched(SavedAnswer {
-                tenant: self.tenant.id,
-                query: id,
-                cut,
-            })),
-            None => self.has_answer(id, cut).then_some(Rows::Answer(cut)).ok_or(Lack::Gone),
-        };
         // Only with its rows does an acknowledged answer say whom it lacks.
-        from.filter(|&(cut, _)| cut < query.since).map(|(cut, _)| answer(cut)).transpose()?;
+        for (cut, _) in from.filter(|_| earlier.is_none()).into_iter().chain([to]).filter(|&(cut, _)| cut < query.since)
+        {
+            self.archived(id, cut, |_| false)?;
+        }
         for ((old, new), class) in self.classes(id, from, to)? {
             let class = Arc::new(class);
             let mut add = |rows, is_negative| terms.push(Term { rows, is_negative, class: class.clone() });
-            match old {
-                Some(old) if old == new => {}
-                Some(old) if old >= query.since => add(Rows::Diffs(history.diffs.reader(id, old.next(), new)), false),
-                Some(old) => {
-                    add(answer(old)?, true);
-                    add(answer(new)?, false);
+            let diffs = |after: Cut, through| Rows::Diffs(history.diffs.reader(id, after.next(), through));
+            if let Some(old) = old.filter(|&old| old >= query.since || old == new) {
+                add(diffs(old, new), false);
+                continue;
+            }
+            for (cut, is_negative) in old.map(|old| (old, true)).into_iter().chain([(new, false)]) {
+                if let Some(rows) = earlier.filter(|_| from.is_some_and(|(own, _)| own == cut)) {
+                    add(Rows::Saved(rows.clone()), is_negative);
+                } else if cut < query.since {
+                    let archived = self.archived(id, cut, |tenant| class.includes(tenant))?;
+                    add(archived.map_or(Rows::Answer(cut), Rows::Saved), is_negative);
+                } else if let Some(last) = query.failure.as_ref().and(query.last_answered).filter(|&last| cut < last) {
+                    // The floor may have passed the cut, and not the failure.
+                    add(Rows::Answer(last), is_negative);
+                    add(diffs(cut, last), !is_negative);
+                } else {
+                    add(Rows::Answer(cut), is_negative);
                 }
-                None => add(answer(new)?, false),
             }
         }
         Ok(Combination { query: id, terms })
@@ -154,27 +180,6 @@ impl Tenant {
 }
 
 impl Combination {
-    /// An answer that is known already.
-    pub(crate) fn of(query: QueryId, rows: Changes) -> Combination {
-        Combination {
-            query,
-            terms: vec![Term { rows: Rows::Saved(rows), is_negative: false, class: Arc::new(Class::All) }],
-        }
-    }
-
-    /// The same, for a client that has these rows already.
-    pub(crate) fn less(mut self, rows: Changes) -> Combination {
-        self.terms.push(Term { rows: Rows::Saved(rows), is_negative: true, class: Arc::new(Class::All) });
-        self
-    }
-
-    /// Has it do without a task, given the answer that its query had at the last cut before it failed.
-    pub(crate) fn rebase_on(&mut self, (last, answer): (Cut, &Changes), history: &History) {
-        self.rebase(last, history);
-        let present = self.terms.iter_mut().filter(|term| matches!(term.rows, Rows::Present));
-        present.for_each(|term| term.rows = Rows::Saved(answer.clone()));
-    }
-
     /// The cuts at which it needs the query's whole answer, which a task or a recomputation has to give.
     pub(crate) fn answers(&self) -> impl Iterator<Item = Cut> {
         self.terms.iter().filter_map(|term| if let Rows::Answer(cut) = term.rows { Some(cut) } else { None })

@@ -23,8 +23,9 @@ use super::{
 use crate::{
     backlog::{Backlog, Upstream},
     earliest,
-    events::{ReadRequest, ReadResult, Requester, TenantEvent},
-    history::{DiffReader, History},
+    events::{ReadRequest, Requester, TenantEvent},
+    history::History,
+    registry_client::Refusal,
 };
 
 /// A task takes the cuts of each view until they reach this size.
@@ -123,7 +124,7 @@ impl Tenant {
         self.take_reads(false, history, &mut input, &mut output, events);
         input.texts = self.uncompiled.iter().map(|(&(_, query), text)| (query, text.clone())).collect();
         (input.plan_bytes, input.plan_quota) = (self.plan_bytes, self.quotas.memory as usize);
-        let has_other_work = input.reads.len() + input.sums.len() + input.texts.len() > 0;
+        let has_other_work = input.reads.len() + input.texts.len() > 0;
         let wants_commit = has_other_work || !self.removed.is_empty() || pending.is_some_and(|it| it <= limit);
         let commits = wants_commit && self.staged_ahead <= Some(limit);
         if commits {
@@ -131,7 +132,7 @@ impl Tenant {
             let floor = history.floor.max(backlog.sealed.min(backlog.released));
             // A fork makes every diff, as it cannot let cursors expire.
             let floor = if self.id.is_fork() { Cut(0) } else { floor.min(limit) };
-            self.choose_cuts(pending, limit, floor, backlog, &mut input);
+            self.choose_cuts(pending, limit, (floor, history.floor), backlog, &mut input);
             self.close_unread_views(backlog, &mut input, events);
             self.take_cuts(backlog, &mut input);
         }
@@ -175,11 +176,19 @@ impl Tenant {
     }
 
     /// Decides how far a task goes, and whether it does so in one commit.
-    fn choose_cuts(&mut self, pending: Option<Cut>, limit: Cut, floor: Cut, backlog: &Backlog, input: &mut TaskInput) {
+    /// It may skip to `floor`, and the cluster's is `published`.
+    fn choose_cuts(
+        &mut self,
+        pending: Option<Cut>,
+        limit: Cut,
+        (floor, published): (Cut, Cut),
+        backlog: &Backlog,
+        input: &mut TaskInput,
+    ) {
         let pending = pending.map(|pending| pending.max(self.cut.next()));
         let is_below = |floor| pending.is_some_and(|pending| pending < floor);
         let (excused, saved) =
-            (self.skip.excuse(pending, floor), if is_below(floor) { self.skip_limit(floor) } else { floor });
+            (self.skip.excuse(pending, floor), if is_below(floor) { self.skip_limit(floor, published) } else { floor });
         // The floor may be waiting for an answer that is to be saved.
         let skips = is_below(saved) && (is_below(excused) || saved < floor);
         input.through = if skips { saved } else { self.batch_end(backlog, limit) };
@@ -287,51 +296,24 @@ impl Tenant {
                     continue;
                 }
             }
-            let has_diffs =
-                |ids: &[QueryId], after| ids.iter().all(|id| self.queries.get(id).is_some_and(|it| it.since <= after));
-            let (ids, not_before, less) = match &request {
-                ReadRequest::Latest(ids) => (ids, self.cut, &[][..]),
-                ReadRequest::AsOf(ids, less) => (ids, requested, &less[..]),
-                ReadRequest::Change(ids, after, kept, _) if has_diffs(&ids[..*kept], *after) => {
-                    (ids, requested, &[][..])
-                }
-                ReadRequest::Sum(ids, after) if has_diffs(ids, *after) => {
-                    let diffs = Vec::from_iter(ids.iter().map(|&id| history.diffs.reader(id, after.next(), requested)));
-                    input.read_bytes += diffs.iter().map(DiffReader::size).sum::<usize>();
-                    input.sums.push((requester, requested, diffs));
-                    continue;
-                }
-                ReadRequest::Progress(_)
-                | ReadRequest::Sum(..)
-                | ReadRequest::Change(..)
-                | ReadRequest::Combined(..) => {
+            let (ids, not_before) = match &request {
+                ReadRequest::Latest(ids) => (ids, self.cut),
+                ReadRequest::AsOf(ids) => (ids, requested),
+                ReadRequest::Progress(_) | ReadRequest::Combined(..) => {
                     if let Requester::Watch(key) = requester {
                         events.push(TenantEvent::CutReached(key));
                     }
                     continue;
                 }
             };
-            let (kept, failed) =
-                if let ReadRequest::Change(.., kept, failed) = &request { (*kept, &failed[..]) } else { (0, &[][..]) };
-            output.answers.extend(failed.iter().cloned());
-            let find = |(index, id): (_, &QueryId)| match index < kept || failed.iter().any(|(failed, _)| failed == id)
-            {
-                true => self.queries.get(id).map(Box::as_ref),
-                false => self.live(*id),
-            };
-            let Some(queries) = ids.iter().enumerate().map(find).collect::<Option<Vec<_>>>() else { continue };
+            let Some(queries) = ids.iter().map(|&id| self.live(id)).collect::<Option<Vec<_>>>() else { continue };
             let first = queries.iter().map(|query| query.since).fold(requested, Cut::max);
             let (gaps, cut) = (self.suspensions.gaps_of(ids), first.max(not_before));
             let cut = match (&request, requester) {
                 (ReadRequest::Latest(_), _) => Some(gaps.last_outside(cut)).filter(|&cut| cut >= first),
-                // Only an evaluator that has missed a gap can have served such a cursor. It expires as if trimmed.
-                (_, Requester::Save(id, _)) if self.suspensions.marks_at(id, requested) == Marks::All => {
-                    self.queries.entry(id).and_modify(|query| query.trimmed = query.trimmed.max(requested.next()));
-                    events.push(TenantEvent::ReadCompleted(ReadResult {
-                        requester,
-                        cut: cut.next(),
-                        parts: Vec::new(),
-                    }));
+                // Only an evaluator that has missed a gap can have served such a cursor.
+                (_, Requester::Save(pin)) if self.suspensions.marks_at(pin.query, requested) == Marks::All => {
+                    self.give_up(pin, Refusal::Final);
                     continue;
                 }
                 (_, Requester::Save(..)) => Some(cut),
@@ -345,24 +327,17 @@ impl Tenant {
                 continue;
             };
             let mut read = AsOfRead { queries: Vec::with_capacity(ids.len()), ..AsOfRead::new(requester, cut) };
-            if let ReadRequest::Change(_, after, ..) = request {
-                read.sums.extend(ids[..kept].iter().map(|&id| history.diffs.reader(id, after.next(), cut)));
-                input.read_bytes += read.sums.iter().map(DiffReader::size).sum::<usize>();
-            }
-            for (index, (&id, query)) in ids.iter().zip(queries).enumerate().skip(read.sums.len()) {
-                let present = query.last_answered.map_or(self.cut, |last| last.min(self.cut));
-                let since = history.diffs.reader(id, cut.min(present).next(), present);
-                let earlier = less.get(index).cloned().unwrap_or_default();
+            for (&id, query) in ids.iter().zip(queries) {
+                let since = history.diffs.reader(id, cut.next(), self.cut);
                 if let Some(answer) = self.known_answer(id) {
                     output.answers.insert(id, answer);
                 }
                 // The present answer is built once, however many read it.
-                let is_present = since.size() + earlier.size() == 0;
-                let is_made = is_present && (output.answers.contains_key(&id) || !counted.insert(id));
+                let is_made = since.size() == 0 && (output.answers.contains_key(&id) || !counted.insert(id));
                 if !is_made {
-                    input.read_bytes += query.answer_bytes + since.size() + earlier.size();
+                    input.read_bytes += query.answer_bytes + since.size();
                 }
-                read.queries.push((id, since, earlier));
+                read.queries.push((id, since));
             }
             input.reads.push(read);
         }

@@ -16,7 +16,7 @@ impl Tenant {
             }
             // What it has lost beyond the cut is made again.
             let (since, trimmed) = (query.since.min(cut), query.trimmed.min(cut));
-            kept.queries.push(KeptQuery { id, first_cut: query.first_cut, since, trimmed, sealed: query.sealed });
+            kept.queries.push(KeptQuery { id, first_cut: query.first_cut, since, trimmed });
             if query.since <= cut {
                 self.suspensions.keep(id, cut, kept)?;
             }
@@ -28,13 +28,7 @@ impl Tenant {
     pub(crate) fn restore(&mut self, id: QueryId, history: &mut History) {
         let kept = &mut history.kept;
         let Some((query, found)) = self.queries.get_mut(&id).zip(kept.query(id)) else { return };
-        KeptQuery {
-            id: _,
-            first_cut: query.first_cut,
-            since: query.since,
-            trimmed: query.trimmed,
-            sealed: query.sealed,
-        } = found;
+        KeptQuery { id: _, first_cut: query.first_cut, since: query.since, trimmed: query.trimmed } = found;
         self.suspensions.restore(id, kept);
         if let Some((last, reason)) = kept.failures.remove(&id) {
             self.end_after(id, last, Some(&reason), history);

@@ -14,6 +14,7 @@ mod frontier;
 mod kept;
 mod mode;
 mod past;
+mod pins;
 mod publish;
 mod query;
 mod retention;
@@ -36,7 +37,7 @@ use cutwater_topology::{QuotaTable, Quotas, RevisionId, Shard, ViewId};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
-use self::{compiled::CompiledQuery, frontier::Skip, retention::GapAnswers, state::State, suspension::Suspensions};
+use self::{compiled::CompiledQuery, frontier::Skip, retention::Trim, state::State, suspension::Suspensions};
 use crate::{
     backlog::{Backlog, Partition, QueueKey, Upstream},
     events::{ReadRequest, Requester},
@@ -52,6 +53,7 @@ pub(crate) use self::{
     fork::Fork,
     frontier::Step,
     past::sorted,
+    pins::Pins,
     query::Query,
     suspension::marks_for,
     task::Task,
@@ -88,7 +90,9 @@ pub(crate) struct Tenant {
     pending_reads: Reads,
     saves: Reads,
     pub(crate) suspensions: Suspensions,
-    pub(crate) gap_answers: GapAnswers,
+    pub(crate) pins: Pins,
+    /// What its quota of history is to take once some pins are archived.
+    trim: Option<Box<Trim>>,
     /// The first and the last cut, yet to be applied, at which a public view may have changed something that it reads.
     public_cuts: Option<(Cut, Cut)>,
     /// Its entries among the payers of public views.
@@ -165,7 +169,8 @@ impl Tenant {
             pending_reads: BTreeMap::new(),
             saves: BTreeMap::new(),
             suspensions: Suspensions::default(),
-            gap_answers: GapAnswers::default(),
+            pins: Pins::default(),
+            trim: None,
             public_cuts: None,
             affordable_sizes: Vec::new(),
             is_scheduled: false,
@@ -195,7 +200,7 @@ impl Tenant {
         (self.quotas, self.quotas_of) = (quotas, Some(revisions.at(self.cut.next()).id));
     }
 
-    fn is_operator(&self) -> bool {
+    pub(crate) fn is_operator(&self) -> bool {
         *self.name == *Shard::OPERATOR
     }
 

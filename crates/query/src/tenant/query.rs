@@ -26,8 +26,6 @@ pub(crate) struct Query {
     pub(crate) since: Cut,
     /// The last cut whose diff was dropped for the quota of history, ahead of the floor.
     pub(crate) trimmed: Cut,
-    /// No answer that is acknowledged below this cut keeps the diffs from being dropped.
-    pub(crate) sealed: Cut,
     pub(crate) failure: Option<String>,
     /// If it has failed, or is about to, the cut up to which its diffs stay in the history, for the readers of named subscriptions.
     pub(crate) last_answered: Option<Cut>,
@@ -35,7 +33,7 @@ pub(crate) struct Query {
     pub(crate) is_deleted: bool,
     /// Its own cursor and those of named subscriptions, in no order.
     pub(super) acked: Vec<Acked>,
-    /// The registry's gap answers, by their cuts.
+    /// Its archived answers at waits, by their cuts.
     pub(super) gap_answers: BTreeMap<Cut, Saved>,
     /// Its rules, from which it starts again after a gap, and its past answers are recomputed.
     pub(super) text: Option<QueryText>,
@@ -48,16 +46,16 @@ pub(crate) struct Query {
 /// An acknowledged cursor.
 pub(super) struct Acked {
     cut: Cut,
-    /// Whether the floor may pass it before the answer there has been saved.
-    is_postponed: bool,
-    /// That answer, once the registry has it.
+    /// Whether this copy has no answer to save there.
+    is_given_up: bool,
+    /// The answer there, once the registry has it.
     saved: Option<Box<Saved>>,
 }
 
 impl Acked {
     /// Its query has failed.
     pub(super) fn forget_answer(&mut self) {
-        (self.is_postponed, self.saved) = (false, None);
+        self.saved = None;
     }
 }
 
@@ -106,7 +104,8 @@ impl Query {
 
     /// The acknowledged cuts whose answers have not been saved.
     pub(crate) fn unsaved(&self) -> impl Iterator<Item = Cut> {
-        self.acked.iter().filter(|acked| acked.saved.is_none() && self.failure.is_none()).map(|acked| acked.cut)
+        let is_unsaved = |acked: &&Acked| acked.saved.is_none() && !acked.is_given_up && self.failure.is_none();
+        self.acked.iter().filter(is_unsaved).map(|acked| acked.cut)
     }
 
     /// The same, if the history leads back to them, and so has to go on doing so.
@@ -118,42 +117,20 @@ impl Query {
         self.unsaved().any(|acked| acked == cut)
     }
 
-    /// Whether the diffs that lead back to an unsaved answer are lacking without a seal, as in an evaluator that has missed a gap.
-    pub(crate) fn is_unsavable(&self, cut: Cut) -> bool {
-        self.is_unsaved(cut) && (self.sealed..self.trimmed).contains(&cut)
+    /// This copy does not save its answer at an acknowledged cut.
+    pub(super) fn give_up(&mut self, cut: Cut) {
+        self.acked.iter_mut().filter(|acked| acked.cut == cut).for_each(|acked| acked.is_given_up = true);
     }
 
-    /// Whether an unsaved answer was acknowledged after the quota `history` had taken the diffs that lead back to it.
-    pub(crate) fn needs_recomputing(&self, cut: Cut) -> bool {
-        self.is_unsaved(cut) && cut < self.since.min(self.sealed)
+    /// Whether a cut is acknowledged, or the registry has its answer there for a wait.
+    pub(crate) fn is_pinned(&self, cut: Cut) -> bool {
+        self.acked_cuts().any(|acked| acked == cut) || self.saved_at(cut).is_some()
     }
 
-    pub(crate) fn is_postponed(&self, cut: Cut) -> bool {
-        self.acked.iter().any(|acked| acked.cut == cut && acked.is_postponed)
-    }
-
-    /// Whether an answer was postponed before this evaluator's history began, so that only kept rows can give it.
-    pub(crate) fn needs_kept_rows(&self, cut: Cut) -> bool {
-        self.is_unsaved(cut) && self.is_postponed(cut) && cut < self.since
-    }
-
-    /// Whether the registry has its answer at a cut that the history has passed, or is about to show that it has.
-    pub(crate) fn has_saved(&self, cut: Cut) -> bool {
-        let is_lost = self.saved_as(cut).is_some_and(Saved::is_partial)
-            || self.is_unsavable(cut)
-            || self.is_postponed(cut) && self.savable().all(|acked| acked != cut);
-        self.saved_at(cut).is_some() || self.acked.iter().any(|acked| acked.cut == cut) && !is_lost
-    }
-
-    /// Its answer at a cut, if the registry has that with all tenants' rows.
-    pub(crate) fn saved_at(&self, cut: Cut) -> Option<&Saved> {
-        let mut whole = self.all_saved().filter(|saved| !saved.is_partial());
-        whole.find(|saved| (saved.since..=saved.cut).contains(&cut))
-    }
-
-    /// The answer that the registry knows by this cut, whomever it lacks.
-    pub(super) fn saved_as(&self, cut: Cut) -> Option<&Saved> {
-        self.gap_answers.get(&cut).or_else(|| self.acked_answer(cut))
+    /// Its answer at a cut, if the registry has that, whomever it lacks.
+    pub(super) fn saved_at(&self, cut: Cut) -> Option<&Saved> {
+        let own = self.gap_answers.get(&cut).or_else(|| self.acked_answer(cut));
+        own.or_else(|| self.all_saved().find(|saved| (saved.since..=saved.cut).contains(&cut)))
     }
 
     pub(super) fn acked_answer(&self, cut: Cut) -> Option<&Saved> {
@@ -192,13 +169,10 @@ impl Query {
             (Sign::Delete, QueryAttribute::Acked(_, cut)) => self.acked.retain(|acked| acked.cut != cut),
             (Sign::Insert, QueryAttribute::Acked(_, cut)) => {
                 self.acked.reserve_exact(1);
-                self.acked.push(Acked { cut, is_postponed: false, saved: None });
+                self.acked.push(Acked { cut, is_given_up: false, saved: None });
             }
             (Sign::Insert, QueryAttribute::Saved(cut, size)) if self.failure.is_none() => {
                 acked.filter(|it| it.cut == cut).for_each(|it| it.saved = Some(Box::new(Saved::new(cut, cut, size))));
-            }
-            (_, QueryAttribute::Postponed(cut)) => {
-                acked.filter(|it| it.cut == cut).for_each(|it| it.is_postponed = sign == Sign::Insert);
             }
             (Sign::Insert, QueryAttribute::Deleted) => self.is_deleted = true,
             (Sign::Insert, QueryAttribute::GapAnswer { since, cut, size, note, .. }) => {

@@ -160,9 +160,9 @@ impl Suspensions {
 }
 
 impl Tenant {
-    /// Whether any of its queries has a gap, or the registry may have a gap answer.
+    /// Whether any of its queries has a gap, or the registry may have an answer at a wait.
     pub(crate) fn has_gaps(&self) -> bool {
-        !self.suspensions.gaps.is_empty() || self.gap_answers.are_saved
+        !self.suspensions.gaps.is_empty() || self.pins.are_saved
     }
 
     /// What is to be said of a query, if it would wait with any tenant of a program that does not.
@@ -273,18 +273,5 @@ mod tests {
 
         tenant.suspensions.gaps.entry(query).or_default().all.set(Cut(900), false);
         assert_eq!(floors.map(|floor| tenant.end_of_wait(cut, floor)), [Some(Cut(900)); 2]);
-    }
-
-    /// Bug 244. The registry has refused the answer of the query whose gap the other copy has from cut 32.
-    #[test]
-    fn no_gap_answers_are_dropped_early_at_a_cut_that_is_within_another_querys_gap() {
-        let (long, short, cut) = (QueryId(1), QueryId(2), Cut(31));
-        let mut tenant = Tenant::new(TenantId(0), "ada".into(), Default::default(), Default::default());
-        tenant.suspensions.gaps.entry(long).or_default().all.set(Cut(7), true);
-        tenant.suspensions.gaps.entry(short).or_default().all.insert((cut.next(), Some(Cut(34))));
-        assert!(!tenant.is_sure_of_wait_at(cut, |end| end.is_some()));
-
-        tenant.suspensions.gaps.entry(long).or_default().all.set(Cut(40), false);
-        assert!(tenant.is_sure_of_wait_at(cut, |end| end.is_some()));
     }
 }

@@ -95,8 +95,6 @@ pub(crate) struct TaskInput {
     /// The size of those that it has.
     pub(crate) plan_bytes: usize,
     pub(crate) reads: Vec<AsOfRead>,
-    /// The reads of a sum of diffs, each with its cut.
-    pub(crate) sums: Vec<(Requester, Cut, Vec<DiffReader>)>,
     pub(crate) removed: Vec<QueryId>,
     /// The views whose rows are to be forgotten.
     pub(crate) closed: Vec<ViewId>,
@@ -146,18 +144,16 @@ pub(crate) struct QueryStart {
 pub(crate) struct AsOfRead {
     pub(crate) requester: Requester,
     pub(crate) cut: Cut,
-    /// Each query, its diffs since that cut, and an earlier answer to subtract from the result.
-    pub(crate) queries: Vec<(QueryId, DiffReader, Changes)>,
-    /// The diffs to sum up for the queries that come before those.
-    pub(super) sums: Vec<DiffReader>,
-    /// In place of both, for a partial watch.
+    /// Each query, with its diffs since that cut.
+    pub(crate) queries: Vec<(QueryId, DiffReader)>,
+    /// In place of those, for any other change.
     pub(super) combinations: Vec<Combination>,
 }
 
 impl AsOfRead {
     /// One of no query yet.
     pub(super) fn new(requester: Requester, cut: Cut) -> Self {
-        AsOfRead { requester, cut, queries: Vec::new(), sums: Vec::new(), combinations: Vec::new() }
+        AsOfRead { requester, cut, queries: Vec::new(), combinations: Vec::new() }
     }
 }
 
@@ -269,9 +265,6 @@ impl Task {
             }
         }
         self.read_all()?;
-        for (requester, cut, diffs) in std::mem::take(&mut self.input.sums) {
-            self.output.read_results.push(ReadResult { requester, cut, parts: sum(diffs)? });
-        }
         if !self.input.texts.is_empty() {
             return Ok(false);
         }
@@ -314,17 +307,16 @@ impl Task {
         std::mem::take(&mut self.input.reads).into_iter().try_for_each(|read| self.read(read))
     }
 
-    fn read(&mut self, AsOfRead { requester, cut, sums, queries, combinations }: AsOfRead) -> io::Result<()> {
-        let (indexes, mut parts) = (sums.len().., sum(sums)?);
-        for (index, (query, since, earlier)) in indexes.zip(queries) {
+    fn read(&mut self, AsOfRead { requester, cut, queries, combinations }: AsOfRead) -> io::Result<()> {
+        let mut parts = Vec::new();
+        for (index, (query, since)) in queries.into_iter().enumerate() {
             let present = &self.present_answer(query);
-            if since.size() == 0 && earlier.is_empty() {
+            if since.size() == 0 {
                 parts.push(SignedRows { query: index, sign: Sign::Insert, rows: present.clone() });
                 continue;
             }
             let mut net = Tally::default();
             net.add_all(present);
-            net.subtract_all(&earlier);
             since.drain(|diff| net.subtract_all(diff))?;
             parts.extend(signed_rows(index, &net));
         }
@@ -484,17 +476,6 @@ impl TaskInput {
             Mode::Fork(_) => assert!(commits_nothing && changes.is_empty(), "a fork begins at its tenant's cut"),
         }
     }
-}
-
-/// The net effect of each query's diffs.
-fn sum(queries: Vec<DiffReader>) -> io::Result<Vec<SignedRows>> {
-    let mut parts = Vec::new();
-    for (index, diffs) in queries.into_iter().enumerate() {
-        let mut net = Tally::default();
-        diffs.drain(|diff| net.add_all(diff))?;
-        parts.extend(signed_rows(index, &net));
-    }
-    Ok(parts)
 }
 
 /// The difference of two answers of one query, the inserts first.

@@ -98,14 +98,15 @@ fn an_acknowledged_cursor_below_the_floor_waits_for_its_answer_for_as_long_as_it
     // The floor may be heard of before the cut that holds the saved answer.
     harness.raise_floor(Cut(4)).settle().rebuild(COPIES[1]);
     let wanted = Subscription { not_before: Cut(4), ..harness.subscription("ann", &[query], Start::After(Cut(2))) };
-    let watches = COPIES.map(|copy| harness.subscribe(copy, wanted.clone()));
-    watches.into_iter().for_each(|watch| harness.expect(watch, &[]));
+    let [with_diffs, watch] = COPIES.map(|copy| harness.subscribe(copy, wanted.clone()));
+    harness.expect(with_diffs, &["accepted", "merged 4 +0:c -0:a", "diff 5 +0:e -0:c"]);
+    harness.expect(watch, &[]);
     // Nobody here answers when it is fetched.
     harness.write_attribute(Sign::Insert, "ann", query, QueryAttribute::Saved(Cut(2), 6)).cut();
-    watches.into_iter().for_each(|watch| harness.expect(watch, &[]));
+    harness.expect(watch, &[]);
 
     harness.write_attribute(Sign::Delete, "ann", query, QueryAttribute::Acked(EPOCH, Cut(2)));
     harness.write_attribute(Sign::Insert, "ann", query, QueryAttribute::Acked(EPOCH, Cut(5))).cut();
     let later = harness.subscribe(COPIES[0], Subscription { known: harness.cut, ..wanted });
-    watches.into_iter().chain([later]).for_each(|watch| harness.expect(watch, &["Gone"]));
+    [watch, later].into_iter().for_each(|watch| harness.expect(watch, &["Gone"]));
 }

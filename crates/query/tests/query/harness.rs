@@ -6,7 +6,7 @@ use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     BranchId, Cut, Epoch, Lineage, QueryId,
     log::{
-        self, Command,
+        self,
         envelope::{Call, Notice},
     },
     report::Report,
@@ -55,7 +55,7 @@ fn lineage() -> Lineage {
     Arc::new(vec![(Cut(1), BranchId(1))]).into()
 }
 
-/// Offers every stream, and hears the reports. As the registry, it only seals queries and grants postponements.
+/// Offers every stream, and hears the reports. As the registry, it answers nothing.
 /// As the cut log, it has nothing replayed.
 #[derive(Default)]
 struct Upstream {
@@ -72,9 +72,6 @@ impl Role for Upstream {
                 Call::Hello { .. } => {
                     io.send(link, &Notice::Leading(vec![(Publisher::Registry, 1), (Publisher::Cuts, 1)]))
                 }
-                Call::Ask { id, request: log::Request::Change(Command::SealQueries { .. }), .. } => {
-                    io.send(link, &Notice::Reply { id, reply: log::Reply::Sealed { settled: true } });
-                }
                 Call::Ask { id, request: log::Request::Tip, .. } => {
                     let tip = log::Tip {
                         epoch: EPOCH,
@@ -84,9 +81,6 @@ impl Role for Upstream {
                         last_before_11: None,
                     };
                     io.send(link, &Notice::Reply { id, reply: log::Reply::Tip(tip) });
-                }
-                Call::Ask { id, request: log::Request::Change(Command::Postpone(_)), .. } => {
-                    io.send(link, &Notice::Reply { id, reply: log::Reply::Done });
                 }
                 Call::Ask { .. } => {}
             },
@@ -376,14 +370,6 @@ impl Harness {
 
     pub fn report(&self, evaluator: NodeId) -> &Report {
         &self.world.role::<Upstream>(UPSTREAM).reports[&evaluator]
-    }
-
-    /// Runs until an evaluator has just reported, so that it does not again for most of a second.
-    pub fn await_report(&mut self, evaluator: NodeId) {
-        self.world.with(UPSTREAM, |upstream: &mut Upstream, _| upstream.reports.remove(&evaluator));
-        while !self.world.role::<Upstream>(UPSTREAM).reports.contains_key(&evaluator) {
-            self.world.run_for(Duration::from_millis(1));
-        }
     }
 
     pub fn counter(&self, evaluator: NodeId, name: &str) -> u64 {

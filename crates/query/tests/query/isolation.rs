@@ -633,18 +633,17 @@ fn a_quota_of_memory_may_be_the_greatest_number() {
 }
 
 #[test]
-fn a_tenant_that_is_stuck_with_its_gap_answers_unread_lets_the_floor_go_when_the_registry_agrees() {
+fn a_tenant_that_is_stuck_with_the_answers_of_a_wait_unread_holds_the_floor_only_so_long() {
     let (mut harness, lag) = (Harness::new(21), Limits::default().tenant_lag);
     harness.register("ann", "tags(_, x)");
     let before = harness.cut().settle().cut;
-    // Gap answers are asked for at each report, which must not come before the tenant is stuck.
-    harness.await_report(COPIES[0]);
     harness.set_gap(TAGS, true);
     harness.cut().world.run_for(Duration::from_millis(100));
     harness.world.delay_jobs(COPIES[0], Duration::from_secs(1 << 20));
     harness.register("ann", "links(_, x)");
-    let needs = |harness: &mut Harness| harness.settle().report(COPIES[0]).progress.unwrap().needs;
-    assert_eq!(needs(harness.cut()), before);
+    harness.cut().write_registry(Sign::Insert, RegistryRow::Seal(before.next()));
+    let upper = |harness: &mut Harness| harness.settle().report(COPIES[0]).upper.unwrap();
+    assert_eq!(upper(harness.cut()), before);
     harness.world.run_for(lag);
-    assert!(needs(harness.settle()) > before);
+    assert!(upper(harness.settle()) > before);
 }

@@ -493,11 +493,6 @@ fn an_evaluator_finishes_an_answer_only_if_its_own_begins_in_the_same_way() {
         let (epoch, mut rows) = (cluster.status().epoch, ChangesBuilder::default());
         rows.push_values(Sign::Insert, [Value::from(begun)]);
         let (answer, bytes) = (AnswerId { tenant: "ann".into(), query, epoch, cut }, rows.finish().pack());
-        cluster.ask(Request::Change(Command::SealQueries {
-            tenant: "ann".into(),
-            epoch,
-            cuts: vec![(query, cut.next())],
-        }));
         cluster.ask(Request::BeginSaving { answer: answer.clone(), size: bytes.len() as u64 });
         let piece = bytes.slice(..bytes.len() - 1);
         assert!(matches!(cluster.ask(Request::Change(Command::Save { answer, offset: 0, piece })), Reply::Saving(_)));

@@ -15,14 +15,14 @@ const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(120);
 
 /// Its program fails for any tenant that has the row `(tenant, "0", "1")`.
-fn start() -> Cluster {
+fn start(history: Option<u64>) -> Cluster {
     let rules = format!(
         r#".decl l, e{COLUMNS} .input l .output e e(t, a, b) :- l(t, a, b).
         e(t, "", "") :- l(t, "0", "1"), 9223372036854775807 + strlen(t) < 0."#
     );
     let programs = vec![Program { rules, workers: 1, inputs: vec![vec![(0, 0)]], runs_away: false }];
     let views = vec![View { from: vec![(1, 0)], public: false }];
-    let spec = RandomNetwork { sources: 1, programs, views, ..RandomNetwork::default() };
+    let spec = RandomNetwork { sources: 1, programs, views, history, ..RandomNetwork::default() };
     Cluster::new(World::new(0), spec, &Placement { shards: Some(1), ..Placement::default() }, RETENTION)
 }
 
@@ -40,7 +40,7 @@ async fn await_floor_above(cluster: &Cluster, cut: Cut) -> Cut {
 #[test_case(true; "acknowledged")]
 #[test_case(false; "within the retention")]
 fn a_cursor_outlasts_evaluators_that_start_within_a_gap_that_is_long_over(is_acknowledged: bool) {
-    let (cluster, rng) = (&start(), &mut Rng::with_seed(0));
+    let (cluster, rng) = (&start(None), &mut Rng::with_seed(0));
     cluster.limit.set((5 * RETENTION, "the story does not end"));
     cluster.block_on(async {
         let queries = &register(cluster, rng, "q").await.unwrap();
@@ -67,5 +67,35 @@ fn a_cursor_outlasts_evaluators_that_start_within_a_gap_that_is_long_over(is_ack
         while !has_returned(&reader.answers.as_ref().unwrap().at) {
             assert_eq!(reader.follow(None, true, Duration::MAX, has_returned).await, None);
         }
+    });
+}
+
+/// Bug 549.
+#[test]
+fn a_cursor_that_is_acknowledged_after_its_diffs_were_trimmed_outlasts_the_retention_and_the_evaluators() {
+    let (cluster, rng) = (&start(Some(1)), &mut Rng::with_seed(0));
+    cluster.limit.set((5 * RETENTION, "the story does not end"));
+    cluster.block_on(async {
+        let queries = &register(cluster, rng, "q").await.unwrap();
+        let mut reader = Reader::new(cluster, rng.fork(), queries, None);
+        write(cluster, Sign::Insert, &[["cy", "0", "0"], ["bob", "0", "0"]]).await;
+        reader.reach(|at| at.vector.position(SourceId(0)) == Position(1)).await;
+        write(cluster, Sign::Insert, &[["cy", "0", "1"]]).await;
+        reader.reach(|at| at.behind.len() == 1).await;
+        write(cluster, Sign::Delete, &[["cy", "0", "0"], ["bob", "0", "0"]]).await;
+        write(cluster, Sign::Insert, &[["cy", "1", "1"], ["bob", "1", "1"]]).await;
+        cluster.sleep(RETENTION / 10).await;
+
+        let trimmed = reader.answers.clone().unwrap();
+        assert_eq!(reader.acknowledge(&trimmed.at).await.0, Reply::Done);
+        await_floor_above(cluster, trimmed.at.cut).await;
+        cluster.layout.evaluators(Shard::Operator).into_iter().for_each(|it| cluster.world().restart_empty(it));
+        write(cluster, Sign::Delete, &[["cy", "0", "1"]]).await;
+        while !reader.answers.as_ref().unwrap().at.behind.is_empty() {
+            assert_eq!(reader.follow(None, true, Duration::MAX, |at| at.behind.is_empty()).await, None);
+        }
+        let (resumed, mut fresh) = (reader.answers.unwrap(), Reader::new(cluster, rng.fork(), queries, None));
+        fresh.reach(|_| true).await;
+        assert!(resumed.rows == fresh.answers.unwrap().rows && resumed.rows != trimmed.rows);
     });
 }

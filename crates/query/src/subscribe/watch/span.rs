@@ -1,16 +1,11 @@
 //! What the watch of a named subscription does beyond any other: it ends with its [`Span`], and holds large diffs back.
 
-use std::{
-    io,
-    sync::Arc,
-    task::{Poll, ready},
-};
+use std::io;
 
 use cutwater_protocol::{
-    Cut, QueryId,
+    Cut,
     watch::{EndReason, Piece, PieceKind, Span, Start, Subscription},
 };
-use cutwater_rows::Changes;
 
 use super::{Admission, Next, NextEvent, State, Watch};
 use crate::{
@@ -63,27 +58,6 @@ pub(super) fn end_at_failure(
     Ok(is_cut_short)
 }
 
-/// The answers that failed queries had at their last cuts.
-type LastAnswers = Vec<(QueryId, Arc<Changes>)>;
-
-/// Recomputes those of the queries after the first `kept`. The engine has dropped them.
-pub(super) fn last_answers(watch: &Watch, kept: usize, tenants: &mut Tenants) -> Poll<Result<LastAnswers, EndReason>> {
-    let mut answers = Vec::new();
-    for (index, &id) in watch.queries.iter().enumerate().skip(kept) {
-        let failed = tenants.query(watch.tenant, id).and_then(|query| query.failure.clone().zip(query.last_answered));
-        let Some((reason, last)) = failed else { continue };
-        // The diffs that lead back from there may be yet to be published.
-        if tenants.cut(watch.tenant) < last {
-            return Poll::Pending;
-        }
-        match ready!(tenants.history.recomputed.answers(watch.tenant, &[id].into(), last)) {
-            Some(mut rows) => answers.push((id, Arc::new(rows.remove(0)))),
-            None => return Poll::Ready(Err(EndReason::Failed(index, reason))),
-        }
-    }
-    Poll::Ready(Ok(answers))
-}
-
 impl Watch {
     pub(super) fn until(&self) -> Option<Cut> {
         self.span.as_ref()?.0.until
@@ -92,12 +66,6 @@ impl Watch {
     /// The past of its queries.
     pub(super) fn past<'a>(&'a self, tenants: &'a Tenants) -> Past<'a> {
         Past { added: self.span.as_ref().map_or(0, |span| span.0.added), ..tenants.past(self.tenant, &self.queries) }
-    }
-
-    /// The failure of one of its queries, if any has failed.
-    pub(super) fn failure(&self, tenants: &Tenants) -> Option<EndReason> {
-        let failure = |(index, &id)| Some(EndReason::Failed(index, tenants.query(self.tenant, id)?.failure.clone()?));
-        self.queries.iter().enumerate().find_map(failure)
     }
 
     /// How many rows an event may have. A merged diff that goes beyond a released cut has rows that nobody has released.
