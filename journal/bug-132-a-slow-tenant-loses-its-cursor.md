@@ -35,3 +35,6 @@ An evaluator that finds a postponed answer and no file fetches them, and goes on
 
 The registry holds all in memory, so the rows get the quota `saved_answers` once more, and all tenants' a quarter of `log_saved_answers`. Rows that do not fit stay on the two disks alone, and the evaluator logs that.
 The tests are `test_the_cursor_of_the_query_that_is_slow_to_rebuild_outlasts_the_disks_too`, which was expected to fail, and its quick form `a_postponed_answer_is_saved_although_both_copies_lose_their_disks`, which fails if the rows are not sent.
+
+**Narrowed again.** Nothing is postponed in the registry any more: the evaluator just [reports its upper](pins.md) beyond that pin. The rows are there only for a while, so they may now take an eighth of `log_saved_answers`,
+whatever the tenant's quota. That is twice the default. What is left needs rows of over 512 MiB, or other slow tenants that have taken the room.

@@ -29,3 +29,5 @@ release would be bug 279 again. Saving the answers at each held cut would tell h
 
 **The tests.** `tests/system/subscriptions/test_a_released_diff_is_sent.py`. The two for the second fix failed before it.
 The five triggers of `test_a_release_outlasts_a_change_of_the_queries.py` beside it failed with 0ccb7223.
+
+**The last fix.** What was left, with a tenant behind and a query that had failed, went with [the one read](pins.md) for all merged diffs. The test is the last of `test_partial_cursors_keep_who_is_behind.py`.

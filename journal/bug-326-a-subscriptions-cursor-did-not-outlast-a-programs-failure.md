@@ -26,3 +26,6 @@ It costs a subscription that never acknowledges the room of those members in `wa
 `test_a_cursor_outlasts_the_replacement_of_its_query.py` failed with 0ccb7223.
 
 By reading, the cursor does expire if the subscription keeps a query that does not wait, and every query of its tenant that waited there has been deleted for a retention. Nothing then keeps the answer of the query that stays.
+
+**The last fix.** The registry knows where a subscription has lost a query within a gap, and the evaluator does not. So when an evaluator drops a [wait](pins.md), the registry spares the answers of that subscription's other queries,
+until it acknowledges a later cursor. That goes for a tenant's latest four such cuts, so that subscriptions which never acknowledge cannot fill the logs. The test was there, and expected to fail.

@@ -108,8 +108,7 @@ impl Archiver {
                 self.due.insert(pin, now);
             }
             let is_passed = pin.cut < tenants.history.floor;
-            let has_rows =
-                pin.kind == PinKind::Wait || is_late && tenants.history.recomputed.keep_rows(pin.tenant, pin.cut);
+            let has_rows = pin.kind == PinKind::Wait || is_late && tenants.recomputed.keep_rows(pin.tenant, pin.cut);
             if is_passed || pin.cut <= ingested && now - since >= if has_rows { limit } else { limit + KEEP_TIMEOUT } {
                 self.awaited.remove(&pin);
             }
@@ -127,7 +126,7 @@ impl Archiver {
         let Pin { cut, tenant, kind, .. } = pins[0];
         if cut < tenants.history.floor {
             // Only kept rows can give them, and whoever has those sees to it.
-            _ = kind == PinKind::Ack && tenants.history.recomputed.fetch_rows(tenant, cut);
+            _ = kind == PinKind::Ack && tenants.recomputed.fetch_rows(tenant, cut);
             return Ok(());
         }
         pins.retain(|pin| tenants.past(tenant, &[]).has_answer(pin.query, cut));

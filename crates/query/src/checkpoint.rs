@@ -5,10 +5,11 @@
 
 use std::{io, time::Duration};
 
+use cutwater_history::Resume;
 use cutwater_protocol::Cut;
 use cutwater_runtime::{Instant, Io};
 
-use crate::{history::Resume, ingest::InputStreams, registry_client::RegistryClient, schedule::Tenants};
+use crate::{ingest::InputStreams, registry_client::RegistryClient, schedule::Tenants};
 
 /// The time between two checkpoints, unless the floor rises. A restart replays about as much.
 const INTERVAL: Duration = Duration::from_secs(2);

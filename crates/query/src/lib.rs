@@ -11,7 +11,7 @@
 //! - [`ingest`] follows the streams, and returns what they bring. The [`backlog`] queues each row for the tenant that owns it.
 //! - [`schedule`] picks the tenants that can advance, and runs a task for each, inline or in a worker pool.
 //! - [`tenant`] is the state of one tenant: its queries, its frontier, and the task that applies its next cuts.
-//! - [`history`] keeps every query's diffs since the floor, and [`subscribe`] sends them to the watches.
+//! - [`cutwater_history`] keeps every query's diffs since the floor, and [`subscribe`] sends them to the watches.
 //! - The [`archiver`] has the registry keep the answers at pins, which are to outlast their diffs.
 //! - [`recompute`] evaluates the past answers to which no diffs lead back.
 //! - [`spool`] holds the queued rows, and spills them to disk.
@@ -23,7 +23,7 @@
 //! A query fails only for exceeding its tenant's quota of `rows`, `memory` or `work`. Those are counted from its rules
 //! and its data, so every copy reaches the same verdict, and a rebuild at a cut that has been passed reaches none.
 //! Limits that depend on a copy's speed or disk end no query: see
-//! [`LagLimit`] and [`history`].
+//! [`LagLimit`] and [`cutwater_history`].
 //!
 //! No answer is saved. A process loads the views at the cut of its last [`checkpoint`], and keeps the diffs up to there. Without
 //! one it replays from the floor.
@@ -32,9 +32,7 @@ mod archiver;
 mod backlog;
 mod checkpoint;
 mod events;
-mod history;
 mod ingest;
-mod prefetch;
 mod recompute;
 mod registry_client;
 mod reload;
@@ -47,6 +45,7 @@ mod tenant_id;
 
 use std::{sync::Arc, time::Duration};
 
+use cutwater_history::Manifest;
 use cutwater_log_client::Reporter;
 use cutwater_protocol::{
     Cut,
@@ -60,7 +59,6 @@ use self::{
     archiver::Archiver,
     checkpoint::Checkpoint,
     events::{ReadResult, Requester, TenantEvent},
-    history::Manifest,
     ingest::{InputStreams, PositionReader},
     recompute::Recomputations,
     registry_client::RegistryClient,
@@ -145,7 +143,7 @@ impl QueryEvaluator {
             lag: LagLimit::new(catalog.network().limits.tenant_lag),
             load_began: None,
             startup: Startup::Rebuilding,
-            recomputations: Recomputations::recover(&*io.disk(), &mut tenants.history.recomputed)?,
+            recomputations: Recomputations::recover(&*io.disk(), &mut tenants.recomputed)?,
             tenants,
             watches: Watches::default(),
             positions: PositionReader::default(),

@@ -246,9 +246,9 @@ impl RegistryClient {
             (PendingRequest::FetchRows(rows, mut download), reply) => match reply {
                 Reply::Fetched(piece, size) => match download.push(&piece, size) {
                     None => self.schedule(Instant::START, PendingRequest::FetchRows(rows, download)),
-                    whole => tenants.history.recomputed.set_fetched(rows.tenant, rows.cut, whole),
+                    whole => tenants.recomputed.set_fetched(rows.tenant, rows.cut, whole),
                 },
-                Reply::Gone => tenants.history.recomputed.set_fetched(rows.tenant, rows.cut, None),
+                Reply::Gone => tenants.recomputed.set_fetched(rows.tenant, rows.cut, None),
                 _ => self.schedule(now + RETRY, PendingRequest::FetchRows(rows, download)),
             },
             (PendingRequest::Tip, Reply::Tip(tip)) => {

@@ -258,6 +258,7 @@ fn a_subscriber_that_returns_after_a_hundred_retentions_gets_one_exact_diff() {
     tell_among(0, &QUERIES, [ROOM; 2], async |cluster, before| {
         write(cluster, Sign::Delete, &[TRIGGER, ["an", "old", "row"]]).await;
         for turn in 0..100 {
+            fail_on_timeout(cluster, "a write is not taken, or the subscriber gets no diff");
             let [last, next] = [turn - 1, turn].map(|turn: i32| turn.to_string());
             write(cluster, Sign::Delete, &[["a", "row", &last]]).await;
             write(cluster, Sign::Insert, &[["a", "row", &next]]).await;

@@ -8,13 +8,14 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use cutwater_history::prefetch::prefetch;
 use cutwater_tenant::Interest;
 use cutwater_topology::ViewId;
 use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::{prefetch::prefetch, tenant_id::TenantId};
+use crate::tenant_id::TenantId;
 
 const STRIPES: usize = 32;
 /// So many changes are applied under a lock at once, and their cache misses overlap.

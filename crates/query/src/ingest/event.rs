@@ -1,5 +1,6 @@
 //! What ingestion returns, and what it may see of how that has been applied.
 
+use cutwater_history::History;
 use cutwater_protocol::{Cut, Epoch, Marks};
 use cutwater_stream::Delta;
 use cutwater_tenant::{Basis, Published};
@@ -7,7 +8,6 @@ use cutwater_topology::{Revision, ViewId};
 
 use crate::{
     backlog::{Backlog, Partition},
-    history::History,
     revisions::Revisions,
 };
 

@@ -20,6 +20,7 @@ mod view;
 
 use std::{collections::VecDeque, sync::Arc};
 
+use cutwater_history::Resume;
 use cutwater_log_client::registry;
 use cutwater_protocol::{Cut, Lineage};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId};
@@ -38,10 +39,7 @@ use self::{
     relays::Relays,
     view::{Reader, ViewStream, revision_is_gone},
 };
-use crate::{
-    backlog::{Owner, Upstream},
-    history::Resume,
-};
+use crate::backlog::{Owner, Upstream};
 
 pub(super) const NO_LIMIT: Cut = Cut(u64::MAX);
 

@@ -165,7 +165,7 @@ impl Recomputations {
     ) -> io::Result<()> {
         let now = io.now();
         self.resting.retain(|_, until| now < *until);
-        tenants.history.recomputed.all.retain(|request, (_, idle)| {
+        tenants.recomputed.all.retain(|request, (_, idle)| {
             *idle += u8::from(self.running.get(&request.slot()).is_none_or(|it| it.request != *request));
             *idle < IDLE_SECONDS
         });
@@ -174,19 +174,19 @@ impl Recomputations {
             return Ok(());
         };
         transfers::advance(io, inputs, tenants, client);
-        for kept in std::mem::take(&mut tenants.history.recomputed.kept) {
+        for kept in std::mem::take(&mut tenants.recomputed.kept) {
             let (cut, tenant) = (kept.cut, tenants.find(&kept.tenant).and_then(|id| tenants.get(id)));
             let is_of_this_history = (kept.epoch, kept.branch) == (origin.epoch, inputs.lineage().branch_at(cut));
             let Some(tenant) = tenant.filter(|it| is_of_this_history && unsaved(it, cut).next().is_some()) else {
                 let keeping = tenant.map(|tenant| Request { tenant: tenant.id, purpose: Purpose::Keep, cut });
-                keeping.inspect(|request| _ = tenants.history.recomputed.all.remove(request));
+                keeping.inspect(|request| _ = tenants.recomputed.all.remove(request));
                 kept.remove(&*io.disk())?;
                 continue;
             };
             let (id, has_all) = (tenant.id, unsaved(tenant, cut).all(|query| kept.is_for(&query)));
             let own = unsaved(tenant, cut).filter(|query| kept.is_for(query));
             let (lost, owed): (Vec<_>, Vec<_>) = own.partition(|query| cut < tenant.queries[query].since);
-            let (is_early, requests) = (lost.is_empty(), &mut tenants.history.recomputed);
+            let (is_early, requests) = (lost.is_empty(), &mut tenants.recomputed);
             // Another query has been acknowledged at the cut, so the rows are read again.
             if !has_all && cut >= inputs.floor() {
                 requests.all.remove(&Request { tenant: id, purpose: Purpose::Keep, cut });
@@ -210,13 +210,13 @@ impl Recomputations {
                 }
                 Poll::Ready(None) | Poll::Pending => {}
             }
-            tenants.history.recomputed.kept.push(kept);
+            tenants.recomputed.kept.push(kept);
         }
         Ok(())
     }
 
     pub(crate) fn poll(&mut self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Instant {
-        while let Some(request) = self.next(&tenants.history.recomputed) {
+        while let Some(request) = self.next(&tenants.recomputed) {
             let stage = request.begin(io, inputs, tenants).unwrap_or(Stage::Over(None));
             self.last_begun = Some(request.tenant);
             self.running.insert(request.slot(), Running { request, began: io.now(), stage });
@@ -225,7 +225,7 @@ impl Recomputations {
         let mut deadline = polled.fold(Instant::NEVER, Instant::min);
         for ((tenant, _), over) in self.running.extract_if(.., |_, running| matches!(running.stage, Stage::Over(_))) {
             let Running { request, began, stage: Stage::Over(answers) } = over else { unreachable!() };
-            tenants.history.recomputed.all.insert(request, (Poll::Ready(answers), 0));
+            tenants.recomputed.all.insert(request, (Poll::Ready(answers), 0));
             self.resting.insert(tenant, io.now() + (io.now() - began).min(LONGEST_REST));
             deadline = Instant::START;
         }
@@ -252,7 +252,7 @@ impl Running {
             },
             Stage::Keeping(job) => job.finished().map(|kept| {
                 let kept = kept.inspect_err(|error| tracing::warn!(%error, "the rows of a slow tenant are not kept"));
-                tenants.history.recomputed.kept.extend(kept);
+                tenants.recomputed.kept.extend(kept);
                 Stage::Over(None)
             }),
             Stage::Evaluating(job) => job.finished().map(Stage::Over),
@@ -271,7 +271,7 @@ impl Request {
     /// Its first stage; `None` if there is nothing to do, or nothing can be done.
     fn begin(&self, io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants) -> Option<Stage> {
         let tenant = tenants.get(self.tenant)?;
-        let kept = tenants.history.recomputed.rows(&tenant.name, self.cut);
+        let kept = tenants.recomputed.rows(&tenant.name, self.cut);
         let (queries, lacks) = match &self.purpose {
             Purpose::Keep if kept.is_some() => return None,
             Purpose::Keep => (unsaved(tenant, self.cut).collect(), [].into()),

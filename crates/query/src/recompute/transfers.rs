@@ -48,10 +48,10 @@ impl Requests {
 
 /// Takes each transfer a step further, and forgets those whose answers have been saved.
 pub(super) fn advance(io: &mut dyn Io, inputs: &InputStreams, tenants: &mut Tenants, client: &mut RegistryClient) {
-    for ((id, cut), transfer) in std::mem::take(&mut tenants.history.recomputed.transfers) {
+    for ((id, cut), transfer) in std::mem::take(&mut tenants.recomputed.transfers) {
         let tenant = tenants.get(id).filter(|tenant| unsaved(tenant, cut).next().is_some());
         let Some((tenant, origin)) = tenant.map(|it| it.name.to_string()).zip(inputs.origin()) else { continue };
-        let (requests, disk) = (&mut tenants.history.recomputed, io.disk());
+        let (requests, disk) = (&mut tenants.recomputed, io.disk());
         let rows = SavedAnswer { tenant: id, query: AnswerId::ROWS, cut };
         let next = match (transfer, requests.rows(&tenant, cut).cloned()) {
             (Transfer::ToSave, Some(kept)) => Transfer::Reading(Job::start(io, move || {

@@ -27,6 +27,7 @@ use std::{
     time::Duration,
 };
 
+use cutwater_history::{History, Kept};
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::Changes;
 use cutwater_runtime::{IS_CRAMPED, Instant, Io, deferral::Deferral};
@@ -38,7 +39,7 @@ use self::{forks::Forks, pool::WorkerPool, upkeep::Upkeep};
 use crate::{
     backlog::{Backlog, Upstream},
     events::{Pin, ReadRequest, Requester, SavedAnswer, TenantEvent},
-    history::{History, Kept},
+    recompute::Requests,
     registry_client::Refusal,
     revisions::Revisions,
     spool::SPILL_BYTES,
@@ -65,6 +66,8 @@ pub(crate) struct Tenants {
     compiler: Option<Arc<Compiler>>,
     pub(crate) backlog: Backlog,
     pub(crate) history: History,
+    /// The past answers to which no diffs lead back.
+    pub(crate) recomputed: Requests,
     /// A cut that every stream and every tenant has passed.
     pub(crate) passed: Cut,
     /// The events that have yet to be dispatched.
@@ -93,6 +96,7 @@ impl Tenants {
         Tenants {
             backlog: Backlog::new(io.disk(), limits),
             history: History::new(io.disk(), limits),
+            recomputed: Requests::default(),
             pool: WorkerPool::new(cores, limits.evaluator_threads),
             limits,
             revisions: Revisions::new(Cut(0), catalog.present().clone()),
@@ -246,7 +250,7 @@ impl Tenants {
         }
         let (mut answers, mut is_pending) = (vec![Changes::default(); queries.len()], false);
         for group in groups.into_values() {
-            match self.history.recomputed.answers(id, &group.iter().map(|&index| queries[index]).collect(), cut) {
+            match self.recomputed.answers(id, &group.iter().map(|&index| queries[index]).collect(), cut) {
                 Poll::Pending => is_pending = true,
                 Poll::Ready(None) => return Poll::Ready(Err(group[0])),
                 Poll::Ready(Some(found)) => {

@@ -8,7 +8,6 @@
 //! block. What was pushed in the last second or two may stay too, up to `Limits::spool_burst_bytes`, because a burst is
 //! usually read at once.
 
-mod entry;
 mod reader;
 
 use std::{
@@ -19,6 +18,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes};
+use cutwater_history::{Burst, Entry, EntryId};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, File, record};
@@ -26,10 +26,7 @@ use cutwater_topology::Limits;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
-pub(crate) use self::{
-    entry::{Entry, Joiner, SpoolEntryId},
-    reader::SpoolReader,
-};
+pub(crate) use self::reader::SpoolReader;
 
 /// An entry should end with the row that takes it to this size.
 pub(crate) const ENTRY_BYTES: usize = cutwater_store::table::codec::PIECE_BYTES;
@@ -44,26 +41,6 @@ const SUFFIX: &str = ".spool";
 /// Removes the segments of an earlier run.
 pub(crate) fn clear(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.ends_with(SUFFIX)).try_for_each(|name| disk.remove(name))
-}
-
-/// How much has been pushed in this second, and in the one before.
-#[derive(Default)]
-pub(crate) struct Burst([usize; 2]);
-
-impl Burst {
-    pub(crate) fn add(&mut self, bytes: usize) {
-        self.0[0] += bytes;
-    }
-
-    /// A second has passed.
-    pub(crate) fn age(&mut self) {
-        self.0 = [0, self.0[0]];
-    }
-
-    /// Whether so much is more than should stay in memory.
-    pub(crate) fn is_exceeded(&self, resident: usize, limits: &Limits) -> bool {
-        resident > limits.spool_bytes + limits.spool_burst_bytes.min(self.0.iter().sum())
-    }
 }
 
 pub(crate) struct Spool<K> {
@@ -88,7 +65,7 @@ pub(crate) struct Spool<K> {
 #[derive(Clone, Default)]
 struct Queue {
     /// The position of the last entry. Most readers are past it, and need not search.
-    last: Option<SpoolEntryId>,
+    last: Option<EntryId>,
     blocks: VecDeque<Block>,
     tail: VecDeque<Entry>,
     resident: usize,
@@ -102,7 +79,7 @@ struct Block {
     /// The sum of its entries'.
     saved: usize,
     first: Cut,
-    last: SpoolEntryId,
+    last: EntryId,
 }
 
 struct Segment {
@@ -138,7 +115,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     /// Adds an entry, of the queue's last cut or a later one.
     pub(crate) fn push(&mut self, key: K, cut: Cut, rows: Changes) {
         let queue = self.queues.entry(key).or_default();
-        let id = *queue.last.insert(SpoolEntryId::following(queue.last, cut));
+        let id = *queue.last.insert(EntryId::following(queue.last, cut));
         let weight = queue.tail.push_back_mut(Entry::whole(id, &rows)).weight();
         queue.resident += weight;
         self.resident += weight;
@@ -147,7 +124,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 
     /// The first cut from `from` on that has an entry.
     pub(crate) fn next_cut(&self, key: K, from: Cut) -> io::Result<Option<Cut>> {
-        let from = SpoolEntryId::start(from);
+        let from = EntryId::start(from);
         let Some(queue) = self.reaching(key, from) else { return Ok(None) };
         Ok(match queue.blocks_from(from).next() {
             Some(block) if block.first >= from.cut => Some(block.first),
@@ -159,7 +136,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     /// The cut with which the entries from `from` on come to about this size as plain rows, if they do.
     pub(crate) fn cut_at_plain_size(&self, key: K, from: Cut, bytes: usize) -> Option<Cut> {
         let queue = self.queues.get(&key)?;
-        let from = SpoolEntryId::start(from);
+        let from = EntryId::start(from);
         let mut sum = 0;
         let blocks = queue.blocks_from(from).map(|block| (block.last, block.length as usize + block.saved));
         let mut sizes = blocks.chain(queue.tail_from(from).map(|entry| (entry.id, entry.weight() + entry.saved)));
@@ -174,7 +151,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     pub(crate) fn reader(&self, key: K, from: Cut, through: Cut) -> SpoolReader {
         let mut reader = SpoolReader { from, through, ..SpoolReader::default() };
         if let Some(queue) = self.queues.get(&key) {
-            let from = SpoolEntryId::start(from);
+            let from = EntryId::start(from);
             reader.blocks.extend(queue.blocks_from(from).take_while(|block| block.first <= through).cloned());
             reader.tail.extend(queue.tail_from(from).take_while(|entry| entry.id.cut <= through).cloned());
         }
@@ -252,7 +229,7 @@ impl<K: Copy + Hash + Eq> Spool<K> {
     }
 
     /// A queue, if it has an entry at or after a position.
-    fn reaching(&self, key: K, from: SpoolEntryId) -> Option<&Queue> {
+    fn reaching(&self, key: K, from: EntryId) -> Option<&Queue> {
         self.queues.get(&key).filter(|queue| queue.last >= Some(from))
     }
 
@@ -269,11 +246,11 @@ impl<K: Copy + Hash + Eq> Spool<K> {
 }
 
 impl Queue {
-    fn blocks_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Block> {
+    fn blocks_from(&self, from: EntryId) -> impl Iterator<Item = &Block> {
         self.blocks.range(self.blocks.partition_point(|block| block.last < from)..)
     }
 
-    fn tail_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
+    fn tail_from(&self, from: EntryId) -> impl Iterator<Item = &Entry> {
         Entry::all_from(&self.tail, from)
     }
 
@@ -308,7 +285,7 @@ impl Block {
         let mut rest: Bytes = record::read(&*self.segment.file, self.offset.into(), self.length as usize)?;
         Ok(std::iter::from_fn(move || {
             rest.has_remaining().then(|| {
-                let id = SpoolEntryId { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
+                let id = EntryId { cut: Cut(rest.get_u64_le()), part: rest.get_u32_le() };
                 let [saved, size] = [(); 2].map(|()| rest.get_u32_le() as usize);
                 Entry { id, bytes: rest.split_to(size), is_continued: false, deleted_bytes: 0, saved }
             })

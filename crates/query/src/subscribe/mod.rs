@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use cutwater_history::prefetch::{BATCH_DIFFS, prefetch};
 use cutwater_protocol::{
     Cut, Lineage, QueryId,
     watch::{EndReason, Heartbeat, PIECE_BYTES, Reply, Request, Start, Subscription},
@@ -31,7 +32,6 @@ use self::{
 use crate::{
     events::{ReadRequest, ReadResult, Requester, WatchKey},
     ingest::Origin,
-    prefetch::{BATCH_DIFFS, prefetch},
     schedule::Tenants,
     tenant_id::TenantId,
 };

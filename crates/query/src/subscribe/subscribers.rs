@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, hash_map::Entry};
 
+use cutwater_history::prefetch::prefetch;
 use cutwater_protocol::QueryId;
 use foldhash::HashMap;
 
-use crate::{events::WatchKey, prefetch::prefetch};
+use crate::events::WatchKey;
 
 #[derive(Default)]
 pub(super) struct Subscribers(HashMap<QueryId, Watchers>);

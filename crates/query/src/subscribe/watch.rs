@@ -17,6 +17,7 @@ mod span;
 use std::{collections::VecDeque, io, sync::Arc, task::Poll, time::Duration};
 
 use bytes::{Buf, Bytes};
+use cutwater_history::EntryId;
 use cutwater_protocol::{
     BehindFrom, Cut, Gaps, QueryId, StreamGaps,
     watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Span, Start, Subscription},
@@ -29,7 +30,6 @@ use super::next_diffs::{NextDiff, NextDiffs};
 use crate::{
     events::{ReadRequest, Requester, SavedAnswer, SignedRows, WatchKey},
     schedule::Tenants,
-    spool::SpoolEntryId,
     tenant::Query,
     tenant_id::TenantId,
 };
@@ -99,7 +99,7 @@ enum NextEvent {
 #[derive(Clone, Copy)]
 struct DiffOffset {
     /// An entry of that query's history, and how much of it has been sent.
-    id: SpoolEntryId,
+    id: EntryId,
     offset: usize,
     /// The sign of the entry, if it continues a list that an earlier entry began.
     sign: Option<Sign>,
@@ -107,7 +107,7 @@ struct DiffOffset {
 
 impl DiffOffset {
     fn start(cut: Cut) -> DiffOffset {
-        DiffOffset { id: SpoolEntryId::start(cut), offset: 0, sign: None }
+        DiffOffset { id: EntryId::start(cut), offset: 0, sign: None }
     }
 }
 

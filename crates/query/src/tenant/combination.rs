@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
+use cutwater_history::{DiffReader, History};
 use cutwater_protocol::{Behind, Cut, QueryId, Tenants};
 use cutwater_rows::{Changes, Row, Sign, Tally, Value};
 
@@ -13,10 +14,7 @@ use super::{
     behind::Past,
     task::{AsOfRead, TaskInput, TaskOutput, signed_rows},
 };
-use crate::{
-    events::{SavedAnswer, SignedRows},
-    history::{DiffReader, History},
-};
+use crate::events::{SavedAnswer, SignedRows};
 
 /// Which of an answer's versions a client has: the cut for most tenants, and those who are behind it.
 pub(crate) type Version<'a> = (Cut, &'a Behind);
@@ -107,7 +105,7 @@ impl Past<'_> {
         for ((old, new), class) in self.classes(id, from, to)? {
             let class = Arc::new(class);
             let mut add = |rows, is_negative| terms.push(Term { rows, is_negative, class: class.clone() });
-            let diffs = |after: Cut, through| Rows::Diffs(history.diffs.reader(id, after.next(), through));
+            let diffs = |after: Cut, through| Rows::Diffs(history.diffs.change(id, after, through));
             if let Some(old) = old.filter(|&old| old >= query.since || old == new) {
                 add(diffs(old, new), false);
                 continue;
@@ -207,7 +205,7 @@ impl Combination {
         for Term { rows, is_negative, class } in &mut self.terms {
             if let Rows::Answer(cut) = *rows {
                 *rows = Rows::Present;
-                let diffs = Some(history.diffs.reader(self.query, cut.next(), present)).filter(|it| it.size() > 0);
+                let diffs = Some(history.diffs.change(self.query, cut, present)).filter(|it| it.size() > 0);
                 let undo = |diffs| Term { rows: Rows::Diffs(diffs), is_negative: !*is_negative, class: class.clone() };
                 later.extend(diffs.map(undo));
             }

@@ -1,9 +1,8 @@
 //! The changes of answers.
 
+use cutwater_history::DiffRows;
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
-
-use crate::history::DiffRows;
 
 /// What one cut did to one answer.
 pub(crate) struct Diff {

@@ -5,11 +5,12 @@
 //! is behind, or replays, evaluates it up to exactly there. A failed query keeps its diffs, its gaps with their answers, and its rules.
 
 use cutwater_engine::Patience;
+use cutwater_history::History;
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_topology::ViewId;
 
 use super::{Query, QueryText, Tenant, query::Acked};
-use crate::{backlog::Backlog, events::TenantEvent, history::History};
+use crate::{backlog::Backlog, events::TenantEvent};
 
 impl Tenant {
     /// Stops evaluating a query: one that is given up for a reason, or else deleted. Returns whether it was live.

@@ -10,12 +10,13 @@
 use std::collections::BTreeSet;
 
 use cutwater_engine::Patience;
+use cutwater_history::History;
 use cutwater_protocol::QueryId;
 use cutwater_tenant::{Basis, Tenant as Engine};
 use cutwater_topology::ViewId;
 
 use super::{QueryText, Tenant, ViewState, mode::ForkInput};
-use crate::{backlog::Backlog, history::History};
+use crate::backlog::Backlog;
 
 /// To compile and start a query takes about as long as to derive so many rows.
 const QUERY_ROWS: u64 = 256;

@@ -10,6 +10,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use cutwater_history::History;
 use cutwater_protocol::{Cut, Marks, QueryId};
 use cutwater_rows::Changes;
 use cutwater_tenant::Basis;
@@ -24,7 +25,6 @@ use crate::{
     backlog::{Backlog, Upstream},
     earliest,
     events::{ReadRequest, Requester, TenantEvent},
-    history::History,
     registry_client::Refusal,
 };
 
@@ -328,7 +328,7 @@ impl Tenant {
             };
             let mut read = AsOfRead { queries: Vec::with_capacity(ids.len()), ..AsOfRead::new(requester, cut) };
             for (&id, query) in ids.iter().zip(queries) {
-                let since = history.diffs.reader(id, cut.next(), self.cut);
+                let since = history.diffs.change(id, cut, self.cut);
                 if let Some(answer) = self.known_answer(id) {
                     output.answers.insert(id, answer);
                 }

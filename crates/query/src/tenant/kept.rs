@@ -1,9 +1,9 @@
 //! What a manifest keeps of a tenant's queries, and how they get that back.
 
+use cutwater_history::{History, Kept, KeptQuery};
 use cutwater_protocol::{Cut, QueryId};
 
 use super::Tenant;
-use crate::history::{History, Kept, KeptQuery};
 
 impl Tenant {
     /// Adds the queries that it had at a cut that it has passed. Fails if one was suspended there, and has resumed since.

@@ -12,13 +12,13 @@ use std::{
 };
 
 use bytes::Bytes;
+use cutwater_history::History;
 use cutwater_protocol::{Cut, Gaps, Marks, QueryId, SourcePositions};
 use cutwater_rows::Changes;
 
 use super::{Past, Tenant};
 use crate::{
     events::{Pin, PinKind, TenantEvent},
-    history::History,
     registry_client::{Refusal, Upload},
 };
 

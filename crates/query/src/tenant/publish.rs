@@ -9,6 +9,10 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use cutwater_history::{
+    DiffRows, History,
+    prefetch::{BATCH_DIFFS, likely_values, prefetch},
+};
 use cutwater_protocol::{Cut, QueryId, catalog::BrokenQueries};
 use cutwater_topology::{Network, QuotaExceeded, ViewId};
 use smallvec::SmallVec;
@@ -20,12 +24,7 @@ use super::{
     mode::Mode,
     task::{Task, TaskOutput},
 };
-use crate::{
-    backlog::Backlog,
-    events::TenantEvent,
-    history::{DiffRows, History},
-    prefetch::{BATCH_DIFFS, likely_values, prefetch},
-};
+use crate::{backlog::Backlog, events::TenantEvent};
 
 impl Tenant {
     /// Takes the engine back, and publishes all results of a task atomically. Of a paused one, those are only its

@@ -6,13 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use cutwater_history::History;
 use cutwater_protocol::{Cut, QueryId};
 
 use super::Tenant;
-use crate::{
-    events::{Pin, TenantEvent},
-    history::History,
-};
+use crate::events::{Pin, TenantEvent};
 
 /// What the quota is about to take.
 pub(super) struct Trim {

@@ -16,6 +16,7 @@ use std::{
     sync::Arc,
 };
 
+use cutwater_history::Kept;
 use cutwater_protocol::{Cut, Gaps, Marks, QueryId, StreamGaps, Tenants};
 use cutwater_rows::Changes;
 use cutwater_topology::{Network, Shard};
@@ -25,7 +26,6 @@ use crate::{
     backlog::Backlog,
     earliest,
     events::{ReadRequest, Requester, TenantEvent},
-    history::Kept,
 };
 
 /// What a tenant keeps of gaps, which as a rule is nothing.

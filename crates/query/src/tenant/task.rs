@@ -15,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+use cutwater_history::DiffReader;
 use cutwater_protocol::{Cut, QueryId};
 use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_tenant::{Outcome, Pin, PublicView, Tenant as Engine};
@@ -30,7 +31,6 @@ use crate::{
     backlog::Interests,
     earliest,
     events::{ReadResult, Requester, SignedRows},
-    history::DiffReader,
     spool::SpoolReader,
     tenant_id::TenantId,
 };

@@ -107,7 +107,7 @@ impl Watch {
                 Err(Lack::Unfetched(answer)) => unfetched.push(TenantEvent::FetchAnswer(answer)),
                 Err(Lack::Gone) => {
                     let is_late = cursor < past.floor && past.tenant.queries[&id].is_unsaved(cursor);
-                    let (name, recomputed) = (past.tenant.name.clone(), &mut tenants.history.recomputed);
+                    let (name, recomputed) = (past.tenant.name.clone(), &mut tenants.recomputed);
                     let is_coming =
                         is_late && (recomputed.has_rows(&name, cursor) || recomputed.fetch_rows(self.tenant, cursor));
                     return if is_coming { Poll::Pending } else { Poll::Ready(Err(index)) };

@@ -113,7 +113,7 @@ impl Watch {
         let Some(limit) = self.row_limit(PieceKind::Diff, cut).filter(|_| self.credit > 0) else { return Ok(()) };
         let mut rows = 0;
         for query in self.next_diffs.queries_at(cut) {
-            tenants.history.diffs.reader(query, cut, cut).drain(|diff| rows += diff.len() as u64)?;
+            tenants.history.diffs.change(query, cut.previous(), cut).drain(|diff| rows += diff.len() as u64)?;
         }
         if rows > limit {
             self.state = State::Held(Some((cut, rows)));

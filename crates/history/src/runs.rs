@@ -13,7 +13,7 @@ use cutwater_runtime::{Disk, Io, Job};
 use foldhash::HashMap;
 use itertools::Itertools;
 
-use super::{
+use crate::{
     manifest::Manifest,
     run::{Run, file_name},
 };
@@ -26,18 +26,18 @@ const RUN_SHARE: usize = 4;
 const SLACK_BYTES: usize = cutwater_runtime::mib(8);
 
 /// For each query that has diffs on disk, the first cut of those.
-pub(super) type Firsts = Vec<(QueryId, Cut)>;
+pub(crate) type Firsts = Vec<(QueryId, Cut)>;
 
-pub(super) struct Runs {
-    pub(super) disk: Arc<dyn Disk>,
-    pub(super) live: Vec<Arc<Run>>,
+pub(crate) struct Runs {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) live: Vec<Arc<Run>>,
     /// The ids of the others that still have a file.
     obsolete: Vec<u64>,
     /// At most one of each level, so that a long merge holds up no short one.
     merges: Vec<Merge>,
     /// The runs that a sweep has yet to write anew, and how much has been dropped since the last began.
     unswept: BTreeSet<u64>,
-    pub(super) dropped: usize,
+    pub(crate) dropped: usize,
     /// The manifest on disk, and the next.
     saved: Option<Named>,
     saving: Option<(Named, Job<io::Result<()>>)>,
@@ -53,7 +53,7 @@ struct Merge {
 
 impl Runs {
     /// The runs of a manifest at a cut, if there is one.
-    pub(super) fn new(disk: Arc<dyn Disk>, kept: Option<(Cut, Vec<Run>)>) -> Runs {
+    pub(crate) fn new(disk: Arc<dyn Disk>, kept: Option<(Cut, Vec<Run>)>) -> Runs {
         let saved = kept.as_ref().map(|(cut, runs)| Named(*cut, runs.iter().map(|run| run.info.id).collect()));
         let live = kept.into_iter().flat_map(|(_, runs)| runs).map(Arc::new).collect();
         let (obsolete, merges, unswept) = Default::default();
@@ -61,13 +61,13 @@ impl Runs {
     }
 
     /// Drops the runs that have nothing from this cut on.
-    pub(super) fn drop_before(&mut self, cut: Cut) {
+    pub(crate) fn drop_before(&mut self, cut: Cut) {
         let is_passed = |run: &mut Arc<Run>| run.info.through < cut && !is_merging(&self.merges, run);
         self.obsolete.extend(self.live.extract_if(.., is_passed).map(|run| run.info.id));
     }
 
     /// Takes the results of the jobs that have finished, and removes the files that are of no more use. Returns whether a merge has.
-    pub(super) fn collect(&mut self) -> io::Result<bool> {
+    pub(crate) fn collect(&mut self) -> io::Result<bool> {
         let merged = self.merges.iter_mut().enumerate().find_map(|(index, merge)| Some((index, merge.job.finished()?)));
         let has_merged = merged.is_some();
         if let Some((index, run)) = merged {
@@ -87,7 +87,7 @@ impl Runs {
     }
 
     /// Starts the merge that is due, if any, and if it fits into so much room. `stored` is how much of the runs is no garbage.
-    pub(super) fn merge(&mut self, io: &mut dyn Io, stored: usize, room: usize, firsts: impl FnOnce() -> Firsts) {
+    pub(crate) fn merge(&mut self, io: &mut dyn Io, stored: usize, room: usize, firsts: impl FnOnce() -> Firsts) {
         if size(&self.live) > 2 * stored + SLACK_BYTES && self.dropped > stored / 2 {
             (self.unswept, self.dropped) = (self.live.iter().map(|run| run.info.id).collect(), 0);
         }
@@ -115,12 +115,12 @@ impl Runs {
         Some(first..first + FAN_IN)
     }
 
-    pub(super) fn is_saving(&self) -> bool {
+    pub(crate) fn is_saving(&self) -> bool {
         self.saving.is_some()
     }
 
     /// Has the runs synced, and then named by this manifest.
-    pub(super) fn save(&mut self, io: &mut dyn Io, mut manifest: Manifest) {
+    pub(crate) fn save(&mut self, io: &mut dyn Io, mut manifest: Manifest) {
         let (runs, disk, cut) = (self.live.clone(), self.disk.clone(), manifest.resume.cut);
         manifest.runs = runs.iter().map(|run| run.info.up_to(cut)).collect();
         let named = Named(cut, runs.iter().map(|run| run.info.id).collect());
@@ -130,7 +130,7 @@ impl Runs {
     }
 
     /// Removes the manifest if its cut is before this one, or if it keeps files while the disk `lacks_room`.
-    pub(super) fn review_manifest(&mut self, floor: Cut, lacks_room: bool) -> io::Result<()> {
+    pub(crate) fn review_manifest(&mut self, floor: Cut, lacks_room: bool) -> io::Result<()> {
         let is_in_the_way = |saved: &mut Named| saved.0 < floor || lacks_room && !self.obsolete.is_empty();
         if self.saving.is_none() && self.saved.take_if(is_in_the_way).is_some() {
             Manifest::remove(&*self.disk)?;

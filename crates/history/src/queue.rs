@@ -6,8 +6,8 @@ use cutwater_protocol::Cut;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{resident::Resident, run::stored_size};
-use crate::spool::SpoolEntryId;
+use crate::entry::EntryId;
+use crate::{resident::Resident, run::stored_size};
 
 /// A span takes no further cut once it has this size, and this share of its queue. So their number grows with the logarithm of that.
 const SPAN_BYTES: usize = cutwater_runtime::kib(64);
@@ -15,18 +15,18 @@ const SPAN_SHARE: usize = 16;
 
 /// The entries that a query has on disk in a range of cuts.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Span {
-    pub(super) first: Cut,
-    pub(super) last: Cut,
+pub(crate) struct Span {
+    pub(crate) first: Cut,
+    pub(crate) last: Cut,
     /// Their size, which is an estimate once the span has been divided. It is never 0.
-    pub(super) bytes: usize,
+    pub(crate) bytes: usize,
     /// By how much their plain rows are larger.
-    pub(super) saved: usize,
+    pub(crate) saved: usize,
 }
 
 impl Span {
     /// The part of it in a range of cuts, as if its entries were spread evenly.
-    pub(super) fn within(self, from: Cut, through: Cut) -> Option<Span> {
+    pub(crate) fn within(self, from: Cut, through: Cut) -> Option<Span> {
         let (first, last) = (self.first.max(from), self.last.min(through));
         let share = (last.0.checked_sub(first.0)? + 1) as f64 / (self.last.0 - self.first.0 + 1) as f64;
         let [bytes, saved] = [self.bytes, self.saved].map(|whole| (whole as f64 * share).ceil() as usize);
@@ -35,26 +35,26 @@ impl Span {
 }
 
 #[derive(Default)]
-pub(super) struct Queue {
+pub(crate) struct Queue {
     /// No entry is beyond this position. Most readers are past it, and need not search.
-    pub(super) last: Option<SpoolEntryId>,
+    pub(crate) last: Option<EntryId>,
     /// What the runs have outside these has been dropped.
-    pub(super) spans: SmallVec<[Span; 1]>,
+    pub(crate) spans: SmallVec<[Span; 1]>,
     /// No entry beyond this cut is in a flush before this one. A storm makes many runs of one cut, and a reader must not search each.
     latest_flush: (Cut, u64),
-    pub(super) tail: VecDeque<Resident>,
-    pub(super) resident: usize,
-    pub(super) stored: usize,
+    pub(crate) tail: VecDeque<Resident>,
+    pub(crate) resident: usize,
+    pub(crate) stored: usize,
     /// Whether it waits for a flush, or is in one.
-    pub(super) is_listed: bool,
+    pub(crate) is_listed: bool,
 }
 
 impl Queue {
-    pub(super) fn tail_from(&self, from: SpoolEntryId) -> impl Iterator<Item = &Resident> {
+    pub(crate) fn tail_from(&self, from: EntryId) -> impl Iterator<Item = &Resident> {
         self.tail.range(from.place_in(&self.tail, Resident::id)..)
     }
 
-    pub(super) fn push(&mut self, entry: Resident) {
+    pub(crate) fn push(&mut self, entry: Resident) {
         (self.last, self.resident) = (Some(entry.id()), self.resident + entry.weight());
         // Most queues get no second entry before they are flushed.
         self.tail.reserve_exact(usize::from(self.tail.is_empty()));
@@ -62,8 +62,8 @@ impl Queue {
     }
 
     /// The spans in a range of cuts, and then each entry in memory as one.
-    pub(super) fn sizes(&self, from: Cut, through: Cut) -> impl Iterator<Item = Span> {
-        let tail = self.tail_from(SpoolEntryId::start(from)).take_while(move |entry| entry.id().cut <= through);
+    pub(crate) fn sizes(&self, from: Cut, through: Cut) -> impl Iterator<Item = Span> {
+        let tail = self.tail_from(EntryId::start(from)).take_while(move |entry| entry.id().cut <= through);
         let tail = tail.map(|entry| Span {
             first: entry.id().cut,
             last: entry.id().cut,
@@ -74,12 +74,12 @@ impl Queue {
     }
 
     /// The number of the first flush that may have any of its entries from a cut on.
-    pub(super) fn first_flush(&self, from: Cut) -> u64 {
+    pub(crate) fn first_flush(&self, from: Cut) -> u64 {
         if from > self.latest_flush.0 { self.latest_flush.1 } else { 0 }
     }
 
     /// The flush of this number has put the entries up to a position on disk.
-    pub(super) fn store_through(&mut self, last: SpoolEntryId, flush: u64) {
+    pub(crate) fn store_through(&mut self, last: EntryId, flush: u64) {
         let earlier = self.spans.last().map_or(Cut(0), |span| span.last);
         if last.cut > earlier {
             self.latest_flush = (earlier, flush);
@@ -98,7 +98,7 @@ impl Queue {
     }
 
     /// Drops the entries up to a cut. Returns a cut up to that one, after which none was lost; `None` if none was at all.
-    pub(super) fn drop_through(&mut self, cut: Cut) -> Option<Cut> {
+    pub(crate) fn drop_through(&mut self, cut: Cut) -> Option<Cut> {
         let mut lost = self.spans.iter().map_while(|span| span.within(Cut(0), cut)).last().map(|span| span.last);
         if lost.is_some() {
             self.spans = self.spans.iter().filter_map(|span| span.within(cut.next(), span.last)).collect();

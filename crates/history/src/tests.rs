@@ -28,7 +28,11 @@ fn assert_agrees(history: &History, query: QueryId, model: &[(Cut, Changes)], fr
     let last = model.iter().map(|entry| entry.0).rfind(|&cut| cut <= through);
     assert_eq!(history.diffs.last_cut(query, through).unwrap(), last);
     let mut wanted = wanted().take_while(|entry| entry.0 <= through);
-    history.diffs.reader(query, from, through).drain(|rows| assert!(*rows == wanted.next().unwrap().1)).unwrap();
+    history
+        .diffs
+        .change(query, from.previous(), through)
+        .drain(|rows| assert!(*rows == wanted.next().unwrap().1))
+        .unwrap();
     assert!(wanted.next().is_none());
 }
 
@@ -110,7 +114,7 @@ fn a_diff_keeps_its_signs_at_each_size_where_it_takes_another_form() {
     let assert_kept = |Node(history, _): &Node| {
         for (cut, [deletes, inserts]) in (1..).map(Cut).zip(&diffs) {
             let mut found = Vec::new();
-            history.diffs.reader(QueryId(1), cut, cut).drain(|rows| found.push(rows.clone())).unwrap();
+            history.diffs.change(QueryId(1), cut.previous(), cut).drain(|rows| found.push(rows.clone())).unwrap();
             assert!(found.iter().flat_map(Changes::iter).eq(inserts.iter().chain(deletes.iter())), "cut {cut}");
         }
     };

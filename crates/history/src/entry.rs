@@ -14,29 +14,31 @@ const OVERHEAD_BYTES: usize = 192;
 
 /// An entry's position in its queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct SpoolEntryId {
-    pub(crate) cut: Cut,
-    pub(super) part: u32,
+pub struct EntryId {
+    /// Its cut.
+    pub cut: Cut,
+    /// How many entries of that come before it.
+    pub part: u32,
 }
 
-impl SpoolEntryId {
+impl EntryId {
     /// The position of a cut's first entry.
-    pub(crate) fn start(cut: Cut) -> SpoolEntryId {
-        SpoolEntryId { cut, part: 0 }
+    pub fn start(cut: Cut) -> EntryId {
+        EntryId { cut, part: 0 }
     }
 
     /// One that no entry of a cut is beyond.
-    pub(crate) fn end(cut: Cut) -> SpoolEntryId {
-        SpoolEntryId { cut, part: u32::MAX }
+    pub fn end(cut: Cut) -> EntryId {
+        EntryId { cut, part: u32::MAX }
     }
 
     /// The position of the same cut's next entry.
-    pub(crate) fn next(self) -> SpoolEntryId {
-        SpoolEntryId { part: self.part.strict_add(1), ..self }
+    pub fn next(self) -> EntryId {
+        EntryId { part: self.part.strict_add(1), ..self }
     }
 
     /// How many entries of a queue come before it.
-    pub(crate) fn place_in<T>(self, entries: &VecDeque<T>, id: impl Fn(&T) -> SpoolEntryId) -> usize {
+    pub fn place_in<T>(self, entries: &VecDeque<T>, id: impl Fn(&T) -> EntryId) -> usize {
         // As a rule only the newest entry is wanted, and a search would pass through cold memory.
         match entries.back().map(&id) {
             Some(last) if last < self => entries.len(),
@@ -46,33 +48,36 @@ impl SpoolEntryId {
     }
 
     /// That of a new entry, which is of the last one's cut or a later one.
-    pub(crate) fn following(last: Option<SpoolEntryId>, cut: Cut) -> SpoolEntryId {
+    pub fn following(last: Option<EntryId>, cut: Cut) -> EntryId {
         assert!(last.is_none_or(|last| last.cut <= cut), "rows of cut {cut} after those of a later one");
-        last.filter(|last| last.cut == cut).map_or(SpoolEntryId::start(cut), SpoolEntryId::next)
+        last.filter(|last| last.cut == cut).map_or(EntryId::start(cut), EntryId::next)
     }
 }
 
 /// A list of rows, or some of one.
 #[derive(Clone)]
-pub(crate) struct Entry {
-    pub(crate) id: SpoolEntryId,
-    pub(crate) bytes: Bytes,
+pub struct Entry {
+    /// Its position.
+    pub id: EntryId,
+    /// The rows.
+    pub bytes: Bytes,
     /// Whether the next entry has more of the list.
-    pub(crate) is_continued: bool,
+    pub is_continued: bool,
     /// If it is a whole diff, how many bytes at its end are deletes. Any other entry of a history has one sign.
-    pub(crate) deleted_bytes: u16,
+    pub deleted_bytes: u16,
     /// In the last entry of a list, by how much the list is smaller than its plain rows.
-    pub(crate) saved: usize,
+    pub saved: usize,
 }
 
 impl Entry {
-    pub(crate) fn whole(id: SpoolEntryId, rows: &Changes) -> Entry {
+    /// All of a list.
+    pub fn whole(id: EntryId, rows: &Changes) -> Entry {
         let saved = rows.size() - rows.bytes().len();
         Entry { id, bytes: rows.bytes().clone(), is_continued: false, deleted_bytes: 0, saved }
     }
 
     /// Passes on a list as several entries if it is long, so that a reader can hold a part of it, or of one row.
-    pub(crate) fn split(mut id: SpoolEntryId, rows: &Changes, mut take: impl FnMut(Entry)) {
+    pub fn split(mut id: EntryId, rows: &Changes, mut take: impl FnMut(Entry)) {
         let whole = Entry::whole(id, rows);
         if whole.bytes.len() <= UNSPLIT_BYTES {
             return take(whole);
@@ -93,22 +98,23 @@ impl Entry {
     }
 
     /// Those of a queue from a position on.
-    pub(crate) fn all_from(entries: &VecDeque<Entry>, from: SpoolEntryId) -> impl Iterator<Item = &Entry> {
+    pub fn all_from(entries: &VecDeque<Entry>, from: EntryId) -> impl Iterator<Item = &Entry> {
         entries.range(from.place_in(entries, |entry| entry.id)..)
     }
 
-    pub(crate) fn weight(&self) -> usize {
+    /// About how much memory it takes.
+    pub fn weight(&self) -> usize {
         OVERHEAD_BYTES + self.bytes.len()
     }
 }
 
 /// Joins the entries of a split list again.
 #[derive(Default)]
-pub(crate) struct Joiner(Vec<u8>);
+pub struct Joiner(Vec<u8>);
 
 impl Joiner {
     /// The list that ends with this entry, if one does.
-    pub(crate) fn push(&mut self, Entry { bytes, is_continued, .. }: Entry) -> Option<Changes> {
+    pub fn push(&mut self, Entry { bytes, is_continued, .. }: Entry) -> Option<Changes> {
         if !is_continued && self.0.is_empty() {
             return Some(Changes::from_bytes(bytes));
         }

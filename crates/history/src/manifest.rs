@@ -10,67 +10,77 @@ use cutwater_runtime::{Disk, is_damage, record, record::Scan};
 use cutwater_topology::{FORMAT, RevisionId, Shard, ViewId};
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::{
     queue::Span,
     run::{self, Run, RunInfo},
 };
 
 const NAME: &str = "manifest-";
 
+/// The file.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
-    pub(super) resume: Resume,
-    pub(super) kept: Kept,
-    pub(super) spans: Vec<(QueryId, Span)>,
-    pub(super) runs: Vec<RunInfo>,
+pub struct Manifest {
+    pub(crate) resume: Resume,
+    pub(crate) kept: Kept,
+    pub(crate) spans: Vec<(QueryId, Span)>,
+    pub(crate) runs: Vec<RunInfo>,
 }
 
 /// The cut of a manifest, and what the streams must still say of it.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Resume {
-    pub(crate) shard: Shard,
-    pub(crate) epoch: Epoch,
-    pub(crate) lineage: Lineage,
-    pub(crate) cut: Cut,
+pub struct Resume {
+    /// Whose it is.
+    pub shard: Shard,
+    /// The cut's epoch.
+    pub epoch: Epoch,
+    /// The branches up to the cut.
+    pub lineage: Lineage,
+    /// The cut.
+    pub cut: Cut,
     /// Which gaps each view is in there.
-    pub(crate) gaps: BTreeMap<ViewId, Marks>,
+    pub gaps: BTreeMap<ViewId, Marks>,
     /// The cut at which the last process without a manifest started.
-    pub(crate) first_cut: Cut,
+    pub first_cut: Cut,
 }
 
 /// What the streams at that cut do not tell.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Kept {
+pub struct Kept {
     /// The earlier revisions, each with the first cut of the next.
-    pub(crate) revisions: Vec<(RevisionId, Cut)>,
+    pub revisions: Vec<(RevisionId, Cut)>,
     /// In the order of their ids, once they have been read back.
-    pub(crate) queries: Vec<KeptQuery>,
+    pub queries: Vec<KeptQuery>,
     /// The gaps of each query that has any, and its last answer if it is suspended.
-    pub(crate) gaps: BTreeMap<QueryId, (StreamGaps, Option<Arc<Changes>>)>,
+    pub gaps: BTreeMap<QueryId, (StreamGaps, Option<Arc<Changes>>)>,
     /// For each query that has failed before the cut, the last at which it has an answer, and why.
-    pub(crate) failures: BTreeMap<QueryId, (Cut, String)>,
+    pub failures: BTreeMap<QueryId, (Cut, String)>,
     /// The tenants' column in each answer of the operator's that has one. A query that has failed is not compiled again.
-    pub(crate) tenant_columns: BTreeMap<QueryId, usize>,
+    pub tenant_columns: BTreeMap<QueryId, usize>,
 }
 
-/// The fields of a [`Query`](crate::tenant::Query) that say how far back its history goes.
+/// How far back a query's history goes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct KeptQuery {
-    pub(crate) id: QueryId,
-    pub(crate) first_cut: Cut,
-    pub(crate) since: Cut,
-    pub(crate) trimmed: Cut,
+pub struct KeptQuery {
+    /// Which.
+    pub id: QueryId,
+    /// The cut of its registration, or the one at which the last process without a manifest started.
+    pub first_cut: Cut,
+    /// It has every diff after this cut.
+    pub since: Cut,
+    /// The last cut whose diff has gone to the quota.
+    pub trimmed: Cut,
 }
 
 impl Kept {
-    pub(crate) fn query(&self, id: QueryId) -> Option<KeptQuery> {
+    /// What is kept of a query.
+    pub fn query(&self, id: QueryId) -> Option<KeptQuery> {
         self.queries.binary_search_by_key(&id, |query| query.id).ok().map(|index| self.queries[index])
     }
 }
 
 impl Manifest {
     /// The manifest of this shard with its runs, if a disk has all of those. Any other run is removed.
-    pub(super) fn recover(disk: &dyn Disk, shard: Shard) -> io::Result<Option<(Manifest, Vec<Run>)>> {
+    pub(crate) fn recover(disk: &dyn Disk, shard: Shard) -> io::Result<Option<(Manifest, Vec<Run>)>> {
         let found = match disk.list()?.contains(&name()).then(|| Manifest::read(disk)).transpose() {
             Err(error) if is_damage(&error) => None,
             found => found?.filter(|(manifest, _)| manifest.resume.shard == shard),
@@ -89,14 +99,14 @@ impl Manifest {
         Ok((manifest, runs))
     }
 
-    pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+    pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let mut bytes = Vec::new();
         record::put_value(&mut bytes, self);
         disk.replace(&name(), &bytes)
     }
 
     /// Has the next process replay from the floor.
-    pub(crate) fn remove(disk: &dyn Disk) -> io::Result<()> {
+    pub fn remove(disk: &dyn Disk) -> io::Result<()> {
         disk.remove(&name())
     }
 }

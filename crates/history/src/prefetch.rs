@@ -7,15 +7,15 @@ use indexmap::{IndexMap, map::RawEntryApiV1};
 use prefetch_index::prefetch_index;
 
 /// So many diffs take each step together.
-pub(crate) const BATCH_DIFFS: usize = 64;
+pub const BATCH_DIFFS: usize = 64;
 
 /// Asks for the memory at both ends of a value.
-pub(crate) fn prefetch<T>(value: &T) {
+pub fn prefetch<T>(value: &T) {
     (0..2).for_each(|end| prefetch_index(std::slice::from_ref(value), end));
 }
 
 /// The values that some keys are likely to have, prefetched. It compares no key, as that would wait for the entry.
-pub(crate) fn likely_values<K: Hash, V>(
+pub fn likely_values<K: Hash, V>(
     map: &IndexMap<K, V, impl BuildHasher>,
     keys: impl Iterator<Item = K>,
 ) -> impl Iterator<Item = &V> {

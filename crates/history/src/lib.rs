@@ -11,10 +11,14 @@
 //! But the floor rises no further than the slowest view has been ingested. Once it is there, waiting frees nothing. So that
 //! view goes on, within a *reserve* of memory, which the floor's next rise frees again.
 //!
-//! The diffs outlive the process, up to the cut of the last [`Manifest`].
+//! The diffs outlive the process, up to the cut of the last [`Manifest`]. That and the runs which it names never change, so they can be
+//! copied while the history goes on. Nothing here knows how diffs are made, or who reads them.
 
+mod burst;
 mod diffs;
+mod entry;
 mod manifest;
+pub mod prefetch;
 mod queue;
 mod resident;
 mod run;
@@ -28,32 +32,33 @@ use cutwater_protocol::Cut;
 use cutwater_runtime::{Disk, Instant, Io};
 use cutwater_topology::{Limits, Shard};
 
-pub(crate) use self::{
-    diffs::DiffReader,
+use self::runs::Runs;
+pub use self::{
+    burst::Burst,
+    diffs::{DiffReader, Diffs},
+    entry::{Entry, EntryId, Joiner},
     manifest::{Kept, KeptQuery, Manifest, Resume},
-    resident::DiffRows,
+    resident::{DiffRows, ShortDiff},
 };
-use self::{diffs::Diffs, runs::Runs};
-use crate::recompute::Requests;
 
 /// The reserve is `Limits::unspilled_bytes` divided by this.
 const RESERVE_SHARE: usize = 4;
 const HUNG_FLUSH: Duration = Duration::from_millis(500);
 
-pub(crate) struct History {
-    pub(crate) diffs: Diffs,
+/// That of one query evaluator.
+pub struct History {
+    /// The diffs themselves.
+    pub diffs: Diffs,
     /// The cut at which this process has started. A tenant has no answers before it, even if its diffs go further back.
-    pub(crate) start: Cut,
+    pub start: Cut,
     /// What the manifest has of the queries at that cut, until they have been registered.
-    pub(crate) kept: Kept,
+    pub kept: Kept,
     /// The cut up to which the next manifest needs all diffs on disk, and whether flushes for it have yet to begin.
     flush_through: (Cut, bool),
     /// Whether a write has found the disk full in this second.
     is_put_off: bool,
     /// No cursor before this is served, unless its answer has been saved.
-    pub(crate) floor: Cut,
-    /// The past answers to which no diffs lead back.
-    pub(crate) recomputed: Requests,
+    pub floor: Cut,
     /// How much is in memory once the reserve has been used; 0 unless that is open.
     reserve_end: usize,
     disk: Arc<dyn Disk>,
@@ -61,7 +66,8 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub(crate) fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
+    /// An empty one.
+    pub fn new(disk: Arc<dyn Disk>, limits: Limits) -> Self {
         History {
             diffs: Diffs::new(Runs::new(disk.clone(), None), Vec::new()),
             start: Cut(0),
@@ -69,7 +75,6 @@ impl History {
             flush_through: (Cut(0), false),
             is_put_off: false,
             floor: Cut(0),
-            recomputed: Requests::default(),
             reserve_end: 0,
             disk,
             limits,
@@ -77,7 +82,7 @@ impl History {
     }
 
     /// Takes over what an earlier process of this shard has left, and says where that ends.
-    pub(crate) fn recover(&mut self, shard: Shard) -> io::Result<Option<Resume>> {
+    pub fn recover(&mut self, shard: Shard) -> io::Result<Option<Resume>> {
         let Some((manifest, runs)) = Manifest::recover(&*self.disk, shard)? else { return Ok(None) };
         self.diffs = Diffs::new(Runs::new(self.disk.clone(), Some((manifest.resume.cut, runs))), manifest.spans);
         self.kept = manifest.kept;
@@ -85,7 +90,7 @@ impl History {
     }
 
     /// The evaluator starts at a cut. Unless it `resumes` there, what was recovered is of no use.
-    pub(crate) fn start_at(&mut self, cut: Cut, resumes: bool) {
+    pub fn start_at(&mut self, cut: Cut, resumes: bool) {
         self.start = cut;
         if !resumes {
             self.kept = Kept::default();
@@ -94,12 +99,12 @@ impl History {
     }
 
     /// Whether so many diffs wait for disk space that no more should be made.
-    pub(crate) fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.diffs.resident() > self.limits.unspilled_bytes
     }
 
     /// Opens the reserve if it is full although the floor has come to the slowest view, whose upper `slowest` gives.
-    pub(crate) fn review_reserve(&mut self, slowest: impl FnOnce() -> Option<Cut>) {
+    pub fn review_reserve(&mut self, slowest: impl FnOnce() -> Option<Cut>) {
         if !self.is_full() {
             self.reserve_end = 0;
         } else if slowest().is_some_and(|upper| upper <= self.floor) {
@@ -108,37 +113,37 @@ impl History {
     }
 
     /// Whether the slowest view may go on although it is full.
-    pub(crate) fn has_reserve(&self) -> bool {
+    pub fn has_reserve(&self) -> bool {
         self.diffs.resident() < self.reserve_end
     }
 
     /// Whether more is in memory than should stay there.
-    pub(crate) fn should_spill(&self) -> bool {
+    pub fn should_spill(&self) -> bool {
         self.diffs.burst.is_exceeded(self.diffs.resident(), &self.limits)
     }
 
     /// Whether some of that is on its way to the disk. One that hangs counts as full, so that no single tenant waits for it.
-    pub(crate) fn is_spilling(&self, now: Instant) -> bool {
+    pub fn is_spilling(&self, now: Instant) -> bool {
         self.should_spill() && self.diffs.flushing_since().is_some_and(|since| now - since < HUNG_FLUSH)
     }
 
     /// Whether some diffs should go to the disk, and cannot.
-    pub(crate) fn lacks_room(&self) -> io::Result<bool> {
+    pub fn lacks_room(&self) -> io::Result<bool> {
         Ok(self.should_spill() && self.room()? == 0)
     }
 
     /// Has all diffs up to a cut moved to the disk.
-    pub(crate) fn flush_through(&mut self, cut: Cut) {
+    pub fn flush_through(&mut self, cut: Cut) {
         self.flush_through = (cut, true);
     }
 
     /// Whether they are there, and a manifest can be written.
-    pub(crate) fn is_flushed(&self) -> bool {
+    pub fn is_flushed(&self) -> bool {
         !self.flush_through.1 && self.diffs.awaited == 0 && !self.diffs.runs.is_saving()
     }
 
     /// Has a manifest written at that cut, if there is room.
-    pub(crate) fn save(&mut self, io: &mut dyn Io, resume: Resume, kept: Kept) -> io::Result<()> {
+    pub fn save(&mut self, io: &mut dyn Io, resume: Resume, kept: Kept) -> io::Result<()> {
         if self.room()? > 0 {
             let spans = self.diffs.spans_through(resume.cut);
             self.diffs.runs.save(io, Manifest { resume, kept, spans, runs: Vec::new() });
@@ -147,7 +152,7 @@ impl History {
     }
 
     /// Takes the results of its jobs, and starts the next.
-    pub(crate) fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
+    pub fn poll(&mut self, io: &mut dyn Io) -> io::Result<()> {
         match self.diffs.finish_flush().and_then(|has_flushed| Ok(has_flushed | self.diffs.runs.collect()?)) {
             Ok(true) => self.diffs.merge(io, self.room()?),
             Ok(false) => {}
@@ -167,7 +172,7 @@ impl History {
     }
 
     /// Reclaims the room of diffs that have been dropped. This is due once a second.
-    pub(crate) fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
+    pub fn maintain(&mut self, io: &mut dyn Io) -> io::Result<()> {
         self.is_put_off = false;
         let room = self.room()?;
         self.diffs.age();

@@ -13,15 +13,14 @@ use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
-use super::{
+use crate::{
+    burst::Burst,
+    entry::{Entry, EntryId, Joiner},
+    prefetch::{BATCH_DIFFS, likely_values, prefetch},
     queue::{Queue, Span},
     resident::{DiffRows, Resident},
     run::Run,
     runs::{Firsts, Runs},
-};
-use crate::{
-    prefetch::{BATCH_DIFFS, likely_values, prefetch},
-    spool::{Burst, Entry, Joiner, SpoolEntryId},
 };
 
 /// A flush takes about so much out of memory. To gather it, and later to free it, holds up the role's thread.
@@ -30,21 +29,22 @@ const FLUSH_BYTES: usize = cutwater_runtime::mib(2);
 const QUEUE_BYTES: usize = 64;
 const DROPPED_SHARE: usize = 64;
 
-pub(crate) struct Diffs {
+/// Those of all queries.
+pub struct Diffs {
     /// None is empty, unless it is listed.
     queues: IndexMap<QueryId, Queue, RandomState>,
-    pub(super) runs: Runs,
+    pub(crate) runs: Runs,
     resident: usize,
     stored: usize,
     /// How much of that has been dropped since runs last were.
     dropped: usize,
-    pub(super) burst: Burst,
+    pub(crate) burst: Burst,
     /// The latest cut of any entry: now, and when the burst was last aged, and the time before.
     latest_cuts: [Cut; 3],
     /// The queries that have entries in memory, in the order in which they are flushed.
-    pub(super) unflushed: VecDeque<QueryId>,
+    pub(crate) unflushed: VecDeque<QueryId>,
     /// How many of the first of those the next manifest waits for.
-    pub(super) awaited: usize,
+    pub(crate) awaited: usize,
     flush: Option<Flush>,
     /// The number of the latest.
     flushes: u64,
@@ -53,7 +53,7 @@ pub(crate) struct Diffs {
 struct Flush {
     began: Instant,
     /// For the first of the unflushed queries, the last entry that it takes, if any.
-    taken: Vec<Option<SpoolEntryId>>,
+    taken: Vec<Option<EntryId>>,
     /// Whether the last of those has more that was to be taken.
     is_partial: bool,
     job: Job<io::Result<Run>>,
@@ -61,12 +61,12 @@ struct Flush {
 
 impl Diffs {
     /// The diffs that some runs have in these spans.
-    pub(super) fn new(runs: Runs, spans: Vec<(QueryId, Span)>) -> Self {
+    pub(crate) fn new(runs: Runs, spans: Vec<(QueryId, Span)>) -> Self {
         let mut queues = IndexMap::<_, Queue, _>::default();
         for &(query, span) in &spans {
             let queue = queues.entry(query).or_default();
             queue.spans.push(span);
-            (queue.last, queue.stored) = (Some(SpoolEntryId::end(span.last)), queue.stored + span.bytes);
+            (queue.last, queue.stored) = (Some(EntryId::end(span.last)), queue.stored + span.bytes);
         }
         let flushes = runs.live.last().map_or(0, |run| run.info.flush);
         let (stored, unflushed) = (spans.iter().map(|(_, span)| span.bytes).sum(), VecDeque::new());
@@ -86,24 +86,24 @@ impl Diffs {
     }
 
     /// How many bytes all queries have, in memory and on disk.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         self.resident + self.stored
     }
 
     /// The same for one query.
-    pub(crate) fn size_of(&self, query: QueryId) -> usize {
+    pub fn size_of(&self, query: QueryId) -> usize {
         self.queues.get(&query).map_or(0, |queue| queue.resident + queue.stored)
     }
 
     /// How many bytes are in memory.
-    pub(crate) fn resident(&self) -> usize {
+    pub fn resident(&self) -> usize {
         self.resident
     }
 
     /// Adds a query's diff at a cut, unless it has that. A tenant and its fork make the same diffs.
-    pub(crate) fn push(&mut self, query: QueryId, cut: Cut, rows: DiffRows) {
+    pub fn push(&mut self, query: QueryId, cut: Cut, rows: DiffRows) {
         let queue = self.queues.entry(query).or_default();
-        if queue.last >= Some(SpoolEntryId::start(cut)) {
+        if queue.last >= Some(EntryId::start(cut)) {
             return;
         }
         let before = queue.resident;
@@ -117,32 +117,32 @@ impl Diffs {
     }
 
     /// Brings the first and the last entry of some queries into the cache. The misses of each pass do not wait for one another.
-    pub(crate) fn prefetch(&self, queries: impl Iterator<Item = QueryId>) {
+    pub fn prefetch(&self, queries: impl Iterator<Item = QueryId>) {
         let queues = SmallVec::<[_; BATCH_DIFFS]>::from_iter(likely_values(&self.queues, queries));
         queues.iter().flat_map(|queue| [queue.tail.front(), queue.tail.back()]).flatten().for_each(prefetch);
     }
 
     /// A second has passed.
-    pub(super) fn age(&mut self) {
+    pub(crate) fn age(&mut self) {
         self.burst.age();
         self.latest_cuts.copy_within(..2, 1);
     }
 
     /// No entry that came before the burst is beyond this cut.
-    pub(super) fn cut_before_burst(&self) -> Cut {
+    pub(crate) fn cut_before_burst(&self) -> Cut {
         self.latest_cuts[2]
     }
 
     /// A cut beyond which a query has no entry, and up to which it lacks none.
-    pub(crate) fn end(&self, query: QueryId) -> Option<Cut> {
+    pub fn end(&self, query: QueryId) -> Option<Cut> {
         Some(self.queues.get(&query)?.last?.cut)
     }
 
     /// The first entry at or after a position.
-    pub(crate) fn next(&self, query: QueryId, from: SpoolEntryId) -> io::Result<Option<Entry>> {
+    pub fn next(&self, query: QueryId, from: EntryId) -> io::Result<Option<Entry>> {
         let Some(queue) = self.queues.get(&query).filter(|queue| queue.last >= Some(from)) else { return Ok(None) };
         let span = queue.spans.iter().find(|span| span.last >= from.cut);
-        let first = span.map(|span| from.max(SpoolEntryId::start(span.first)));
+        let first = span.map(|span| from.max(EntryId::start(span.first)));
         let stored = first.and_then(|first| stored(self.runs_from(queue, first.cut), query, first).next());
         Ok(stored.transpose()?.or_else(|| queue.tail_from(from).next().map(Resident::to_entry)))
     }
@@ -154,12 +154,12 @@ impl Diffs {
     }
 
     /// The first cut from `from` on that has an entry.
-    pub(crate) fn next_cut(&self, query: QueryId, from: Cut) -> io::Result<Option<Cut>> {
-        Ok(self.next(query, SpoolEntryId::start(from))?.map(|entry| entry.id.cut))
+    pub fn next_cut(&self, query: QueryId, from: Cut) -> io::Result<Option<Cut>> {
+        Ok(self.next(query, EntryId::start(from))?.map(|entry| entry.id.cut))
     }
 
     /// The last cut up to `through` that has an entry. As a rule that is the last of all, and else it is found by bisection.
-    pub(crate) fn last_cut(&self, query: QueryId, through: Cut) -> io::Result<Option<Cut>> {
+    pub fn last_cut(&self, query: QueryId, through: Cut) -> io::Result<Option<Cut>> {
         let (mut found, mut left) = (None, 0..self.end(query).map_or(0, |end| end.min(through).0 + 1));
         let mut probe = left.end.saturating_sub(1);
         while !left.is_empty() {
@@ -173,12 +173,12 @@ impl Diffs {
     }
 
     /// About how many bytes [`Diffs::drop_through`] would free.
-    pub(crate) fn size_through(&self, query: QueryId, cut: Cut) -> usize {
+    pub fn size_through(&self, query: QueryId, cut: Cut) -> usize {
         self.queues.get(&query).map_or(0, |queue| queue.sizes(Cut(0), cut).map(|span| span.bytes).sum())
     }
 
     /// The cut with which the entries from `from` on come to about this size, if they do.
-    pub(crate) fn cut_at_size(&self, query: QueryId, from: Cut, mut bytes: usize) -> Option<Cut> {
+    pub fn cut_at_size(&self, query: QueryId, from: Cut, mut bytes: usize) -> Option<Cut> {
         for Span { first, last, bytes: size, .. } in self.queues.get(&query)?.sizes(from, Cut(u64::MAX)) {
             if bytes <= size {
                 return Some(Cut(first.0 + ((last.0 - first.0) as f64 * bytes as f64 / size as f64).ceil() as u64));
@@ -188,33 +188,32 @@ impl Diffs {
         None
     }
 
-    /// A reader of the entries of some cuts. It works on any thread, and is unaffected by later changes.
-    pub(crate) fn reader(&self, query: QueryId, from: Cut, through: Cut) -> DiffReader {
+    /// The diffs that take an answer from one cut to another. The reader works on any thread, and is unaffected by later changes.
+    pub fn change(&self, query: QueryId, after: Cut, through: Cut) -> DiffReader {
+        let from = after.next();
         let mut reader = DiffReader { query, span: None, runs: Vec::new(), tail: Vec::new(), size: 0 };
         if let Some(queue) = self.queues.get(&query) {
             let first = queue.spans.iter().find_map(|span| span.within(from, through));
             reader.span = first.map(|span| (span.first, through));
             reader.runs.extend(first.iter().flat_map(|span| self.runs_from(queue, span.first)).cloned());
-            reader
-                .tail
-                .extend(queue.tail_from(SpoolEntryId::start(from)).take_while(|it| it.id().cut <= through).cloned());
+            reader.tail.extend(queue.tail_from(EntryId::start(from)).take_while(|it| it.id().cut <= through).cloned());
             reader.size = queue.sizes(from, through).map(|span| span.bytes + span.saved).sum();
         }
         reader
     }
 
     /// Drops a query's entries up to a cut. Returns a cut up to that one, after which none was lost; `None` if none was at all.
-    pub(crate) fn drop_through(&mut self, query: QueryId, cut: Cut) -> Option<Cut> {
-        self.change(query, |queue| queue.drop_through(cut)).flatten()
+    pub fn drop_through(&mut self, query: QueryId, cut: Cut) -> Option<Cut> {
+        self.update(query, |queue| queue.drop_through(cut)).flatten()
     }
 
     /// Drops all of them.
-    pub(crate) fn remove(&mut self, query: QueryId) {
+    pub fn remove(&mut self, query: QueryId) {
         self.drop_through(query, self.end(query).unwrap_or_default());
     }
 
     /// Drops those of all other queries.
-    pub(super) fn retain(&mut self, is_kept: impl Fn(QueryId) -> bool) {
+    pub(crate) fn retain(&mut self, is_kept: impl Fn(QueryId) -> bool) {
         let others = Vec::from_iter(self.queues.keys().copied().filter(|&query| !is_kept(query)));
         others.into_iter().for_each(|query| self.remove(query));
         // Cuts of another history may be used again.
@@ -222,7 +221,7 @@ impl Diffs {
     }
 
     /// Changes a queue, and keeps the totals.
-    fn change<T>(&mut self, query: QueryId, change: impl FnOnce(&mut Queue) -> T) -> Option<T> {
+    fn update<T>(&mut self, query: QueryId, change: impl FnOnce(&mut Queue) -> T) -> Option<T> {
         let queue = self.queues.get_mut(&query)?;
         let (resident, stored, outcome) = (queue.resident, queue.stored, change(queue));
         (self.resident, self.stored) = (self.resident + queue.resident - resident, self.stored + queue.stored - stored);
@@ -234,7 +233,7 @@ impl Diffs {
     }
 
     /// Drops the runs of which all has been dropped. That looks at every query, so it waits until it may free a good part.
-    pub(super) fn drop_runs(&mut self) {
+    pub(crate) fn drop_runs(&mut self) {
         if self.runs.live.is_empty() || self.dropped < self.stored / DROPPED_SHARE {
             return;
         }
@@ -243,24 +242,24 @@ impl Diffs {
         self.runs.drop_before(firsts.min().unwrap_or(Cut(u64::MAX)));
     }
 
-    pub(super) fn merge(&mut self, io: &mut dyn Io, room: usize) {
+    pub(crate) fn merge(&mut self, io: &mut dyn Io, room: usize) {
         let firsts =
             || Firsts::from_iter(self.queues.iter().filter_map(|(&id, it)| Some((id, it.spans.first()?.first))));
         self.runs.merge(io, self.stored, room, firsts);
     }
 
     /// What is on disk up to a cut.
-    pub(super) fn spans_through(&self, cut: Cut) -> Vec<(QueryId, Span)> {
+    pub(crate) fn spans_through(&self, cut: Cut) -> Vec<(QueryId, Span)> {
         let all = self.queues.iter().flat_map(|(&query, queue)| queue.spans.iter().map(move |span| (query, span)));
         all.filter_map(|(query, span)| Some((query, span.within(Cut(0), cut)?))).collect()
     }
 
-    pub(super) fn flushing_since(&self) -> Option<Instant> {
+    pub(crate) fn flushing_since(&self) -> Option<Instant> {
         self.flush.as_ref().map(|flush| flush.began)
     }
 
     /// Starts to flush the next queries' entries up to a cut.
-    pub(super) fn start_flush(&mut self, io: &mut dyn Io, through: Cut) {
+    pub(crate) fn start_flush(&mut self, io: &mut dyn Io, through: Cut) {
         let (mut entries, mut taken, mut bytes, mut is_partial) = (Vec::new(), Vec::new(), 0, false);
         while let Some(&query) = self.unflushed.get(taken.len()).filter(|_| bytes < FLUSH_BYTES) {
             if taken.len().is_multiple_of(BATCH_DIFFS) {
@@ -290,7 +289,7 @@ impl Diffs {
     }
 
     /// If a flush has finished, takes its entries out of memory. Returns whether it has.
-    pub(super) fn finish_flush(&mut self) -> io::Result<bool> {
+    pub(crate) fn finish_flush(&mut self) -> io::Result<bool> {
         let Some(run) = self.flush.as_mut().and_then(|flush| flush.job.finished()) else { return Ok(false) };
         let Flush { taken, is_partial, .. } = self.flush.take().expect("just seen");
         self.runs.live.push(Arc::new(run?));
@@ -298,7 +297,7 @@ impl Diffs {
         Ok(true)
     }
 
-    fn store(&mut self, taken: Vec<Option<SpoolEntryId>>, is_partial: bool) {
+    fn store(&mut self, taken: Vec<Option<EntryId>>, is_partial: bool) {
         let finished = taken.len() - usize::from(is_partial);
         self.awaited = self.awaited.saturating_sub(finished);
         for (index, last) in taken.into_iter().enumerate() {
@@ -306,7 +305,7 @@ impl Diffs {
                 self.prefetch(self.unflushed.iter().take(BATCH_DIFFS).copied());
             }
             let (query, flush) = (self.unflushed[0], self.flushes);
-            let is_listed = self.change(query, |queue| {
+            let is_listed = self.update(query, |queue| {
                 last.into_iter().for_each(|last| queue.store_through(last, flush));
                 queue.is_listed = index == finished || !queue.tail.is_empty();
                 queue.is_listed
@@ -320,13 +319,13 @@ impl Diffs {
 }
 
 /// A query's entries on disk, from a position on.
-fn stored(runs: &[Arc<Run>], query: QueryId, from: SpoolEntryId) -> impl Iterator<Item = io::Result<Entry>> {
+fn stored(runs: &[Arc<Run>], query: QueryId, from: EntryId) -> impl Iterator<Item = io::Result<Entry>> {
     let later = runs.iter().filter(move |run| run.info.through >= from.cut);
     later.flat_map(move |run| run.range((query, from), query)).map(|found| Ok(found?.1))
 }
 
 /// The entries of one query in a range of cuts.
-pub(crate) struct DiffReader {
+pub struct DiffReader {
     query: QueryId,
     /// The first and the last cut to read from the runs, if any.
     span: Option<(Cut, Cut)>,
@@ -337,15 +336,15 @@ pub(crate) struct DiffReader {
 
 impl DiffReader {
     /// About how many bytes they have, as plain rows. With 0, there are none.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         self.size
     }
 
     /// Passes each list to `take`, with split ones joined again.
-    pub(crate) fn drain(self, mut take: impl FnMut(&Changes)) -> io::Result<()> {
+    pub fn drain(self, mut take: impl FnMut(&Changes)) -> io::Result<()> {
         let mut joiner = Joiner::default();
         let on_disk = self.span.into_iter().flat_map(|(first, last)| {
-            let entries = stored(&self.runs, self.query, SpoolEntryId::start(first));
+            let entries = stored(&self.runs, self.query, EntryId::start(first));
             entries.take_while(move |entry| !entry.as_ref().is_ok_and(|entry| entry.id.cut > last))
         });
         for entry in on_disk.chain(self.tail.iter().map(|entry| Ok(entry.to_entry()))) {

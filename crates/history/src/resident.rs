@@ -8,7 +8,7 @@ use cutwater_protocol::Cut;
 use cutwater_rows::{Changes, Sign};
 use smallvec::SmallVec;
 
-use crate::spool::{Entry, SpoolEntryId};
+use crate::entry::{Entry, EntryId};
 
 /// A diff is short up to this size, at which no list would be split. Its rows are copied for each reader.
 const SHORT_BYTES: usize = if cutwater_runtime::IS_CRAMPED { 96 } else { 1024 };
@@ -16,30 +16,33 @@ const _: () = assert!(SHORT_BYTES <= u16::MAX as usize, "the size of its deletes
 const INLINE_BYTES: usize = 32;
 
 /// What one cut did to one answer: the inserts, and then the deletes.
-pub(crate) enum DiffRows {
+pub enum DiffRows {
+    /// One entry with both signs.
     Short(ShortDiff),
     /// Each has one sign.
     Lists(Vec<Changes>),
 }
 
+/// The rows of a short diff.
 #[derive(Clone)]
-pub(crate) struct ShortDiff {
+pub struct ShortDiff {
     rows: SmallVec<[u8; INLINE_BYTES]>,
     deleted_bytes: u16,
 }
 
 /// An entry in memory.
 #[derive(Clone)]
-pub(super) enum Resident {
+pub(crate) enum Resident {
     Short(Cut, ShortDiff),
     Part(Box<Entry>),
 }
 
 impl DiffRows {
-    pub(crate) const NONE: DiffRows = DiffRows::Lists(Vec::new());
+    /// No rows.
+    pub const NONE: DiffRows = DiffRows::Lists(Vec::new());
 
     /// From lists of one sign each, the deletes first.
-    pub(crate) fn new(mut lists: Vec<Changes>) -> Self {
+    pub fn new(mut lists: Vec<Changes>) -> Self {
         let deletes = lists.partition_point(|list| list.first_sign() == Some(Sign::Delete));
         let size = lists.iter().map(Changes::size).sum();
         if !(1..=SHORT_BYTES).contains(&size) || lists.iter().any(|list| list.bytes().len() < list.size()) {
@@ -51,11 +54,13 @@ impl DiffRows {
         DiffRows::Short(ShortDiff { rows, deleted_bytes: deletes.iter().map(Changes::size).sum::<usize>() as u16 })
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    /// Whether it has no rows.
+    pub fn is_empty(&self) -> bool {
         matches!(self, DiffRows::Lists(lists) if lists.is_empty())
     }
 
-    pub(crate) fn to_lists(&self) -> Vec<Changes> {
+    /// Its rows.
+    pub fn to_lists(&self) -> Vec<Changes> {
         match self {
             DiffRows::Short(diff) => vec![Changes::from_bytes(Bytes::copy_from_slice(&diff.rows))],
             DiffRows::Lists(lists) => lists.clone(),
@@ -63,12 +68,12 @@ impl DiffRows {
     }
 
     /// Passes on its entries.
-    pub(super) fn split(self, cut: Cut, mut take: impl FnMut(Resident)) {
+    pub(crate) fn split(self, cut: Cut, mut take: impl FnMut(Resident)) {
         let lists = match self {
             DiffRows::Short(diff) => return take(Resident::Short(cut, diff)),
             DiffRows::Lists(lists) => lists,
         };
-        let mut next = SpoolEntryId::start(cut);
+        let mut next = EntryId::start(cut);
         for list in lists {
             Entry::split(next, &list, |entry| {
                 next = entry.id.next();
@@ -79,15 +84,15 @@ impl DiffRows {
 }
 
 impl Resident {
-    pub(super) fn id(&self) -> SpoolEntryId {
+    pub(crate) fn id(&self) -> EntryId {
         match self {
-            Resident::Short(cut, _) => SpoolEntryId::start(*cut),
+            Resident::Short(cut, _) => EntryId::start(*cut),
             Resident::Part(entry) => entry.id,
         }
     }
 
     /// About how much memory it takes.
-    pub(super) fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         match self {
             Resident::Short(_, diff) => size_of::<Resident>() + diff.rows.len(),
             Resident::Part(entry) => entry.weight(),
@@ -95,14 +100,14 @@ impl Resident {
     }
 
     /// The length of its bytes, and by how much their plain rows are longer.
-    pub(super) fn lengths(&self) -> (usize, usize) {
+    pub(crate) fn lengths(&self) -> (usize, usize) {
         match self {
             Resident::Short(_, diff) => (diff.rows.len(), 0),
             Resident::Part(entry) => (entry.bytes.len(), entry.saved),
         }
     }
 
-    pub(super) fn to_entry(&self) -> Entry {
+    pub(crate) fn to_entry(&self) -> Entry {
         match self {
             Resident::Short(_, ShortDiff { rows, deleted_bytes }) => Entry {
                 id: self.id(),

@@ -14,7 +14,7 @@ use cutwater_protocol::{Cut, QueryId};
 use cutwater_runtime::{Disk, File, IS_CRAMPED, record};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::spool::{Entry, SpoolEntryId};
+use crate::entry::{Entry, EntryId};
 
 /// A block ends with the entry that takes it to this size or number. It is small, as a block is read whole for any entry of it.
 const BLOCK_BYTES: usize = cutwater_runtime::kib(4);
@@ -26,9 +26,9 @@ const CACHED_PAGES: usize = 16;
 const SYNCED_BYTES: u64 = cutwater_runtime::mib(8) as u64;
 /// What an entry on disk counts for beyond its rows.
 const ENTRY_BYTES: usize = 12;
-pub(super) const SUFFIX: &str = ".diffs";
+pub(crate) const SUFFIX: &str = ".diffs";
 
-pub(super) type Key = (QueryId, SpoolEntryId);
+pub(crate) type Key = (QueryId, EntryId);
 /// Where an entry's rows are among the bytes of its block, whether they are continued, and its `deleted_bytes`.
 type Rows = (Range<usize>, bool, u16);
 /// The offset and the length of a record.
@@ -42,29 +42,29 @@ struct Node<T> {
 }
 
 /// What an entry of this length counts for, on disk. That is before compression, so that it depends on the entry alone.
-pub(super) fn stored_size(length: usize) -> usize {
+pub(crate) fn stored_size(length: usize) -> usize {
     ENTRY_BYTES + length
 }
 
 /// What a manifest has of a run.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct RunInfo {
+pub(crate) struct RunInfo {
     /// A random number, which names the file.
-    pub(super) id: u64,
+    pub(crate) id: u64,
     /// How many merges its entries have been through.
-    pub(super) level: u8,
+    pub(crate) level: u8,
     /// The number of the last flush that has gone into it.
-    pub(super) flush: u64,
+    pub(crate) flush: u64,
     /// Only the entries up to this cut count.
-    pub(super) through: Cut,
+    pub(crate) through: Cut,
     /// The [`stored_size`] of all entries, and the size of the file.
-    pub(super) bytes: usize,
+    pub(crate) bytes: usize,
     file_bytes: u64,
     pages: Arc<Vec<(Key, Place)>>,
 }
 
-pub(super) struct Run {
-    pub(super) info: RunInfo,
+pub(crate) struct Run {
+    pub(crate) info: RunInfo,
     file: Arc<dyn File>,
     is_synced: AtomicBool,
     /// By their numbers, modulo the length.
@@ -75,13 +75,13 @@ pub(super) struct Run {
 /// The node that was read last, with its offset.
 type Cache<T> = Mutex<Option<(u64, Arc<Node<T>>)>>;
 
-pub(super) fn file_name(id: u64) -> String {
+pub(crate) fn file_name(id: u64) -> String {
     format!("{id:016x}{SUFFIX}")
 }
 
 impl Run {
     /// Writes entries that are sorted. After an error nothing is left.
-    pub(super) fn write(
+    pub(crate) fn write(
         disk: &dyn Disk,
         id: u64,
         (level, flush): (u8, u64),
@@ -94,7 +94,7 @@ impl Run {
     }
 
     /// Opens one that a manifest names, and reads nothing of it.
-    pub(super) fn open(disk: &dyn Disk, info: RunInfo) -> io::Result<Run> {
+    pub(crate) fn open(disk: &dyn Disk, info: RunInfo) -> io::Result<Run> {
         let file = disk.open(&file_name(info.id))?;
         if file.size() == info.file_bytes { Ok(Run::new(info, file, true)) } else { Err(misplaced()) }
     }
@@ -103,7 +103,7 @@ impl Run {
         Run { info, file, is_synced: is_synced.into(), last_pages: Default::default(), last_block: Cache::default() }
     }
 
-    pub(super) fn sync(&self) -> io::Result<()> {
+    pub(crate) fn sync(&self) -> io::Result<()> {
         if !self.is_synced.load(Ordering::Acquire) {
             self.file.sync()?;
             self.is_synced.store(true, Ordering::Release);
@@ -112,12 +112,12 @@ impl Run {
     }
 
     /// All entries that count.
-    pub(super) fn entries(&self) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
-        self.range((QueryId(0), SpoolEntryId::start(Cut(0))), QueryId(u64::MAX))
+    pub(crate) fn entries(&self) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
+        self.range((QueryId(0), EntryId::start(Cut(0))), QueryId(u64::MAX))
     }
 
     /// Those from a key on, up to the end of a query.
-    pub(super) fn range(&self, mut from: Key, last: QueryId) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
+    pub(crate) fn range(&self, mut from: Key, last: QueryId) -> impl Iterator<Item = io::Result<(QueryId, Entry)>> {
         let (mut block, mut index) = (None::<Arc<Node<Rows>>>, 0);
         let mut next = move || loop {
             if block.as_ref().is_none_or(|block| index == block.items.len()) {
@@ -167,7 +167,7 @@ impl Run {
 
 impl RunInfo {
     /// The same run without its entries beyond a cut.
-    pub(super) fn up_to(&self, cut: Cut) -> RunInfo {
+    pub(crate) fn up_to(&self, cut: Cut) -> RunInfo {
         RunInfo { through: self.through.min(cut), ..self.clone() }
     }
 
