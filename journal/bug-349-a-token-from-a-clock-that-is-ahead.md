@@ -26,3 +26,18 @@ A token that is signed 1 s before `revoke` by a clock 62 s ahead has the same by
 **The tests.** `test_a_revocation_voids_a_token_of_a_provider_whose_clock_is_ahead.py` and `test_revocation_with_wrong_clocks.py`, in `tests/system/gateways`.
 
 **A test of the fix** found that it trusted the gateway's own clock. One that was two days behind refused every token, one that was ahead recorded none of its own host's, and 2 s of difference ended a watch that held the secret. Each gateway now keeps the lead of the cuts' time over its own, and takes the safer of the two. A client whose clock is behind the revoking host's can still get a `401` during the command, as before.
+
+## The second fix
+
+The registry's record is deleted. Its entries of format 11 replay without effect.
+
+| whose token | rule | what else was weighed |
+|---|---|---|
+| ours | It names its subject's generation, and no clock has a say. A signer learns that from the `401`. | A count, or the catalog's version: both are used again after a restore, so a later `revoke` would spare tokens. A random id cannot tell a gateway that is behind from a revoked token. The generation is the stored time of the revocation, raised by at least one, so stored revocations need no change. |
+| a provider's | It is judged by the provider's clock, from the `Date` of its keys, which `revoke` fetches anew. | Adding `Age`: some caches send a fresh `Date` with it, which would lock a subject out for hours. |
+| a provider's with keys in a file | It may be 60 s ahead, as for `nbf`, and a revocation reaches as far. | 4 s would refuse providers that work today. The cost is that the subject's new tokens wait for a minute. |
+| one that a user signs with only `iat` | It is refused while it is over 4 s ahead. | Serving it needs the record. |
+
+One function gives both the latest `iat` that is served and the latest that a revocation voids, so whatever could be served is voided.
+
+**What is left** is by the proof above: a token that is refused as too far ahead, or was signed while the cluster's own clocks were, comes of age after a revocation. Its signer can name the generation.

@@ -1,4 +1,4 @@
-"""A wrong time of day, as a library for `LD_PRELOAD`."""
+"""Wrong clocks, as libraries for `LD_PRELOAD`."""
 
 # The time of day is ahead by as many seconds as the file that AHEAD names has bytes.
 FAST_CLOCK = r"""
@@ -13,6 +13,26 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = true_time(clock, now);
     struct stat file;
     if (clock == CLOCK_REALTIME && getenv("AHEAD") && !stat(getenv("AHEAD"), &file)) now->tv_sec += file.st_size;
+    return result;
+}
+"""
+
+# A process's clocks are behind by as many seconds as the files `wall-PID` and `steady-PID` in FOLDER have bytes.
+SLOW_CLOCKS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static int (*true_time)(clockid_t, struct timespec *);
+    if (!true_time) true_time = dlsym(RTLD_NEXT, "clock_gettime");
+    int result = true_time(clock, now);
+    char name[512];
+    struct stat file;
+    snprintf(name, sizeof name, "FOLDER/%s-%d", clock == CLOCK_REALTIME ? "wall" : "steady", getpid());
+    if ((clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC) && !stat(name, &file)) now->tv_sec -= file.st_size;
     return result;
 }
 """

@@ -127,6 +127,9 @@ pub struct Problem {
     /// The quota or other limit that was reached, if that is the reason.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<String>,
+    /// With `token_expired`, for a revoked token that has the claim `cutwater_generation`: what a new one must have there.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub generation: Option<u64>,
     /// With `bad_query`: the line of the first error, from 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub line: Option<usize>,
@@ -178,6 +181,16 @@ pub struct StreamError {
 /// The error came within a response whose status was 200.
 impl From<StreamError> for Problem {
     fn from(StreamError { code, detail, limit }: StreamError) -> Self {
-        Problem { title: "OK".to_owned(), status: 200, code, detail, limit, line: None, column: None, errors: None }
+        Problem {
+            title: "OK".to_owned(),
+            status: 200,
+            code,
+            detail,
+            limit,
+            generation: None,
+            line: None,
+            column: None,
+            errors: None,
+        }
     }
 }

@@ -101,14 +101,15 @@ struct Claims {
     subscription: Option<String>,
     #[serde(rename = "cutwater_own", default, skip_serializing_if = "std::ops::Not::not")]
     is_own: bool,
+    #[serde(rename = "cutwater_generation", skip_serializing_if = "Option::is_none")]
+    generation: Option<u64>,
 }
 
 impl Claims {
-    fn new(subject: &Subject, expires: SystemTime) -> Claims {
+    fn new(subject: &Subject, generation: Option<u64>, expires: SystemTime) -> Claims {
         let exp = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().into();
-        // To the millisecond, so that a token which replaces a revoked one within the same second is good.
         let iat = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as f64 / 1e3).into();
-        Claims { sub: subject.to_string(), iat, exp, subscription: None, is_own: false }
+        Claims { sub: subject.to_string(), iat, exp, subscription: None, is_own: false, generation }
     }
 
     fn sign(&self, secret: &[u8]) -> Result<String, TokenError> {
@@ -119,22 +120,23 @@ impl Claims {
 
 /// Makes a token that is valid until `expires`, rounded down to a second.
 pub fn mint(secret: &[u8], subject: &Subject, expires: SystemTime) -> Result<String, TokenError> {
-    mint_for_subscription(secret, subject, None, expires)
+    mint_for_subscription(secret, subject, None, None, expires)
 }
 
-/// The same. With a subscription's name, the token may only read and acknowledge that.
+/// The same. With a subscription's name, the token may only read and acknowledge that. See also [`Grant::generation`].
 pub fn mint_for_subscription(
     secret: &[u8],
     subject: &Subject,
     subscription: Option<String>,
+    generation: Option<u64>,
     expires: SystemTime,
 ) -> Result<String, TokenError> {
-    Claims { subscription, ..Claims::new(subject, expires) }.sign(secret)
+    Claims { subscription, ..Claims::new(subject, generation, expires) }.sign(secret)
 }
 
 /// Makes a token for a request of the caller's own. It must not be given to anyone: see [`Grant::is_own`].
-pub fn mint_own(secret: &[u8], subject: &Subject, expires: SystemTime) -> Result<String, TokenError> {
-    Claims { is_own: true, ..Claims::new(subject, expires) }.sign(secret)
+pub fn mint_own(secret: &[u8], subject: &Subject, generation: u64, expires: SystemTime) -> Result<String, TokenError> {
+    Claims { is_own: true, ..Claims::new(subject, Some(generation), expires) }.sign(secret)
 }
 
 /// What a token with a valid signature says.
@@ -146,6 +148,9 @@ pub struct Grant {
     pub expires: SystemTime,
     /// When it was issued, if it says so.
     pub issued: Option<SystemTime>,
+    /// Its subject's generation when it was signed, if it says so. Each revocation begins a later one, and the first is 0.
+    /// This alone then decides whether it has been revoked.
+    pub generation: Option<u64>,
     /// The `sub` of a token from an identity provider: the person or the service behind the subject.
     pub user: Option<Arc<str>>,
     /// If it may only read and acknowledge one subscription, its name.
@@ -164,6 +169,7 @@ impl Grant {
             // One in milliseconds would be later than any revocation.
             issued: iat.and_then(time).filter(|&issued| issued < latest),
             expires: time(exp).map_or(latest, |stated| stated.min(latest)),
+            generation: None,
             user: None,
             subscription: None,
             is_own: false,
@@ -205,7 +211,12 @@ impl Verifier {
         let claims: Claims = decoded.ok_or(TokenError::Invalid)?.claims;
         let grant =
             Grant::new(claims.sub.parse()?, claims.iat.as_f64(), claims.exp.as_f64().ok_or(TokenError::Invalid)?, now);
-        let grant = Grant { subscription: claims.subscription.map(Into::into), is_own: claims.is_own, ..grant };
+        let grant = Grant {
+            subscription: claims.subscription.map(Into::into),
+            is_own: claims.is_own,
+            generation: claims.generation,
+            ..grant
+        };
         if self.cache.len() == CACHED_TOKENS {
             self.cache.clear();
         }

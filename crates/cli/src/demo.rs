@@ -16,7 +16,7 @@ use std::{
 use anstyle::{AnsiColor, Style};
 use anyhow::{Context, Result};
 use clap::{Args, FromArgMatches, value_parser};
-use cutwater_api::{Subject, mint};
+use cutwater_api::{Subject, mint_for_subscription};
 use cutwater_client::{Client, Credential, Transaction};
 use cutwater_topology::Placement;
 
@@ -109,7 +109,8 @@ impl Demo {
         for owner in TENANTS.map(|tenant| format!("tenant:{tenant}")).iter().map(String::as_str).chain(["operator"]) {
             client(owner)?.add_query("alarms", ALARMS)?;
         }
-        let token = mint(&secret, &Subject::Operator, SystemTime::now() + TOKEN_TTL)?;
+        let (generation, expires) = (client("operator")?.generation()?, SystemTime::now() + TOKEN_TTL);
+        let token = mint_for_subscription(&secret, &Subject::Operator, None, Some(generation), expires)?;
         print_instructions(&format!("{}console/#token={token}", record.gateways()[0]), data)?;
         if self.still {
             return Ok(());

@@ -14,7 +14,10 @@ use std::{
     collections::BTreeMap,
     future::pending,
     mem::take,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -58,6 +61,8 @@ pub(crate) struct Gateways {
     pub(crate) named: usize,
     list: Mutex<List>,
     credential: Credential,
+    /// The latest that a gateway has named for the subject of that, if it is a secret.
+    generation: AtomicU64,
     /// For the checks alone, so that they wait behind no request.
     http: reqwest::Client,
 }
@@ -143,7 +148,22 @@ impl Gateways {
             moves: 0,
             moved: None,
         };
-        Gateways { named, list: Mutex::new(list), credential, http }
+        Gateways { named, list: Mutex::new(list), credential, generation: AtomicU64::new(0), http }
+    }
+
+    /// The token for a request. One that is signed for it lasts so long.
+    pub(crate) fn token(&self, ttl: Duration) -> Result<String, Error> {
+        self.credential.token(self.generation(), ttl)
+    }
+
+    pub(crate) fn generation(&self) -> u64 {
+        self.generation.load(Ordering::Relaxed)
+    }
+
+    /// Has tokens signed for this generation from now on, and says whether it is new. `None` without the secret.
+    pub(crate) fn note_generation(&self, generation: u64) -> Option<bool> {
+        let signs = matches!(self.credential, Credential::Secret(..));
+        signs.then(|| self.generation.fetch_max(generation, Ordering::Relaxed) < generation)
     }
 
     /// Begins to use the current gateway.
@@ -296,7 +316,7 @@ impl Gateways {
             let (has_succeeded, moves) = (take(&mut list.has_succeeded), take(&mut list.moves));
             let is_old = list.learned.is_none_or(|(at, _)| at.elapsed() >= LIST_LASTS);
             let is_due = has_succeeded && is_old || list.learned.map_or(is_idle, |(_, known)| known < moves);
-            (list.gateways[list.current].url.clone(), is_due.then(|| self.credential.token(TOKEN_TTL))?.ok()?)
+            (list.gateways[list.current].url.clone(), is_due.then(|| self.token(TOKEN_TTL))?.ok()?)
         };
         let request = self.http.get(below(&own, &["v1", "gateways"])).bearer_auth(token).header(CONNECTION, "close");
         let answer = request.timeout(CANDIDATE_TIMEOUT).send().await.ok()?;

@@ -68,6 +68,8 @@ const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 const BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// No longer address can be sent, and no gateway would take it.
 const TARGET_BYTES: usize = (64 << 10) - 2;
+/// So many different refusals of a request are kept for its error.
+const EXCUSES: usize = 4;
 /// How long a token lasts that the client signs for one request.
 const TOKEN_TTL: Duration = Duration::from_secs(3600);
 /// The same for a backup, which ends with its token and cannot be resumed.
@@ -120,12 +122,11 @@ impl From<serde_json::Error> for Error {
 }
 
 impl Credential {
-    fn token(&self, ttl: Duration) -> Result<String, Error> {
+    fn token(&self, generation: u64, ttl: Duration) -> Result<String, Error> {
         match self {
             Credential::Token(token) => Ok(token.clone()),
-            Credential::Secret(secret, subject) => {
-                mint_own(secret, subject, SystemTime::now() + ttl).map_err(|error| Error::Unusable(error.to_string()))
-            }
+            Credential::Secret(secret, subject) => mint_own(secret, subject, generation, SystemTime::now() + ttl)
+                .map_err(|error| Error::Unusable(error.to_string())),
         }
     }
 }
@@ -139,12 +140,31 @@ struct Trail {
     location: Option<Url>,
     /// How many may have taken effect, or may yet.
     in_doubt: usize,
-    /// The last gateway that has said why it cannot serve, and its words. They tell more than that another is down.
-    excuse: Option<(Url, String)>,
+    /// What gateways have said of why they cannot serve, each text once and the latest last. That tells more than that another is down.
+    excuses: Vec<(Url, String)>,
+    /// Whether the latest attempt has shown that tokens must be signed for a later generation.
+    has_new_generation: bool,
     /// Whether it resumes a watch. A `429` then passes: all streams of a gateway come at once, and a lost one counts for a while.
     is_resuming: bool,
     /// How long a token that is signed for it lasts, if not [`TOKEN_TTL`].
     token_ttl: Option<Duration>,
+}
+
+impl Trail {
+    fn note_excuse(&mut self, gateway: &Url, reason: &str) {
+        self.excuses.retain(|(_, earlier)| earlier != reason);
+        self.excuses.drain(..self.excuses.len().saturating_sub(EXCUSES - 1));
+        self.excuses.push((gateway.clone(), reason.to_owned()));
+    }
+
+    /// The excuses as one error. An earlier one may be the only one to say what has been done.
+    fn take_excuses(&mut self) -> Option<Error> {
+        let (gateway, mut reason) = self.excuses.pop()?;
+        reason.extend(
+            self.excuses.drain(..).rev().map(|(gateway, reason)| format!("; before that, {gateway}: {reason}")),
+        );
+        Some(Error::Unavailable { gateway, reason })
+    }
 }
 
 /// One subject's connection to one cluster.
@@ -388,6 +408,14 @@ impl Client {
             .map(drop)
     }
 
+    /// The generation of its subject, for a token that is to be signed with the client's secret.
+    pub fn generation(&self) -> Result<u64, Error> {
+        // Any request that is served shows it.
+        let is_monitor = matches!(self.credential, Credential::Secret(_, Subject::Monitor));
+        self.call(Method::GET, &[if is_monitor { "status" } else { "gateways" }], |request| request)?;
+        Ok(self.gateways.generation())
+    }
+
     /// Each node's health, cut and lag. It is for the operator.
     pub fn status(&self) -> Result<serde_json::Value, Error> {
         parse(self.call(Method::GET, &["status"], |request| request)?)
@@ -501,6 +529,9 @@ impl Client {
                     return outcome.map(|answer| (attempt, answer));
                 }
             };
+            if std::mem::take(&mut trail.has_new_generation) {
+                continue;
+            }
             trusts_none &= std::mem::take(&mut trail.is_untrusted);
             let has_better = self.gateways.turn_from(&attempt, trail.location.as_ref()) || attempt.is_left();
             // A silent connection cannot be told from a slow one. So a large body gets its time only at the second attempt.
@@ -517,10 +548,7 @@ impl Client {
                     return Err(Error::Unusable(reason));
                 }
                 if began.elapsed() >= self.timeout {
-                    return Err(trail
-                        .excuse
-                        .take()
-                        .map_or(error, |(gateway, reason)| Error::Unavailable { gateway, reason }));
+                    return Err(trail.take_excuses().unwrap_or(error));
                 }
                 attempts = 0;
                 thread::sleep(RETRY_INTERVAL);
@@ -544,7 +572,7 @@ impl Client {
 
     /// Completes a request with its token.
     fn authorize(&self, attempt: &Attempt, request: RequestBuilder, trail: &Trail) -> Result<Request, Error> {
-        let token = self.credential.token(trail.token_ttl.unwrap_or(TOKEN_TTL))?;
+        let token = self.gateways.token(trail.token_ttl.unwrap_or(TOKEN_TTL))?;
         let failed = |error| explain(attempt, &error);
         let request = self.expected_subject.iter().fold(request, |request, it| request.header(EXPECTED_SUBJECT, it));
         let request = request.bearer_auth(token).build().map_err(failed)?;
@@ -584,10 +612,17 @@ async fn execute(
     let is_crowded = (trail.is_resuming || problem.is_err()) && status == StatusCode::TOO_MANY_REQUESTS;
     if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT || is_crowded {
         let reason = problem.map_or(status.to_string(), |problem| problem.detail);
-        trail.excuse = Some((attempt.url.clone(), reason.clone()));
+        trail.note_excuse(&attempt.url, &reason);
         return Err(attempt.unavailable(reason));
     }
     trail.in_doubt -= 1;
+    // Whoever has the secret signs anew after a revocation. Another request may have shown that one already.
+    if let Ok(Problem { generation: Some(generation), detail, .. }) = &problem
+        && let Some(is_new) = gateways.note_generation(*generation)
+    {
+        trail.has_new_generation = is_new;
+        return Err(attempt.unavailable(detail.clone()));
+    }
     let foreign = |_| Error::Malformed(format!("{} answers {status}, as a proxy may", attempt.url));
     Err(Error::Refused(Box::new(problem.map_err(foreign)?)))
 }

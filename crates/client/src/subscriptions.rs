@@ -18,7 +18,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use tokio::{runtime::Handle, task::AbortHandle};
 
 use crate::{
-    Client, Credential, Error, ErrorCode, Start, TOKEN_TTL, Trail, Watch, execute,
+    Client, Error, ErrorCode, Start, TOKEN_TTL, Trail, Watch, execute,
     gateways::{Gateways, below},
     parse,
 };
@@ -88,7 +88,6 @@ impl Client {
             consumer,
             gateways: self.gateways.clone(),
             http: self.http.clone(),
-            credential: self.credential.clone(),
             runtime: self.runtime.handle().clone(),
             state: Mutex::new(State { ack: SubscriptionAck::default(), renewed: Instant::now(), unanswered: 0 }),
         });
@@ -116,7 +115,6 @@ pub struct Acknowledger {
     consumer: Consumer,
     gateways: Arc<Gateways>,
     http: reqwest::Client,
-    credential: Credential,
     runtime: Handle,
     state: Mutex<State>,
 }
@@ -235,7 +233,7 @@ impl Acknowledger {
         let attempt = self.gateways.attempt();
         let request =
             self.http.request(method, below(&below(&attempt.url, &["v1", "subscriptions", &self.name]), path));
-        let request = complete(request).bearer_auth(self.credential.token(TOKEN_TTL)?).build();
+        let request = complete(request).bearer_auth(self.gateways.token(TOKEN_TTL)?).build();
         let (request, trail) = (request.map_err(|error| Error::Unusable(error.to_string()))?, &mut Trail::default());
         let answer = execute(&self.http, &self.gateways, &attempt, request, trail);
         let outcome = attempt.wait(self.attempt_timeout(), answer).await.and_then(|answer| answer.map(drop));

@@ -16,6 +16,7 @@ mod http;
 mod quota_counter;
 mod refusal;
 mod role;
+mod token;
 
 pub use cursor::Cursor;
 pub use http::{AuditFile, IdentityProvider, Options, Tls, Witness, openapi, serve};
@@ -25,3 +26,4 @@ pub use role::{
     EventHeader, Examine, Gateway, QueryChange, Reading, RedirectPolicy, Reply, Request, RequestId, TenantBehind,
     Watch, WatchStart,
 };
+pub use token::{Issuer, Token};

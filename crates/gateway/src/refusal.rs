@@ -13,11 +13,13 @@ pub struct Refusal {
     pub detail: String,
     /// The quota or other limit that was reached, if that is the reason.
     pub limit: Option<&'static str>,
+    /// The subject's generation, if the token names an earlier one.
+    pub generation: Option<u64>,
 }
 
 impl Refusal {
     pub(crate) fn new(code: ErrorCode, detail: impl Into<String>) -> Refusal {
-        Refusal { code, detail: detail.into(), limit: None }
+        Refusal { code, detail: detail.into(), limit: None, generation: None }
     }
 
     /// A refusal at one of the limits in docs/limits.md, which the metrics count by this name.
@@ -27,7 +29,7 @@ impl Refusal {
 }
 
 impl From<&Refusal> for StreamError {
-    fn from(Refusal { code, detail, limit }: &Refusal) -> Self {
+    fn from(Refusal { code, detail, limit, .. }: &Refusal) -> Self {
         StreamError { code: *code, detail: detail.clone(), limit: limit.map(str::to_owned) }
     }
 }

@@ -5,6 +5,8 @@
 //! it fails over as soon as the successor announces itself. A request is sent a second time only if it is known to have
 //! had no effect, or if it is idempotent. Otherwise its reply is [`Reply::Unknown`]. So it is if a request that was sent twice
 //! meets a refusal that the first attempt may have escaped, or caused.
+//!
+//! A gateway's request names its catalog. One that a log refuses for that waits for a later one, which is mostly about to come.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,7 +22,7 @@ use cutwater_protocol::{
     },
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, ReconnectingLink, Service, decode};
-use cutwater_topology::{Layout, Publisher};
+use cutwater_topology::{CatalogStamp, Layout, Publisher};
 
 /// Beyond this many bytes of unanswered requests, a new one is refused.
 const PENDING_BYTES: usize = cutwater_runtime::mib(256);
@@ -39,6 +41,8 @@ pub struct Client<T> {
     pending: BTreeMap<u64, Pending<T>>,
     pending_bytes: usize,
     deadlines: BTreeSet<(Instant, u64)>,
+    /// The requests that wait for a later catalog.
+    fenced: BTreeSet<u64>,
     next_id: u64,
     replies: VecDeque<(T, Reply)>,
     confirmed: BTreeMap<Publisher, ConfirmedWrite>,
@@ -66,6 +70,7 @@ struct Leader {
 struct Pending<T> {
     tag: T,
     request: Request,
+    catalog: Option<CatalogStamp>,
     weight: usize,
     deadline: Instant,
     /// The deadline that its caller gave. The other is earlier while a former leader has it.
@@ -87,6 +92,7 @@ impl<T> Client<T> {
             pending: BTreeMap::new(),
             pending_bytes: 0,
             deadlines: BTreeSet::new(),
+            fenced: BTreeSet::new(),
             next_id: 0,
             replies: VecDeque::new(),
             confirmed: BTreeMap::new(),
@@ -105,6 +111,18 @@ impl<T> Client<T> {
 
     /// Sends a request. Its reply is [`Reply::Unknown`] if no other has come within `timeout`.
     pub fn submit(&mut self, io: &mut dyn Io, tag: T, request: Request, timeout: Duration) {
+        self.submit_by(io, tag, request, None, timeout);
+    }
+
+    /// The same for a gateway, by the catalog with which it has checked its client's token.
+    pub fn submit_by(
+        &mut self,
+        io: &mut dyn Io,
+        tag: T,
+        request: Request,
+        catalog: Option<CatalogStamp>,
+        timeout: Duration,
+    ) {
         let weight = REQUEST_BYTES + request.size();
         if self.pending_bytes + weight > PENDING_BYTES {
             self.replies.push_back((tag, Reply::Overloaded(Overload::InFlight)));
@@ -113,13 +131,35 @@ impl<T> Client<T> {
         let id = self.next_id;
         let deadline = io.now() + timeout;
         let leader = self.leader(request.log());
-        let mut pending =
-            Pending { tag, request, weight, deadline, final_deadline: deadline, sent_to: None, is_in_doubt: false };
+        let mut pending = Pending {
+            tag,
+            request,
+            catalog,
+            weight,
+            deadline,
+            final_deadline: deadline,
+            sent_to: None,
+            is_in_doubt: false,
+        };
         pending.send(io, id, leader);
         self.next_id += 1;
         self.pending_bytes += weight;
         self.pending.insert(id, pending);
         self.deadlines.insert((deadline, id));
+    }
+
+    /// Takes up the requests that were fenced off by an earlier catalog. Each is sent again if it `is_allowed` by this one, or else refused.
+    pub fn retry_fenced(&mut self, io: &mut dyn Io, catalog: CatalogStamp, is_allowed: impl Fn(&T) -> bool) {
+        for id in Vec::from_iter(self.fenced.iter().copied().filter(|id| self.pending[id].catalog != Some(catalog))) {
+            let pending = self.pending.get_mut(&id).expect("a fenced request is pending");
+            if is_allowed(&pending.tag) {
+                pending.catalog = Some(catalog);
+                pending.send(io, id, self.routes[&pending.request.log()].leader);
+                self.fenced.remove(&id);
+            } else {
+                self.finish(id, Reply::Overloaded(Overload::Fenced));
+            }
+        }
     }
 
     /// Whether every request has had its reply.
@@ -154,6 +194,15 @@ impl<T> Client<T> {
                 server.leading = logs.into_iter().collect();
                 self.reroute(io);
             }
+            Notice::Reply { id, reply: Reply::Overloaded(Overload::Fenced) }
+                if let Some(pending) = self.pending.get_mut(&id).filter(|pending| pending.catalog.is_some()) =>
+            {
+                // A former leader's refusal says nothing of the attempt at its successor.
+                if pending.sent_to.take_if(|leader| leader.link == link).is_some() {
+                    self.fenced.insert(id);
+                    self.restore_deadline(id);
+                }
+            }
             Notice::Reply { id, reply } => self.finish(id, reply),
             Notice::Ancestry(ancestry) => server.ancestry = Some(Arc::new(ancestry)),
             Notice::Written { id, entry, position, mark } => {
@@ -178,9 +227,7 @@ impl<T> Client<T> {
                 if let Some(deposed) = pending.sent_to.take_if(|leader| leader.link == link) {
                     let successor = self.routes[&pending.request.log()].leader.filter(|&leader| leader != deposed);
                     pending.send(io, id, successor);
-                    self.deadlines.remove(&(pending.deadline, id));
-                    pending.deadline = pending.final_deadline;
-                    self.deadlines.insert((pending.deadline, id));
+                    self.restore_deadline(id);
                 }
             }
         }
@@ -200,7 +247,10 @@ impl<T> Client<T> {
             if deadline > io.now() {
                 return next.min(deadline);
             }
-            self.finish(id, Reply::Unknown);
+            self.finish(
+                id,
+                if self.fenced.contains(&id) { Reply::Overloaded(Overload::Fenced) } else { Reply::Unknown },
+            );
         }
         next
     }
@@ -229,7 +279,7 @@ impl<T> Client<T> {
         let timeout = io.now() + FORMER_LEADER_TIMEOUT;
         for (&id, pending) in &mut self.pending {
             let leader = self.routes[&pending.request.log()].leader;
-            if pending.sent_to == leader {
+            if pending.sent_to == leader || self.fenced.contains(&id) {
                 continue;
             }
             if pending.sent_to.is_none() || pending.request.is_idempotent() {
@@ -243,8 +293,17 @@ impl<T> Client<T> {
         }
     }
 
+    /// Gives a request all its time again, as no former leader has it any more.
+    fn restore_deadline(&mut self, id: u64) {
+        let pending = self.pending.get_mut(&id).expect("a pending request");
+        self.deadlines.remove(&(pending.deadline, id));
+        pending.deadline = pending.final_deadline;
+        self.deadlines.insert((pending.deadline, id));
+    }
+
     fn finish(&mut self, id: u64, reply: Reply) {
         let Some(pending) = self.pending.remove(&id) else { return };
+        self.fenced.remove(&id);
         self.deadlines.remove(&(pending.deadline, id));
         self.pending_bytes -= pending.weight;
         let reply = if pending.is_in_doubt && leaves_doubt(&pending.request, &reply) { Reply::Unknown } else { reply };
@@ -256,7 +315,7 @@ impl<T> Pending<T> {
     fn send(&mut self, io: &mut dyn Io, id: u64, leader: Option<Leader>) {
         self.sent_to = leader;
         if let Some(Leader { term, link }) = leader {
-            io.send(link, &Call::Ask { id, term, request: &self.request });
+            io.send(link, &Call::Ask { id, term, request: &self.request, catalog: self.catalog });
         }
     }
 }
@@ -266,6 +325,7 @@ fn leaves_doubt(request: &Request, reply: &Reply) -> bool {
     matches!(
         (request, reply),
         (Request::Write { .. } | Request::Change(Command::SetCatalog(_)), Reply::Conflict)
+            | (Request::Change(_), Reply::Overloaded(Overload::Fenced))
             | (Request::Change(Command::AcknowledgeCursor { .. }), Reply::NoSuchQuery(_) | Reply::Gone)
     )
 }

@@ -1,9 +1,10 @@
 //! The cuts, as a node that follows the cut log knows them: each cut's time and positions, from the floor on.
 //!
-//! The cut log's stream has six relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
+//! The cut log's stream has seven relations. `time(milliseconds)` has one row, and `head(slot, position, mark, term, index)` one
 //! for each log that has an entry in the cut. A cut replaces the rows that have moved. `lagging()` has its row while log
 //! servers are to refuse writes. `cause(source, meta)` has one at the cut of a transaction that is `alone`, and `stale(source)`
-//! one for each source that is. The other is [the clock](cutwater_topology::Output::CLOCK).
+//! one for each source that is. `catalog(version)` names the catalog that a gateway needs to serve the cut, unless any will do.
+//! The other is [the clock](cutwater_topology::Output::CLOCK).
 //!
 //! The floor may be held for days, so all but about `CUTS_IN_MEMORY` of the cuts wait on the node's disk.
 
@@ -29,6 +30,8 @@ pub const LAGGING: usize = 2;
 pub const CAUSE: usize = 3;
 /// That of `stale`.
 pub const STALE: usize = 5;
+/// That of `catalog`.
+pub const CATALOG: usize = 6;
 
 /// How many pages of the latest cuts stay in memory, and how many of earlier ones that have been asked for.
 const PAGES_IN_MEMORY: usize = 8;
@@ -96,6 +99,7 @@ pub struct CutFollower {
     /// Why some of those could not be read back.
     failure: Cell<Option<io::Error>>,
     advanced: Option<Instant>,
+    required_catalog: u64,
     /// It forgets no cut from this one on, whatever the floor.
     pub kept_from: Cut,
 }
@@ -103,7 +107,7 @@ pub struct CutFollower {
 impl CutFollower {
     /// A follower that knows no cut yet.
     pub fn new(layout: &Layout, me: NodeId) -> Self {
-        CutFollower::of(&[TIME, HEAD, CAUSE, STALE], layout, me)
+        CutFollower::of(&[TIME, HEAD, CAUSE, STALE, CATALOG], layout, me)
     }
 
     /// A follower of only these relations.
@@ -122,6 +126,7 @@ impl CutFollower {
             vectors: PagedQueue::new(PAGES_IN_MEMORY),
             failure: Cell::new(None),
             advanced: None,
+            required_catalog: 0,
             kept_from: Cut(u64::MAX),
         }
     }
@@ -155,6 +160,11 @@ impl CutFollower {
     /// When it last heard of a new cut.
     pub fn advanced(&self) -> Option<Instant> {
         self.advanced
+    }
+
+    /// The version of the catalog that its latest cut requires. No earlier cut requires a later one.
+    pub fn required_catalog(&self) -> u64 {
+        self.required_catalog
     }
 
     /// What a cut names; `None` if it is yet to be heard of, or below the floor and forgotten.
@@ -240,6 +250,8 @@ impl CutFollower {
             for (_, row) in changes.iter().filter(|&(sign, _)| sign == Sign::Insert) {
                 if *relation == TIME {
                     [vector.time] = numbers(row);
+                } else if *relation == CATALOG {
+                    self.required_catalog = self.required_catalog.max(numbers::<1>(row)[0]);
                 } else if *relation == HEAD {
                     let [slot, position, mark] = numbers(row);
                     vector.positions.resize(vector.positions.len().max(slot as usize + 1), Default::default());

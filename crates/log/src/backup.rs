@@ -108,6 +108,10 @@ impl<R: Read> Backup<R> {
         let (mut cuts, mut heads) = self.read_rest(replicas)?;
         append(&mut self.registry, &Command::SetCatalog(CatalogChange::to(catalog)));
         heads.push((slot(Publisher::Registry), self.registry.head));
+        // The new cluster uses versions of the catalog again.
+        if let StateMachine::Cuts(cuts) = &mut cuts.machine {
+            cuts.required_catalog = 0;
+        }
         append(&mut cuts, &CutEntry { begins: Begins::Epoch(self.header.id), heads, ..CutEntry::default() });
         write(Publisher::Registry, self.registry)?;
         write(Publisher::Cuts, cuts)

@@ -34,6 +34,7 @@ use crate::{
     gateways::GatewayList,
     head_notifier::HeadNotifier,
     latest_cut::LatestCut,
+    machine::StateMachine,
     noted_writes::NotedWrites,
     replica::{CutsBefore11, Replica},
     salvage::Doubts,
@@ -591,11 +592,16 @@ impl Role for LogServer {
         }
         deadline = deadline.min(self.head_notifier.poll(io.now(), &self.gossip, &mut self.peers));
         let is_halted = self.announcer.is_halted();
+        let registry = self.find(Publisher::Registry);
         if let Some(cutter) = self.cutter.as_mut().filter(|_| !is_halted) {
+            // Its replica has a revocation even while its own supervisor hangs.
+            if let Some(StateMachine::Registry(registry)) = registry.and_then(|at| self.replicas[at].machine()) {
+                cutter.sequencer.required_catalog = registry.catalog.required_version();
+            }
             deadline = deadline.min(cutter.poll(io, &mut self.replicas[0]));
             self.replicas[0].group.drive(&mut self.wal, &mut self.peers)?;
         }
-        if let Some(registry) = self.find(Publisher::Registry) {
+        if let Some(registry) = registry {
             self.supervisors.name_cluster(io, self.peers.cluster(), self.peers.history());
             let digest = self.supervisors.vouch(io, &self.replicas[registry], &self.catalog);
             self.cutter.iter_mut().for_each(|cutter| cutter.controller.set_registry_digest(digest));

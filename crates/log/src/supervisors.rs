@@ -149,7 +149,7 @@ impl Supervisors {
             } else if has.is_none() && own.version == 0 {
                 asker.reply(io, Reply::Catalog(self.first.get_or_insert_with(|| StoredCatalog::new(own)).clone()));
             } else if has.is_some_and(|has| has.version > 0 && has != stored.tag) && registry.serving_term().is_some() {
-                registry.accept(io, asker, Request::Catalog, None);
+                registry.accept(io, asker, (Request::Catalog, None), None);
             } else if is_ahead && is_ours && io.now() >= *next_asking {
                 *next_asking = io.now() + ASKING_INTERVAL;
                 asker.reply(io, Reply::CatalogWanted);

@@ -19,7 +19,7 @@ use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
 use cutwater_protocol::{
     BehindDigest, Cut, Epoch, Position, QueryId,
     catalog::{BrokenQueries, CatalogChange},
-    log::{Command, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
+    log::{Command, Overload, Query, QueryName, QueryVersion, RegisteredQuery, Registration, Reply},
 };
 use cutwater_rows::{Effects, Row, Sign};
 use cutwater_topology::{Quota, QuotaExceeded, RevisionId, ViewId};
@@ -74,7 +74,7 @@ pub struct Registry {
     next: Position,
     /// What formats 8 and 9 have recorded of some queries. It decides which of their entries take a position.
     work: BTreeMap<QueryId, u64>,
-    /// By subject, the latest time of a `Command::RecordIssue`.
+    /// By subject, the latest time of a `Command::RecordIssue`. Nothing reads it, but snapshots of format 11 have it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     latest_issues: BTreeMap<String, u64>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -144,8 +144,12 @@ impl Registry {
             Command::RecordIssue { subject, time } => {
                 let latest = self.latest_issues.entry(subject).or_default();
                 *latest = time.max(*latest);
-                Reply::LatestIssue(*latest)
+                Reply::Done
             }
+            Command::Fenced { catalog, .. } if catalog < self.catalog.required_version() => {
+                Reply::Overloaded(Overload::Fenced)
+            }
+            Command::Fenced { command, .. } => return self.apply(*command, position, effects),
             Command::SetCatalog(change) if self.catalog.is_followed_by(&change) => self.set_catalog(change, effects),
             Command::ResumeCatalog(change) if self.catalog.stored.tag.version == 0 => self.set_catalog(change, effects),
             Command::SetCatalog(_) | Command::ResumeCatalog(_) => Reply::Conflict,

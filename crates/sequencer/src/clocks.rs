@@ -23,7 +23,7 @@ impl Clocks {
     }
 
     /// Until then no cut can be taken.
-    pub(crate) fn has_any(&self) -> bool {
+    pub fn has_any(&self) -> bool {
         !self.0.is_empty()
     }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cutwater_datalog::clock;
-use cutwater_log_client::cut_follower::{CAUSE, HEAD, LAGGING, STALE, TIME, numbers};
+use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, LAGGING, STALE, TIME, numbers};
 use cutwater_protocol::{
     Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position, StreamGaps,
     log::{Reply, Tip},
@@ -65,6 +65,8 @@ pub enum Begins {
     TenantRecovery(ProgramId, Arc<str>, u64),
     /// The permit of a program's worker, by its index, to finish an earlier cut in which a tenant's turn might have ended.
     Permit(ProgramId, u32, Cut),
+    /// A catalog's being required, by its version: it has a new revision or revocation.
+    Catalog(u64),
 }
 
 /// A program's own gaps, for all or for one tenant, while one of them ends above the floor.
@@ -143,6 +145,13 @@ pub struct Cuts {
     /// The first cut whose entry [said](CutEntry::marks_11) that it is of format 11 or later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_in_11: Option<Cut>,
+    /// A gateway whose catalog has an earlier version may serve nothing of this cut.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub required_catalog: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Cuts {
@@ -167,6 +176,7 @@ impl Cuts {
             Begins::Nothing => {}
             Begins::Alone(cause) => self.cause = Some(cause),
             Begins::Epoch(nonce) => self.begin_epoch(nonce, entry.time),
+            Begins::Catalog(version) => self.require_catalog(version, effects),
             Begins::Branch(id) => self.lineage.push(self.cut, id),
             Begins::Failure(program, failure) => self.begin_gap(program, failure, entry.time),
             Begins::Fence(program, failure, id) => {
@@ -221,6 +231,14 @@ impl Cuts {
         self.emit_time(effects, Sign::Insert);
         self.emit_clock(effects, second);
         Reply::Done
+    }
+
+    fn require_catalog(&mut self, version: u64, effects: &mut Effects) {
+        if version > self.required_catalog {
+            self.emit_catalog(effects, Sign::Delete);
+            self.required_catalog = version;
+            self.emit_catalog(effects, Sign::Insert);
+        }
     }
 
     fn begin_gap(&mut self, program: ProgramId, mut failure: Failure, time: u64) {
@@ -327,6 +345,7 @@ impl Cuts {
     pub fn list_rows(&self, rows: &mut Effects) {
         self.emit_time(rows, Sign::Insert);
         self.emit_clock(rows, None);
+        self.emit_catalog(rows, Sign::Insert);
         for slot in 0..self.heads.len() {
             self.emit_head(rows, Sign::Insert, slot);
         }
@@ -343,6 +362,12 @@ impl Cuts {
         if let Some(Cause { source, meta }) = &self.cause {
             let row = Row::encode([Value::Number(source.0 as i64), meta.as_deref().unwrap_or_default().into()]);
             effects.push(CAUSE, sign, Row::from_bytes(&row));
+        }
+    }
+
+    fn emit_catalog(&self, effects: &mut Effects, sign: Sign) {
+        if self.required_catalog > 0 {
+            emit(effects, CATALOG, sign, [self.required_catalog]);
         }
     }
 

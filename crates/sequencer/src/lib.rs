@@ -62,6 +62,8 @@ pub struct Signals<F> {
 pub struct Sequencer {
     /// Those of the cut log's other servers.
     pub clocks: Clocks,
+    /// The earliest catalog by which a gateway may serve, as far as this server's replica of the registry knows.
+    pub required_catalog: u64,
     /// How far each source and the registry are known to have come, by slot.
     observed: Vec<Head>,
     /// All that lie before those heads, and after the latest cut.
@@ -73,10 +75,11 @@ pub struct Sequencer {
     pace: Pace,
     silence: Silence,
     contention: Contention,
-    /// The entry of the last cut that was proposed here, and the heads and the time that those of its term have named.
+    /// The entry of the last cut that was proposed here, and the heads, the time and the catalog that those of its term have named.
     proposed: EntryId,
     proposed_heads: Vec<Head>,
     proposed_time: u64,
+    proposed_catalog: u64,
     /// What the last of them said of overload.
     is_lagging: bool,
     /// Whether the last ordinary one took a tenant back.
@@ -92,6 +95,7 @@ impl Sequencer {
         let (pace, contention) = (Pace::new(chosen, network, layout), Contention::new(network, layout));
         let mut sequencer = Sequencer {
             clocks: Clocks::default(),
+            required_catalog: 0,
             observed: Vec::new(),
             outdated: None,
             chosen,
@@ -101,6 +105,7 @@ impl Sequencer {
             proposed: EntryId::default(),
             proposed_heads: Vec::new(),
             proposed_time: 0,
+            proposed_catalog: 0,
             is_lagging: false,
             follows_return: false,
             ordinary: VecDeque::new(),
@@ -192,7 +197,7 @@ impl Sequencer {
         if !self.clocks.has_any() || in_flight > 0 && (is_full || has_verdict || !cuts.has_branch_of(term)) {
             return Instant::NEVER;
         }
-        let has_news = has_verdict || floor_rises && in_flight == 0;
+        let has_news = has_verdict || self.requires_later_catalog(cuts, term) || floor_rises && in_flight == 0;
         self.pace.due(self.moved_heads(cuts, term).next().is_some() || has_news || cuts.entry.term != term)
     }
 
@@ -214,6 +219,7 @@ impl Sequencer {
         // A tenant's return may take a load, in which no other has a turn. So its cut has no writes, and they go before the next return.
         let mut heads = Vec::from_iter(self.moved_heads(cuts, term));
         let begins = match has_branch {
+            true if self.requires_later_catalog(cuts, term) => Begins::Catalog(self.required_catalog),
             true if self.follows_return && !heads.is_empty() => Begins::Nothing,
             true => take_verdict(io),
             false => Begins::Branch(BranchId(io.random())),
@@ -283,9 +289,18 @@ impl Sequencer {
         Instant::NEVER
     }
 
+    /// Whether the leader of a term has yet to propose a cut that requires the catalog.
+    fn requires_later_catalog(&self, cuts: &Cuts, term: u64) -> bool {
+        let proposed = if self.proposed.term == term { self.proposed_catalog } else { 0 };
+        self.required_catalog > cuts.required_catalog.max(proposed)
+    }
+
     fn record(&mut self, entry: &CutEntry, id: EntryId) {
         if std::mem::replace(&mut self.proposed, id).term != id.term {
-            (self.proposed_heads, self.proposed_time, self.ordinary) = Default::default();
+            (self.proposed_heads, self.proposed_time, self.proposed_catalog, self.ordinary) = Default::default();
+        }
+        if let Begins::Catalog(version) = entry.begins {
+            self.proposed_catalog = version;
         }
         (self.proposed_time, self.is_lagging) = (self.proposed_time.max(entry.time), entry.lagging);
         self.proposed_heads.resize(self.observed.len(), Head::default());

@@ -53,6 +53,8 @@ mod recovery;
 mod restarts;
 mod restore;
 mod revisions;
+#[cfg(test)]
+mod revocations;
 mod scenario;
 #[cfg(test)]
 mod stalls;

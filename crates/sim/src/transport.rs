@@ -12,7 +12,7 @@ use std::{
 };
 
 use cutwater_api::ErrorCode;
-use cutwater_gateway::{Gateway, Reply, Request, RequestId};
+use cutwater_gateway::{Gateway, Reply, Request, RequestId, Token};
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, NodeId, Role};
 use cutwater_topology::{Catalog, Network, Reconfigure};
 use fastrand::Rng;
@@ -41,7 +41,7 @@ pub(crate) struct SimulatedGateway {
 
 #[allow(clippy::large_enum_variant, reason = "a box would cost every write an allocation")]
 enum Command {
-    Submit(Request),
+    Submit(Request, Option<Arc<Token>>),
     Credit(usize),
     Cancel,
 }
@@ -73,7 +73,8 @@ impl Role for SimulatedGateway {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         for (request_id, command) in self.commands.drain(..) {
             match command {
-                Command::Submit(request) => self.gateway.submit(io, request_id, request),
+                Command::Submit(request, Some(token)) => self.gateway.submit_with(io, request_id, request, token),
+                Command::Submit(request, None) => self.gateway.submit(io, request_id, request),
                 Command::Credit(weight) => self.gateway.credit(io, request_id, weight),
                 Command::Cancel => self.gateway.cancel(io, request_id),
             }
@@ -105,6 +106,15 @@ impl<'a> Exchange<'a> {
     }
 
     pub(crate) fn at(cluster: &'a Cluster, gateway: NodeId, request: Request) -> Self {
+        Self::with_token(cluster, gateway, request, None)
+    }
+
+    pub(crate) fn with_token(
+        cluster: &'a Cluster,
+        gateway: NodeId,
+        request: Request,
+        token: Option<Arc<Token>>,
+    ) -> Self {
         let mut replies = cluster.replies.borrow_mut();
         replies.request_ids += 1;
         let request_id = RequestId(replies.request_ids);
@@ -113,7 +123,10 @@ impl<'a> Exchange<'a> {
         let exchange = Exchange { cluster, gateway, deaths: cluster.world().deaths(gateway), request_id };
         let network =
             cluster.world().try_role(gateway).map(|it: &SimulatedGateway| it.gateway.catalog().network().clone());
-        if !network.and_then(|network| admit(&network, request)).is_some_and(|it| exchange.send(Command::Submit(it))) {
+        if !network
+            .and_then(|network| admit(&network, request))
+            .is_some_and(|it| exchange.send(Command::Submit(it, token)))
+        {
             replies.queues.insert(request_id, [Reply::Interrupted].into());
         }
         exchange

@@ -33,8 +33,8 @@ mod wiring;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Catalog, CatalogStamp, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Revocations, Span,
-    StageError, StageOptions, Staged, TooManyRevocations,
+    Catalog, CatalogStamp, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Revocations, Revoked,
+    Span, StageError, StageOptions, Staged, TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};

@@ -1,4 +1,4 @@
-"""A gateway that has been paused for most of its lease still serves a source without the registry."""
+"""A gateway that has been paused for seconds still serves a source's fresh tokens without the registry."""
 
 import os
 import signal
@@ -14,7 +14,7 @@ from harness.steps import read
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(528, match="is ahead of this gateway's clock")
+@pytest.mark.bug(528)
 def test_a_paused_gateway_takes_fresh_tokens():
     path, rows = "/v1/sources/s/transactions", {"insert": {"item": [[1]]}}
     with Cluster(FILES, "--shards", 1, "--log-servers", 6, "--move-after", "1h", hosts=3) as cluster:
@@ -31,7 +31,9 @@ def test_a_paused_gateway_takes_fresh_tokens():
             os.kill(pid, signal.SIGSTOP)
         time.sleep(4.25)
         os.kill(gateway, signal.SIGCONT)
-        time.sleep(4)  # The lease ends.
+        time.sleep(4)  # It gives up waiting for cuts.
         headers = {"Authorization": f"Bearer {cluster.token('source:s', iat=time.time())}"}
+        # With a producer, the gateway sends it again if the source has a new leader.
+        rows |= {"producer": "p", "seq": 1}
         reply = httpx.post(url(3) + path, json=rows, headers=headers, trust_env=False, timeout=40)
         assert reply.status_code == 200, reply.text

@@ -11,13 +11,12 @@ from harness.operated import QUERY, Operated
 
 
 @pytest.mark.bug(491)
-@pytest.mark.parametrize("ahead", [3, 12], ids=["usual", "recorded"])
-def test_a_revoked_operators_token_is_not_taken_for_a_new_one(ahead):
+def test_a_revoked_operators_token_is_not_taken_for_a_new_one():
     with Operated("--shards", 1, "--gateways", 3) as cluster:
         cluster.ok("operator", "PUT", "/v1/queries/q", QUERY)
         cluster.ok("operator", "PUT", "/v1/subscriptions/sub", {"queries": ["q"]})
-        sign, token = cluster.token, cluster.token("operator", iat=time.time() + ahead)
-        cluster.token = lambda who: token if who == "old" else sign(who, iat=time.time() + 30)
+        sign, token = cluster.token, cluster.token("operator", iat=time.time() + 3)
+        cluster.token = lambda who: token if who == "old" else sign(who, iat=time.time())
         cluster.ok("old", "GET", "/v1/tenants/queries", url=url(3))
         os.kill(cluster.ups[3].pid, signal.SIGSTOP)
         cluster.ok("old", "POST", "/v1/revocations", {"subject": "operator"}, url=url(1))

@@ -9,7 +9,7 @@ from harness.faults import library
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(349, match="the revoked token gets")
+@pytest.mark.bug(349)
 def test_revoke_voids_a_token_that_was_served_while_the_clock_was_ahead(monkeypatch):
     cluster = Cluster(network("item(id: number)"), "--shards", 1)
     ahead = cluster.folder / "ahead"
@@ -27,3 +27,5 @@ def test_revoke_voids_a_token_that_was_served_while_the_clock_was_ahead(monkeypa
         done = cluster.cli("revoke", "tenant:t")
         assert done.returncode == 0, done.stderr
         assert wait_for(lambda: cluster.once(*read)[0] == 401, 8), f"the revoked token gets {cluster.once(*read)}"
+        token = cluster.cli("token", "tenant:t").stdout.strip()
+        cluster.ok(*read)

@@ -11,6 +11,8 @@ from harness.halves import Halves
 from harness.hosts import FILES, SixHosts
 from harness.steps import run
 
+REVOKE, OF_S = "/v1/revocations", {"subject": "source:s"}
+
 
 @pytest.mark.bug(300)
 def test_revoke_fails_and_names_the_gateways_while_a_source_is_out_of_reach():
@@ -31,6 +33,17 @@ def test_revoke_fails_and_names_the_gateways_while_a_source_is_out_of_reach():
         assert "on 127.0.0.4" in told
 
 
+@pytest.mark.bug(535)
+def test_revoke_prints_each_refusal_and_not_only_the_last():
+    require_root()
+    with Halves() as cluster:
+        cluster.add(4)
+        cluster.part()
+        eventually(lambda: "is recorded" in str(cluster.once("operator", "POST", REVOKE, OF_S, url=cluster.url(1))))
+        done = cluster.cli("revoke", "source:s", "--url", f"{cluster.url(1)},{cluster.url(4)}")
+        assert done.returncode == 1 and "is recorded" in done.stderr, done.stderr
+
+
 @pytest.mark.bug(300)
 def test_a_gateway_without_the_registry_serves_a_source_until_it_misses_a_revocation():
     with SixHosts() as cluster:
@@ -42,7 +55,7 @@ def test_a_gateway_without_the_registry_serves_a_source_until_it_misses_a_revoca
                 os.kill(pid, number)
 
         signal_registry(signal.SIGSTOP)
-        time.sleep(6)  # The term of a lease.
+        time.sleep(6)  # The gateway gives up waiting for cuts.
         cluster.add(4)
         assert cluster.ok("source:s", "GET", "/v1/sources/s/producers/p2", url=cluster.url(4))["position"] == 2
         signal_registry(signal.SIGCONT)

@@ -1,7 +1,6 @@
-"""`revoke` works, and an early token is served, while a log server's disk is below its low watermark."""
+"""`revoke` works while a log server's disk is below its low watermark."""
 
 import subprocess
-import time
 
 import pytest
 from harness import eventually, wait_for
@@ -10,8 +9,7 @@ from harness.operated import Operated
 
 
 @pytest.mark.bug(490)
-@pytest.mark.parametrize("case", ["revoke", "early"])
-def test_revoke_works_below_the_low_watermark(case):
+def test_revoke_works_below_the_low_watermark():
     cluster = Operated("--shards", 1)
     mount_disk(cluster.data(3))
     with cluster:
@@ -21,10 +19,5 @@ def test_revoke_works_below_the_low_watermark(case):
         eventually(lambda: "log_low_watermark" in str(cluster.once(*write)))
         read = "tenant:t", "GET", "/v1/queries/q/answer"
         assert cluster.call(*read)[0] == 200
-        if case == "early":
-            token = cluster.token("tenant:t", iat=int(time.time()) + 30)
-            cluster.token = lambda _: token
-            assert wait_for(lambda: cluster.once(*read)[0] == 200, 10), cluster.once(*read)
-            return
         done = cluster.cli("revoke", "tenant:t")
         assert wait_for(lambda: cluster.once(*read)[0] == 401, 10), f"the token still reads: {done.stderr}"

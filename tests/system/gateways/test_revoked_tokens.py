@@ -5,7 +5,7 @@ import signal
 import time
 
 import httpx
-from harness import Cluster, events, eventually
+from harness import Cluster, events, eventually, wait_for
 from harness.operated import FILES, QUERY, Operated
 from harness.steps import STEADY, run
 
@@ -51,6 +51,25 @@ def test_earlier_tokens_are_void_through_a_restart_and_a_restore():
             eventually(lambda: all(cluster.once(None, "GET", "/readyz", url=url)[0] == 200 for url in cluster.urls()))
             assert [codes(cluster.urls(), token) for token in void] == [{401}, {401}]
             eventually(lambda: all(codes(cluster.urls(), token) == {200} for token in good))
+
+
+def test_whoever_has_the_secret_goes_on_and_the_tokens_that_it_gives_out_end_one_generation_at_a_time():
+    with Cluster(FILES, "--shards", 1, *STEADY) as cluster:
+        tokens = []
+        for _ in range(2):
+            tokens.append(cluster.cli("token", "operator").stdout.strip())
+            assert wait_for(lambda: codes(cluster.urls(), tokens[-1]) == {200})
+            run(cluster, "revoke", "operator")
+            assert wait_for(lambda: all(codes(cluster.urls(), token) == {401} for token in tokens))
+            run(cluster, "status")
+
+        # A signer learns the generation from a refusal, and its clock then has no say.
+        sign = cluster.token
+        cluster.token = lambda who: sign(who, cutwater_generation=0)
+        generation = cluster.call("operator", "GET", "/v1/queries")[1]["generation"]
+        for iat in 0, time.time() + 86400:
+            token = sign("operator", cutwater_generation=generation, iat=iat)
+            assert wait_for(lambda token=token: codes(cluster.urls(), token) == {200})
 
 
 def test_a_gateway_that_cannot_get_the_revocation_serves_nobody():

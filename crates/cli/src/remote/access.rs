@@ -73,6 +73,15 @@ impl SecretFlags {
         Ok(secret)
     }
 
+    /// The gateways of the cluster that has this secret, as far as they are known: those that are `named` with its file, or else its folder's.
+    pub fn gateways(&self, secret: &[u8], named: &[Url]) -> Vec<Url> {
+        if self.secret_file.is_some() && !named.is_empty() && !self.has_data_flag() {
+            return named.to_vec();
+        }
+        let has_it = |record: &ClusterRecord| read_secret(&record.secret_file).is_ok_and(|own| own == secret);
+        self.record(named).ok().filter(has_it).map(|record| record.gateways()).unwrap_or_default()
+    }
+
     fn has_data_flag(&self) -> bool {
         self.data.as_ref().is_some_and(|data| !is_inherited(data, "CUTWATER_DATA"))
     }

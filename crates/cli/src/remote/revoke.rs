@@ -8,7 +8,7 @@ use super::{access::Access, print_json};
 
 /// Void all tokens that a subject has been issued so far, by the secret or by an identity provider
 ///
-/// Their streams end within 5 s. From then on, the subject's tokens must say when they were issued, as `iat`.
+/// Their streams end within 5 s. From then on, tokens that others sign for the subject must say when they were issued, as `iat`.
 #[derive(clap::Args)]
 pub struct Revoke {
     /// tenant:NAME, source:NAME, operator or monitor

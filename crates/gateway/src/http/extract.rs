@@ -2,8 +2,11 @@
 
 use std::{
     convert::Infallible,
-    sync::Arc,
-    time::{Duration, SystemTime},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::SystemTime,
 };
 
 use axum::{
@@ -12,7 +15,6 @@ use axum::{
     http::{Method, header, request::Parts},
 };
 use cutwater_api::{EXPECTED_SUBJECT, ErrorCode, Subject, TokenError};
-use cutwater_protocol::log::USUAL_LEAD;
 use cutwater_topology::{Catalog, Shard};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -20,17 +22,13 @@ use tokio::sync::watch;
 use super::{
     AppState,
     audit::Identity,
-    early_tokens::is_early,
     heads::head_bytes,
-    lease::Lease,
     limits::{Account, Connection},
     parameters,
     problem::HttpError,
+    request_token,
 };
-use crate::{
-    Refusal,
-    role::{LEASE_TERM, no_lease},
-};
+use crate::{Issuer, Refusal, Token, role::fenced};
 
 const SCHEME: &[u8] = b"Bearer ";
 /// The longest name of a query.
@@ -46,65 +44,42 @@ pub(crate) fn connection(parts: &Parts) -> &Arc<Connection> {
 #[derive(Clone)]
 pub(crate) struct Expiry {
     pub(crate) at: SystemTime,
-    /// The token's subject and its time of issue, and where a revocation will show.
-    pub(crate) revocable: Option<(Subject, Option<SystemTime>, watch::Receiver<Arc<Catalog>>)>,
-    /// For how long that catalog can be trusted. `None` for a [`SourceCaller`].
-    pub(crate) lease: Option<Arc<Lease>>,
-    /// Whether the sender has signed it for this request.
-    pub(crate) is_own: bool,
+    /// The token, and where a revocation will show.
+    pub(crate) revocable: Option<(Arc<Token>, watch::Receiver<Arc<Catalog>>)>,
+    /// Whether the gateway would have heard of one. `None` for a client that is served while no cuts are taken.
+    pub(crate) is_in_touch: Option<Arc<AtomicBool>>,
 }
 
 impl Expiry {
+    /// Checks it by this gateway's catalog, which may lack a revocation. The role sees to that.
     pub(crate) fn check(&self) -> Result<(), Refusal> {
         let now = SystemTime::now();
-        // The lease is read before the catalog that it is for.
-        let can_tell = self.can_tell(now);
-        if self.is_revoked() {
-            Err(self.revocation(now))
-        } else if now >= self.at {
-            Err(TokenError::Expired.into())
-        } else if can_tell {
-            Ok(())
-        } else {
-            Err(no_lease())
+        if let Some((token, catalog)) = &self.revocable {
+            token.check_revocation(&catalog.borrow().revocations, now)?;
         }
-    }
-
-    /// Whether the gateway would know if a `revoke` had voided the token. It need not know of one that the sender has just signed
-    /// with the secret. That lets an operator see to a cluster that is down, and have hosts join it.
-    pub(crate) fn can_tell(&self, now: SystemTime) -> bool {
-        let is_new = |issued| now.duration_since(issued).unwrap_or_else(|ahead| ahead.duration()) < LEASE_TERM;
-        self.lease.as_ref().is_none_or(|lease| lease.is_running_at(now))
-            || matches!(self.revocable, Some((Subject::Operator, Some(issued), _)) if self.is_own && is_new(issued))
+        if now < self.at { Ok(()) } else { Err(TokenError::Expired.into()) }
     }
 
     pub(crate) fn is_revoked(&self) -> bool {
-        let revocable = self.revocable.as_ref();
-        revocable.is_some_and(|(subject, issued, catalog)| catalog.borrow().revocations.include(subject, *issued))
+        self.revocable.as_ref().is_some_and(|(token, catalog)| token.is_revoked(&catalog.borrow().revocations))
     }
 
-    /// Why a revoked token is refused. While a revocation also voids fresh tokens, a client that signs its own is told to try again.
-    fn revocation(&self, now: SystemTime) -> Refusal {
-        let (earliest, latest) = self.lease.as_ref().map_or((now, now), |lease| lease.time_bounds(now));
-        if let Some((subject, Some(issued), catalog)) = &self.revocable
-            && let Some(until) = catalog.borrow().revocations.until(subject)
-            && latest.min(*issued) + USUAL_LEAD > until
-            && earliest < until + Duration::from_secs(1)
-        {
-            let why = "the subject's tokens are being revoked; send the request again with a later one";
-            return Refusal::new(ErrorCode::Unavailable, why);
-        }
-        TokenError::Revoked.into()
+    pub(crate) fn is_out_of_touch(&self) -> bool {
+        self.is_in_touch.as_ref().is_some_and(|is_in_touch| !is_in_touch.load(Ordering::Relaxed))
+    }
+
+    /// Whether its sender has signed it with the secret. That one may see to a cluster that is down, and have hosts join it.
+    pub(crate) fn is_own(&self) -> bool {
+        self.revocable.as_ref().is_some_and(|(token, _)| token.grant.is_own)
     }
 
     /// Why a stream must end, if the token has been revoked since the last call, or may have been. That takes no lock.
     pub(crate) fn stream_refusal(&mut self) -> Option<Refusal> {
-        let has_lease = self.lease.as_ref().is_none_or(|lease| lease.is_running());
-        let changed = self.revocable.as_mut().filter(|(.., catalog)| catalog.has_changed().unwrap_or(false));
-        if changed.map(|(.., catalog)| catalog.mark_unchanged()).is_some() && self.is_revoked() {
+        let changed = self.revocable.as_mut().filter(|(_, catalog)| catalog.has_changed().unwrap_or(false));
+        if changed.map(|(_, catalog)| catalog.mark_unchanged()).is_some() && self.is_revoked() {
             return Some(TokenError::Revoked.into());
         }
-        (!has_lease).then(no_lease)
+        self.is_out_of_touch().then(fenced)
     }
 }
 
@@ -135,22 +110,6 @@ impl FromRequestParts<Arc<AppState>> for Caller {
 impl Caller {
     /// `acting_as` says under which subject the token's own is admitted.
     async fn admit(parts: &mut Parts, app: &AppState, acting_as: fn(Subject) -> Subject) -> Result<Self, HttpError> {
-        let caller = Caller::admit_without_lease(parts, app, acting_as).await?;
-        match caller.expiry.check() {
-            // If the cluster is down, that is the better reason.
-            Err(refusal) if refusal.code == ErrorCode::Unavailable => {
-                Err(app.role.execute(crate::Request::HearsCuts).await.err().unwrap_or(refusal).into())
-            }
-            checked => Ok(checked.map(|()| caller)?),
-        }
-    }
-
-    /// The same by this gateway's catalog, which may lack a revocation.
-    async fn admit_without_lease(
-        parts: &mut Parts,
-        app: &AppState,
-        acting_as: fn(Subject) -> Subject,
-    ) -> Result<Self, HttpError> {
         let value = parts.headers.get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
         let (_, token) = (value.split_at_checked(SCHEME.len()))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
@@ -158,19 +117,16 @@ impl Caller {
         let token = token.trim_ascii_start();
         let now = SystemTime::now();
         let verified = app.verifier.lock().expect("a panic ends the process").verify(token, now);
-        let grant = match (verified, &app.oidc) {
+        let token = Arc::new(match (verified, &app.oidc) {
             // Boxed, or every request would carry the room for this wait.
             (Err(TokenError::Invalid), Some(oidc)) => Box::pin(oidc.verify(token)).await?,
-            (verified, _) => verified.map_err(Refusal::from)?,
-        };
+            (verified, _) => Token { grant: verified.map_err(Refusal::from)?, issuer: Issuer::Secret },
+        });
+        let grant = &token.grant;
         if let Some(Identity(identity)) = parts.extensions.get() {
             identity.get_or_init(|| grant.clone());
         }
-        let revocable = Some((grant.subject.clone(), grant.issued, app.catalog.clone()));
-        let expiry = Expiry { at: grant.expires, revocable, lease: Some(app.lease.clone()), is_own: grant.is_own };
-        if expiry.is_revoked() {
-            return Err(expiry.revocation(now).into());
-        }
+        token.check_revocation(&app.catalog.borrow().revocations, now)?;
         if parts.headers.get(EXPECTED_SUBJECT).is_some_and(|expected| *expected != grant.subject.to_header()) {
             let why = format!("a token acts as its own subject, `{}`, and this request is for another", grant.subject);
             return Err(Refusal::new(ErrorCode::Forbidden, why).into());
@@ -179,37 +135,20 @@ impl Caller {
             let why = format!("this token may only read and acknowledge the subscription `{own}`");
             return Err(Refusal::new(ErrorCode::Forbidden, why).into());
         }
-        let early = grant
-            .issued
-            .filter(|&issued| !grant.is_own && is_early(&app.lease, issued, now))
-            .map(|issued| (grant.subject.clone(), issued));
-        let subject = acting_as(grant.subject);
+        let needs_cuts = !grant.is_own && !matches!(grant.subject, Subject::Source(_));
+        let expiry = Expiry {
+            at: grant.expires,
+            revocable: Some((token.clone(), app.catalog.clone())),
+            is_in_touch: needs_cuts.then(|| app.is_in_touch.clone()),
+        };
+        let subject = acting_as(grant.subject.clone());
+        request_token::set(Some(token));
         let account = connection(parts).authenticate(&subject, expiry.clone(), &app.accounts)?;
         connection(parts).count_buffer(head_bytes(&parts.uri, &parts.headers))?;
         account.admit_request(parts.uri.path_and_query().map_or(0, |target| target.as_str().len())).await?;
-        if let Some((subject, issued)) = early {
-            Box::pin(app.early_tokens.admit(app, &subject, issued)).await?;
-        }
-        if let Some(void) =
-            expiry.check().err().filter(|refusal| refusal.code != ErrorCode::Unavailable || expiry.is_revoked())
-        {
-            return Err(void.into());
-        }
+        expiry.check()?;
         parameters::check(parts)?;
         Ok(Caller { subject, expiry, account })
-    }
-}
-
-/// A caller at a source, who is served even without a lease: the source's log refuses a gateway that lacks a revocation.
-pub(crate) struct SourceCaller(pub(crate) Caller);
-
-impl FromRequestParts<Arc<AppState>> for SourceCaller {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, HttpError> {
-        let mut caller = Caller::admit_without_lease(parts, app, |subject| subject).await?;
-        caller.expiry.lease = None;
-        Ok(SourceCaller(caller))
     }
 }
 
@@ -273,7 +212,7 @@ impl FromRequest<Arc<AppState>> for OwnerWithBody {
     }
 }
 
-/// The operator.
+/// The operator. Many of its routes answer from the gateway's memory, so its token is confirmed first, unless that [is its own](Expiry::is_own).
 pub(crate) struct Operator(pub(crate) Arc<Account>);
 
 impl FromRequestParts<Arc<AppState>> for Operator {
@@ -281,21 +220,26 @@ impl FromRequestParts<Arc<AppState>> for Operator {
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, HttpError> {
         match Caller::from_request_parts(parts, app).await? {
-            Caller { subject: Subject::Operator, account, .. } => Ok(Operator(account)),
+            Caller { subject: Subject::Operator, account, expiry } => {
+                if !expiry.is_own() {
+                    app.role.confirm_catalog().await?;
+                }
+                Ok(Operator(account))
+            }
             _ => Err(Refusal::new(ErrorCode::Forbidden, "this needs the operator's token").into()),
         }
     }
 }
 
-/// A caller that may read the status and the metrics: a monitor, or the operator. While its token cannot be
-/// [checked](Expiry::check), it must be told only why the gateway does not serve.
+/// A caller that may read the status and the metrics: a monitor, or the operator. Unless its token is
+/// [confirmed](crate::Request::ConfirmCatalog), it must be told only why the gateway does not serve.
 pub(crate) struct Observer(pub(crate) Expiry);
 
 impl FromRequestParts<Arc<AppState>> for Observer {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<AppState>) -> Result<Self, HttpError> {
-        let caller = Caller::admit_without_lease(parts, app, |subject| subject).await?;
+        let caller = Caller::from_request_parts(parts, app).await?;
         match caller.subject {
             Subject::Operator | Subject::Monitor => Ok(Observer(caller.expiry)),
             _ => Err(Refusal::new(ErrorCode::Forbidden, "this needs a monitor's token, or the operator's").into()),

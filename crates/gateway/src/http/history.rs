@@ -76,7 +76,13 @@ pub(super) async fn check(
         let request = Request::Reach { source, mark, enough: confirms.then_some(position) };
         match app.role.call(request).await {
             Reply::Reach(reach) if reach >= position => Ok(()),
-            Reply::Reach(_) => Err(gone(&format!("`{}:{}`", app.network().sources[source.0].name, position.0))),
+            Reply::Reach(_) => {
+                // A source's log knows nothing of a tenant's revocations.
+                if confirms {
+                    app.role.confirm_catalog().await?;
+                }
+                Err(gone(&format!("`{}:{}`", app.network().sources[source.0].name, position.0)))
+            }
             other => Err(other.into_refusal()),
         }
     };

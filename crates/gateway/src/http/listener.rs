@@ -40,6 +40,7 @@ use super::{
     limits::{Connection, ConnectionLimiter},
     metrics::Metrics,
     redirects::RedirectState,
+    request_token,
     revocable_body::RevocableBody,
     tls::CurrentConfig,
 };
@@ -104,7 +105,7 @@ impl Listener {
                         candidates.min_by_key(|(_, counter)| Arc::strong_count(counter)).expect("a thread");
                     let (serving, counted) =
                         (listener.clone().serve(socket, connection.into(), router.clone()), counter.clone());
-                    thread.spawn(serving.inspect(|_| drop(counted)));
+                    thread.spawn(request_token::scope(None, serving).inspect(|_| drop(counted)));
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
@@ -190,6 +191,7 @@ async fn serve_http(
 ) -> Ending {
     let (mut socket, router) = (Withholding::new(socket), TowerToHyperService::new(router));
     let answer = |mut request: Request<Incoming>| {
+        request_token::set(None);
         request.extensions_mut().insert(connection.clone());
         let response = match refuse_if_too_long(&request) {
             None => router.call(request).left_future(),
@@ -278,7 +280,7 @@ mod tests {
             connection
                 .authenticate(
                     &Subject::Operator,
-                    Expiry { at: SystemTime::now(), revocable: None, lease: None, is_own: false },
+                    Expiry { at: SystemTime::now(), revocable: None, is_in_touch: None },
                     &accounts,
                 )
                 .unwrap();

@@ -14,14 +14,12 @@ mod audit;
 mod cors;
 mod deadlock;
 mod decode;
-mod early_tokens;
 mod encode;
 mod extract;
 mod fair_queue;
 mod gzip;
 mod heads;
 mod history;
-mod lease;
 mod limits;
 mod listener;
 mod metrics;
@@ -29,6 +27,7 @@ mod oidc;
 mod parameters;
 mod problem;
 mod redirects;
+mod request_token;
 mod revocable_body;
 mod role_handle;
 mod routes;
@@ -41,7 +40,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     thread,
     time::Duration,
@@ -58,9 +57,7 @@ use tokio::sync::watch;
 pub use self::{audit::AuditFile, oidc::IdentityProvider, routes::openapi, tls::Tls, witness::Witness};
 use self::{
     audit::AuditLog,
-    early_tokens::EarlyTokens,
     encode::HeaderEncoders,
-    lease::Lease,
     limits::{Accounts, ConnectionLimiter},
     listener::Listener,
     metrics::Metrics,
@@ -98,7 +95,8 @@ pub struct Options {
 struct AppState {
     /// The role's, as of its last change.
     catalog: watch::Receiver<Arc<Catalog>>,
-    lease: Arc<Lease>,
+    /// See [`Gateway::is_in_touch`].
+    is_in_touch: Arc<AtomicBool>,
     /// The digest of the role's epoch, or 0.
     epoch: Arc<AtomicU32>,
     /// See [`Options::retention`].
@@ -108,7 +106,6 @@ struct AppState {
     /// Only this thread takes the lock.
     verifier: Mutex<Verifier>,
     oidc: Option<Arc<OidcVerifier>>,
-    early_tokens: EarlyTokens,
     role: RoleHandle,
     cursors: CursorKey,
     headers: HeaderEncoders,
@@ -159,14 +156,13 @@ pub fn serve(
         let (role, forwarder) = driver.new_handle(process.waker());
         let app = AppState {
             catalog: driver.catalog.subscribe(),
-            lease: driver.lease.lease.clone(),
+            is_in_touch: driver.is_in_touch.clone(),
             epoch: driver.epoch.clone(),
             retention: options.retention,
             metrics: metrics.clone(),
             accounts: accounts.clone(),
             verifier: Mutex::new(verifier.clone()),
             oidc: oidc.clone(),
-            early_tokens: EarlyTokens::default(),
             role,
             cursors: CursorKey::new(&options.secrets),
             headers: HeaderEncoders::default(),

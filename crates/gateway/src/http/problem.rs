@@ -138,7 +138,7 @@ impl From<PathRejection> for HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let HttpError { refusal: Refusal { code, mut detail, limit }, errors } = self;
+        let HttpError { refusal: Refusal { code, mut detail, limit, generation }, errors } = self;
         if code != ErrorCode::BreaksQueries {
             detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
         }
@@ -149,6 +149,7 @@ impl IntoResponse for HttpError {
             code,
             detail,
             limit: limit.map(str::to_owned),
+            generation,
             line: first.map(|error| error.line),
             column: first.map(|error| error.column),
             errors,

@@ -1,10 +1,9 @@
-//! Breaks a long response off once its token is revoked, or the gateway would not know of that.
+//! Breaks a long response off once its token is revoked, or the gateway has long been unable to tell.
 
 use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::SystemTime,
 };
 
 use axum::{
@@ -40,7 +39,7 @@ impl RevocableBody {
         self.connection
             .as_ref()
             .and_then(|connection| connection.expiry())
-            .is_some_and(|expiry| !expiry.can_tell(SystemTime::now()) || expiry.is_revoked())
+            .is_some_and(|expiry| expiry.is_out_of_touch() || expiry.is_revoked())
     }
 }
 

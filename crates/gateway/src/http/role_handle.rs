@@ -10,7 +10,7 @@ use std::{
     hash::BuildHasher,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
         mpsc::{Receiver, Sender},
     },
     task::Poll,
@@ -28,11 +28,11 @@ use tokio::sync::{
 
 use super::{
     fair_queue::FairQueue,
-    lease::LeasePublisher,
     limits::Accounts,
+    request_token,
     witness::{HeldAnswers, Witness},
 };
-use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId, role::LAST_REPLY_TIME};
+use crate::{Gateway, RedirectPolicy, Refusal, Reply, Request, RequestId, Token, role::LAST_REPLY_TIME};
 
 /// The weight in the fair queue of a reply that opens or ends a stream.
 const CONTROL_WEIGHT: usize = 1 << 10;
@@ -40,7 +40,7 @@ const CONTROL_WEIGHT: usize = 1 << 10;
 /// What a handler tells the role about a request.
 #[allow(clippy::large_enum_variant, reason = "a box would cost every write an allocation")]
 enum Command {
-    Submit(Request),
+    Submit(Request, Option<Arc<Token>>),
     Credit(usize),
     Cancel,
 }
@@ -68,7 +68,7 @@ pub(crate) struct RoleDriver {
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
     /// The digest of its epoch, or 0.
     pub(crate) epoch: Arc<AtomicU32>,
-    pub(crate) lease: LeasePublisher,
+    pub(crate) is_in_touch: Arc<AtomicBool>,
     accounts: Arc<Accounts>,
     witness: Arc<dyn Witness>,
     /// The last cut that it was given, and the number of its last note of a write.
@@ -105,7 +105,7 @@ impl RoleDriver {
             policy,
             catalog,
             epoch: Arc::default(),
-            lease: LeasePublisher::new(),
+            is_in_touch: Arc::default(),
             accounts,
             witness,
             seen: None,
@@ -171,17 +171,19 @@ impl Role for RoleDriver {
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         for (request_id, command) in self.commands.try_iter().flatten() {
             match command {
-                Command::Submit(request) => self.gateway.submit(io, request_id, request),
+                Command::Submit(request, Some(token)) => self.gateway.submit_with(io, request_id, request, token),
+                Command::Submit(request, None) => self.gateway.submit(io, request_id, request),
                 Command::Credit(weight) => self.gateway.credit(io, request_id, weight),
                 Command::Cancel => self.gateway.cancel(io, request_id),
             }
         }
         let deadline = self.gateway.poll(io)?;
-        self.lease.publish(io.now(), self.gateway.leased_until());
+        if self.is_in_touch.load(Ordering::Relaxed) != self.gateway.is_in_touch() {
+            self.is_in_touch.store(self.gateway.is_in_touch(), Ordering::Relaxed);
+        }
         if let Some(seen) = self.gateway.seen()
             && self.seen.replace(seen) != Some(seen)
         {
-            self.lease.note_cut(seen.time);
             self.witness.note(Seen::Cut(seen));
         }
         for write in self.gateway.take_confirmed() {
@@ -285,6 +287,14 @@ impl RoleHandle {
         }
     }
 
+    /// See [`Request::ConfirmCatalog`].
+    pub(crate) async fn confirm_catalog(&self) -> Result<(), Refusal> {
+        match self.call(Request::ConfirmCatalog).await {
+            Reply::Tip(_) => Ok(()),
+            other => Err(other.into_refusal()),
+        }
+    }
+
     /// Makes a request of a tenant's that has many replies: a watch or an examination.
     pub(crate) fn stream(&self, tenant: &str, request: Request) -> (PendingRequest, UnboundedReceiver<Reply>) {
         let (sender, replies) = unbounded_channel();
@@ -293,7 +303,7 @@ impl RoleHandle {
 
     fn submit(&self, request: Request, recipient: Recipient) -> PendingRequest {
         let id = RequestId(self.next_id.fetch_add(1, Ordering::Relaxed));
-        drop(self.to_forwarder.send((id, Command::Submit(request), Some(recipient))));
+        drop(self.to_forwarder.send((id, Command::Submit(request, request_token::get()), Some(recipient))));
         PendingRequest { id, to_forwarder: self.to_forwarder.clone(), is_answered: false }
     }
 }

@@ -1,6 +1,9 @@
 //! Requests that one log answers: how long to wait, and what the log's reply means to a client.
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
@@ -13,7 +16,7 @@ use cutwater_protocol::{
 };
 
 use super::{Reply, RequestId};
-use crate::Refusal;
+use crate::{Refusal, Token};
 
 /// How long a log has to answer. That is time enough to elect a leader.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,10 +24,12 @@ pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
 const BYTES_PER_SECOND: usize = cutwater_runtime::mib(1);
 
 /// A request in flight at a log.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct CallTag {
     pub(super) request_id: RequestId,
     pub(super) purpose: Purpose,
+    /// That of the request, whose client may have gone.
+    pub(super) token: Option<Arc<Token>>,
 }
 
 /// What a call is for, as far as that changes the meaning of a reply.
@@ -47,8 +52,8 @@ pub(super) enum Purpose {
     Changes,
     /// The lookup of a subscription that has this number, for all the readers that wait for it.
     Record(u64),
-    /// Which catalog the gateway needs. It is for no single request.
-    Lease,
+    /// The cluster's time. It is for no single request.
+    Clock,
     /// Nobody waits for the reply.
     Unanswered,
 }
@@ -77,7 +82,7 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Catalog(catalog) => Reply::CatalogVersion(catalog.tag.version),
         log::Reply::CatalogVersion(version) => Reply::CatalogVersion(version),
         log::Reply::Conflict if purpose == Purpose::Catalog => Reply::CatalogIsStale,
-        log::Reply::LatestIssue(time) => Reply::LatestIssue(time),
+        log::Reply::Time(time) => Reply::Time(UNIX_EPOCH + Duration::from_millis(time)),
         log::Reply::Exported(exported) => Reply::Exported(exported),
         log::Reply::Subscriptions(outcome) if !matches!(outcome, Outcome::NoSuchSubscription | Outcome::Leased) => {
             Reply::Subscriptions(outcome)
@@ -148,10 +153,6 @@ pub(super) fn new_epoch() -> Refusal {
 
 pub(crate) fn fenced() -> Refusal {
     Refusal::new(ErrorCode::Unavailable, log::Overload::Fenced.to_string())
-}
-
-pub(crate) fn no_lease() -> Refusal {
-    Refusal::new(ErrorCode::Unavailable, "this gateway may lack the latest revision or revocations; try another")
 }
 
 pub(super) fn unknown_query(name: &str) -> Refusal {

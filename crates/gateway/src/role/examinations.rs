@@ -161,15 +161,19 @@ impl Examinations {
         }
     }
 
-    /// Its client has gone.
-    pub fn remove(&mut self, io: &mut dyn Io, request_id: RequestId) {
+    /// Its client has gone. Returns whether it was there.
+    pub fn remove(&mut self, io: &mut dyn Io, request_id: RequestId) -> bool {
         match self.by_request.get_mut(&request_id) {
-            Some(Entry { stage: stage @ (Stage::Confirming | Stage::AskingForCatalog(_)), .. }) => {
-                *stage = Stage::Abandoned
-            }
+            Some(Entry {
+                stage: stage @ (Stage::Confirming | Stage::AskingForCatalog(_) | Stage::Abandoned), ..
+            }) => *stage = Stage::Abandoned,
             Some(_) => self.end(io, request_id),
-            None => self.queue.retain(|(queued, _)| *queued != request_id),
+            None => {
+                let at = self.queue.iter().position(|(queued, _)| *queued == request_id);
+                return at.and_then(|at| self.queue.remove(at)).is_some();
+            }
         }
+        true
     }
 
     fn end(&mut self, io: &mut dyn Io, request_id: RequestId) {

@@ -3,16 +3,18 @@
 //! Most requests are one call to one log's leader, whose state machine decides the outcome; so every gateway gives the
 //! same answer, and none has anything to catch up with. Only watches and examinations keep state here.
 //!
-//! A request that is not cancelled always gets a reply. A gateway that receives no cuts, or has no [lease], has no watches. No watch opens and
+//! A request that is not cancelled always gets a reply. A gateway that receives no cuts, or lacks the catalog that they require, has no watches: see [access].
+//! No watch opens and
 //! no acknowledgement is answered until, after the registry's reply, the cut log has confirmed the gateway's history.
 
+mod access;
 mod calls;
+mod clock;
 mod copy_selector;
 mod cuts;
 mod evaluators;
 mod examinations;
 mod holds;
-mod lease;
 mod profiles;
 mod progress_timers;
 mod request;
@@ -24,7 +26,7 @@ mod wait_queue;
 mod watch;
 mod watches;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cutwater_api::ErrorCode;
 use cutwater_log_client::{Client, CutFollower, Reporter};
@@ -38,9 +40,9 @@ use cutwater_topology::{Catalog, Publisher, Reconfigure, SourceId};
 
 use self::{
     calls::{CallTag, Purpose, TIMEOUT},
+    clock::ClusterClock,
     cuts::Cuts,
     examinations::Examinations,
-    lease::CatalogLease,
     profiles::Profiles,
     shedding::LoadShedder,
     stoppage::Stoppage,
@@ -50,9 +52,8 @@ use self::{
     watches::Watches,
 };
 pub(crate) use self::{
-    calls::{fenced, leased, no_lease, unknown_subscription},
+    calls::{fenced, leased, unknown_subscription},
     examinations::EXAMINER_LINKS,
-    lease::LEASE_TERM,
 };
 pub use self::{
     cuts::{EventHeader, TenantBehind},
@@ -60,7 +61,7 @@ pub use self::{
     request::{QueryChange, Reading, Reply, Request, RequestId, Watch, WatchStart},
     shedding::RedirectPolicy,
 };
-use crate::Refusal;
+use crate::{Refusal, Token};
 
 /// Gateways hear of an election, or of one another's health, within this time of each other.
 const REACH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -90,9 +91,13 @@ pub struct Gateway {
     receives_cuts: bool,
     /// While it stops, when it last took requests or had one under way.
     last_busy: Instant,
-    lease: CatalogLease,
-    /// Whether that was running, at the last poll.
-    has_lease: bool,
+    clock: ClusterClock,
+    /// When the last cut came whose catalog it has.
+    last_served_cut: Option<Instant>,
+    /// Whether that was recent, at the last poll.
+    is_in_touch: bool,
+    /// The requests that its cuts would answer, while it waits for their catalog.
+    deferred: BTreeMap<RequestId, Request>,
 }
 
 /// What all requests are served with: the cuts so far, and a client of the logs.
@@ -100,6 +105,8 @@ struct Shared {
     catalog: Arc<Catalog>,
     cuts: Cuts,
     logs: Client<CallTag>,
+    /// Those of the requests that are under way, but for writes.
+    tokens: BTreeMap<RequestId, Arc<Token>>,
     subscription_changes: SubscriptionChanges,
     subscription_lookups: SubscriptionLookups,
     replies: Vec<(RequestId, Reply)>,
@@ -121,12 +128,15 @@ impl Gateway {
             out_of_reach_since: None,
             receives_cuts: false,
             last_busy: Instant::START,
-            lease: CatalogLease::default(),
-            has_lease: false,
+            clock: ClusterClock::default(),
+            last_served_cut: None,
+            is_in_touch: false,
+            deferred: BTreeMap::new(),
             shared: Shared {
                 catalog,
                 cuts,
                 logs: Client::new(io, layout),
+                tokens: BTreeMap::new(),
                 subscription_changes: SubscriptionChanges::default(),
                 subscription_lookups: SubscriptionLookups::default(),
                 replies: Vec::new(),
@@ -156,12 +166,7 @@ impl Gateway {
 
     /// Whether it can take writes and queries.
     pub fn is_ready(&self) -> bool {
-        self.receives_cuts && self.has_lease && self.has_discovered_all
-    }
-
-    /// Until when its catalog is known to have every revocation that has succeeded. Its caller checks tokens by that.
-    pub fn leased_until(&self) -> Instant {
-        self.lease.until
+        self.receives_cuts && self.is_in_touch && self.has_discovered_all
     }
 
     /// Where its clients could go, and which should. It ends their streams itself; redirecting writes is left to its caller.
@@ -169,7 +174,7 @@ impl Gateway {
         &self.shedder.policy
     }
 
-    /// Starts a request.
+    /// Starts a request that depends on no token.
     pub fn submit(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) {
         if let Err(refusal) = self.start(io, request_id, request) {
             self.shared.replies.push((request_id, Reply::Refused(refusal)));
@@ -187,20 +192,23 @@ impl Gateway {
     pub fn cancel(&mut self, io: &mut dyn Io, request_id: RequestId) {
         self.watches.remove(io, &mut self.shared, request_id);
         self.examinations.remove(io, request_id);
+        self.deferred.remove(&request_id);
+        self.shared.tokens.remove(&request_id);
     }
 
     /// The replies so far, in order.
     pub fn replies(&mut self) -> impl Iterator<Item = (RequestId, Reply)> + '_ {
-        self.shared.replies.drain(..)
+        let Shared { replies, tokens, .. } = &mut self.shared;
+        replies.iter().filter(|(_, reply)| reply.is_last()).for_each(|(request_id, _)| drop(tokens.remove(request_id)));
+        replies.drain(..)
     }
 
     fn start(&mut self, io: &mut dyn Io, request_id: RequestId, request: Request) -> Result<(), Refusal> {
         let (ready, is_cut_off) = (self.is_ready(), self.is_partly_cut_off(io.now()));
+        let (is_outdated, awaits_catalog) = (self.shared.is_outdated(), self.awaits_catalog());
         let shared = &mut self.shared;
         let stopping_for = self.shedder.stopping_since.map(|since| io.now() - since);
         match request {
-            Request::HearsCuts if self.receives_cuts => shared.replies.push((request_id, Reply::Done)),
-            Request::HearsCuts => return Err(self.stoppage.refusal()),
             _ if stopping_for.is_some_and(|time| {
                 matches!(request, Request::Ready | Request::Watch(_)) || time >= STOPPING_NOTICE
             }) =>
@@ -209,12 +217,12 @@ impl Gateway {
             }
             // Sources do not need the cut log. But with neither in reach, another gateway is more likely to succeed.
             Request::Write { source, batch } if self.receives_cuts || shared.can_reach(source) => {
-                let call = CallTag { request_id, purpose: Purpose::Source };
+                let call = CallTag { request_id, purpose: Purpose::Source, token: None };
                 let timeout = calls::timeout(&batch);
                 shared.logs.submit(io, call, log::Request::Write { source, batch }, timeout);
             }
             Request::CheckFence(source) if self.receives_cuts || shared.can_reach(source) => {
-                shared.call(io, request_id, Purpose::Source, log::Request::CheckFence(source, shared.catalog.stamp()));
+                shared.call(io, request_id, Purpose::Source, log::Request::CheckFence(source));
             }
             Request::Write { .. } | Request::CheckFence(_) => return Err(self.stoppage.refusal()),
             Request::Read { source, from, limit, bytes } => {
@@ -224,7 +232,7 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Source, log::Request::LatestWrite { source, producer });
             }
             Request::Reach { source, mark, enough } => {
-                let latest = shared.cuts.follower.latest_vector().filter(|vector| vector.mark(source) == mark);
+                let latest = shared.cuts.follower.latest_vector().filter(|it| !is_outdated && it.mark(source) == mark);
                 match latest.map(|vector| vector.position(source)).filter(|&at| enough.is_some_and(|it| at >= it)) {
                     Some(position) => shared.replies.push((request_id, Reply::Reach(position))),
                     None => shared.call(io, request_id, Purpose::Source, log::Request::Reach { source, mark }),
@@ -236,9 +244,20 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Source, log::Request::Fence(source, stamp))
             }
             Request::Waiting => self.stoppage.ask(io, &shared.catalog.layout, request_id),
+            Request::RequiredCatalog => {
+                shared.replies.push((request_id, Reply::CatalogVersion(shared.cuts.follower.required_catalog())));
+            }
+            Request::ConfirmCatalog
+                if !self.receives_cuts && !is_outdated && shared.logs.has_leader(Publisher::Cuts) =>
+            {
+                shared.call(io, request_id, Purpose::Catalog, log::Request::Tip);
+            }
             _ if !self.receives_cuts => return Err(self.stoppage.refusal()),
-            Request::Ready | Request::Watch(_) | Request::ReadSubscription(..) if !self.has_lease => {
-                return Err(no_lease());
+            _ if !self.is_in_touch => return Err(fenced()),
+            Request::Cuts { .. } | Request::Position(_) | Request::FirstCut(_) | Request::ForgottenRegistry(_)
+                if awaits_catalog =>
+            {
+                self.deferred.insert(request_id, request);
             }
             Request::Ready if self.shedder.since.is_some() => {
                 return Err(Refusal::new(ErrorCode::Unavailable, "this gateway is slower than the others"));
@@ -308,7 +327,8 @@ impl Gateway {
             Request::Examine(request) => self.examinations.open(request_id, request)?,
             Request::Profile(node) => self.profiles.ask(io, request_id, node),
             Request::Status => shared.call(io, request_id, Purpose::Registry, log::Request::Status),
-            Request::Tip => shared.call(io, request_id, Purpose::Catalog, log::Request::Tip),
+            Request::Tip | Request::ConfirmCatalog => shared.call(io, request_id, Purpose::Catalog, log::Request::Tip),
+            Request::Time => shared.call(io, request_id, Purpose::Catalog, log::Request::Time),
             Request::Cuts { from, limit } => {
                 shared.replies.push((request_id, Reply::Cuts(shared.cuts.list(from, limit))))
             }
@@ -317,14 +337,6 @@ impl Gateway {
                 shared.replies.push((request_id, Reply::Position(position)));
             }
             Request::CatalogVersion => shared.ask_for_catalog_version(io, request_id, Purpose::Catalog),
-            Request::RecordIssue(subject, time) => {
-                shared.call(
-                    io,
-                    request_id,
-                    Purpose::Catalog,
-                    log::Request::Change(Command::RecordIssue { subject, time }),
-                );
-            }
             Request::SetCatalog(change) => {
                 shared.call(io, request_id, Purpose::Catalog, log::Request::Change(Command::SetCatalog(change)));
             }
@@ -356,20 +368,6 @@ impl Gateway {
         if self.receives_cuts { until } else { Instant::NEVER }
     }
 
-    /// Renews the lease, and ends all watches when it has run out. Returns when to do so again.
-    fn keep_lease(&mut self, io: &mut dyn Io) -> Instant {
-        if io.now() >= self.lease.due() {
-            self.lease.on_asked(io.now());
-            self.shared.call(io, RequestId(0), Purpose::Lease, log::Request::RequiredCatalog);
-        }
-        let had_lease = std::mem::replace(&mut self.has_lease, io.now() < self.lease.until);
-        if had_lease && !self.has_lease {
-            tracing::warn!("the registry has not confirmed this gateway's catalog for a while; closing all streams");
-            self.watches.end_all(io, &mut self.shared, &no_lease());
-        }
-        self.lease.due().min(if self.has_lease { self.lease.until } else { Instant::NEVER })
-    }
-
     /// Sheds load while this gateway is slow. Returns when to check again.
     fn shed(&mut self, io: &mut dyn Io) -> Instant {
         if !self.has_discovered_all || io.now() >= self.shedder.pinger.due() {
@@ -386,7 +384,7 @@ impl Gateway {
     /// Acts on the logs' replies. Returns whether that has moved a watch on or made a further call.
     fn take_replies(&mut self, io: &mut dyn Io) -> bool {
         let mut progressed = false;
-        while let Some((CallTag { request_id, purpose }, reply)) = self.shared.logs.take_reply() {
+        while let Some((CallTag { request_id, purpose, token }, reply)) = self.shared.logs.take_reply() {
             match purpose {
                 Purpose::Lookup => {
                     self.watches.on_lookup(io, &mut self.shared, request_id, reply);
@@ -408,11 +406,15 @@ impl Gateway {
                     self.watches.on_record(io, &mut self.shared, number, reply);
                     progressed = true;
                 }
-                Purpose::Lease => {
-                    self.lease.on_reply(&reply, self.shared.catalog.version);
+                Purpose::Clock => {
+                    self.clock.on_reply(io.now(), &reply);
                     progressed = true;
                 }
                 Purpose::Unanswered => {}
+                _ if reply == log::Reply::Overloaded(log::Overload::Fenced) => {
+                    let refusal = self.explain_fence(io, token.as_deref());
+                    self.shared.replies.push((request_id, Reply::Refused(refusal)));
+                }
                 Purpose::Tip => {
                     let reply = self.shared.confirm(reply).map_or_else(Reply::Refused, Reply::Tip);
                     self.shared.replies.push((request_id, reply));
@@ -433,7 +435,7 @@ impl Gateway {
         let sources = sources.map(|(source, _)| Publisher::Source(SourceId(source)));
         let logs = sources.chain([Publisher::Registry, Publisher::Cuts]);
         let leaderless = logs.filter(|&log| !self.shared.logs.has_leader(log)).count();
-        if !self.has_discovered_all && leaderless == 0 && self.has_lease && self.watches.can_be_served() {
+        if !self.has_discovered_all && leaderless == 0 && self.is_in_touch && self.watches.can_be_served() {
             self.has_discovered_all = true;
             self.reporter.expedite();
         }
@@ -457,10 +459,12 @@ impl Reconfigure for Gateway {
         }
         self.shedder.reconfigure(&catalog.layout);
         self.shared.cuts.keep_revisions(&self.shared.catalog, catalog);
-        self.shared.catalog = catalog.clone();
+        let earlier = std::mem::replace(&mut self.shared.catalog, catalog.clone());
+        if earlier.revocations.version != catalog.revocations.version {
+            self.end_revoked(io);
+        }
         self.shared.logs.reconfigure(catalog.layout.clone());
         self.reporter.reconfigure(catalog);
-        self.lease.on_catalog(catalog.version);
         self.watches.wake_for_catalog();
         self.watches.follow_evaluators(io, &mut self.shared);
         Ok(())
@@ -498,15 +502,18 @@ impl Role for Gateway {
 
     fn poll(&mut self, io: &mut dyn Io) -> Result<Instant, Fatal> {
         let next = self.shared.cuts.follower.poll(io).min(self.check_cut_timeout(io));
+        let next = next.min(self.keep_in_touch(io));
         let next = next.min(self.report(io));
         let next = next.min(self.shed(io));
         let next = next.min(self.stoppage.poll(io, &mut self.shared, self.receives_cuts));
         // Watches make calls, and replies move watches on or lead to further calls.
         loop {
-            let next = next.min(self.keep_lease(io));
+            self.shared.retry_fenced(io);
+            let next = next.min(self.read_clock(io));
             let next = next.min(self.examinations.poll(io, &mut self.shared));
             let next = next.min(self.profiles.poll(io, &mut self.shared));
-            let next = next.min(self.watches.poll(io, &mut self.shared));
+            // Once it has given up, it has no watches.
+            let next = if self.awaits_catalog() { next } else { next.min(self.watches.poll(io, &mut self.shared)) };
             let next = next.min(self.shared.logs.poll(io));
             self.shared.cuts.follower.check()?;
             if !self.take_replies(io) {
@@ -518,7 +525,8 @@ impl Role for Gateway {
 
 impl Shared {
     fn call(&mut self, io: &mut dyn Io, request_id: RequestId, purpose: Purpose, request: log::Request) {
-        self.logs.submit(io, CallTag { request_id, purpose }, request, TIMEOUT);
+        let call = CallTag { request_id, purpose, token: self.tokens.get(&request_id).cloned() };
+        self.logs.submit_by(io, call, request, Some(self.catalog.stamp()), TIMEOUT);
     }
 
     fn ask_for_catalog_version(&mut self, io: &mut dyn Io, request_id: RequestId, purpose: Purpose) {

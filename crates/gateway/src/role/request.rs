@@ -1,6 +1,10 @@
-//! What a client can ask of a gateway, and what it gets back. Whether the client may ask it is settled before.
+//! What a client can ask of a gateway, and what it gets back. Whether its subject may ask it is settled before.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use cutwater_datalog::{Diagnostics, profile::Profile};
 use cutwater_log_client::CutVector;
@@ -33,8 +37,11 @@ pub struct RequestId(pub u64);
 pub enum Request {
     /// Asks whether the gateway can take writes and queries: [`Reply::Done`].
     Ready,
-    /// Asks whether cuts are coming: [`Reply::Done`]. A refusal says what the cluster waits for.
-    HearsCuts,
+    /// Makes sure that this gateway has every revocation that has succeeded, and that its token is good by that: [`Reply::Tip`].
+    /// What no log has answered may be passed on only after this.
+    ConfirmCatalog,
+    /// Asks which catalog the latest cut that this gateway has heard requires: [`Reply::CatalogVersion`].
+    RequiredCatalog,
     /// Has a source's log refuse the gateways that have an earlier catalog: [`Reply::Done`].
     Fence(SourceId, CatalogStamp),
     /// Asks a source's log whether this gateway's catalog passes its fence: [`Reply::Done`].
@@ -144,8 +151,8 @@ pub enum Request {
     Position(SourceId),
     /// Asks for the version of the catalog, which the gateway may have yet to get: [`Reply::CatalogVersion`].
     CatalogVersion,
-    /// Records a time of issue of a subject's tokens, in milliseconds since 1970: [`Reply::LatestIssue`].
-    RecordIssue(String, u64),
+    /// Asks for the cluster's time: [`Reply::Time`].
+    Time,
     /// Replaces the catalog: [`Reply::Done`], or [`Reply::CatalogIsStale`] if another version has come first.
     SetCatalog(CatalogChange),
     /// Reads a log's state for a backup: [`Reply::Exported`].
@@ -328,8 +335,8 @@ pub enum Reply {
     Position(Option<Position>),
     /// The version of the registry's catalog.
     CatalogVersion(u64),
-    /// The latest time of issue that has been recorded for the subject.
-    LatestIssue(u64),
+    /// The time that the clocks of two of the cut log's servers have reached.
+    Time(SystemTime),
     /// The change was not made, or was made by an earlier attempt.
     CatalogIsStale,
     /// An event or some of one, whose runs index [`Watch::queries`]. Give its weight back as credit once it is used.
@@ -344,4 +351,15 @@ pub enum Reply {
     Interrupted,
     /// The request is refused, or the watch is over for good.
     Refused(Refusal),
+}
+
+impl Reply {
+    /// Whether its request is known to have no further one.
+    pub(super) fn is_last(&self) -> bool {
+        match self {
+            Reply::Opened(_) | Reply::Sources(_) | Reply::Piece(..) | Reply::Notice(_) | Reply::Queries(_) => false,
+            Reply::Part { is_last, .. } => *is_last,
+            _ => true,
+        }
+    }
 }

@@ -254,8 +254,6 @@ fn space_needed(request: &Request, registry: Option<&Registry>) -> Option<u64> {
         }
         // It may be what lets programs stop, or the floor rise.
         Request::Change(Command::SetCatalog(_) | Command::ResumeCatalog(_)) => None,
-        // Nothing may keep a token from being revoked.
-        Request::Change(Command::RecordIssue { .. }) => None,
         Request::Change(Command::Delete { tenant, name } | Command::DeleteAt { tenant, name, .. })
             if registry.is_some_and(|all| all.has(tenant, name)) =>
         {

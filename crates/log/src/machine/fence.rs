@@ -1,4 +1,4 @@
-//! The earliest catalog by which a gateway may write to a source. [`CatalogStamp`] names one.
+//! The earliest catalog by which a gateway may write to a source, or read it. [`CatalogStamp`] names one.
 //!
 //! It is an entry of the log, and is compared as each write is applied. So it holds under any leader, whatever catalog that has.
 

@@ -25,7 +25,7 @@ use cutwater_rows::Changes;
 use cutwater_rows::Sign;
 use cutwater_runtime::{Fatal, decode, decode_positional, encode_unnamed_into};
 pub(crate) use cutwater_sequencer::{Begins, CutEntry, Cuts, head_of};
-use cutwater_topology::{Publisher, RelationTable};
+use cutwater_topology::{CatalogStamp, Publisher, RelationTable};
 pub(crate) use effects::{Effects, Pieces, Taken};
 pub(crate) use fence::fence_entry;
 pub(crate) use marks::mark_entry;
@@ -61,6 +61,17 @@ pub(crate) enum StateMachine {
     Source(source::Source),
     Registry(Registry),
     Cuts(Cuts),
+}
+
+impl StateMachine {
+    /// Whether a gateway with this catalog may read the state.
+    pub(crate) fn admits(&self, catalog: CatalogStamp) -> bool {
+        match self {
+            StateMachine::Source(source) => source.fence.check(Some(catalog)).is_ok(),
+            StateMachine::Registry(registry) => catalog.version >= registry.catalog.required_version(),
+            StateMachine::Cuts(cuts) => catalog.version >= cuts.required_catalog,
+        }
+    }
 }
 
 impl State {

@@ -39,7 +39,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::{Fatal, Io, Job};
 use cutwater_stream::Outlet;
-use cutwater_topology::{Catalog, Publisher, SourceId};
+use cutwater_topology::{Catalog, CatalogStamp, Publisher, SourceId};
 pub(crate) use repairs::{CutsBefore11, await_repairs, examine};
 pub(crate) use requests::ReplyTo;
 
@@ -219,7 +219,14 @@ impl Replica {
     }
 
     /// Takes a request for the term in which it [serves](Replica::serving_term). `latest` is the latest cut that is known.
-    pub(crate) fn accept(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request, latest: Option<&CutVector>) {
+    /// A gateway's request comes with its catalog.
+    pub(crate) fn accept(
+        &mut self,
+        io: &mut dyn Io,
+        reply_to: ReplyTo,
+        (request, catalog): (Request, Option<CatalogStamp>),
+        latest: Option<&CutVector>,
+    ) {
         match request {
             Request::Write { batch, .. } => {
                 let (table, widths, turn) = (batch.table(), batch.widths().clone(), turns::Turn::of(&batch));
@@ -242,13 +249,17 @@ impl Replica {
                 }
             }
             Request::Change(command) => {
-                let entry = encode_entry(&self.stamp(io, command));
-                self.requests.command(io, reply_to, entry);
+                let command = match (self.stamp(io, command), catalog) {
+                    // A catalog replaces only the version before it, which its gateway must therefore have.
+                    (command @ Command::SetCatalog(_), _) | (command, None) => command,
+                    (command, Some(catalog)) => Command::Fenced { catalog: catalog.version, command: command.into() },
+                };
+                self.requests.command(io, reply_to, encode_entry(&command));
             }
             Request::Declare { table, .. } if self.requests.declared.covers(&table) => reply_to.reply(io, Reply::Done),
             Request::Declare { table, .. } => self.requests.command(io, reply_to, declaration(&table)),
             Request::Fence(_, stamp) => self.requests.command(io, reply_to, fence_entry(stamp)),
-            read => self.requests.read(io, reply_to, read),
+            read => self.requests.read(io, reply_to, read, catalog),
         }
     }
 
@@ -528,8 +539,11 @@ impl Replica {
         {
             return Ok(());
         }
-        while let Some((reply_to, request)) = self.requests.next_read(self.head().end.index) {
+        while let Some((reply_to, request, catalog)) = self.requests.next_read(self.head().end.index) {
             let reply = match (request, self.machine()) {
+                (_, Some(machine)) if catalog.is_some_and(|catalog| !machine.admits(catalog)) => {
+                    Reply::Overloaded(Overload::Fenced)
+                }
                 (
                     Request::Read { .. }
                     | Request::List { .. }
@@ -550,9 +564,7 @@ impl Replica {
                 (Request::Reach { mark, .. }, Some(StateMachine::Source(source))) => {
                     Reply::Reach(source.reach(mark, self.head().position))
                 }
-                (Request::CheckFence(_, stamp), Some(StateMachine::Source(source))) => {
-                    source.fence.check(Some(stamp)).map_or_else(Reply::Overloaded, |()| Reply::Done)
-                }
+                (Request::CheckFence(_), _) => Reply::Done,
                 (Request::Hold(_), _) => {
                     Reply::Hold(Hold { stable: self.last_stable.position, awaited: self.holds.awaited() })
                 }
@@ -580,9 +592,6 @@ impl Replica {
                 }
                 (Request::CatalogVersion, Some(StateMachine::Registry(registry))) => {
                     Reply::CatalogVersion(registry.catalog.stored.tag.version)
-                }
-                (Request::RequiredCatalog, Some(StateMachine::Registry(registry))) => {
-                    Reply::CatalogVersion(registry.catalog.required_version())
                 }
                 (Request::Tip, Some(StateMachine::Cuts(cuts))) => cuts.tip(),
                 (Request::Export(export), _) => self.export(io, export)?,

@@ -17,7 +17,7 @@ use cutwater_protocol::{
     log::{Overload, Reply, Request, envelope::Notice},
 };
 use cutwater_runtime::{Instant, Io, Link};
-use cutwater_topology::{SourceId, TableDigest};
+use cutwater_topology::{CatalogStamp, SourceId, TableDigest};
 
 use super::{
     declared::Declared,
@@ -107,6 +107,8 @@ struct Read {
     round: u64,
     reply_to: ReplyTo,
     request: Request,
+    /// That of its sender, if that is a gateway.
+    catalog: Option<CatalogStamp>,
 }
 
 impl Requests {
@@ -160,14 +162,14 @@ impl Requests {
         }
     }
 
-    pub(super) fn read(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request) {
+    pub(super) fn read(&mut self, io: &mut dyn Io, reply_to: ReplyTo, request: Request, catalog: Option<CatalogStamp>) {
         if self.admit(
             io,
             reply_to,
             0,
             matches!(request, Request::Hold(_) | Request::LatestWrite { .. } | Request::Reach { .. }),
         ) {
-            self.reads.push_back(Read { round: self.round, reply_to, request });
+            self.reads.push_back(Read { round: self.round, reply_to, request, catalog });
         }
     }
 
@@ -247,12 +249,12 @@ impl Requests {
     }
 
     /// The next read that the state at this index may answer.
-    pub(super) fn next_read(&mut self, applied: u64) -> Option<(ReplyTo, Request)> {
+    pub(super) fn next_read(&mut self, applied: u64) -> Option<(ReplyTo, Request, Option<CatalogStamp>)> {
         loop {
             let round = self.confirmed.front().filter(|confirmed| confirmed.index <= applied)?.round;
             if let Some(read) = self.reads.pop_front_if(|read| read.round <= round) {
                 self.bytes -= REQUEST_BYTES;
-                return Some((read.reply_to, read.request));
+                return Some((read.reply_to, read.request, read.catalog));
             }
             self.confirmed.pop_front();
         }

@@ -3,11 +3,12 @@
 use cutwater_protocol::{
     Ancestry,
     log::{
-        Command, Overload, Reply, Request, USUAL_LEAD,
+        Overload, Reply, Request,
         envelope::{Call, Notice},
     },
 };
 use cutwater_runtime::{Event, Fatal, Instant, Io, Link, decode};
+use cutwater_topology::CatalogStamp;
 
 use super::LogServer;
 use crate::{
@@ -31,7 +32,9 @@ impl LogServer {
                 self.ancestry.iter().for_each(|it| io.send(link, &Notice::Ancestry(Ancestry::clone(it))));
                 io.send(link, &Notice::Leading(self.leading()));
             }
-            Call::Ask { id, term, request } => self.handle_request(io, ReplyTo { link, id }, term, request),
+            Call::Ask { id, term, request, catalog } => {
+                self.handle_request(io, ReplyTo { link, id }, term, request, catalog)
+            }
         }
         Ok(())
     }
@@ -46,7 +49,14 @@ impl LogServer {
         }
     }
 
-    fn handle_request(&mut self, io: &mut dyn Io, reply_to: ReplyTo, term: u64, mut request: Request) {
+    fn handle_request(
+        &mut self,
+        io: &mut dyn Io,
+        reply_to: ReplyTo,
+        term: u64,
+        request: Request,
+        catalog: Option<CatalogStamp>,
+    ) {
         let Some(at) = self.find(request.log()).filter(|&at| self.replicas[at].serving_term() == Some(term)) else {
             return reply_to.refuse_as_deposed(io);
         };
@@ -57,6 +67,9 @@ impl LogServer {
             let cut = if let Request::HoldFloorAt(cut) = request { Some(cut) } else { None };
             let held = cutter.hold_floor(io.now(), &self.replicas[at], cut);
             reply_to.reply(io, held);
+        } else if let (Request::Time, Some(cutter)) = (&request, &self.cutter) {
+            let time = cutter.sequencer.clocks.time(io.now(), cutwater_sequencer::own_clock(io));
+            reply_to.reply(io, if cutter.sequencer.clocks.has_any() { Reply::Time(time) } else { Reply::Unknown });
         } else if let Request::Epoch(_) = request {
             let epoch = self.cut_dispatcher.seen().map(|seen| seen.epoch).or(self.latest_cut.epoch);
             reply_to.reply(io, Reply::Epoch(epoch));
@@ -66,10 +79,6 @@ impl LogServer {
             // Its files go by that name.
             reply_to.reply(io, Reply::Contradicted(format!("it is the log of `{own}`")));
         } else {
-            if let (Request::Change(Command::RecordIssue { time, .. }), Some(cutter)) = (&mut request, &self.cutter) {
-                let present = cutter.sequencer.clocks.time(io.now(), cutwater_sequencer::own_clock(io));
-                *time = (*time).max(present + USUAL_LEAD.as_millis() as u64);
-            }
             match self.admit(io.now(), at, reply_to, request) {
                 Ok(request) => {
                     if let Request::Write { .. } = request
@@ -78,7 +87,7 @@ impl LogServer {
                     {
                         self.replicas[at].group.count_write(|replica| layout.are_near(replica, reply_to.link.peer));
                     }
-                    self.replicas[at].accept(io, reply_to, request, self.cut_dispatcher.latest());
+                    self.replicas[at].accept(io, reply_to, (request, catalog), self.cut_dispatcher.latest());
                 }
                 Err(overload) => reply_to.reply(io, Reply::Overloaded(overload)),
             }

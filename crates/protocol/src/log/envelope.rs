@@ -3,7 +3,7 @@
 //! A client never has to guess the leader. Each server tells it which logs it leads, at once and whenever that changes, and
 //! a request names the term that it is meant for. So a request that arrives late is refused, and can't overtake its retry.
 
-use cutwater_topology::Publisher;
+use cutwater_topology::{CatalogStamp, Publisher};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,6 +28,9 @@ pub enum Call<R = Request> {
         term: u64,
         /// What is asked.
         request: R,
+        /// A gateway's catalog, by which it has checked its client's token. The log refuses one that lacks a revocation.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        catalog: Option<CatalogStamp>,
     },
 }
 

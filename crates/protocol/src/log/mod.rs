@@ -150,12 +150,12 @@ pub enum Request {
     },
     /// Asks about named subscriptions.
     Subscriptions(Question),
-    /// Asks for the earliest catalog by which a gateway may serve, with every change that was answered before: [`Reply::CatalogVersion`].
-    RequiredCatalog,
-    /// Has a source's log refuse the writes of any earlier catalog from now on: [`Reply::Done`].
+    /// Asks the cut log's leader for the time that the clocks of two of its servers have reached: [`Reply::Time`].
+    Time,
+    /// Has a source's log refuse the requests of any earlier catalog from now on: [`Reply::Done`].
     Fence(SourceId, CatalogStamp),
-    /// Asks whether a catalog passes a source's fence, with every fence that was answered before: [`Reply::Done`].
-    CheckFence(SourceId, CatalogStamp),
+    /// Asks only whether the sender's catalog passes a source's fence, with every fence that was answered before: [`Reply::Done`].
+    CheckFence(SourceId),
 }
 
 impl Request {
@@ -169,7 +169,7 @@ impl Request {
             | Request::Reach { source, .. }
             | Request::Epoch(source)
             | Request::Fence(source, _)
-            | Request::CheckFence(source, _)
+            | Request::CheckFence(source)
             | Request::Hold(source) => Publisher::Source(*source),
             Request::Change(_)
             | Request::BeginSaving { .. }
@@ -181,9 +181,10 @@ impl Request {
             | Request::ScanDeleted { .. }
             | Request::Catalog
             | Request::CatalogVersion
-            | Request::RequiredCatalog
             | Request::Fetch { .. } => Publisher::Registry,
-            Request::Status | Request::Tip | Request::HoldFloor | Request::HoldFloorAt(_) => Publisher::Cuts,
+            Request::Status | Request::Time | Request::Tip | Request::HoldFloor | Request::HoldFloorAt(_) => {
+                Publisher::Cuts
+            }
             Request::Export(export) => export.log,
         }
     }
@@ -300,8 +301,8 @@ pub enum Reply {
     Subscriptions(Outcome),
     /// Nothing was written: the source is not as it was at the batch's `if_position`. It has this position now.
     Changed(Position),
-    /// The latest time that has been recorded for the subject.
-    LatestIssue(u64),
+    /// In milliseconds since 1970.
+    Time(u64),
     /// Some copy has begun to save the answer. Only one whose own answer begins in the same way may go on.
     Begun(SavedPart),
 }
@@ -376,7 +377,8 @@ pub enum Overload {
     OutOfTurn,
     /// Too many of the source's transactions wait for cuts of their own.
     Backlog,
-    /// The gateway's catalog is from before the source's [fence](Request::Fence).
+    /// The gateway's catalog is earlier than the log requires: a source by its [fence](Request::Fence), and the others by the
+    /// latest revision or revocation.
     Fenced,
 }
 

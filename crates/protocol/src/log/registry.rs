@@ -1,7 +1,5 @@
 //! The registry's transactions, and what it knows of queries and their saved answers.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use cutwater_topology::ViewId;
 use serde::{Deserialize, Serialize};
@@ -11,10 +9,6 @@ use crate::log::{PAGE_BYTES, Reply, Request};
 use crate::{
     BehindDigest, Cut, Epoch, Position, QueryId, catalog::CatalogChange, log::subscriptions::SubscriptionCommand,
 };
-
-/// How far ahead of the clocks a revocation reaches. `revoke` takes over a second longer, so a later token is good even if its `iat`
-/// is rounded down.
-pub const USUAL_LEAD: Duration = Duration::from_secs(4);
 
 /// A tenant, and the name of one of its queries.
 pub type QueryName = (String, String);
@@ -270,11 +264,11 @@ pub enum Command {
         /// Its positions from there towards `cut`: at the first and the last cut, and wherever it has moved between them.
         positions: Vec<(Cut, Position)>,
     },
-    /// Records that a subject's tokens up to a time of issue may have been served: [`Reply::LatestIssue`].
+    /// Only in logs of format 11. Nothing reads the time of a token's issue that it records.
     RecordIssue {
         /// Whose.
         subject: String,
-        /// In milliseconds since 1970. The leader raises it to [`USUAL_LEAD`] beyond the clocks of two replicas.
+        /// In milliseconds since 1970.
         time: u64,
     },
     /// Moves the acknowledged cursor of all these queries or of none: [`Reply::Done`], [`Reply::NoSuchQuery`], or
@@ -315,6 +309,13 @@ pub enum Command {
         tenant: String,
         /// The last cut before a gap.
         cut: Cut,
+    },
+    /// What a leader makes of a gateway's command. It is refused if that gateway lacks a revision or a revocation by then.
+    Fenced {
+        /// The version of the gateway's catalog.
+        catalog: u64,
+        /// What it wants.
+        command: Box<Command>,
     },
 }
 

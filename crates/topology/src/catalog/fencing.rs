@@ -1,7 +1,7 @@
 //! Fencing tokens (Kleppmann, 2016) for catalogs, by which a source's log refuses a gateway that has missed a change.
 //!
 //! A gateway checks a write's token and encodes its rows by its own catalog, and needs no registry for that. So a change that
-//! bears on either is also recorded in the source's log, as a *fence*. After it, the log takes no write by an earlier catalog.
+//! bears on either is also recorded in the source's log, as a *fence*. After it, the log takes no request by an earlier catalog.
 
 use serde::{Deserialize, Serialize};
 

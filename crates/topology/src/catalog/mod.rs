@@ -37,7 +37,7 @@ use self::numbering::{NextIds, SourceTable};
 pub use self::{
     fencing::CatalogStamp,
     hosts::{HostChange, HostError},
-    revocations::{Revocations, TooManyRevocations},
+    revocations::{Revocations, Revoked, TooManyRevocations},
 };
 use crate::{
     Cut, Declaration, Definition, Epoch, FORMAT, Incompatibility, Layout, Network, Node, NodeKind, PlacementError,

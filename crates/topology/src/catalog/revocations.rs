@@ -1,10 +1,6 @@
 //! The tokens that have been revoked. They are in the catalog, as every gateway follows that, and hosts and backups keep it.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,13 +9,26 @@ use super::Catalog;
 /// A token may last for a century, so no revocation is ever dropped. Every change of the catalog carries them all.
 const MAX_SUBJECTS: usize = 16_384;
 
-/// For some subjects, the time up to which their tokens are void.
+/// For some subjects, which of their tokens are void.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Revocations {
     /// The version of the catalog that has brought the latest, or 0.
     pub version: u64,
     /// By subject, in milliseconds since 1970.
     until: BTreeMap<String, u64>,
+    /// Likewise, where it is later.
+    #[serde(default)]
+    provider_until: BTreeMap<String, u64>,
+}
+
+/// The times of issue up to which a subject's tokens are void, in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Revoked {
+    /// For those that are signed with the secret. Each revocation raises it, whatever the clocks say, so it also serves as the
+    /// subject's *generation*. A mere count would be used again after a restore.
+    pub until: u64,
+    /// For those of an identity provider, whose clock may be ahead.
+    pub provider_until: u64,
 }
 
 /// A catalog has as many revocations as it may.
@@ -30,35 +39,41 @@ pub struct Revocations {
 pub struct TooManyRevocations;
 
 impl Revocations {
-    fn add(&mut self, subject: &str, until: u64, version: u64) {
-        let known = self.until.entry(subject.to_owned()).or_default();
-        (*known, self.version) = (until.max(*known), version);
+    fn add(&mut self, subject: &str, Revoked { until, provider_until }: Revoked, version: u64) {
+        let known = self.of(&subject).unwrap_or(Revoked { until, provider_until });
+        let (until, provider_until) = (until.max(known.until), provider_until.max(known.provider_until));
+        self.until.insert(subject.to_owned(), until);
+        if provider_until > until {
+            self.provider_until.insert(subject.to_owned(), provider_until);
+        } else {
+            self.provider_until.remove(subject);
+        }
+        self.version = version;
     }
 
-    /// Whether a subject's token is void. One that does not say when it was `issued` counts as older than any revocation.
-    pub fn include(&self, subject: &impl ToString, issued: Option<SystemTime>) -> bool {
-        !self.until.is_empty() && self.until(subject).is_some_and(|until| issued.is_none_or(|issued| issued <= until))
-    }
-
-    /// The time of issue up to which a subject's tokens are void.
-    pub fn until(&self, subject: &impl ToString) -> Option<SystemTime> {
-        self.until.get(&subject.to_string()).map(|&time| UNIX_EPOCH + Duration::from_millis(time))
+    /// What has been revoked of a subject's tokens.
+    pub fn of(&self, subject: &impl ToString) -> Option<Revoked> {
+        let subject = (!self.until.is_empty()).then(|| subject.to_string())?;
+        let until = *self.until.get(&subject)?;
+        Some(Revoked { until, provider_until: self.provider_until.get(&subject).copied().unwrap_or(until) })
     }
 }
 
 impl Catalog {
     /// Voids the tokens that another catalog does too, as a part of this version.
     pub fn add_revocations(&mut self, other: &Revocations) {
-        for (subject, &until) in &other.until {
-            Arc::make_mut(&mut self.revocations).add(subject, until, self.version);
+        for subject in other.until.keys() {
+            let revoked = other.of(subject).expect("one of its subjects");
+            Arc::make_mut(&mut self.revocations).add(subject, revoked, self.version);
         }
     }
 
-    /// Voids the tokens that a subject has been issued up to a time. A clock that has gone back revives none.
-    pub fn revoke(&self, subject: &str, until: SystemTime) -> Result<Catalog, TooManyRevocations> {
+    /// Begins a subject's next generation, and voids what it has been issued up to some times. A clock that has gone back revives none.
+    pub fn revoke(&self, subject: &str, revoked: Revoked) -> Result<Catalog, TooManyRevocations> {
+        let until = revoked.until.max(self.revocations.of(&subject).map_or(0, |known| known.until) + 1);
         let mut next = self.next();
         let revocations = Arc::make_mut(&mut next.revocations);
-        revocations.add(subject, until.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64, next.version);
+        revocations.add(subject, Revoked { until, ..revoked }, next.version);
         if revocations.until.len() > MAX_SUBJECTS { Err(TooManyRevocations) } else { Ok(next) }
     }
 }

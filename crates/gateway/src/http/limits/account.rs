@@ -14,7 +14,7 @@ use super::{
     Capacity, max_connections,
     rate::{REQUEST_BYTES, RateLimiter},
 };
-use crate::{QuotaShare, Refusal, quota_counter::QuotaCounter};
+use crate::{QuotaShare, Refusal, http::request_token, quota_counter::QuotaCounter};
 
 /// A large window keeps a lone reader of a large event busy. A small one bounds what thousands that are not read hold.
 const LARGE_WINDOW_BYTES: usize = 1 << 20;
@@ -213,6 +213,7 @@ impl Account {
     /// task that goes on too.
     pub(crate) async fn fetch<T: Send + 'static>(&self, fetch: impl Future<Output = T> + Send + 'static) -> T {
         let permit = self.page_permit().await;
+        let fetch = request_token::scope(request_token::get(), fetch);
         tokio::spawn(fetch.inspect(|_| drop(permit))).await.expect("a panic ends the process")
     }
 
@@ -422,7 +423,8 @@ mod tests {
     #[tokio::test]
     async fn a_page_counts_until_it_has_come_though_its_client_has_hung_up() {
         let mal = account(&accounts(), "tenant:mal");
-        assert!((0..PAGE_FETCHES).all(|_| mal.fetch(std::future::pending::<()>()).now_or_never().is_none()));
+        let fetch = || request_token::scope(None, mal.fetch(std::future::pending::<()>()));
+        assert!((0..PAGE_FETCHES).all(|_| fetch().now_or_never().is_none()));
         assert!(mal.page_permit().now_or_never().is_none());
     }
 

@@ -8,10 +8,10 @@ use std::{
     io::Read,
     net::IpAddr,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
-use reqwest::{Url, blocking::Client, redirect::Policy};
+use reqwest::{Url, blocking::Client, header::DATE, redirect::Policy};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
@@ -21,6 +21,13 @@ use super::{IdentityProvider, keys::KeySet};
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// No more of a document is read.
 const MAX_DOCUMENT_BYTES: u64 = 1 << 20;
+
+/// What has been fetched.
+pub(super) struct Document {
+    pub(super) text: Vec<u8>,
+    /// The time by its server's clock, if that has said so.
+    pub(super) date: Option<SystemTime>,
+}
 
 /// What is needed of a discovery document.
 #[derive(Deserialize)]
@@ -32,7 +39,7 @@ struct Discovery {
 /// Checks all that can be checked without the network.
 pub(super) fn check(provider: &IdentityProvider) -> Result<(), String> {
     match &provider.jwks {
-        Some(path) if !is_url(path) => match KeySet::parse(&jwks(provider)?) {
+        Some(path) if !is_url(path) => match KeySet::parse(&jwks(provider)?.text) {
             Ok(keys) if keys.count() > 0 => Ok(()),
             _ => Err(format!("{path} is no JSON Web Key Set with a public key for signatures")),
         },
@@ -40,11 +47,18 @@ pub(super) fn check(provider: &IdentityProvider) -> Result<(), String> {
     }
 }
 
-/// The text of the provider's key set.
-pub(super) fn jwks(provider: &IdentityProvider) -> Result<Vec<u8>, String> {
+/// Whether the keys come from a server.
+pub(super) fn is_remote(provider: &IdentityProvider) -> bool {
+    provider.jwks.as_deref().is_none_or(is_url)
+}
+
+/// The provider's key set.
+pub(super) fn jwks(provider: &IdentityProvider) -> Result<Document, String> {
     match &provider.jwks {
         Some(url) if is_url(url) => get(url),
-        Some(path) => fs::read(path).map_err(|error| format!("cannot read {path}: {error}")),
+        Some(path) => fs::read(path)
+            .map(|text| Document { text, date: None })
+            .map_err(|error| format!("cannot read {path}: {error}")),
         None => get(&discover(&provider.issuer)?),
     }
 }
@@ -53,26 +67,27 @@ pub(super) fn jwks(provider: &IdentityProvider) -> Result<Vec<u8>, String> {
 fn discover(issuer: &str) -> Result<String, String> {
     let url = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
     let found: Discovery =
-        serde_json::from_slice(&get(&url)?).map_err(|error| format!("{url} is no discovery document: {error}"))?;
+        serde_json::from_slice(&get(&url)?.text).map_err(|error| format!("{url} is no discovery document: {error}"))?;
     if found.issuer != issuer {
         return Err(format!("{url} is of the issuer `{}`, not `{issuer}`", found.issuer));
     }
     Ok(found.jwks_uri)
 }
 
-fn get(url: &str) -> Result<Vec<u8>, String> {
+fn get(url: &str) -> Result<Document, String> {
     let url = secure_url(url)?;
     let get = || -> Result<_, Box<dyn Error>> {
-        let client = Client::builder().timeout(TIMEOUT);
+        let client = Client::builder().timeout(TIMEOUT).user_agent(concat!("cutwater/", env!("CARGO_PKG_VERSION")));
         let client = if is_loopback(&url) { client.no_proxy() } else { client };
         // A redirect must not lead to plain HTTP elsewhere.
         let client = match url.scheme() {
             "https" => client.https_only(true),
             _ => client.redirect(Policy::none()).tls_certs_only([]),
         };
-        let (response, mut body) = (client.build()?.get(url.clone()).send()?.error_for_status()?, Vec::new());
-        response.take(MAX_DOCUMENT_BYTES).read_to_end(&mut body)?;
-        Ok(body)
+        let (response, mut text) = (client.build()?.get(url.clone()).send()?.error_for_status()?, Vec::new());
+        let date = response.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
+        response.take(MAX_DOCUMENT_BYTES).read_to_end(&mut text)?;
+        Ok(Document { text, date })
     };
     get().map_err(|error| {
         let cause = std::iter::successors(Some(&*error), |&error| error.source()).last();

@@ -20,11 +20,10 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::IdentityProvider;
+use crate::token::UNKNOWN_PROVIDER_LEAD;
 
 /// The cache is cleared when its tokens would come to more than this.
 const CACHE_BYTES: usize = 16 << 20;
-/// How many seconds the provider's clock may be ahead, for `nbf`. There is no leeway for `exp`.
-const CLOCK_SKEW_SECONDS: u64 = 60;
 
 /// Why a token is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -156,7 +155,8 @@ impl Key {
         validation.set_required_spec_claims(&["iss", "aud"]);
         validation.set_issuer(&[&provider.issuer]);
         validation.set_audience(&[&provider.audience]);
-        (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, CLOCK_SKEW_SECONDS);
+        (validation.validate_exp, validation.validate_nbf, validation.leeway) =
+            (false, true, UNKNOWN_PROVIDER_LEAD.as_secs());
         let decoded = jsonwebtoken::decode(token, &self.public, &validation).map_err(|error| match error.kind() {
             ErrorKind::InvalidSignature => Rejection::Signature,
             ErrorKind::InvalidAudience => Rejection::Audience,

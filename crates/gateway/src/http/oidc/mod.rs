@@ -6,6 +6,8 @@
 //!
 //! A request waits for the provider only if its token has the right issuer and fits no known key. However many of those come,
 //! the provider is asked once in [`MIN_FETCH_INTERVAL`] at most.
+//!
+//! The `Date` of each response shows the provider's clock, by which its tokens are revoked.
 
 mod fetch;
 mod keys;
@@ -27,7 +29,7 @@ use tokio::{sync::watch, time::timeout};
 
 use self::keys::{KeySet, Rejection};
 use super::metrics::Metrics;
-use crate::Refusal;
+use crate::{Issuer, Refusal, Token};
 
 /// The keys are fetched this often, so a key that the provider withdraws is refused after this long.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
@@ -74,6 +76,8 @@ struct Latest {
     /// When that fetch began.
     began: Instant,
     succeeded: bool,
+    /// The provider's time by the last response that had one, and when that came.
+    clock: Option<(SystemTime, Instant)>,
 }
 
 impl OidcVerifier {
@@ -82,7 +86,7 @@ impl OidcVerifier {
         let saved = fetch::saved_path(&provider, dir);
         let jwks = std::fs::read(&saved).unwrap_or_default();
         let keys = Arc::new(KeySet::parse(&jwks).unwrap_or_default());
-        let (publisher, latest) = watch::channel(Latest { keys, began: Instant::now(), succeeded: false });
+        let (publisher, latest) = watch::channel(Latest { keys, began: Instant::now(), succeeded: false, clock: None });
         let (fetch_requests, requests) = sync_channel(1);
         let help = "Whether the last fetch of the identity provider's keys succeeded (1 or 0).";
         let is_up = metrics.gauge("identity_provider_up", help);
@@ -92,7 +96,7 @@ impl OidcVerifier {
     }
 
     /// What a token says, if it is valid.
-    pub(crate) async fn verify(&self, token: &[u8]) -> Result<Grant, Refusal> {
+    pub(crate) async fn verify(&self, token: &[u8]) -> Result<Token, Refusal> {
         let mut verified = self.verify_with_known_keys(token);
         if verified.as_ref().is_err_and(Rejection::depends_on_keys) {
             let is_current = self.refresh().await;
@@ -103,10 +107,22 @@ impl OidcVerifier {
                 return Err(Refusal::new(ErrorCode::Unavailable, detail));
             }
         }
-        verified.map_err(|rejection| match rejection {
+        verified.map(|grant| Token { grant, issuer: self.issuer() }).map_err(|rejection| match rejection {
             Rejection::Expired => TokenError::Expired.into(),
             other => Refusal::new(ErrorCode::BadToken, other.to_string()),
         })
+    }
+
+    /// Asks the provider for its time. If it does not answer, its clock is taken to have run on since it last did.
+    pub(crate) async fn read_clock(&self) -> Issuer {
+        if fetch::is_remote(&self.provider) {
+            self.refresh().await;
+        }
+        self.issuer()
+    }
+
+    fn issuer(&self) -> Issuer {
+        Issuer::Provider(self.latest.borrow().clock.map(|(time, came)| time + came.elapsed()))
     }
 
     fn verify_with_known_keys(&self, token: &[u8]) -> Result<Grant, Rejection> {
@@ -154,7 +170,8 @@ impl Refresher {
     }
 
     fn update(&mut self) -> Result<(), String> {
-        let jwks = fetch::jwks(&self.provider)?;
+        let fetch::Document { text: jwks, date } = fetch::jwks(&self.provider)?;
+        self.publisher.send_modify(|latest| latest.clock = date.map(|date| (date, Instant::now())).or(latest.clock));
         let keys = Arc::new(KeySet::parse(&jwks)?);
         if jwks != self.jwks {
             tracing::info!(keys = keys.count(), "the identity provider has new keys");

@@ -9,7 +9,10 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use cutwater_api::status::{Health, Node, Status};
+use cutwater_api::{
+    ErrorCode,
+    status::{Health, Node, Status},
+};
 use cutwater_protocol::{log, log::subscriptions::Summary, report::Report};
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Network, Shard, SourceId};
@@ -24,6 +27,7 @@ use crate::http::{
     AppState,
     extract::Observer,
     metrics::{new_registry, register},
+    problem::HttpError,
 };
 
 /// The name and the help text of each number that nodes put in their reports.
@@ -76,10 +80,14 @@ const NODE_LABELS: [&str; 2] = ["node", "role"];
     get, path = "/metrics", tag = "operations",
     responses((status = OK, description = "Prometheus's text format", content_type = "text/plain", body = String)),
 )]
-pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, Observer(expiry): Observer) -> Response {
-    let (cluster, reported) = (new_registry(), status::fetch(&app).await);
-    let checked = expiry.check();
-    let reported = checked.clone().and(reported);
+pub(super) async fn read_metrics(
+    State(app): State<Arc<AppState>>,
+    Observer(expiry): Observer,
+) -> Result<Response, HttpError> {
+    let (cluster, (reported, confirmed)) = (new_registry(), status::fetch_confirmed(&app).await);
+    if let Some(refusal) = reported.as_ref().err().filter(|refusal| refusal.code != ErrorCode::Unavailable) {
+        return Err(refusal.clone().into());
+    }
     gauge(
         &cluster,
         "cut_log_up",
@@ -99,10 +107,10 @@ pub(super) async fn read_metrics(State(app): State<Arc<AppState>>, Observer(expi
         add_reported(&cluster, catalog.layout.nodes.keys().zip(&status.nodes), &reported);
     }
     // A token that may have been revoked learns only that the cut log has not answered, as anybody can from `/readyz`.
-    let own = checked.map(|()| app.metrics.registry.gather());
+    let own = (confirmed || expiry.is_own()).then(|| app.metrics.registry.gather());
     let families = [own.unwrap_or_default(), cluster.gather()].concat();
     let text = TextEncoder::new().encode_to_string(&families).expect("a gathered family has a name and a series");
-    ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response()
+    Ok(([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response())
 }
 
 fn gauge(registry: &Registry, name: &str, help: &str, value: f64) {

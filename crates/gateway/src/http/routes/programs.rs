@@ -64,6 +64,7 @@ pub(super) async fn read_profile(
             profile => break (workers, profile?),
         }
     };
+    app.role.confirm_catalog().await?;
     let nodes = workers.into_iter().map(|worker| layout.node(worker).name.clone()).collect();
     Ok(Json(account.run_blocking(move || describe(nodes, profile, &network.definition.rules_of(&name))).await))
 }

@@ -1,7 +1,7 @@
-//! Revoking tokens. [`Expiry`](crate::http::extract::Expiry) is what then refuses them.
+//! Revoking tokens.
 //!
-//! A gateway may be paused or cut off, so none is asked. Each serves under a lease, which it cannot renew without the revocation.
-//! Without a lease it serves only sources, whose logs are told to refuse it.
+//! A gateway may be paused or cut off, so none is asked. Instead the logs come to refuse those that lack the revocation: the
+//! registry with its entry, the cut log with a cut that requires its catalog, and each source with a fence.
 
 use std::{sync::Arc, time::Duration};
 
@@ -9,30 +9,31 @@ use axum::{body::Body, extract::State, http::StatusCode};
 use cutwater_api::{ErrorCode, Revocation, Subject};
 use cutwater_topology::{Catalog, CatalogStamp, SourceId};
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     hosts::{change_catalog, read},
     status,
 };
 use crate::{
-    Refusal, Request,
+    Issuer, Refusal, Reply, Request,
     http::{
         AppState,
-        early_tokens::void_until,
         extract::{Expiry, Operator},
         problem::HttpError,
+        request_token,
     },
-    role::LEASE_TERM,
+    token::SETTLING_TIME,
 };
 
-/// Allows for a gateway whose clock is slow.
-const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+/// How long the cut log has to take a cut that requires the revocation, and how often the gateway looks for that.
+const CUT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Revoke a subject's tokens
 ///
 /// All that were issued before now are void, whoever has signed them, and so are all without `iat`. Their streams end within 5 s.
-/// A token that is issued after the answer is good. The answer takes about 6 s. After a 503, send the request again.
+/// The answer takes 5 s, so that a token whose `iat` is after it is good. After a 503, send the request again.
 #[utoipa::path(
     post, path = "/v1/revocations", tag = "operations", request_body = Revocation,
     responses((status = NO_CONTENT, description = "No gateway serves them any more")),
@@ -46,12 +47,23 @@ pub(super) async fn revoke(
     let bad_body = |error: &dyn ToString| Refusal::new(ErrorCode::BadBody, error.to_string());
     let Revocation { subject } = read(&operator, &expiry, body).await?;
     let holder = subject.parse::<Subject>().map_err(|error| bad_body(&error))?;
-    let until = void_until(&app, &subject).await?;
-    let revoking = |catalog: &Catalog| catalog.revoke(&subject, until).map(Some).map_err(|error| bad_body(&error));
+    let issuer = match &app.oidc {
+        Some(oidc) => oidc.read_clock().await,
+        None => Issuer::Secret,
+    };
+    let revoked = match app.role.call(Request::Time).await {
+        Reply::Time(now) => issuer.revoked_at(now),
+        other => return Err(other.into_refusal().into()),
+    };
+    let settled = Instant::now() + SETTLING_TIME;
+    let revoking = |catalog: &Catalog| catalog.revoke(&subject, revoked).map(Some).map_err(|error| bad_body(&error));
     let catalog = change_catalog(&app, &operator, revoking).await?;
     tracing::info!(subject, "a subject's tokens are revoked");
-    sleep(LEASE_TERM + CLOCK_MARGIN).await;
-    // By now the gateways that live have the catalog, so the fences refuse none of their writes.
+    // The operator may have revoked this very token.
+    request_token::set(None);
+    await_cut(&app, catalog.version).await?;
+    // Only for the sake of new tokens that name no generation. By then the gateways that live also pass the fences.
+    sleep_until(settled).await;
     let can_use = |source| match &holder {
         Subject::Source(own) => catalog.source_name(source) == Some(own),
         Subject::Operator => true,
@@ -59,6 +71,20 @@ pub(super) async fn revoke(
     };
     let unfenced = fence_sources(&app, &catalog, |source| can_use(source).then(|| catalog.stamp())).await;
     if unfenced.is_empty() { Ok(StatusCode::NO_CONTENT) } else { Err(unsure(&app, &catalog, &unfenced).await.into()) }
+}
+
+/// Waits for a cut that requires this version of the catalog. All later ones do too.
+async fn await_cut(app: &AppState, version: u64) -> Result<(), Refusal> {
+    let deadline = Instant::now() + CUT_TIMEOUT;
+    while Instant::now() < deadline {
+        if matches!(app.role.call(Request::RequiredCatalog).await, Reply::CatalogVersion(it) if it >= version) {
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    let why = "the revocation is recorded, but no cut is known to require it. So a gateway that runs by an earlier catalog may still \
+               serve the tokens' streams. Revoke them again when cuts are taken";
+    Err(Refusal::new(ErrorCode::Unavailable, why))
 }
 
 /// Has the logs of some sources refuse the catalogs before a stamp. Gives the names of those that have not answered.

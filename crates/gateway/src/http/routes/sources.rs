@@ -1,6 +1,6 @@
 //! Writing to a source, and reading its log back.
 
-use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     Json,
@@ -37,7 +37,7 @@ use crate::{
         decode,
         decode::{BodyKind, Write},
         encode::{LogEncoder, PagedResponse, Step},
-        extract::{Caller, Expiry, PathParameter, QueryString, SourceCaller},
+        extract::{Caller, Expiry, PathParameter, QueryString},
         history,
         limits::Account,
         problem::HttpError,
@@ -67,7 +67,7 @@ const DEFAULT_LIMIT: usize = 1000;
 )]
 pub(super) async fn write_transaction(
     State(app): State<Arc<AppState>>,
-    SourceCaller(caller): SourceCaller,
+    caller: Caller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
     headers: HeaderMap,
@@ -94,7 +94,7 @@ pub(super) async fn write_transaction(
 )]
 pub(super) async fn write_batch(
     State(app): State<Arc<AppState>>,
-    SourceCaller(caller): SourceCaller,
+    caller: Caller,
     PathParameter(name): PathParameter,
     redirect: RedirectCheck,
     body: Body,
@@ -179,7 +179,11 @@ async fn try_write(
     if history.is_some() {
         let own = batch.if_position().map(|position| (source, position));
         let named = Vec::from_iter(batch.header().follows.iter().copied().chain(own));
-        Box::pin(history::check(app, &named, history.as_deref(), false)).await?;
+        if let Err(refusal) = Box::pin(history::check(app, &named, history.as_deref(), false)).await {
+            // That tells of other sources, whose logs know nothing of this one's revocations.
+            app.role.execute(Request::CheckFence(source)).await?;
+            return Err(refusal.into());
+        }
     }
     if let Some(previous) = &previous {
         Box::pin(history::check_previous(app, source, previous)).await?;
@@ -267,7 +271,7 @@ async fn check_producer_is_named(app: &AppState, source: SourceId, batch: &Batch
 )]
 pub(super) async fn read_producer(
     State(app): State<Arc<AppState>>,
-    SourceCaller(caller): SourceCaller,
+    caller: Caller,
     PathParameter((name, producer)): PathParameter<(String, String)>,
 ) -> Result<Json<ProducerState>, HttpError> {
     let source = own_source(&app, &reader(caller, &name), &name).await?;
@@ -295,7 +299,7 @@ pub(super) async fn read_producer(
 )]
 pub(super) async fn list_relations(
     State(app): State<Arc<AppState>>,
-    SourceCaller(caller): SourceCaller,
+    caller: Caller,
     PathParameter(name): PathParameter,
 ) -> Result<Json<Vec<Relation>>, HttpError> {
     let reader = reader(caller, &name);
@@ -332,7 +336,7 @@ pub(super) struct LogParameters {
 )]
 pub(super) async fn read_log(
     State(app): State<Arc<AppState>>,
-    SourceCaller(caller): SourceCaller,
+    caller: Caller,
     PathParameter(name): PathParameter,
     QueryString(LogParameters { after, limit, cuts }): QueryString<LogParameters>,
 ) -> Result<Response, HttpError> {
@@ -354,7 +358,7 @@ fn reader(caller: Caller, source: &str) -> Caller {
     }
 }
 
-/// The source of this name, if the caller's token is for it, and is known not to be revoked.
+/// The source of this name, if the caller's token is for it. Its log refuses a gateway that lacks a revocation.
 async fn own_source(
     app: &Arc<AppState>,
     Caller { subject, account, expiry }: &Caller,
@@ -372,17 +376,8 @@ async fn own_source(
         let unknown = Refusal::new(ErrorCode::UnknownSource, format!("there is no source `{name}`"));
         return Err(confirm_refusal((app, account), &seen, unknown).await);
     };
-    confirm_catalog(app, source).await?;
     expiry.check()?;
     Ok(source)
-}
-
-/// Makes sure that this gateway has every revocation that has succeeded: by its lease, or else by asking the source's log.
-async fn confirm_catalog(app: &AppState, source: SourceId) -> Result<(), Refusal> {
-    if app.lease.is_running_at(SystemTime::now()) {
-        return Ok(());
-    }
-    app.role.execute(Request::CheckFence(source)).await
 }
 
 struct Log {
@@ -400,7 +395,6 @@ impl PagedResponse for Log {
             Reply::Page(page) => page,
             other => return Err(other.into_refusal()),
         };
-        confirm_catalog(app, source).await?;
         let ended = (page.next.position().0 - from.position().0) as usize;
         (self.from, self.limit) = (page.next, if page.bytes.is_empty() { 0 } else { limit - ended });
         self.encoder.catalog = app.catalog();

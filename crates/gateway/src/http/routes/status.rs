@@ -26,6 +26,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Catalog, GapScope, Network, NodeKind, Output, ProgramId, Publisher, Shard, SourceId};
+use tokio::time::timeout;
 
 use super::{
     queries::{describe_columns, describe_view},
@@ -44,6 +45,8 @@ use crate::{
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Whatever lags by more is late: it is the time within which notifications are promised.
 pub(super) const MAX_LAG: Duration = Duration::from_secs(2);
+/// How long a cut log that has given no status has to confirm a token.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const REGISTRY: &str = "the registry";
 
 type Moves = [(&'static str, String); 1];
@@ -76,6 +79,7 @@ pub(super) async fn list_gateways(
     if caller.subject == Subject::Monitor {
         return Err(Refusal::new(ErrorCode::Forbidden, "a monitor may read only /metrics and /v1/status").into());
     }
+    app.role.confirm_catalog().await?;
     let catalog = app.catalog();
     let nodes = catalog.layout.nodes.values().filter(|node| node.kind == NodeKind::Gateway);
     let gateways = nodes.map(|node| Gateway { url: node.url(app.redirector.tls), zone: node.zone.clone() });
@@ -97,8 +101,10 @@ pub(super) async fn read_status(
     State(app): State<Arc<AppState>>,
     Observer(expiry): Observer,
 ) -> Result<Json<Status>, HttpError> {
-    let (fetched, catalog) = (fetch(&app).await, app.catalog());
-    let refusal = match fetched.and_then(|reported| expiry.check().map(|()| reported)) {
+    let (fetched, confirmed) = fetch_confirmed(&app).await;
+    let catalog = app.catalog();
+    let refusal = match fetched {
+        Err(refusal) if refusal.code != ErrorCode::Unavailable => return Err(refusal.into()),
         Ok(reported) => {
             let mut status = describe_cluster(&catalog, &reported);
             if status.nodes.iter().any(|it| it.role == "log" && matches!(it.health, Health::Loading | Health::Silent)) {
@@ -113,11 +119,20 @@ pub(super) async fn read_status(
     if waiting.is_empty() {
         return Err(waits.for_servers(&catalog.layout).unwrap_or(refusal).into());
     }
-    let rest = match expiry.check() {
-        Ok(()) => describe_cluster(&catalog, &log::Status::default()),
-        Err(_) => Status { time: format_time(0), ..Status::default() },
+    let rest = match confirmed || expiry.is_own() {
+        true => describe_cluster(&catalog, &log::Status::default()),
+        false => Status { time: format_time(0), ..Status::default() },
     };
     Ok(Json(Status { waiting, ..rest }))
+}
+
+/// The status, if the request's token is then known to be good; and whether it is. A deposed leader would give its status too.
+pub(super) async fn fetch_confirmed(app: &AppState) -> (Result<log::Status, Refusal>, bool) {
+    let confirm = || app.role.confirm_catalog();
+    match fetch(app).await {
+        Ok(status) => confirm().await.map_or_else(|refusal| (Err(refusal), false), |()| (Ok(status), true)),
+        Err(refusal) => (Err(refusal), matches!(timeout(CONFIRMATION_TIMEOUT, confirm()).await, Ok(Ok(())))),
+    }
 }
 
 pub(super) async fn fetch(app: &AppState) -> Result<log::Status, Refusal> {

@@ -39,7 +39,7 @@ impl WatchState {
             _ if is_check => {
                 Err(Refusal::new(ErrorCode::Unavailable, "one of the queries has just ended; send the request again"))
             }
-            EndReason::Deleted(query) => Err(self.deleted(query)),
+            EndReason::Deleted(query) if self.reader.is_some() => Err(self.deleted(query)),
             EndReason::Younger(query) => {
                 Err(gone(&format!("the cursor is older than the query `{}`", self.request.queries[query])))
             }
@@ -56,8 +56,9 @@ impl WatchState {
                 Err(expired(Quota::History.key(), &format!("what comes next is no longer kept: {exceeded}")))
             }
             EndReason::Stalled => self.fail_over(context, FailoverReason::Lost),
-            // A client that is told of a failure must find it when it reads the query, at any gateway.
-            EndReason::Failed(..) => {
+            // A client that is told of a failure must find it when it reads the query, at any gateway. And neither
+            // news names a cut, so only the registry can tell whether the client may have it.
+            EndReason::Failed(..) | EndReason::Deleted(_) => {
                 self.unsubscribe(context.io, context.evaluators);
                 self.stage = Stage::Failing { since: context.io.now(), next_lookup: context.io.now() };
                 Ok(())

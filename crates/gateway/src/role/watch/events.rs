@@ -70,6 +70,10 @@ impl WatchState {
                     self.inbox.push_front(watch::Reply::Piece(id, piece));
                     return Ok(Some((Publisher::Cuts, cut)));
                 }
+                watch::Reply::Suspended(_, since @ Cut(cut), _) if !context.shared.cuts.has_reached(since) => {
+                    self.inbox.push_front(reply);
+                    return Ok(Some((Publisher::Cuts, cut)));
+                }
                 watch::Reply::Piece(id, piece) if piece.revision.0 > context.shared.catalog.version => {
                     self.inbox.push_front(watch::Reply::Piece(id, piece));
                     return Ok(None);

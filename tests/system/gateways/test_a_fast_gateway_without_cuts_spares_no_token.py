@@ -20,7 +20,7 @@ def write(token, host):
 
 
 @pytest.mark.bug(525)
-def test_a_fast_gateway_without_a_lease_serves_no_token_that_outlasts_a_revocation(monkeypatch):
+def test_a_fast_gateway_without_cuts_serves_no_token_that_outlasts_a_revocation(monkeypatch):
     cluster = Cluster(FILES, "--shards", 1, "--log-servers", 6, "--move-after", "1h", hosts=3)
     monkeypatch.setenv("LD_PRELOAD", library(cluster, FAST_CLOCK))
     launch = cluster.launch
@@ -35,7 +35,6 @@ def test_a_fast_gateway_without_a_lease_serves_no_token_that_outlasts_a_revocati
         eventually(lambda: is_healthy(cluster))
         (cluster.folder / "ahead-3").write_bytes(bytes(600))
         cluster.ok("tenant:t", "PUT", "/v1/queries/q", QUERY, url=url(3))
-        # The gateway has a lease, and gets a cut under it.
         position = cluster.write("s", insert={"item": [[0]]})
         cluster.ok("tenant:t", "GET", f"/v1/queries/q/answer?at_least=s:{position}", url=url(3))
         registry = [node["pid"] for node in cluster.nodes("log") if not node.get("sources")]
