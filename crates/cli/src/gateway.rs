@@ -32,6 +32,9 @@ pub struct GatewayFlags {
     /// Put this before the claim's value. With `tenant:`, the claim holds a tenant's name
     #[arg(long, value_name = "PREFIX", requires = "oidc_issuer")]
     oidc_subject_prefix: Option<String>,
+    /// The claim that confines a token to one subscription [default: subscription]
+    #[arg(long, value_name = "CLAIM", requires = "oidc_issuer")]
+    oidc_subscription_claim: Option<String>,
     /// The provider's public keys [default: found by OpenID Connect discovery at the issuer]
     #[arg(long, value_name = "URL|FILE", requires = "oidc_issuer")]
     oidc_jwks: Option<String>,
@@ -64,6 +67,7 @@ impl GatewayFlags {
             audience: self.oidc_audience.clone()?,
             subject_claim: self.oidc_subject_claim.clone()?,
             subject_prefix: self.oidc_subject_prefix.clone().unwrap_or_default(),
+            subscription_claim: self.oidc_subscription_claim.clone().unwrap_or_else(|| "subscription".to_owned()),
             jwks: self.oidc_jwks.clone(),
         })
     }

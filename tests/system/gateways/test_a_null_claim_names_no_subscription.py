@@ -1,4 +1,4 @@
-"""A provider's claim `"subscription": null` is the same as none. Any other value confines the token."""
+"""A provider's claim `"subscription": null` is the same as none. Any other value but an object confines the token."""
 
 import base64
 import json

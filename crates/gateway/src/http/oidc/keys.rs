@@ -8,6 +8,7 @@ use std::{
     time::SystemTime,
 };
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use cutwater_api::{Grant, TokenError};
 use foldhash::HashMap;
 use jsonwebtoken::{
@@ -139,7 +140,8 @@ impl KeySet {
 }
 
 impl Key {
-    fn parse(jwk: Value) -> Option<Key> {
+    fn parse(mut jwk: Value) -> Option<Key> {
+        normalize(&mut jwk);
         let jwk: Jwk = serde_json::from_value(jwk).ok()?;
         let public = DecodingKey::from_jwk(&jwk).ok().filter(|key| key.family() != AlgorithmFamily::Hmac)?;
         let signs = jwk.common.public_key_use.is_none_or(|purpose| purpose == PublicKeyUse::Signature);
@@ -168,6 +170,18 @@ impl Key {
     }
 }
 
+/// Takes away what RFC 7518 forbids and providers write all the same: padding, and the zeros before an RSA key's numbers.
+fn normalize(jwk: &mut Value) {
+    for member in ["n", "e", "x", "y"] {
+        if let Some(Value::String(text)) = jwk.get_mut(member)
+            && let Ok(bytes) = BASE64_URL_SAFE_NO_PAD.decode(text.trim_end_matches('='))
+        {
+            let zeros = bytes.iter().take_while(|&&byte| byte == 0 && matches!(member, "n" | "e")).count();
+            *text = BASE64_URL_SAFE_NO_PAD.encode(&bytes[zeros..]);
+        }
+    }
+}
+
 impl Cache {
     fn insert(&mut self, token: &[u8], grant: Grant) {
         if self.bytes + token.len() > CACHE_BYTES {
@@ -180,13 +194,14 @@ impl Cache {
 
 /// What verified claims grant.
 fn grant(provider: &IdentityProvider, claims: &Value, now: SystemTime) -> Result<Grant, Rejection> {
-    let IdentityProvider { subject_claim, subject_prefix, .. } = provider;
+    let IdentityProvider { subject_claim, subject_prefix, subscription_claim, .. } = provider;
     let subject = claims[subject_claim].as_str().and_then(|value| format!("{subject_prefix}{value}").parse().ok());
     let subject = subject.ok_or_else(|| Rejection::Subject(subject_claim.clone()))?;
     let exp = claims["exp"].as_f64().ok_or(Rejection::Invalid)?;
-    // Providers send `null` for an attribute that is not set. Any other value that is no name grants nothing.
-    let subscription =
-        claims.get("subscription").filter(|name| !name.is_null()).map(|name| name.as_str().unwrap_or_default().into());
+    // Providers send `null` for an attribute that is not set, and an object is about something else, such as a customer's plan.
+    // Any other value that is no name grants nothing.
+    let subscription = claims.get(subscription_claim).filter(|name| !name.is_null() && !name.is_object());
+    let subscription = subscription.map(|name| name.as_str().unwrap_or_default().into());
     Ok(Grant {
         subscription,
         user: claims["sub"].as_str().map(Into::into),
@@ -210,6 +225,7 @@ mod tests {
             audience: "cutwater".into(),
             subject_claim: "role".into(),
             subject_prefix: subject_prefix.into(),
+            subscription_claim: "subscription".into(),
             jwks: None,
         }
     }

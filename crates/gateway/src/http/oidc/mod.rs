@@ -51,6 +51,8 @@ pub struct IdentityProvider {
     pub subject_claim: String,
     /// What is put before that claim's value. With `tenant:`, the provider can name only tenants.
     pub subject_prefix: String,
+    /// The claim that confines a token to one subscription.
+    pub subscription_claim: String,
     /// The URL or the file of its JSON Web Key Set. Without it, the issuer's discovery document says where that is.
     pub jwks: Option<String>,
 }
