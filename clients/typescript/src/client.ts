@@ -247,9 +247,10 @@ export class Client {
     await this.#change({ method: "DELETE", path, signal }).catch(ignore("unknown_subscription"));
   }
 
-  /** Lets a subscription's diffs up to a cursor go, whatever their size. */
-  async release(name: string, cursor: string, { signal }: CallOptions = {}): Promise<void> {
-    const body = { type: "application/json", text: JSON.stringify({ cursor }) };
+  /** Lets the held diff go that ends at a cursor, and begins `after` another if that is given. */
+  async release(name: string, cursor: string, options: CallOptions & { after?: string } = {}): Promise<void> {
+    const { after, signal } = options;
+    const body = { type: "application/json", text: JSON.stringify({ cursor, after }) };
     await this.#gateways.change({ method: "POST", path: `subscriptions/${segment(name)}/release`, body, signal });
   }
 

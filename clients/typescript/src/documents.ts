@@ -81,6 +81,8 @@ export interface Waiting {
   /** With the code `held`: the cursor to release, and the size of its diff. */
   readonly cursor?: string;
   readonly rows?: number;
+  /** With the code `held`: the cursor after which that diff begins. */
+  readonly after?: string;
 }
 
 /** A named set of queries, and how far its reader has come. */
@@ -91,6 +93,8 @@ export interface Subscription {
   readonly holdAbove: number | null;
   /** The cursor of the diff that is held for its size. */
   readonly held: string | null;
+  /** The cursor after which it begins. */
+  readonly heldAfter: string | null;
   readonly acked: string | null;
   readonly lagMs: number;
   /** The number of the lease, while one lasts. */
@@ -173,7 +177,7 @@ export async function readEvent<Query extends string>(
 }
 
 export function readSubscription(text: string): Subscription {
-  type Sent = Subscription & { hold_above: number | null; lag_ms: number };
-  const { queries, all, hold_above, held, acked, lag_ms, lease } = JSON.parse(text) as Sent;
-  return { queries, all, holdAbove: hold_above, held, acked, lagMs: lag_ms, lease };
+  type Sent = Subscription & { hold_above: number | null; held_after: string | null; lag_ms: number };
+  const { queries, all, hold_above, held, held_after, acked, lag_ms, lease } = JSON.parse(text) as Sent;
+  return { queries, all, holdAbove: hold_above, held, heldAfter: held_after, acked, lagMs: lag_ms, lease };
 }

@@ -153,6 +153,9 @@ pub struct Waiting {
     pub detail: String,
     /// The first cut at which one of its queries has no answer, or whose diff is held.
     pub since_cut: u64,
+    /// With `held`: the cursor after which the diff begins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
     /// With `held`: the cursor to release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
@@ -165,7 +168,8 @@ impl Waiting {
     /// That of a gap which began at a cut.
     pub fn for_program(since_cut: u64) -> Waiting {
         let detail = "a program cannot evaluate the facts that these queries depend on; the stream goes on once it can";
-        Waiting { code: "program_failed".to_owned(), detail: detail.to_owned(), since_cut, cursor: None, rows: None }
+        let (code, detail) = ("program_failed".to_owned(), detail.to_owned());
+        Waiting { code, detail, since_cut, after: None, cursor: None, rows: None }
     }
 }
 

@@ -64,8 +64,10 @@ pub struct SubscriptionState {
     pub all: bool,
     /// A diff of more rows than this is held until it is released.
     pub hold_above: Option<u64>,
-    /// The cursor of the diff that is held, once a reader has come to it.
+    /// The cursor of the earliest diff that is held, once a reader has come to it.
     pub held: Option<String>,
+    /// The cursor after which that diff begins.
+    pub held_after: Option<String>,
     /// The acknowledged cursor.
     pub acked: Option<String>,
     /// The reader that acknowledged it had had only progress since this cursor.
@@ -97,10 +99,13 @@ pub struct SubscriptionAck {
     pub resnapshot: Option<u32>,
 }
 
-/// Which diffs may go, whatever their size.
+/// Which diff may go, whatever its size.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Release {
-    /// Those up to this cursor.
+    /// The cursor after which it begins. By default, that of the held diff which ends at `cursor`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
+    /// The cursor at which it ends.
     pub cursor: String,
 }

@@ -35,7 +35,7 @@ pub use cutwater_api::{
     Answer, Behind, Cause, Change, Changes, CutInfo, ErrorCode, Event, EventKind, Explanation, Meta, Positions,
     Problem, Query, QueryChange, RelationRows, Row, RuleError, Step, StepKind, Subject, Supposed, TenantQuery,
     Transaction, Waiting, Why,
-    subscriptions::{Queries, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
+    subscriptions::{Queries, Release, Subscription, SubscriptionDefinition, SubscriptionState, Wildcard},
 };
 use reqwest::{
     Certificate, Method, Request, RequestBuilder, Response, StatusCode, Url, header::LOCATION, redirect::Policy,

@@ -69,10 +69,15 @@ impl Client {
         parse(self.call(Method::GET, &["subscriptions", subscription, "columns"], at)?)
     }
 
-    /// Lets a subscription's diffs up to a cursor go, whatever their size.
+    /// Lets the held diff that ends at a cursor go, or if there is none, all diffs up to that.
     pub fn release(&self, subscription: &str, cursor: &str) -> Result<(), Error> {
-        let (path, body) = (["subscriptions", subscription, "release"], Release { cursor: cursor.to_owned() });
-        self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(&body)).map(drop)
+        self.release_diff(subscription, &Release { after: None, cursor: cursor.to_owned() })
+    }
+
+    /// The same for a diff that may be named by both its ends.
+    pub fn release_diff(&self, subscription: &str, diff: &Release) -> Result<(), Error> {
+        let path = ["subscriptions", subscription, "release"];
+        self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(diff)).map(drop)
     }
 
     /// Sets a subscription's [`SubscriptionState::resnapshot`], unless a later lease than this has been taken.

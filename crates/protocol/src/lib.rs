@@ -18,6 +18,7 @@
 mod behind;
 pub mod catalog;
 mod confirmed;
+mod cut_range;
 pub mod examine;
 pub mod files;
 mod gap;
@@ -34,6 +35,7 @@ pub mod watch;
 
 pub use behind::{Behind, BehindDigest, BehindFrom, Partial, SourcePositions};
 pub use confirmed::{Ancestry, ConfirmedWrite, Seen};
+pub use cut_range::CutRange;
 pub use cutwater_datalog::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{Attempt, GapNotice, Gaps, Marks, StreamGaps, Tenants};

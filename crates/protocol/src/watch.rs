@@ -25,7 +25,7 @@ use cutwater_rows::{Changes, Sign};
 use cutwater_topology::RevisionId;
 use serde::{Deserialize, Serialize};
 
-use crate::{BehindFrom, BranchId, Cut, Epoch, Partial, QueryId};
+use crate::{BehindFrom, BranchId, Cut, CutRange, Epoch, Partial, QueryId};
 
 /// How often an evaluator sends a heartbeat.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -95,7 +95,7 @@ pub struct Subscription {
 /// The cuts for which a named subscription has the same queries. Its stream is one watch for each span, one after another.
 ///
 /// Such a watch goes on when one of its queries is deleted, for as long as that is evaluated. It may have no query at all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     /// Unless the client is within the span already, its first event is at this cut, or at the first after it that can be served.
     pub first: Option<Cut>,
@@ -103,8 +103,17 @@ pub struct Span {
     pub added: usize,
     /// The first cut of the next span, which is no later than `known`. Before it the watch ends, with [`EndReason::Reached`].
     pub until: Option<Cut>,
-    /// In place of a diff that has more than so many rows and is after this cut, [`Reply::Held`].
-    pub hold: Option<(u64, Cut)>,
+    /// In place of a diff that has more than so many rows, [`Reply::Held`].
+    pub hold_above: Option<u64>,
+    /// Unless it lies within one of these, which are in order.
+    pub released: Vec<CutRange>,
+}
+
+impl Span {
+    /// The first cut from this one on at which a released range ends.
+    pub fn released_from(&self, cut: Cut) -> Option<Cut> {
+        self.released.iter().map(|range| range.through).find(|&end| end >= cut)
+    }
 }
 
 /// How a watch begins.
@@ -141,8 +150,8 @@ pub enum Reply {
     /// Between events: the watch has had all that comes before an open gap, which begins at this cut. If it is
     /// partial, one of its queries may be why it waits all the same: that one's index, and what is to be said of it.
     Suspended(WatchId, Cut, Option<(usize, String)>),
-    /// The next diff is of this cut, and is held for having so many rows. Nothing follows.
-    Held(WatchId, Cut, u64),
+    /// The next diff has these ends, and is held for having so many rows. Nothing follows.
+    Held(WatchId, CutRange, u64),
     /// Between the events of a partial watch.
     Behind(WatchId, Box<BehindFrom>),
 }

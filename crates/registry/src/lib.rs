@@ -8,6 +8,7 @@ mod cursors;
 mod earlier;
 mod format3_limits;
 mod gap_answers;
+mod holds;
 mod kept_rows;
 pub mod positional;
 mod subscriptions;

@@ -27,7 +27,7 @@ use cutwater_rows::{Effects, Sign};
 use cutwater_topology::{Quota, QuotaExceeded};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Cursor, Registry, cursors::Seals, gap_answers::GapAnswers};
+use super::{Cursor, Registry, cursors::Seals, gap_answers::GapAnswers, holds::Holds};
 
 /// So many of the latest changes are remembered. A gateway that has missed more looks up all its readers' subscriptions.
 const REMEMBERED_CHANGES: usize = 1024;
@@ -35,6 +35,8 @@ const REMEMBERED_CHANGES: usize = 1024;
 const REMEMBERED_WAITS: usize = 4;
 /// The most that a subscription, a member or a remembered change takes of a snapshot.
 const ITEM_BYTES: u64 = 640;
+/// The same for a subscription's holds and releases.
+const HOLDS_BYTES: u64 = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Subscriptions {
@@ -69,7 +71,12 @@ struct Subscription {
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     waits: VecDeque<RangeInclusive<Cursor>>,
     hold_above: Option<u64>,
+    #[serde(default, skip_serializing_if = "Holds::is_empty")]
+    holds: Holds,
+    /// What the snapshots of formats 10 and 11 have in place of that.
+    #[serde(default, skip_serializing)]
     released: Option<Cursor>,
+    #[serde(default, skip_serializing)]
     held: Option<Cursor>,
     acked: Option<Acknowledged>,
     #[serde(default)]
@@ -175,9 +182,13 @@ impl Subscription {
         self.lease.is_some_and(|lease| Duration::from_millis(now.abs_diff(lease.renewed)) < lease.lasts)
     }
 
+    /// No diff up to its cursor counts as held, though a reader that is behind may still wait there.
+    fn pass_holds(&mut self) {
+        self.acked.inspect(|acked| self.holds.pass(acked.cursor));
+    }
+
     fn summary(&self, name: &SubscriptionName, now: u64) -> Summary {
-        let Subscription { created, has_all, hold_above, released, held, acked, macs, lease, .. } = *self;
-        let held = held.filter(|&held| Some(held) > released.max(acked.map(|acked| acked.cursor)));
+        let Subscription { created, has_all, hold_above, acked, macs, lease, .. } = *self;
         let (lease, is_leased) = (lease.map(|lease| lease.number), self.is_leased(now));
         Summary {
             name: name.clone(),
@@ -185,8 +196,8 @@ impl Subscription {
             created,
             has_all,
             hold_above,
-            released,
-            held,
+            released: self.holds.released(),
+            held: self.holds.first_held(),
             acked,
             macs,
             resnapshot: self.resnapshot,
@@ -199,13 +210,17 @@ impl Subscription {
 impl Subscriptions {
     /// Reads them from a snapshot, which has no index.
     pub(super) fn indexed<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let read = Self::deserialize(from)?;
+        let mut read = Self::deserialize(from)?;
+        for subscription in read.all.values_mut().filter(|it| it.holds.is_empty()) {
+            subscription.holds = Holds::of_cursors(subscription.released.take(), subscription.held.take());
+            subscription.pass_holds();
+        }
         let pairs = read.all.iter().flat_map(|((_, name), it)| it.members.keys().map(|&(id, _)| (id, name.clone())));
         Ok(Subscriptions { by_query: pairs.collect(), ..read })
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        ITEM_BYTES * (self.members + (self.all.len() + self.changes.len()) as u64)
+        ITEM_BYTES * (self.members + (self.all.len() + self.changes.len()) as u64) + HOLDS_BYTES * self.all.len() as u64
     }
 
     /// Whether the entry that would take this position has changed a subscription.
@@ -374,7 +389,13 @@ impl Registry {
         let (was_leased, latest) = (subscription.is_leased(now), subscription.lease);
         let (lease, acked, reply) = match action {
             Action::Hold(epoch, cut) => {
-                subscription.held = Some((epoch, cut));
+                subscription.holds.hold_all((epoch, cut));
+                subscription.pass_holds();
+                return Reply::Done;
+            }
+            Action::HoldDiff(hold) => {
+                subscription.holds.hold(&hold, latest.is_some_and(|latest| hold.lease == Some(latest.number)));
+                subscription.pass_holds();
                 return Reply::Done;
             }
             Action::NoteResnapshot { order, lease } if latest.is_some_and(|latest| latest.number == lease) => {
@@ -382,7 +403,12 @@ impl Registry {
                 return Reply::Done;
             }
             Action::Release(epoch, cut) => {
-                subscription.released = subscription.released.max(Some((epoch, cut)));
+                subscription.holds.release_all((epoch, cut));
+                self.subscriptions.note(self.next, &name);
+                return Reply::Done;
+            }
+            Action::ReleaseDiff(release) => {
+                subscription.holds.release(release);
                 self.subscriptions.note(self.next, &name);
                 return Reply::Done;
             }
@@ -494,7 +520,9 @@ impl Registry {
             subscription.changed = next;
             self.subscriptions.by_query.insert((id, name.clone()));
         }
-        subscription.held.take_if(|_| subscription.hold_above != hold_above);
+        if subscription.hold_above != hold_above {
+            subscription.holds.forget_held();
+        }
         (subscription.has_all, subscription.hold_above) = (has_all, hold_above);
         let since = subscription.changed;
         self.subscriptions.members += added.len() as u64;
@@ -558,7 +586,9 @@ impl Registry {
                 .for_each(|id| self.release_cursor(id, earlier.cursor, effects));
         }
         ids.into_iter().for_each(|id| self.retain_cursor(id, acked.cursor, effects));
-        self.subscriptions.all.entry(name.clone()).and_modify(|it| (it.acked, it.macs) = (Some(acked), macs));
+        let subscription = self.subscriptions.all.get_mut(name).expect("just read");
+        (subscription.acked, subscription.macs) = (Some(acked), macs);
+        subscription.pass_holds();
         Reply::Done
     }
 }

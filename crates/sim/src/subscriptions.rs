@@ -16,7 +16,7 @@ use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
     log::{
         IdempotencyKey, Transaction,
-        subscriptions::{Acknowledged, Action, Member, Outcome, Question, SubscriptionName},
+        subscriptions::{Acknowledged, Action, Member, Outcome, Question, Release, SubscriptionName},
     },
     watch::{Piece, RowRun},
 };
@@ -226,7 +226,8 @@ impl Story<'_> {
                 match exchange.next(Duration::MAX).await.expect("no deadline") {
                     Reply::Queries(next) => change = Some(next),
                     Reply::Notice(notice) if notice.code == "held" => {
-                        let release = Action::Release(self.epoch, Cut(notice.since_cut));
+                        let through = Cut(notice.since_cut);
+                        let release = Action::ReleaseDiff(Release { epoch: self.epoch, after: None, through });
                         ask(self.cluster, Request::ChangeSubscription(name(), release)).await;
                     }
                     Reply::Opened(_) | Reply::Sources(_) | Reply::Notice(_) => {}

@@ -7,7 +7,7 @@ from harness.sinks import ALARMS, FILES, state
 S = "/v1/subscriptions/s"
 
 
-@pytest.mark.known_issue(550, match="has deposed the reader")
+@pytest.mark.bug(550)
 def test_a_refused_reader_takes_no_lease():
     with Cluster(FILES) as cluster:
         cluster.ok("operator", "PUT", "/v1/queries/q", ALARMS)

@@ -221,9 +221,9 @@ class Client:
         """Deletes a subscription. It is no error if there is none."""
         self._remove(_subscription(name))
 
-    def release(self, name: str, cursor: str) -> None:
-        """Lets a subscription's diffs up to a cursor go, whatever their size."""
-        self._gateways.change("POST", f"{_subscription(name)}/release", json={"cursor": cursor})
+    def release(self, name: str, cursor: str, *, after: str | None = None) -> None:
+        """Lets the held diff go that ends at a cursor, and begins `after` another if that is given."""
+        self._gateways.change("POST", f"{_subscription(name)}/release", json={"cursor": cursor, "after": after})
 
     def subscribe(
         self,

@@ -156,6 +156,8 @@ class Waiting:
     cursor: str | None = None
     rows: int | None = None
     """With the code `held`: the cursor to release, and the size of its diff."""
+    after: str | None = None
+    """With the code `held`: the cursor after which that diff begins."""
 
 
 @dataclass(frozen=True)
@@ -172,6 +174,8 @@ class Subscription:
     lag_ms: int
     lease: int | None
     """The number of the lease, while one lasts."""
+    held_after: str | None = None
+    """The cursor after which the held diff begins."""
 
 
 @dataclass(frozen=True)
@@ -237,9 +241,8 @@ def _time(text: str) -> datetime:
 
 
 def read_waiting(document: Any) -> Waiting:
-    return Waiting(
-        document["code"], document["detail"], document["since_cut"], document.get("cursor"), document.get("rows")
-    )
+    cursor, rows, after = document.get("cursor"), document.get("rows"), document.get("after")
+    return Waiting(document["code"], document["detail"], document["since_cut"], cursor, rows, after)
 
 
 def read_subscription(document: Any) -> Subscription:

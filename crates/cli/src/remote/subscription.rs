@@ -3,7 +3,7 @@
 use std::{io, io::Write, time::Duration};
 
 use anyhow::Result;
-use cutwater_client::{Client, Consumer, Queries, Start, SubscriptionDefinition, SubscriptionState, Wildcard};
+use cutwater_client::{Client, Consumer, Queries, Release, Start, SubscriptionDefinition, SubscriptionState, Wildcard};
 
 use super::{
     access::Owner,
@@ -57,6 +57,9 @@ enum Action {
         name: String,
         /// The cursor that it has as `held`
         cursor: String,
+        /// The one that it has as `held_after`, so that no longer diff with the same end goes
+        #[arg(long, value_name = "CURSOR")]
+        after: Option<String>,
     },
     /// Delete a subscription, and end its streams
     #[command(alias = "rm")]
@@ -82,7 +85,9 @@ impl Subscription {
                 let cut = client.set_subscription(&name, &SubscriptionDefinition { queries, hold_above })?;
                 format!("{name} has these queries from cut {cut}")
             }
-            Action::Release { name, cursor } => client.release(&name, &cursor).map(|()| format!("released {name}"))?,
+            Action::Release { name, cursor, after } => {
+                client.release_diff(&name, &Release { after, cursor }).map(|()| format!("released {name}"))?
+            }
             Action::Remove { name } => client.remove_subscription(&name).map(|()| format!("removed {name}"))?,
         };
         Ok(writeln!(io::stdout(), "{done}")?)

@@ -7,7 +7,7 @@ use std::{
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
-    log,
+    CutRange, log,
     log::{
         FOLLOWS_TIMEOUT,
         batch::Batch,
@@ -54,6 +54,8 @@ pub(super) enum Purpose {
     Record(u64),
     /// The cluster's time. It is for no single request.
     Clock,
+    /// The note that a reader is held at this diff.
+    Held(CutRange),
     /// Nobody waits for the reply.
     Unanswered,
 }

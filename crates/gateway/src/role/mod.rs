@@ -307,7 +307,7 @@ impl Gateway {
                 shared.call(io, request_id, Purpose::Registry, log::Request::Subscriptions(question));
             }
             Request::ChangeSubscription(name, action) => {
-                let has_cursor = matches!(action, Action::Acknowledge(Some(_), _) | Action::Release(..));
+                let has_cursor = matches!(action, Action::Acknowledge(Some(_), _) | Action::ReleaseDiff(_));
                 let purpose = if has_cursor { Purpose::Acknowledge } else { Purpose::Registry };
                 shared.call(io, request_id, purpose, calls::change_subscription(name, action));
             }
@@ -408,6 +408,10 @@ impl Gateway {
                 }
                 Purpose::Clock => {
                     self.clock.on_reply(io.now(), &reply);
+                    progressed = true;
+                }
+                Purpose::Held(diff) => {
+                    self.watches.on_hold_noted(io, &mut self.shared, request_id, diff);
                     progressed = true;
                 }
                 Purpose::Unanswered => {}

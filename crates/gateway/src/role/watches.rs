@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
-    Cut, log,
+    Cut, CutRange, log,
     log::subscriptions::{Outcome, Question},
     watch,
 };
@@ -125,6 +125,18 @@ impl Watches {
 
     pub(super) fn on_lookup(&mut self, io: &mut dyn Io, shared: &mut Shared, request_id: RequestId, reply: log::Reply) {
         self.update(io, shared, request_id, |watch, context| watch.on_lookup(context, reply));
+    }
+
+    pub(super) fn on_hold_noted(
+        &mut self,
+        io: &mut dyn Io,
+        shared: &mut Shared,
+        request_id: RequestId,
+        diff: CutRange,
+    ) {
+        if let Some(watch) = self.watches.get_mut(&request_id) {
+            watch.on_hold_noted(&mut Context { io, shared, evaluators: &mut self.evaluators }, diff);
+        }
     }
 
     /// Gives the reply to a lookup of a subscription to its readers.

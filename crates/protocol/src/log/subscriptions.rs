@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Query, QueryVersion};
-use crate::{Cut, Epoch, Position, QueryId};
+use crate::{Cut, CutRange, Epoch, Position, QueryId};
 
 /// A tenant, and the name of one of its subscriptions.
 pub type SubscriptionName = (String, String);
@@ -72,9 +72,9 @@ pub enum Action {
         /// Random, so that a retry is recognised.
         attempt: u64,
     },
-    /// Notes that the diff of a cut is held: a `Done` reply.
+    /// As [`Action::HoldDiff`] for all diffs up to a cut, in the logs of formats 10 and 11.
     Hold(Epoch, Cut),
-    /// Lets the diffs up to a cut go: a `Done` reply.
+    /// As [`Action::ReleaseDiff`] for all diffs up to a cut, in the logs of formats 10 and 11.
     Release(Epoch, Cut),
     /// As [`Action::Lease`], for a reader that has had one. It is refused if a later one has been taken, even if that has ended.
     ResumeLease {
@@ -101,6 +101,36 @@ pub enum Action {
         /// The number of the sink's lease.
         lease: u64,
     },
+    /// Notes that a reader is held at a diff: a `Done` reply.
+    HoldDiff(Hold),
+    /// Lets a diff go, whatever its size: a `Done` reply.
+    ReleaseDiff(Release),
+}
+
+/// A diff that a reader is held at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// That of its cuts.
+    pub epoch: Epoch,
+    /// Its two ends.
+    pub diff: CutRange,
+    /// The reader has had each diff from this cut up to the held one, and none of those merged.
+    pub passed_since: Cut,
+    /// The number of the reader's lease.
+    pub lease: Option<u64>,
+    /// Where the reader is, if its stream has brought it there, and where the diff takes it. Neither says who is behind.
+    pub cursors: Vec<Acknowledged>,
+}
+
+/// Which diff is released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// That of its cuts.
+    pub epoch: Epoch,
+    /// Its beginning. By default that of the held diff which has the cut `through`; if none has, all diffs up to there go.
+    pub after: Option<Cut>,
+    /// Its end.
+    pub through: Cut,
 }
 
 /// How far a subscription's reader has come.
@@ -169,10 +199,10 @@ pub struct Summary {
     pub has_all: bool,
     /// A diff of more rows is held.
     pub hold_above: Option<u64>,
-    /// Unless it is of this cursor or an earlier one.
-    pub released: Option<(Epoch, Cut)>,
-    /// The diff that is held, as far as a reader has found.
-    pub held: Option<(Epoch, Cut)>,
+    /// Unless it lies within one of these, which are in order.
+    pub released: Option<(Epoch, Vec<CutRange>)>,
+    /// The earliest diff that is held, as far as readers have found.
+    pub held: Option<(Epoch, CutRange)>,
     /// Its cursor, which may have expired.
     pub acked: Option<Acknowledged>,
     /// The MACs that the reader sent with `unchanged_since`, and with the cursor. It keeps the one until its next diff, and the
@@ -186,6 +216,13 @@ pub struct Summary {
     pub lease: Option<u64>,
     /// Whether that still lasts.
     pub is_leased: bool,
+}
+
+impl Summary {
+    /// What it has released in an epoch.
+    pub fn released_in(&self, epoch: Epoch) -> &[CutRange] {
+        self.released.as_ref().filter(|(own, _)| *own == epoch).map_or(&[], |(_, ranges)| ranges)
+    }
 }
 
 /// A subscription, with the history of its queries.

@@ -342,7 +342,7 @@ impl Watches {
             Next::Nothing => {}
             Next::AwaitCut(cut) => watch.request_read(key, cut, ReadRequest::Progress(watch.queries.clone()), tenants),
             Next::Read(cut, request) => watch.request_read(key, cut, request, tenants),
-            Next::Held(cut, rows) => gateway.send(io, Reply::Held(key.id, cut, rows)),
+            Next::Held(diff, rows) => gateway.send(io, Reply::Held(key.id, diff, rows)),
             Next::Behind(behind) => {
                 gateway.send(io, Reply::Behind(key.id, behind));
                 gateway.schedule(key.id, watch);

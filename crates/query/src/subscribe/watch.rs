@@ -19,7 +19,7 @@ use std::{collections::VecDeque, io, sync::Arc, task::Poll, time::Duration};
 use bytes::{Buf, Bytes};
 use cutwater_history::EntryId;
 use cutwater_protocol::{
-    BehindFrom, Cut, Gaps, QueryId, StreamGaps,
+    BehindFrom, Cut, CutRange, Gaps, QueryId, StreamGaps,
     watch::{EndReason, PIECE_BYTES, Piece, PieceKind, RowRun, Span, Start, Subscription},
 };
 use cutwater_rows::{Changes, Expander, Sign, packed};
@@ -81,8 +81,8 @@ enum State {
     Following,
     /// It is sending a diff, and goes on at this offset.
     SendingDiff(DiffOffset),
-    /// Its next diff is held. Until it has said so, this is the cut and the number of rows.
-    Held(Option<(Cut, u64)>),
+    /// Its next diff is held. Until it has said so, these are its ends and the number of its rows.
+    Held(Option<(CutRange, u64)>),
 }
 
 /// The next event that a watch has after its cut, as far as its tenant has come.
@@ -133,8 +133,8 @@ pub(crate) enum Next {
     AwaitCut(Cut),
     /// A change up to this cut, once it has been read.
     Read(Cut, ReadRequest),
-    /// That the diff of this cut is held, for so many rows.
-    Held(Cut, u64),
+    /// That this diff is held, for so many rows.
+    Held(CutRange, u64),
     /// Who is behind.
     Behind(Box<BehindFrom>),
     /// Nothing, as its read waits for a gap to end.
@@ -149,7 +149,7 @@ pub(crate) enum Next {
 impl Watch {
     /// Validates a subscription of this epoch, once the registry has been read as far as the gateway knew it.
     pub(crate) fn validate(subscription: &Subscription, start: Cut, tenants: &mut Tenants) -> io::Result<Admission> {
-        let mut span = subscription.span.as_deref().copied().unwrap_or_default();
+        let mut span = subscription.span.as_deref().cloned().unwrap_or_default();
         if subscription.queries.is_empty() {
             return Ok(span::without_queries(subscription, span, tenants));
         }
@@ -185,7 +185,7 @@ impl Watch {
             start: subscription.start,
             state: State::Reading(PieceKind::Snapshot),
             expander: (!subscription.takes_chunks).then(Expander::default),
-            span: subscription.span.as_ref().map(|_| Box::new((span, is_cut_short))),
+            span: subscription.span.as_ref().map(|_| Box::new((span.clone(), is_cut_short))),
             partial: None,
             wanted: None,
         });
@@ -275,11 +275,12 @@ impl Watch {
             (self.state, self.cut) = (State::Following, cut);
             return self.pass_read();
         };
-        if let Some(limit) = self.row_limit(kind, cut)
+        let diff = CutRange { after: self.cut, through: cut };
+        if let Some(limit) = self.row_limit(kind, diff)
             && let rows = parts.iter().map(|part| part.rows.len() as u64).sum()
             && limit < rows
         {
-            self.state = State::Held(Some((cut, rows)));
+            self.state = State::Held(Some((diff, rows)));
             return;
         }
         let run = |SignedRows { query, sign, rows }: &SignedRows| RowRun {
@@ -392,7 +393,7 @@ impl Watch {
             State::Checking(cut) if self.gaps(tenants).contains(cut) => return Ok(Next::Ended(EndReason::InGap)),
             State::Checking(_) => return Ok(Next::Ended(EndReason::Checked)),
             State::Held(ref mut untold) => {
-                return Ok(untold.take().map_or(Next::Nothing, |(cut, rows)| Next::Held(cut, rows)));
+                return Ok(untold.take().map_or(Next::Nothing, |(diff, rows)| Next::Held(diff, rows)));
             }
             _ if self.credit <= 0 => return Ok(Next::Nothing),
             State::Sending { kind, cut, ref mut runs, .. } => Piece {
@@ -411,6 +412,7 @@ impl Watch {
                     None => return Ok(Next::Ended(EndReason::Gone)),
                 },
                 Some(NextEvent::Merged(cut)) => {
+                    self.advance_to_before(cut, tenants);
                     self.want(PieceKind::Merged, Wanted { first: cut, kept: self.queries.len(), ..Wanted::default() });
                     return self.read_change(tenants);
                 }
@@ -442,6 +444,11 @@ impl Watch {
                 !self.is_stale && !self.has_gaps && self.until().is_none() && self.next_diffs.first().is_none();
         }
         Ok(Next::Piece(piece))
+    }
+
+    /// Its next event is of this cut. That then has the same beginning in every watch, wherever their last events were.
+    fn advance_to_before(&mut self, cut: Cut, tenants: &Tenants) {
+        self.cut = self.gaps(tenants).last_outside(cut.previous()).max(self.cut);
     }
 
     /// Whether anything that it has not sent has been dropped. The loss of one of its next diffs shows when that is read.

@@ -170,6 +170,20 @@ pub(super) struct Stream {
     carries_since: bool,
 }
 
+impl Stream {
+    /// Opens it and ends it at once, to learn whether it is refused.
+    pub(super) async fn try_out(
+        &self,
+        app: &Arc<AppState>,
+        reading: Reading,
+        window: &Window,
+        expiry: &Expiry,
+    ) -> Result<(), Refusal> {
+        let watch = Watch { window: window.bytes, ..self.watch.clone() };
+        EventBody::open(app.clone(), watch, Some(reading), window.clone(), expiry.clone()).await.map(drop)
+    }
+}
+
 impl StreamParameters {
     pub(super) async fn check(
         self,

@@ -97,7 +97,7 @@ impl WatchState {
                     }
                 }
                 watch::Reply::Ended(_, EndReason::Checked) => return Err(self.checked(&context.shared.cuts)),
-                watch::Reply::Held(_, cut, rows) => self.on_held(context, cut, rows),
+                watch::Reply::Held(_, diff, rows) => self.on_held(context, diff, rows),
                 watch::Reply::Ended(_, ending) if self.reader.is_some() && self.end_span(context, &ending) => {}
                 watch::Reply::Ended(_, ending) => self.on_ended(context, ending)?,
                 watch::Reply::Heartbeat(_) | watch::Reply::Watermark(_) | watch::Reply::Probed(_) => {
@@ -138,7 +138,7 @@ impl WatchState {
             return Ok(self.fail_over(context, FailoverReason::Lost)?);
         };
         self.open(context.shared);
-        let change = self.announce();
+        let change = self.announce(&piece);
         if piece.revision != self.revision || change.is_some() {
             context.shared.replies.extend(change.map(|change| (self.request_id, Reply::Queries(change))));
             let sources = self.follow(&revision);

@@ -14,6 +14,7 @@ mod acknowledge;
 mod behind;
 mod ending;
 mod events;
+mod held;
 mod lookup;
 mod reader;
 mod resume;
@@ -365,7 +366,7 @@ impl WatchState {
             credit: self.request.window.saturating_sub(self.outstanding),
             min_piece_bytes: MIN_PIECE_BYTES,
             takes_chunks: self.request.window >= cutwater_rows::WATCH_CHUNK_BYTES,
-            span: self.reader.as_ref().map(|reader| reader.span.into()),
+            span: self.reader.as_ref().map(|reader| reader.span.clone().into()),
             partial: self.partial(),
         };
         self.outstanding_progress = 0;

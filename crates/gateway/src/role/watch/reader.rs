@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc, time::Duration};
 
 use cutwater_api::Waiting;
 use cutwater_protocol::{
-    Cut, Position, QueryId,
+    Cut, CutRange, Position, QueryId,
     log::subscriptions::{Action, Member, Record, SubscriptionName, Summary},
     watch,
     watch::{EndReason, PieceKind, Span, Start},
@@ -37,12 +37,10 @@ const RENEWALS: u32 = 3;
 const RETRY: Duration = Duration::from_secs(1);
 /// A stream counts as at least this fraction of the queries that its reader remembers, with those that were taken out.
 const REMEMBERED_PER_WATCHED: usize = 4;
-/// The floor is held at a released cut only until it is overdue by so many retentions. A reader may come back for it without end.
-const RELEASED_RETENTIONS: u32 = 2;
 
 pub(super) struct Reader {
     pub(super) name: SubscriptionName,
-    lease: Option<u64>,
+    pub(super) lease: Option<u64>,
     /// If the gateway renews the lease: its duration, and when.
     renewal: Option<(Duration, Instant)>,
     watched: Option<QuotaShare>,
@@ -69,6 +67,12 @@ pub(super) struct Reader {
     until: Option<Position>,
     /// The notice that the client has had since its last event.
     told: Option<Waiting>,
+    /// The diff that it is held at, and how many rows that has, until the client is told.
+    pub(super) held: Option<(CutRange, u64)>,
+    /// The client has had each diff since this cut, and none of those merged.
+    pub(super) passed_since: Option<Cut>,
+    /// The cut of the last event that it has passed on.
+    pub(super) last_cut: Option<Cut>,
 }
 
 /// The next span that can be served.
@@ -109,6 +113,9 @@ impl Reader {
             span: Span::default(),
             until: None,
             told: None,
+            held: None,
+            passed_since: None,
+            last_cut: None,
         }
     }
 
@@ -122,9 +129,7 @@ impl Reader {
     }
 
     /// Takes up again what it has passed over for lack of diffs, as an evaluator recomputes the answers at a released cut.
-    fn return_to_released(&mut self, cuts: &Cuts, after: Option<Cut>) {
-        let is_ahead = |&(epoch, cut): &_| epoch == cuts.epoch() && after.is_some_and(|after| after < cut);
-        let Some((_, cut)) = self.record().summary.released.filter(is_ahead) else { return };
+    fn return_to_released(&mut self, cuts: &Cuts, cut: Cut) {
         self.cut_short = None;
         if cuts.follower.at(cut).is_some_and(|vector| vector.registry() < self.position) {
             self.position = self.has_at;
@@ -157,12 +162,13 @@ impl Reader {
         let (kept, added): (Vec<_>, Vec<_>) = members.clone().partition(|member| has.contains(&member.id));
         // Even with the same queries, no event may be of a span that is passed over.
         let is_another = self.has_at < record.complete_from || record.next_change(self.has_at) != until;
-        let released = record.summary.released.filter(|&(epoch, _)| epoch == cuts.epoch());
+        let (hold_above, released) = (record.summary.hold_above, record.summary.released_in(cuts.epoch()));
         let span = Span {
             first: (after.is_none() || is_another).then_some(cut),
             added: added.len(),
             until: until.map(|position| first_with(cut, position)).transpose()?,
-            hold: record.summary.hold_above.map(|rows| (rows, released.map_or(Cut(0), |(_, cut)| cut))),
+            hold_above,
+            released: hold_above.map(|_| released.to_vec()).unwrap_or_default(),
         };
         let queries = kept.into_iter().chain(added).map(|member| (member.id, member.name.clone())).collect();
         let views = members.flat_map(|member| &member.query).flat_map(|query| &query.views).copied().collect();
@@ -174,7 +180,7 @@ fn cut_of(reply: &watch::Reply) -> Option<Cut> {
     use watch::Reply::{Ended, Held, Piece, Suspended};
     match *reply {
         Piece(_, watch::Piece { cut, .. })
-        | Held(_, cut, _)
+        | Held(_, CutRange { through: cut, .. }, _)
         | Suspended(_, cut, _)
         | Ended(_, EndReason::Reached(cut) | EndReason::CutShort(cut)) => Some(cut),
         _ => None,
@@ -203,29 +209,22 @@ impl WatchState {
         Some(&self.reader.as_ref()?.record().summary)
     }
 
-    /// The cut that its subscription has released, if the client has yet to come there and the floor is `due` not far beyond it.
-    pub(super) fn released_before(&self, due: Cut, retention: Duration, cuts: &Cuts) -> Option<Cut> {
-        let (_, cut) = self.summary()?.released.filter(|&(epoch, _)| epoch == cuts.epoch())?;
-        let overdue = Duration::from_millis(cuts.follower.at(due)?.time.saturating_sub(cuts.follower.at(cut)?.time));
-        let is_kept = (cuts.follower.floor()..due).contains(&cut) && overdue <= retention * RELEASED_RETENTIONS;
-        (is_kept && self.after() < Some(cut)).then_some(cut)
-    }
-
-    fn reader(&mut self) -> &mut Reader {
+    pub(super) fn reader(&mut self) -> &mut Reader {
         self.reader.as_mut().expect("the watch of a subscription")
     }
 
-    fn after(&self) -> Option<Cut> {
+    pub(super) fn after(&self) -> Option<Cut> {
         if let Start::After(cut) = self.start { Some(cut) } else { None }
     }
 
     /// Takes the reply to any of its lookups.
     pub(in crate::role) fn on_record(&mut self, context: &mut Context, record: Arc<Record>) -> Result<(), Refusal> {
-        let released = self.reader().record.as_ref().map(|known| known.summary.released);
+        let released = self.reader().record.as_ref().map(|known| known.summary.released.clone());
         self.take_record(record)?;
-        let (after, reader) = (self.after(), self.reader());
-        if released.is_some_and(|released| released != reader.record().summary.released) {
-            reader.return_to_released(&context.shared.cuts, after);
+        if released.is_some_and(|released| released != self.reader().record().summary.released)
+            && let Some(cut) = self.next_released(&context.shared.cuts)
+        {
+            self.reader().return_to_released(&context.shared.cuts, cut);
         }
         if let Stage::LookingUp = self.stage {
             self.confirm(context, Vec::new());
@@ -275,14 +274,14 @@ impl WatchState {
             };
         let has = record.members_at(position).filter(|_| after.is_some());
         (reader.has, reader.position) = (has.map(|member| (member.id, member.name.clone())).collect(), position);
-        reader.has_at = position;
+        (reader.has_at, reader.passed_since) = (position, after);
         Ok(())
     }
 
     /// Takes the queries of the next span. Returns false if it has to wait for the subscription to change.
     pub(super) fn begin_span(&mut self, context: &mut Context, not_before: Cut) -> Result<bool, LogPosition> {
         let (after, reader) = (self.after(), self.reader());
-        reader.needs_review = false;
+        (reader.needs_review, reader.held) = (false, None);
         match reader.plan(&context.shared.cuts, after, not_before) {
             Ok(Plan { queries, views, span, position, until }) => {
                 (reader.span, reader.span_at, reader.until, reader.is_announced) = (span, position, until, false);
@@ -296,7 +295,7 @@ impl WatchState {
                 let since_cut = after.map_or(not_before, Cut::next).0;
                 self.tell(
                     context,
-                    Waiting { code: "query_failed".into(), detail, since_cut, cursor: None, rows: None },
+                    Waiting { code: "query_failed".into(), detail, since_cut, after: None, cursor: None, rows: None },
                 );
                 Ok(false)
             }
@@ -326,7 +325,8 @@ impl WatchState {
         match reader.plan(&context.shared.cuts, self.after(), self.needs_cuts_from.unwrap_or_default()) {
             Err(Obstacle::Cuts(position)) => return Some(position),
             Ok(Plan { queries, span, until, .. })
-                if (until, span.hold) == (reader.until, reader.span.hold)
+                if (until, span.hold_above) == (reader.until, reader.span.hold_above)
+                    && span.released == reader.span.released
                     && queries.len() == self.ids.len()
                     && BTreeSet::from_iter(queries.iter().map(|(id, _)| id)) == BTreeSet::from_iter(&self.ids)
                     && matches!(self.stage, Stage::Subscribed { .. }) => {}
@@ -365,9 +365,15 @@ impl WatchState {
     }
 
     /// What the client has to know before the first event of a span.
-    pub(super) fn announce(&mut self) -> Option<Box<QueryChange>> {
+    pub(super) fn announce(&mut self, piece: &watch::Piece) -> Option<Box<QueryChange>> {
         let reader = self.reader.as_mut()?;
         reader.told = None;
+        if piece.kind != PieceKind::Progress {
+            (reader.held, reader.last_cut) = (None, Some(piece.cut));
+        }
+        if matches!(piece.kind, PieceKind::Snapshot | PieceKind::Merged) {
+            reader.passed_since = Some(piece.cut);
+        }
         if std::mem::replace(&mut reader.is_announced, true) {
             return None;
         }
@@ -402,18 +408,7 @@ impl WatchState {
         true
     }
 
-    pub(super) fn on_held(&mut self, context: &mut Context, cut: Cut, rows: u64) {
-        let (epoch, cursor) = (context.shared.cuts.epoch(), context.shared.cuts.name(cut).to_string());
-        let detail =
-            format!("the next diff has {rows} rows, more than `hold_above`; release the cursor {cursor} to let it go");
-        self.log(context, Action::Hold(epoch, cut));
-        self.tell(
-            context,
-            Waiting { code: "held".into(), detail, since_cut: cut.0, cursor: Some(cursor), rows: Some(rows) },
-        );
-    }
-
-    fn tell(&mut self, context: &mut Context, notice: Waiting) {
+    pub(super) fn tell(&mut self, context: &mut Context, notice: Waiting) {
         self.open(context.shared);
         if self.request.notices && self.reader().told.replace(notice.clone()).as_ref() != Some(&notice) {
             context.shared.replies.push((self.request_id, Reply::Notice(notice.into())));

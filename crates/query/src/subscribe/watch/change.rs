@@ -72,7 +72,7 @@ impl Watch {
         let is_at_quota = any(&|query| query.trimmed > floor) && !is_next_span;
         // A diff that went beyond a released cut would be held again.
         let earliest = cursor.next().max(subscription.not_before).max(span.first.unwrap_or_default());
-        let released = span.hold.map(|(_, cut)| cut).filter(|&cut| cut >= earliest);
+        let released = span.released_from(earliest);
         let released = released.map(|cut| span.until.map_or(cut, |until| cut.min(until.previous()).max(earliest)));
         let exact = released.filter(|&cut| cut < first || is_at_quota);
 

@@ -3,7 +3,7 @@
 use std::io;
 
 use cutwater_protocol::{
-    Cut,
+    Cut, CutRange,
     watch::{EndReason, Piece, PieceKind, Span, Start, Subscription},
 };
 
@@ -46,7 +46,7 @@ pub(super) fn end_at_failure(
                 && span.first <= Some(*last)
                 && subscription.not_before <= cursor.next()
                 && (kept.iter().all(|query| query.since <= cursor)
-                    || span.hold.is_some_and(|(_, released)| cursor < released)))
+                    || span.released_from(cursor.next()).is_some()))
         };
         let Some(last) = query.last_answered.filter(goes_on) else {
             return Err(failure);
@@ -68,10 +68,11 @@ impl Watch {
         Past { added: self.span.as_ref().map_or(0, |span| span.0.added), ..tenants.past(self.tenant, &self.queries) }
     }
 
-    /// How many rows an event may have. A merged diff that goes beyond a released cut has rows that nobody has released.
-    pub(super) fn row_limit(&self, kind: PieceKind, cut: Cut) -> Option<u64> {
-        let (rows, released) = self.span.as_ref()?.0.hold?;
-        (kind != PieceKind::Snapshot && cut > released && self.until().is_none_or(|until| cut < until)).then_some(rows)
+    /// How many rows an event may have. A merged diff that goes beyond a released one, at either end, has rows that nobody has released.
+    pub(super) fn row_limit(&self, kind: PieceKind, diff: CutRange) -> Option<u64> {
+        let Span { hold_above, released, until, .. } = &self.span.as_ref()?.0;
+        let is_released = released.iter().any(|range| range.contains(diff));
+        hold_above.filter(|_| kind != PieceKind::Snapshot && !is_released && until.is_none_or(|it| diff.through < it))
     }
 
     /// How it ends, once it has sent all events up to a cut.
@@ -110,13 +111,14 @@ impl Watch {
     }
 
     fn hold_if_large(&mut self, cut: Cut, tenants: &Tenants) -> io::Result<()> {
-        let Some(limit) = self.row_limit(PieceKind::Diff, cut).filter(|_| self.credit > 0) else { return Ok(()) };
+        let diff = CutRange { after: cut.previous(), through: cut };
+        let Some(limit) = self.row_limit(PieceKind::Diff, diff).filter(|_| self.credit > 0) else { return Ok(()) };
         let mut rows = 0;
         for query in self.next_diffs.queries_at(cut) {
             tenants.history.diffs.change(query, cut.previous(), cut).drain(|diff| rows += diff.len() as u64)?;
         }
         if rows > limit {
-            self.state = State::Held(Some((cut, rows)));
+            self.state = State::Held(Some((diff, rows)));
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use cutwater_protocol::{
     Cut, Position,
     log::{
         Tip,
-        subscriptions::{Action, Outcome, Question, SubscriptionName},
+        subscriptions::{self, Action, Outcome, Question, SubscriptionName},
     },
 };
 use serde::Deserialize;
@@ -108,20 +108,30 @@ async fn keeping_lease(
 }
 
 /// Release a diff that is held for its size
+///
+/// Other diffs stay held. A cursor of no held diff, without `after`, lets all diffs up to it go.
 #[utoipa::path(
     post, path = "/v1/subscriptions/{name}/release", tag = "subscriptions",
     params(("name" = String, Path, description = "The subscription's name")),
     request_body = Release,
-    responses((status = NO_CONTENT, description = "No diff up to this cursor is held any more")),
+    responses((status = NO_CONTENT, description = "That diff is held no more")),
 )]
 pub(in crate::http::routes) async fn release_diff(
     State(app): State<Arc<AppState>>,
     name: Result<PathParameter, HttpError>,
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
-    let (name, Release { cursor }) = (key(&owner, &name?.0)?, parse(&body)?);
+    let (name, Release { after, cursor }) = (key(&owner, &name?.0)?, parse(&body)?);
     let tip = tip(&app).await?;
-    let release = Action::Release(tip.epoch, resolve(&app, &name, &tip, cursor.parse()?).await?);
+    let through = resolve(&app, &name, &tip, cursor.parse()?).await?;
+    let after = match after {
+        Some(after) => Some(resolve(&app, &name, &tip, after.parse()?).await?),
+        None => None,
+    };
+    if after >= Some(through) {
+        return Err(Refusal::new(ErrorCode::BadBody, "`after` must be an earlier cursor than `cursor`").into());
+    }
+    let release = Action::ReleaseDiff(subscriptions::Release { epoch: tip.epoch, after, through });
     app.role.execute(Request::ChangeSubscription(name, release)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -257,12 +257,17 @@ pub(super) async fn read_events(
     }
     let queries = look_up(&app, &owner, &summary).await.map(|record| record.members_at(record.read_at).count())?;
     let window = owner.account.admit_stream(queries)?;
+    let reading = Reading { name, lease: None, renews: None, watched: window.watched.clone() };
+    // A new lease deposes the other readers, which one that is refused must not. It reads anew under its lease, since the last
+    // reader may acknowledge until then.
+    if lasts.is_some() && leasing.lease_number.is_none_or(|own| Some(own) > summary.lease) {
+        stream.try_out(&app, reading.clone(), &window, &owner.expiry).await?;
+    }
     let lease = match lasts {
         Some(lasts) => Some(take_lease(&app, &key, lasts, leasing.lease_number).await?),
         None => None,
     };
-    let reading =
-        Reading { name, lease, renews: lasts.filter(|_| leasing.renew.is_none()), watched: window.watched.clone() };
+    let reading = Reading { lease, renews: lasts.filter(|_| leasing.renew.is_none()), ..reading };
     let mut response = respond(app.clone(), stream, Some(reading), window, owner.expiry).await;
     match (&mut response, lease) {
         (Ok(response), Some(number)) => _ = response.headers_mut().insert(LEASE, number.into()),
@@ -358,7 +363,9 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
     SubscriptionState {
         all: summary.has_all,
         hold_above: summary.hold_above,
-        held: summary.held.map(|held| cursor(held, Default::default())),
+        held: summary.held.map(|(epoch, diff)| cursor((epoch, diff.through), Default::default())),
+        held_after: (summary.held.filter(|(_, diff)| diff.after > Cut(0)))
+            .map(|(epoch, diff)| cursor((epoch, diff.after), Default::default())),
         acked: summary.acked.map(|acked| cursor(acked.cursor, acked.behind[1])),
         unchanged_since: crate::Cursor::kept_by(&summary)
             .map(|[sent, _]| sent.to_string())

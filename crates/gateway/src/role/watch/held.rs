@@ -1,0 +1,52 @@
+//! What a subscription's reader does when its next diff is held for its size, and when that is released.
+
+use std::time::Duration;
+
+use cutwater_api::Waiting;
+use cutwater_protocol::{
+    Cut, CutRange,
+    log::subscriptions::{Action, Hold},
+};
+
+use super::{Context, WatchState};
+use crate::role::{calls, calls::Purpose, cuts::Cuts};
+
+/// The floor is held at a released cut only until it is overdue by so many retentions. A reader may come back for it without end.
+const RELEASED_RETENTIONS: u32 = 2;
+
+impl WatchState {
+    /// The end of the next range that its subscription has released, if the client has yet to come there.
+    pub(super) fn next_released(&self, cuts: &Cuts) -> Option<Cut> {
+        let mut ends = self.summary()?.released_in(cuts.epoch()).iter().map(|range| range.through);
+        ends.find(|&end| self.after().is_some_and(|after| after < end))
+    }
+
+    /// The same, if the floor has not passed that, and is `due` not far beyond it.
+    pub(super) fn released_before(&self, due: Cut, retention: Duration, cuts: &Cuts) -> Option<Cut> {
+        let cut = self.next_released(cuts)?;
+        let overdue = Duration::from_millis(cuts.follower.at(due)?.time.saturating_sub(cuts.follower.at(cut)?.time));
+        ((cuts.follower.floor()..due).contains(&cut) && overdue <= retention * RELEASED_RETENTIONS).then_some(cut)
+    }
+
+    /// Tells the registry, and only then the client, whose release may name the diff by its end alone.
+    pub(super) fn on_held(&mut self, context: &mut Context, diff: CutRange, rows: u64) {
+        let (cuts, reader) = (&context.shared.cuts, self.reader());
+        let passed_since = reader.passed_since.map_or(diff.after, |since| since.min(diff.after));
+        let cursors = Vec::new();
+        let hold = Hold { epoch: cuts.epoch(), diff, passed_since, lease: reader.lease, cursors };
+        let request = calls::change_subscription(reader.name.clone(), Action::HoldDiff(hold));
+        reader.held = Some((diff, rows));
+        context.shared.call(context.io, self.request_id, Purpose::Held(diff), request);
+        self.open(context.shared);
+    }
+
+    /// The registry has answered that, or has not in time.
+    pub(in crate::role) fn on_hold_noted(&mut self, context: &mut Context, diff: CutRange) {
+        let Some((_, rows)) = self.reader().held.take_if(|&mut (held, _)| held == diff) else { return };
+        let [after, cursor] = [diff.after, diff.through].map(|cut| context.shared.cuts.name(cut).to_string());
+        let detail =
+            format!("the next diff has {rows} rows, more than `hold_above`; release the cursor {cursor} to let it go");
+        let (after, cursor, rows) = (Some(after), Some(cursor), Some(rows));
+        self.tell(context, Waiting { code: "held".into(), detail, since_cut: diff.through.0, after, cursor, rows });
+    }
+}

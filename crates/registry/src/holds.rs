@@ -1,0 +1,203 @@
+//! The diffs that a subscription's readers are held at for their size, and those that have been released.
+//!
+//! A diff is named by both its ends, since a merged one ends where a plain one does and has more in it. An event goes, whatever its
+//! size, if it lies within what has been released. So the release of one diff lets no other go that a second reader waits for.
+
+use cutwater_protocol::{
+    Cut, CutRange, Epoch,
+    log::subscriptions::{Hold, Release},
+};
+use serde::{Deserialize, Serialize};
+
+use super::Cursor;
+
+/// Beyond so many held diffs the earliest is forgotten. It stays held, and is noted again when a reader comes to it.
+const MAX_HELD: usize = 4;
+/// Beyond so many released ranges the earliest is forgotten. A replay is then held there again.
+const MAX_RELEASED: usize = 8;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Holds {
+    /// That of all the cuts here.
+    epoch: Option<Epoch>,
+    /// In the order of their ends, and then of their beginnings.
+    held: Vec<Held>,
+    /// In order. No two of them touch.
+    released: Vec<CutRange>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Held {
+    diff: CutRange,
+    /// See [`Hold::passed_since`].
+    passed_since: Cut,
+}
+
+impl Holds {
+    /// From the two cursors that formats 10 and 11 have stored. Each stands for all diffs up to it.
+    pub(super) fn of_cursors(released: Option<Cursor>, held: Option<Cursor>) -> Holds {
+        let mut holds = Holds::default();
+        released.inspect(|&cursor| holds.release_all(cursor));
+        held.inspect(|&cursor| holds.hold_all(cursor));
+        holds
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        *self == Holds::default()
+    }
+
+    /// The earliest diff that is held.
+    pub(super) fn first_held(&self) -> Option<(Epoch, CutRange)> {
+        self.epoch.zip(self.held.first().map(|held| held.diff))
+    }
+
+    pub(super) fn released(&self) -> Option<(Epoch, Vec<CutRange>)> {
+        self.epoch.map(|epoch| (epoch, self.released.clone()))
+    }
+
+    /// Notes a held diff, in place of those that it has been merged from or split from. The reader with the lease `is_alone`.
+    pub(super) fn hold(&mut self, &Hold { epoch, diff, passed_since, .. }: &Hold, is_alone: bool) {
+        if !self.enter(epoch) || self.is_released(diff) {
+            return;
+        }
+        let same = self.held.iter().find(|held| held.diff == diff);
+        let passed_since = same.map_or(passed_since, |same| same.passed_since.min(passed_since));
+        // Two with one end both stay, as a release may name no more than that.
+        let stays = |other: CutRange| other != diff && (other.through == diff.through || !other.overlaps(diff));
+        self.held.retain(|held| !is_alone && stays(held.diff));
+        self.held.drain(..(self.held.len() + 1).saturating_sub(MAX_HELD));
+        self.held.push(Held { diff, passed_since });
+        self.held.sort_by_key(|held| (held.diff.through, held.diff.after));
+    }
+
+    /// The same for an entry that names only the diff's end.
+    pub(super) fn hold_all(&mut self, (epoch, through): Cursor) {
+        let diff = CutRange { after: Cut(0), through };
+        self.hold(&Hold { epoch, diff, passed_since: Cut(0), lease: None, cursors: Vec::new() }, true);
+    }
+
+    pub(super) fn release(&mut self, Release { epoch, after, through }: Release) {
+        if !self.enter(epoch) {
+            return;
+        }
+        let last = CutRange { after: through.previous(), through };
+        let is_named = |held: &&Held| held.diff.contains(last) && after.is_none_or(|after| held.diff.after == after);
+        let after = match self.held.iter().filter(is_named).map(|held| self.earliest_start(held)).min().or(after) {
+            Some(after) => after,
+            // A request that is repeated must let no more go than it did at first.
+            None if self.is_released(last) => return,
+            None => Cut(0),
+        };
+        self.add_released(CutRange { after, through });
+    }
+
+    /// Lets all diffs up to a cursor go.
+    pub(super) fn release_all(&mut self, (epoch, through): Cursor) {
+        self.release(Release { epoch, after: Some(Cut(0)), through });
+    }
+
+    /// Forgets the held diffs up to an acknowledged cursor.
+    pub(super) fn pass(&mut self, cursor: Cursor) {
+        self.held.retain(|held| self.epoch.map(|epoch| (epoch, held.diff.through)) > Some(cursor));
+    }
+
+    /// Forgets all held diffs. Readers note those again that are still too large.
+    pub(super) fn forget_held(&mut self) {
+        self.held.clear();
+    }
+
+    /// Goes on to an epoch. Returns false if that is over.
+    fn enter(&mut self, epoch: Epoch) -> bool {
+        if self.epoch < Some(epoch) {
+            *self = Holds { epoch: Some(epoch), ..Holds::default() };
+        }
+        self.epoch == Some(epoch)
+    }
+
+    /// From where a held diff is released. A reader that resumes may get it merged with the diffs that it had had already.
+    fn earliest_start(&self, held: &Held) -> Cut {
+        let ends = self.held.iter().map(|other| other.diff.through);
+        ends.filter(|&end| end <= held.diff.after).fold(held.passed_since, Cut::max)
+    }
+
+    fn is_released(&self, diff: CutRange) -> bool {
+        self.released.iter().any(|range| range.contains(diff))
+    }
+
+    fn add_released(&mut self, mut range: CutRange) {
+        let CutRange { after, through } = range;
+        for other in self.released.extract_if(.., |other| other.after <= through && after <= other.through) {
+            range = CutRange { after: range.after.min(other.after), through: range.through.max(other.through) };
+        }
+        self.released.drain(..(self.released.len() + 1).saturating_sub(MAX_RELEASED));
+        self.released.push(range);
+        self.released.sort_by_key(|range| range.through);
+        self.held.retain(|held| !range.contains(held.diff));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EPOCH: Epoch = Epoch { began: 1, nonce: 1 };
+
+    fn range(after: u64, through: u64) -> CutRange {
+        CutRange { after: Cut(after), through: Cut(through) }
+    }
+
+    /// Each reader has had every diff from the first cut to the second, and is held at the diff from there to the third.
+    fn held(readers: &[(u64, u64, u64)]) -> Holds {
+        let mut holds = Holds::default();
+        for &(since, after, through) in readers {
+            let (diff, passed_since) = (range(after, through), Cut(since));
+            holds.hold(&Hold { epoch: EPOCH, diff, passed_since, lease: None, cursors: Vec::new() }, false);
+        }
+        holds
+    }
+
+    fn release(holds: &mut Holds, after: Option<u64>, through: u64) -> (Vec<CutRange>, Option<CutRange>) {
+        holds.release(Release { epoch: EPOCH, after: after.map(Cut), through: Cut(through) });
+        (holds.released.clone(), holds.first_held().map(|(_, diff)| diff))
+    }
+
+    #[test]
+    fn the_release_of_a_later_diff_leaves_an_earlier_one_held_however_often_it_is_sent() {
+        let holds = &mut held(&[(15, 19, 20), (5, 9, 10)]);
+        for after in [None, None, Some(19)] {
+            assert_eq!(release(holds, after, 20), (vec![range(15, 20)], Some(range(9, 10))));
+        }
+        assert_eq!(release(holds, None, 10), (vec![range(5, 10), range(15, 20)], None));
+    }
+
+    #[test]
+    fn a_cursor_of_no_held_diff_releases_all_up_to_it() {
+        let holds = &mut held(&[(5, 9, 10), (15, 19, 20), (25, 29, 30)]);
+        assert_eq!(release(holds, None, 22), (vec![range(0, 22)], Some(range(29, 30))));
+    }
+
+    #[test]
+    fn a_merged_diff_takes_the_place_of_its_parts_and_needs_its_own_release() {
+        let holds = &mut held(&[(5, 9, 10), (7, 7, 40)]);
+        assert_eq!(release(holds, Some(9), 10), (vec![range(9, 10)], Some(range(7, 40))));
+    }
+
+    #[test]
+    fn both_ends_tell_a_diff_from_a_merged_one_that_ends_with_it() {
+        let holds = &mut held(&[(2, 2, 20), (15, 19, 20)]);
+        assert_eq!(release(holds, Some(19), 20), (vec![range(15, 20)], Some(range(2, 20))));
+    }
+
+    #[test]
+    fn small_diffs_that_one_reader_has_had_release_no_sum_that_another_is_held_at() {
+        let holds = &mut held(&[(5, 5, 10), (2, 19, 20)]);
+        assert_eq!(release(holds, None, 20), (vec![range(10, 20)], Some(range(5, 10))));
+    }
+
+    #[test]
+    fn stored_cursors_stand_for_all_diffs_up_to_them() {
+        let holds = &mut Holds::of_cursors(Some((EPOCH, Cut(10))), Some((EPOCH, Cut(20))));
+        assert_eq!((&holds.released[..], holds.first_held()), (&[range(0, 10)][..], Some((EPOCH, range(0, 20)))));
+        assert_eq!(release(holds, None, 20), (vec![range(0, 20)], None));
+    }
+}
