@@ -43,6 +43,7 @@ mod moves;
 mod nemesis;
 mod operator;
 mod oracle;
+mod packed;
 mod partial;
 mod promises;
 mod random_network;
@@ -73,6 +74,7 @@ mod witnesses;
 mod writer;
 
 pub use history::Summary;
+pub use packed::run_packed;
 pub use scenario::{
     run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
     run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,

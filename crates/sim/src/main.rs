@@ -13,8 +13,8 @@ use std::{
 
 use clap::Parser;
 use cutwater_sim::{
-    Summary, run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
-    run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    Summary, run, run_packed, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds,
+    run_with_hosts, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use tracing_subscriber::EnvFilter;
 
@@ -63,6 +63,9 @@ struct Arguments {
     /// Has revisions add last columns to sources, programs and views, in runs of all kinds with revisions.
     #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "causes", "starved", "tenants"])]
     columns: bool,
+    /// Packs waits, new queries, changes of a subscription and failures into single seconds, and compares replays.
+    #[arg(long, conflicts_with_all = ["feeds", "failures", "workers", "revisions", "hosts", "trimming", "causes", "starved", "tenants", "columns"])]
+    packed: bool,
     /// Goes on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         starved,
         tenants,
         columns,
+        packed,
         keep_going,
         digests,
         trace,
@@ -125,6 +129,7 @@ fn main() -> ExitCode {
         _ if starved => run_starved,
         _ if tenants => run_with_tenant_gaps,
         _ if columns => run_with_columns,
+        _ if packed => run_packed,
         _ => run,
     };
     let (next, outcome) = (AtomicU64::new(seed), Mutex::new(Outcome::default()));

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use cutwater_sim::{
-    Summary, run, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds, run_with_hosts,
-    run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
+    Summary, run, run_packed, run_starved, run_with_causes, run_with_columns, run_with_failures, run_with_feeds,
+    run_with_hosts, run_with_revisions, run_with_tenant_gaps, run_with_trimming, run_with_workers,
 };
 use test_case::{test_case, test_matrix};
 
@@ -72,6 +72,11 @@ fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
     ten(part).for_each(|seed| _ = run_with_causes(seed));
 }
 
+#[test_matrix(1..=4)]
+fn replays_agree_though_waits_changes_and_failures_are_packed_together(part: u64) {
+    ten(part).for_each(|seed| _ = run_packed(seed));
+}
+
 /// The tests above are worth little unless these things happen in their seeds.
 #[test_case(|half| run(2 * half), 60, &["restores", "waits for the operator", "cuts skipped by relays"]; "plain")]
 #[test_case(run_with_feeds, 30, &["continued writes"]; "feeds")]
@@ -81,6 +86,7 @@ fn seeds_with_transactions_that_are_alone_keep_every_promise(part: u64) {
 #[test_case(run_with_revisions, 60, &["revisions", "revisions discarded", "rollbacks"]; "revisions")]
 #[test_case(run_with_columns, 30, &["added columns", "continued writes"]; "columns")]
 #[test_case(run_with_hosts, 30, &["moves of log servers", "moves of workers", "runs with other shards", "revisions"]; "hosts")]
+#[test_case(run_packed, 40, &["replayed diffs that are merged", "replayed diffs that add queries", "replayed diffs with tenants behind"]; "packed")]
 fn the_seeds_reach_the_rarer_events(run: fn(u64) -> Summary, seeds: u64, events: &[&str]) {
     let mut missing = events.to_vec();
     let has_all = (0..seeds).map(run).any(|summary| {
