@@ -99,6 +99,11 @@ impl Registry {
         }
     }
 
+    /// Whether the answer at a cursor that has references will never be saved.
+    pub(super) fn has_expired(&self, id: QueryId, cursor: Cursor) -> bool {
+        matches!(self.cursors[&(id, cursor)].answer, Saving::Expired)
+    }
+
     /// Sets a query's own cursor.
     pub(super) fn move_cursor(&mut self, id: QueryId, cursor: Option<Cursor>, effects: &mut Effects) {
         let query = self.queries.get_mut(&id).expect("a query that exists");

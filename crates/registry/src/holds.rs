@@ -2,10 +2,13 @@
 //!
 //! A diff is named by both its ends, since a merged one ends where a plain one does and has more in it. An event goes, whatever its
 //! size, if it lies within what has been released. So the release of one diff lets no other go that a second reader waits for.
+//!
+//! A diff may be released when the floor has long passed it, and its reader must be able to acknowledge it then. So its end is a *pin*:
+//! the answers there are saved like those of an acknowledged cursor, until that has come as far.
 
 use cutwater_protocol::{
     Cut, CutRange, Epoch,
-    log::subscriptions::{Hold, Release},
+    log::subscriptions::{Acknowledged, Hold, Release},
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +27,16 @@ pub(super) struct Holds {
     held: Vec<Held>,
     /// In order. No two of them touch.
     released: Vec<CutRange>,
+    /// The pins of the last diff that was let go.
+    released_pins: Vec<Acknowledged>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Held {
     diff: CutRange,
     /// See [`Hold::passed_since`].
     passed_since: Cut,
+    pins: Vec<Acknowledged>,
 }
 
 impl Holds {
@@ -55,25 +61,30 @@ impl Holds {
         self.epoch.map(|epoch| (epoch, self.released.clone()))
     }
 
+    pub(super) fn pins(&self) -> impl Iterator<Item = &Acknowledged> {
+        self.held.iter().flat_map(|held| &held.pins).chain(&self.released_pins)
+    }
+
     /// Notes a held diff, in place of those that it has been merged from or split from. The reader with the lease `is_alone`.
-    pub(super) fn hold(&mut self, &Hold { epoch, diff, passed_since, .. }: &Hold, is_alone: bool) {
+    pub(super) fn hold(&mut self, Hold { epoch, diff, passed_since, cursors, .. }: Hold, is_alone: bool) {
         if !self.enter(epoch) || self.is_released(diff) {
             return;
         }
         let same = self.held.iter().find(|held| held.diff == diff);
         let passed_since = same.map_or(passed_since, |same| same.passed_since.min(passed_since));
+        let pins = same.map_or(cursors, |same| same.pins.clone());
         // Two with one end both stay, as a release may name no more than that.
         let stays = |other: CutRange| other != diff && (other.through == diff.through || !other.overlaps(diff));
         self.held.retain(|held| !is_alone && stays(held.diff));
         self.held.drain(..(self.held.len() + 1).saturating_sub(MAX_HELD));
-        self.held.push(Held { diff, passed_since });
+        self.held.push(Held { diff, passed_since, pins });
         self.held.sort_by_key(|held| (held.diff.through, held.diff.after));
     }
 
     /// The same for an entry that names only the diff's end.
     pub(super) fn hold_all(&mut self, (epoch, through): Cursor) {
         let diff = CutRange { after: Cut(0), through };
-        self.hold(&Hold { epoch, diff, passed_since: Cut(0), lease: None, cursors: Vec::new() }, true);
+        self.hold(Hold { epoch, diff, passed_since: Cut(0), lease: None, cursors: Vec::new() }, true);
     }
 
     pub(super) fn release(&mut self, Release { epoch, after, through }: Release) {
@@ -99,11 +110,19 @@ impl Holds {
     /// Forgets the held diffs up to an acknowledged cursor.
     pub(super) fn pass(&mut self, cursor: Cursor) {
         self.held.retain(|held| self.epoch.map(|epoch| (epoch, held.diff.through)) > Some(cursor));
+        let pins = self.held.iter_mut().map(|held| &mut held.pins).chain([&mut self.released_pins]);
+        pins.for_each(|pins| pins.retain(|pin| pin.cursor > cursor));
     }
 
     /// Forgets all held diffs. Readers note those again that are still too large.
     pub(super) fn forget_held(&mut self) {
-        self.held.clear();
+        self.let_go(|_| true);
+    }
+
+    fn let_go(&mut self, goes: impl Fn(CutRange) -> bool) {
+        if let Some(last) = self.held.extract_if(.., |held| goes(held.diff)).last() {
+            self.released_pins = last.pins;
+        }
     }
 
     /// Goes on to an epoch. Returns false if that is over.
@@ -132,7 +151,7 @@ impl Holds {
         self.released.drain(..(self.released.len() + 1).saturating_sub(MAX_RELEASED));
         self.released.push(range);
         self.released.sort_by_key(|range| range.through);
-        self.held.retain(|held| !range.contains(held.diff));
+        self.let_go(|diff| range.contains(diff));
     }
 }
 
@@ -151,7 +170,7 @@ mod tests {
         let mut holds = Holds::default();
         for &(since, after, through) in readers {
             let (diff, passed_since) = (range(after, through), Cut(since));
-            holds.hold(&Hold { epoch: EPOCH, diff, passed_since, lease: None, cursors: Vec::new() }, false);
+            holds.hold(Hold { epoch: EPOCH, diff, passed_since, lease: None, cursors: Vec::new() }, false);
         }
         holds
     }

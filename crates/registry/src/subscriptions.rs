@@ -36,7 +36,7 @@ const REMEMBERED_WAITS: usize = 4;
 /// The most that a subscription, a member or a remembered change takes of a snapshot.
 const ITEM_BYTES: u64 = 640;
 /// The same for a subscription's holds and releases.
-const HOLDS_BYTES: u64 = 1024;
+const HOLDS_BYTES: u64 = 2048;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Subscriptions {
@@ -138,7 +138,7 @@ impl Subscription {
             waiting.iter().any(|it| *it.start() <= (span.epoch, span.last) && (span.epoch, span.first) <= *it.end())
         };
         let spans = self.sealed.iter().filter(is_waited_in).map(|span| span.position);
-        let kept = BTreeSet::from_iter(spans.chain(self.acked.map(|acked| acked.position)));
+        let kept = BTreeSet::from_iter(spans.chain(self.acked.iter().chain(self.holds.pins()).map(|it| it.position)));
         let mut forgotten = Vec::new();
         self.members.retain(|&(id, from), &mut (_, until)| {
             let Some(until) = until.filter(|&until| until <= floor) else { return true };
@@ -185,6 +185,11 @@ impl Subscription {
     /// No diff up to its cursor counts as held, though a reader that is behind may still wait there.
     fn pass_holds(&mut self) {
         self.acked.inspect(|acked| self.holds.pass(acked.cursor));
+    }
+
+    /// The answers that its held diffs have saved.
+    fn pinned(&self) -> BTreeSet<(QueryId, Cursor)> {
+        self.holds.pins().flat_map(|pin| self.members_at(pin.position).map(|(id, _)| (id, pin.cursor))).collect()
     }
 
     fn summary(&self, name: &SubscriptionName, now: u64) -> Summary {
@@ -374,7 +379,7 @@ impl Registry {
         };
         let (subscription, action) = match (self.subscriptions.all.get_mut(&name), action) {
             (_, Action::Define { queries, hold_above, version }) => {
-                return self.define(&name, (queries, hold_above), version, now, quotas);
+                return self.define(&name, (queries, hold_above), version, (now, quotas), effects);
             }
             (_, Action::Delete(version)) => return self.delete_subscription(&name, version, effects),
             (None, _) => return Reply::Subscriptions(Outcome::NoSuchSubscription),
@@ -388,29 +393,24 @@ impl Registry {
         };
         let (was_leased, latest) = (subscription.is_leased(now), subscription.lease);
         let (lease, acked, reply) = match action {
-            Action::Hold(epoch, cut) => {
-                subscription.holds.hold_all((epoch, cut));
-                subscription.pass_holds();
-                return Reply::Done;
-            }
-            Action::HoldDiff(hold) => {
-                subscription.holds.hold(&hold, latest.is_some_and(|latest| hold.lease == Some(latest.number)));
-                subscription.pass_holds();
-                return Reply::Done;
+            Action::Hold(epoch, cut) => return self.change_holds(&name, effects, |it| it.hold_all((epoch, cut))),
+            Action::HoldDiff(mut hold) => {
+                let is_alone = latest.is_some_and(|latest| hold.lease == Some(latest.number));
+                // The floor would wait for answers that no evaluator need have any more.
+                hold.cursors.retain(|it| Some(it.cursor) >= self.seal && it.position >= subscription.complete_from);
+                return self.change_holds(&name, effects, |holds| holds.hold(hold, is_alone));
             }
             Action::NoteResnapshot { order, lease } if latest.is_some_and(|latest| latest.number == lease) => {
                 subscription.resnapshot = order;
                 return Reply::Done;
             }
             Action::Release(epoch, cut) => {
-                subscription.holds.release_all((epoch, cut));
                 self.subscriptions.note(self.next, &name);
-                return Reply::Done;
+                return self.change_holds(&name, effects, |holds| holds.release_all((epoch, cut)));
             }
             Action::ReleaseDiff(release) => {
-                subscription.holds.release(release);
                 self.subscriptions.note(self.next, &name);
-                return Reply::Done;
+                return self.change_holds(&name, effects, |holds| holds.release(release));
             }
             Action::Lease { lasts, number, attempt } => {
                 let own = latest.filter(|lease| Some(lease.number) == number || lease.attempt == attempt);
@@ -475,8 +475,8 @@ impl Registry {
         key @ (tenant, name): &SubscriptionName,
         (queries, hold_above): (Option<Vec<String>>, Option<u64>),
         version: QueryVersion,
-        now: u64,
-        (max_queries, max_members): (u64, u64),
+        (now, (max_queries, max_members)): (u64, (u64, u64)),
+        effects: &mut Effects,
     ) -> Reply {
         let (next, has_all) = (self.next, queries.is_none());
         let find = |name: String| self.find(tenant, &name).map(|query| query.known.id).ok_or(name);
@@ -520,12 +520,13 @@ impl Registry {
             subscription.changed = next;
             self.subscriptions.by_query.insert((id, name.clone()));
         }
-        if subscription.hold_above != hold_above {
-            subscription.holds.forget_held();
-        }
+        let has_new_limit = subscription.hold_above != hold_above;
         (subscription.has_all, subscription.hold_above) = (has_all, hold_above);
         let since = subscription.changed;
         self.subscriptions.members += added.len() as u64;
+        if has_new_limit {
+            self.change_holds(key, effects, Holds::forget_held);
+        }
         if !is_same {
             self.subscriptions.note(next, key);
         }
@@ -552,6 +553,7 @@ impl Registry {
         if let Some(acked) = subscription.acked {
             subscription.members_at(acked.position).for_each(|(id, _)| self.release_cursor(id, acked.cursor, effects));
         }
+        subscription.pinned().into_iter().for_each(|(id, cursor)| self.release_cursor(id, cursor, effects));
         let queries = BTreeSet::from_iter(subscription.members.keys().map(|&(id, _)| id));
         queries.iter().for_each(|&id| _ = self.subscriptions.by_query.remove(&(id, name.clone())));
         self.drop_deleted(tenant, queries, effects);
@@ -559,10 +561,31 @@ impl Registry {
         Reply::Done
     }
 
+    /// Changes a subscription's holds, and with them the answers that are saved for it.
+    fn change_holds(
+        &mut self,
+        name: &SubscriptionName,
+        effects: &mut Effects,
+        change: impl FnOnce(&mut Holds),
+    ) -> Reply {
+        let subscription = self.subscriptions.all.get_mut(name).expect("a subscription that exists");
+        let before = subscription.pinned();
+        change(&mut subscription.holds);
+        subscription.pass_holds();
+        let after = subscription.pinned();
+        for &(id, cursor) in after.difference(&before) {
+            if self.queries.contains_key(&id) {
+                self.retain_cursor(id, cursor, effects);
+            }
+        }
+        before.difference(&after).for_each(|&(id, cursor)| self.release_cursor(id, cursor, effects));
+        Reply::Done
+    }
+
     fn acknowledge_subscription(
         &mut self,
         name: &SubscriptionName,
-        acked: Acknowledged,
+        mut acked: Acknowledged,
         macs: Option<[u64; 2]>,
         effects: &mut Effects,
     ) -> Reply {
@@ -570,13 +593,17 @@ impl Registry {
         if subscription.acked.is_some_and(|earlier| earlier.cursor >= acked.cursor) {
             return Reply::Done;
         }
+        // Its gateway knows nothing of a cut below the floor.
+        let pin = subscription.holds.pins().find(|pin| pin.cursor == acked.cursor);
+        pin.inspect(|pin| (acked.position, acked.time) = (pin.position, pin.time));
         let mut ids = subscription.ids_at(acked.position);
         ids.retain(|id| self.queries.contains_key(id));
         // Only entries from before format 11 have no MACs.
         let seals = macs.map_or(Seals::All, |_| Seals::for_cursor(acked.behind[1]));
         let is_sealed =
             Some(acked.cursor) < self.seal || ids.iter().any(|&id| self.is_too_late(id, acked.cursor, seals));
-        if is_sealed || acked.position < subscription.complete_from {
+        let is_pinned = pin.is_some() && ids.iter().all(|&id| !self.has_expired(id, acked.cursor));
+        if !is_pinned && (is_sealed || acked.position < subscription.complete_from) {
             return Reply::Gone;
         }
         if let Some(earlier) = subscription.acked {
@@ -586,9 +613,7 @@ impl Registry {
                 .for_each(|id| self.release_cursor(id, earlier.cursor, effects));
         }
         ids.into_iter().for_each(|id| self.retain_cursor(id, acked.cursor, effects));
-        let subscription = self.subscriptions.all.get_mut(name).expect("just read");
-        (subscription.acked, subscription.macs) = (Some(acked), macs);
-        subscription.pass_holds();
-        Reply::Done
+        self.subscriptions.all.entry(name.clone()).and_modify(|it| (it.acked, it.macs) = (Some(acked), macs));
+        self.change_holds(name, effects, |holds| holds.pass(acked.cursor))
     }
 }

@@ -9,7 +9,7 @@ from harness.steps import await_floor
 
 
 @pytest.mark.slow
-@pytest.mark.known_issue(521, match="the sink has lost its cursor")
+@pytest.mark.bug(521)
 def test_a_sink_resumes_at_a_second_hold():
     def release():
         if held := state(cluster)["held"]:

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwater_api::Waiting;
 use cutwater_protocol::{
     Cut, CutRange,
-    log::subscriptions::{Action, Hold},
+    log::subscriptions::{Acknowledged, Action, Hold},
 };
 
 use super::{Context, WatchState};
@@ -32,7 +32,14 @@ impl WatchState {
     pub(super) fn on_held(&mut self, context: &mut Context, diff: CutRange, rows: u64) {
         let (cuts, reader) = (&context.shared.cuts, self.reader());
         let passed_since = reader.passed_since.map_or(diff.after, |since| since.min(diff.after));
-        let cursors = Vec::new();
+        let pin = |cut| {
+            let (cursor, vector) = ((cuts.epoch(), cut), cuts.follower.at(cut)?);
+            let (position, time) = (vector.registry(), vector.time);
+            Some(Acknowledged { cursor, position, time, unchanged_since: cut, behind: Default::default() })
+        };
+        // The reader has had no time to acknowledge an event that came from below the floor.
+        let own = reader.last_cut.filter(|&cut| cut < cuts.follower.floor());
+        let cursors = own.into_iter().chain([diff.through]).filter_map(pin).collect();
         let hold = Hold { epoch: cuts.epoch(), diff, passed_since, lease: reader.lease, cursors };
         let request = calls::change_subscription(reader.name.clone(), Action::HoldDiff(hold));
         reader.held = Some((diff, rows));
