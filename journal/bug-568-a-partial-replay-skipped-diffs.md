@@ -24,3 +24,5 @@ Reading for others of the kind gave two more.
 - A span that ended at a failure did not say how far it had come. A change of the queries at the very next cut was then a plain diff for a reader that had had progress, and a merged one in a replay. It now ends with `CutShort`, which names the cut.
 
 **The test.** `tests/system/cursors/test_a_partial_replay_has_the_diffs_before_a_query_failed.py`. In its second case the wait ends within the span, which the change of the gateway does not mend alone.
+
+**In the simulation,** `--packed` has bursts of one second with waits, registrations, changes of a subscription, holds and overflows, and restarts between them. Each replay within the retention must equal the first reading in its cuts, kinds, queries, rows and who is behind.
