@@ -345,3 +345,39 @@ impl Event {
         Event { cut: at.cut, kind, behind: at.behind.clone(), added, removed: change.removed.drain(..).collect(), rows }
     }
 }
+
+/// One seed in fifty has this story.
+#[test]
+fn a_span_that_waited_for_an_added_query_is_replayed_alike_once_that_has_failed() {
+    let (cluster, rng) = (&start(0, 600 * SECOND), &mut Rng::with_seed(0));
+    let readers = &Readers { cluster, partial_ok: true, originals: RefCell::default(), replays: RefCell::default() };
+    let has_had = async |is_wanted: fn(&Event) -> bool| {
+        while !readers.originals.borrow().iter().flatten().any(|(_, event)| is_wanted(event)) {
+            cluster.sleep(SECOND / 10).await;
+        }
+    };
+    cluster.block_on(async {
+        fail_on_timeout(cluster, "the story does not end");
+        register(cluster, rng, "sound", BODIES[0]).await;
+        register(cluster, rng, "last", BODIES[2]).await;
+        define(cluster, rng, Some(vec!["sound".into()])).await;
+        let following = readers.follow(rng.fork());
+        let story = async {
+            has_had(|_| true).await;
+            write(cluster, rng, Sign::Insert, "bob", WAITS).await;
+            has_had(|event| !event.behind.is_empty()).await;
+            register(cluster, rng, "frail", &format!("{} {}", BODIES[2], overflow("answer", "v1", FAILS))).await;
+            define(cluster, rng, Some(vec!["sound".into(), "frail".into()])).await;
+            cluster.sleep(SECOND).await;
+            write(cluster, rng, Sign::Delete, "bob", WAITS).await;
+            has_had(|event| event.added.contains("frail")).await;
+            write(cluster, rng, Sign::Insert, "ada", FAILS).await;
+            cluster.sleep(SECOND).await;
+            define(cluster, rng, Some(vec!["last".into()])).await;
+            has_had(|event| event.added.contains("last")).await;
+            join_all(Vec::from_iter((0..20).map(|_| task(readers.replay(rng.fork(), 3 * SECOND))))).await;
+        };
+        alongside(story, following).await;
+    });
+    assert!(readers.replays_agree().iter().any(|event| event.added.contains("frail")));
+}
