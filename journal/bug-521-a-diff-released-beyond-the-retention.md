@@ -15,6 +15,7 @@ A sink that only lagged beyond the retention was twice seen to lose its cursor t
 
 **The fix** is none of those. A hold pins its diff's end, so the answers there are saved when the floor comes, as for an acknowledged cursor. The registry then takes an acknowledgement of that cut below its seal,
 and supplies the position and the time, which no gateway has any more. The pin goes once the acknowledged cursor has reached it, or a later diff is released.
+A reader may also come to a held diff that the floor has passed already. Its own cursor is then pinned too, and both can be acknowledged once the evaluator with its open watch has saved them.
 
 **The cost.** A diff that is held beyond the retention takes room in `saved_answers`. If that is lacking, its cursor cannot be acknowledged, as before.
 

@@ -99,9 +99,11 @@ impl Registry {
         }
     }
 
-    /// Whether the answer at a cursor that has references will never be saved.
-    pub(super) fn has_expired(&self, id: QueryId, cursor: Cursor) -> bool {
-        matches!(self.cursors[&(id, cursor)].answer, Saving::Expired)
+    /// Whether the answer at a pin is saved, or will be. No evaluator need have that of one which came after its seal.
+    pub(super) fn keeps_answer(&self, id: QueryId, cursor: Cursor) -> bool {
+        let kept = &self.cursors[&(id, cursor)];
+        let is_due = !kept.is_trimmed && !matches!(kept.answer, Saving::Expired);
+        is_due || kept.saved().is_some() || self.queries[&id].known.failure.is_some()
     }
 
     /// Sets a query's own cursor.

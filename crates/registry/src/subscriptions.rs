@@ -396,8 +396,7 @@ impl Registry {
             Action::Hold(epoch, cut) => return self.change_holds(&name, effects, |it| it.hold_all((epoch, cut))),
             Action::HoldDiff(mut hold) => {
                 let is_alone = latest.is_some_and(|latest| hold.lease == Some(latest.number));
-                // The floor would wait for answers that no evaluator need have any more.
-                hold.cursors.retain(|it| Some(it.cursor) >= self.seal && it.position >= subscription.complete_from);
+                hold.cursors.retain(|it| it.position >= subscription.complete_from);
                 return self.change_holds(&name, effects, |holds| holds.hold(hold, is_alone));
             }
             Action::NoteResnapshot { order, lease } if latest.is_some_and(|latest| latest.number == lease) => {
@@ -602,7 +601,7 @@ impl Registry {
         let seals = macs.map_or(Seals::All, |_| Seals::for_cursor(acked.behind[1]));
         let is_sealed =
             Some(acked.cursor) < self.seal || ids.iter().any(|&id| self.is_too_late(id, acked.cursor, seals));
-        let is_pinned = pin.is_some() && ids.iter().all(|&id| !self.has_expired(id, acked.cursor));
+        let is_pinned = pin.is_some() && ids.iter().all(|&id| self.keeps_answer(id, acked.cursor));
         if !is_pinned && (is_sealed || acked.position < subscription.complete_from) {
             return Reply::Gone;
         }
