@@ -33,9 +33,9 @@ pub(super) type Cursors = BTreeMap<(QueryId, Cursor), KeptCursor>;
 pub(super) struct KeptCursor {
     pub(super) references: u32,
     pub(super) answer: Saving,
-    /// Only by formats 8 to 11, as is the next.
+    /// Only by formats 8 to 11.
     pub(super) is_postponed: bool,
-    /// Whether it was acknowledged below its query's seal. The diffs are gone then, so no later seal of the query waits for it.
+    /// Whether it came below its seal, when the diffs that lead back to it may have been gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_trimmed: bool,
 }

@@ -10,7 +10,8 @@ from harness.steps import await_floor
 
 @pytest.mark.slow
 @pytest.mark.bug(521)
-def test_a_sink_resumes_at_a_second_hold():
+@pytest.mark.parametrize("machines", ["ab", "abc"], ids=["second", "third"])
+def test_a_sink_resumes_at_a_later_hold(machines):
     def release():
         if held := state(cluster)["held"]:
             cluster.ok("operator", "POST", "/v1/subscriptions/s/release", {"cursor": held})
@@ -18,18 +19,20 @@ def test_a_sink_resumes_at_a_second_hold():
 
     with Cluster(FILES, "--retention", "6s") as cluster, Postgres() as postgres:
         subscribe(cluster, {"alarms": ALARMS}, "--hold-above", 50)
-        sink, first, second = start_sink(cluster, postgres), *([(vm, n) for n in range(100)] for vm in "ab")
+        sink, diffs = start_sink(cluster, postgres), [[(vm, n) for n in range(100)] for vm in machines]
+        every = [row for rows in diffs for row in rows]
         eventually(lambda: state(cluster)["acked"])
-        for rows in first, second:
+        for rows in diffs:
             cluster.write("s", insert={"e": rows}, alone=True)
         await_floor(cluster)
         time.sleep(3)  # The evaluators follow the floor.
-        cursor = eventually(release)
-        await_rows(sink, postgres, first)
+        for released in range(1, len(diffs)):
+            cursor = eventually(release)
+            await_rows(sink, postgres, every[: 100 * released])
         eventually(lambda: state(cluster)["held"])
         wait_for(lambda: state(cluster)["acked"] == cursor, 3)
         stop(sink)
         sink = start_sink(cluster, postgres)
         wait_for(sink.has_ended, 2)
-        wait_for(lambda: (not release() and select(postgres, "TABLE alarms") == first + second) or sink.has_ended(), 30)
-        assert select(postgres, "TABLE alarms") == first + second, "the sink has lost its cursor"
+        wait_for(lambda: (not release() and select(postgres, "TABLE alarms") == every) or sink.has_ended(), 30)
+        assert select(postgres, "TABLE alarms") == every, "the sink has lost its cursor"
