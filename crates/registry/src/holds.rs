@@ -43,8 +43,13 @@ impl Holds {
     /// From the two cursors that formats 10 and 11 have stored. Each stands for all diffs up to it.
     pub(super) fn of_cursors(released: Option<Cursor>, held: Option<Cursor>) -> Holds {
         let mut holds = Holds::default();
-        released.inspect(|&cursor| holds.release_all(cursor));
-        held.inspect(|&cursor| holds.hold_all(cursor));
+        if let Some((epoch, through)) = released {
+            holds.release(Release { epoch, after: Some(Cut(0)), through });
+        }
+        if let Some((epoch, through)) = held {
+            let diff = CutRange { after: Cut(0), through };
+            holds.hold(Hold { epoch, diff, passed_since: Cut(0), lease: None, cursors: Vec::new() }, true);
+        }
         holds
     }
 
@@ -81,12 +86,6 @@ impl Holds {
         self.held.sort_by_key(|held| (held.diff.through, held.diff.after));
     }
 
-    /// The same for an entry that names only the diff's end.
-    pub(super) fn hold_all(&mut self, (epoch, through): Cursor) {
-        let diff = CutRange { after: Cut(0), through };
-        self.hold(Hold { epoch, diff, passed_since: Cut(0), lease: None, cursors: Vec::new() }, true);
-    }
-
     pub(super) fn release(&mut self, Release { epoch, after, through }: Release) {
         if !self.enter(epoch) {
             return;
@@ -100,11 +99,6 @@ impl Holds {
             None => Cut(0),
         };
         self.add_released(CutRange { after, through });
-    }
-
-    /// Lets all diffs up to a cursor go.
-    pub(super) fn release_all(&mut self, (epoch, through): Cursor) {
-        self.release(Release { epoch, after: Some(Cut(0)), through });
     }
 
     /// Forgets the held diffs up to an acknowledged cursor.

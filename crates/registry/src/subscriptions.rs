@@ -73,10 +73,8 @@ struct Subscription {
     hold_above: Option<u64>,
     #[serde(default, skip_serializing_if = "Holds::is_empty")]
     holds: Holds,
-    /// What the snapshots of formats 10 and 11 have in place of that.
-    #[serde(default, skip_serializing)]
+    /// What the entries and snapshots of formats 10 and 11 leave in place of that, until it is next changed.
     released: Option<Cursor>,
-    #[serde(default, skip_serializing)]
     held: Option<Cursor>,
     acked: Option<Acknowledged>,
     #[serde(default)]
@@ -182,9 +180,16 @@ impl Subscription {
         self.lease.is_some_and(|lease| Duration::from_millis(now.abs_diff(lease.renewed)) < lease.lasts)
     }
 
-    /// No diff up to its cursor counts as held, though a reader that is behind may still wait there.
-    fn pass_holds(&mut self) {
-        self.acked.inspect(|acked| self.holds.pass(acked.cursor));
+    /// Its holds, if it has those of an earlier format.
+    fn earlier_holds(&self) -> Option<Holds> {
+        let held = self.held.filter(|&held| self.acked.is_none_or(|acked| acked.cursor < held));
+        self.released.or(self.held).map(|_| Holds::of_cursors(self.released, held))
+    }
+
+    fn adopt_earlier_holds(&mut self) {
+        if let Some(holds) = self.earlier_holds() {
+            (self.holds, self.released, self.held) = (holds, None, None);
+        }
     }
 
     /// The answers that its held diffs have saved.
@@ -195,14 +200,16 @@ impl Subscription {
     fn summary(&self, name: &SubscriptionName, now: u64) -> Summary {
         let Subscription { created, has_all, hold_above, acked, macs, lease, .. } = *self;
         let (lease, is_leased) = (lease.map(|lease| lease.number), self.is_leased(now));
+        let earlier = self.earlier_holds();
+        let holds = earlier.as_ref().unwrap_or(&self.holds);
         Summary {
             name: name.clone(),
             members: self.members.len(),
             created,
             has_all,
             hold_above,
-            released: self.holds.released(),
-            held: self.holds.first_held(),
+            released: holds.released(),
+            held: holds.first_held(),
             acked,
             macs,
             resnapshot: self.resnapshot,
@@ -215,11 +222,7 @@ impl Subscription {
 impl Subscriptions {
     /// Reads them from a snapshot, which has no index.
     pub(super) fn indexed<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let mut read = Self::deserialize(from)?;
-        for subscription in read.all.values_mut().filter(|it| it.holds.is_empty()) {
-            subscription.holds = Holds::of_cursors(subscription.released.take(), subscription.held.take());
-            subscription.pass_holds();
-        }
+        let read = Self::deserialize(from)?;
         let pairs = read.all.iter().flat_map(|((_, name), it)| it.members.keys().map(|&(id, _)| (id, name.clone())));
         Ok(Subscriptions { by_query: pairs.collect(), ..read })
     }
@@ -393,8 +396,12 @@ impl Registry {
         };
         let (was_leased, latest) = (subscription.is_leased(now), subscription.lease);
         let (lease, acked, reply) = match action {
-            Action::Hold(epoch, cut) => return self.change_holds(&name, effects, |it| it.hold_all((epoch, cut))),
+            Action::Hold(epoch, cut) => {
+                subscription.held = Some((epoch, cut));
+                return Reply::Done;
+            }
             Action::HoldDiff(mut hold) => {
+                subscription.adopt_earlier_holds();
                 let is_alone = latest.is_some_and(|latest| hold.lease == Some(latest.number));
                 hold.cursors.retain(|it| it.position >= subscription.complete_from);
                 return self.change_holds(&name, effects, |holds| holds.hold(hold, is_alone));
@@ -404,10 +411,12 @@ impl Registry {
                 return Reply::Done;
             }
             Action::Release(epoch, cut) => {
+                subscription.released = subscription.released.max(Some((epoch, cut)));
                 self.subscriptions.note(self.next, &name);
-                return self.change_holds(&name, effects, |holds| holds.release_all((epoch, cut)));
+                return Reply::Done;
             }
             Action::ReleaseDiff(release) => {
+                subscription.adopt_earlier_holds();
                 self.subscriptions.note(self.next, &name);
                 return self.change_holds(&name, effects, |holds| holds.release(release));
             }
@@ -520,6 +529,7 @@ impl Registry {
             self.subscriptions.by_query.insert((id, name.clone()));
         }
         let has_new_limit = subscription.hold_above != hold_above;
+        subscription.held.take_if(|_| has_new_limit);
         (subscription.has_all, subscription.hold_above) = (has_all, hold_above);
         let since = subscription.changed;
         self.subscriptions.members += added.len() as u64;
@@ -570,7 +580,8 @@ impl Registry {
         let subscription = self.subscriptions.all.get_mut(name).expect("a subscription that exists");
         let before = subscription.pinned();
         change(&mut subscription.holds);
-        subscription.pass_holds();
+        // No diff up to its cursor counts as held, though a reader that is behind may still wait there.
+        subscription.acked.inspect(|acked| subscription.holds.pass(acked.cursor));
         let after = subscription.pinned();
         for &(id, cursor) in after.difference(&before) {
             if self.queries.contains_key(&id) {
