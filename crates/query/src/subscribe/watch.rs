@@ -448,7 +448,8 @@ impl Watch {
 
     /// Its next event is of this cut. That then has the same beginning in every watch, wherever their last events were.
     fn advance_to_before(&mut self, cut: Cut, tenants: &Tenants) {
-        self.cut = self.gaps(tenants).last_outside(cut.previous()).max(self.cut);
+        let gaps = self.gaps(tenants);
+        self.cut = gaps.last_outside(cut.previous()).max(self.cut);
     }
 
     /// Whether anything that it has not sent has been dropped. The loss of one of its next diffs shows when that is read.
