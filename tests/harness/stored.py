@@ -5,6 +5,7 @@
 
 import json
 import tarfile
+from collections.abc import Iterable
 from contextlib import closing
 from itertools import islice
 from pathlib import Path
@@ -59,6 +60,16 @@ def _sorted(value: Any) -> Any:
     if isinstance(value, dict):
         return {name: _sorted(member) for name, member in value.items()}
     return sorted(value, key=json.dumps) if isinstance(value, list) else value
+
+
+def pack(cluster: Cluster, name: str, served: Any, flags: Iterable[str] = ()) -> None:
+    """Makes a new fixture of a cluster that has ended."""
+    made = {"first_hosts": cluster.hosts, "flags": list(flags), "served": served}
+    (cluster.folder / "served.json").write_text(json.dumps(made, indent=1))
+    for file in [*cluster.folder.glob("up-*.log"), *cluster.folder.glob("data-*/nodes.json")]:
+        file.unlink()
+    with tarfile.open(FIXTURES / f"{name}.tar.xz", "x:xz") as archive:
+        archive.add(cluster.folder, ".")
 
 
 class Stored(Cluster):

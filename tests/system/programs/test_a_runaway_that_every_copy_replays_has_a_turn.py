@@ -1,13 +1,12 @@
 """A tenant that runs away waits alone, though the program restarts before it has come to that cut."""
 
-import os
 import signal
 
 import pytest
-from harness import BINARY, Cluster, eventually
-from harness.steps import is_served, read
+from harness import Cluster, eventually
+from harness.steps import is_served
+from harness.stored import Stored
 
-EARLIER = os.environ.get("EARLIER_BINARY", "")
 FILES = {
     "network.toml": """sources.s.schema = "s.dl"
         programs.p = { rules = "p.dl", inputs = { e = "s.e", spin = "s.spin" }, tenant_turn = "0s" }
@@ -43,17 +42,12 @@ def test_a_runaway_that_every_copy_replays_has_a_turn(flags):
         assert is_served(cluster, position, "o", timeout=2), "another tenant waits"
 
 
-@pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
 def test_a_long_cut_that_was_served_before_there_were_permits_has_no_turn():
     def resume():
-        with cluster.open("tenant:t", "GET", f"/v1/watch?queries=o&after={cursor}") as watch:
+        with cluster.open("tenant:t", "GET", f"/v1/watch?queries=o&after={cluster.served['cursor']}") as watch:
             return watch.status != 503 and watch.status
 
-    with Cluster(FILES, "--replicas", 1, binary=EARLIER) as cluster:
-        cursor = read(cluster, replay_a_spin(cluster, "t", 200_000_000), "o")[1]["cursor"]
-        cluster.crash()
-        cluster.binary = BINARY
-        cluster.start()
+    with Stored("language/format10-long-cut") as cluster:
         assert is_served(cluster, cluster.write("s", insert={"e": [["t", 3]]}), "o")
         assert "keeps the other tenants waiting" not in cluster.log()
         assert eventually(resume) == 200

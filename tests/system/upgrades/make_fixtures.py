@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Makes the fixtures of a release: `make_fixtures.py BINARY NAME...`, with names of `SHAPES`. A fixture never changes.
 
-The binaries were built from e77be3e9 (format 5), 4162ba98 (6), 8eb817cf (7), 6cc81476 (8), dcdf73f5 (9)
-and 0885b619 (10).
+The binaries were built from e77be3e9 (format 5), 4162ba98 (6), 8eb817cf (7), 6cc81476 (8), dcdf73f5 (9),
+0885b619 (10) and 48509a76 (11).
 
 The first run has a short retention, so that the logs are compacted and an answer is saved. The second leaves entries in
 the archives. The third leaves some in the write-ahead logs, and is killed.
@@ -11,7 +11,6 @@ the archives. The third leaves some in the write-ahead logs, and is killed.
 import json
 import shutil
 import sys
-import tarfile
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,7 +19,7 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from harness import Cluster, eventually
-from harness.stored import FIXTURES, RETENTION, Request, ask
+from harness.stored import RETENTION, Request, ask, pack
 
 NETWORK = """
 [sources.cloud]
@@ -219,13 +218,8 @@ class Maker(Cluster):
         if name == "local":
             self.run("backup", self.folder / "last.backup")
         self.crash()
-        made = {"first_hosts": self.hosts, "flags": self.shape.flags, "served": served}
-        (self.folder / "served.json").write_text(json.dumps(made, indent=1))
-        for file in [*self.folder.glob("up-*.log"), *self.folder.glob("data-*/nodes.json")]:
-            file.unlink()
         number = json.loads(next(self.folder.glob("data-*/cluster.json")).read_text())["format"]
-        with tarfile.open(FIXTURES / f"format{number}-{name}.tar.xz", "x:xz") as archive:
-            archive.add(self.folder, ".")
+        pack(self, f"format{number}-{name}", served, self.shape.flags)
 
 
 for name in sys.argv[2:]:

@@ -4,16 +4,14 @@
 Its rules negate ranges, and its sums overflow. `served.json` has an answer of each query, with its cursor.
 """
 
-import json
 import sys
-import tarfile
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from harness import Cluster
-from harness.stored import FIXTURES, RETENTION
+from harness.stored import RETENTION, pack
 
 MAX = 2**63 - 1
 # Each program has one input, `i`, and one output, `o`, which is a view of its name.
@@ -48,9 +46,4 @@ with Cluster(FILES | {"network.toml": NETWORK}, *RETENTION, binary=sys.argv[1]) 
     after = answers(cluster.write("s", delete={"peak": [[MAX]]}))
     cluster.ok("tenant:t", "POST", "/v1/acks", {"queries": ["acked"], "cursor": after["acked"]["cursor"]})
     cluster.stop()
-    served = {"before": before, "during": during, "after": after}
-    (cluster.folder / "served.json").write_text(json.dumps({"first_hosts": 1, "flags": [], "served": served}, indent=1))
-    for file in [*cluster.folder.glob("up-*.log"), *cluster.folder.glob("data-*/nodes.json")]:
-        file.unlink()
-    with tarfile.open(FIXTURES / "language/format9.tar.xz", "x:xz") as archive:
-        archive.add(cluster.folder, ".")
+    pack(cluster, "language/format9", {"before": before, "during": during, "after": after})

@@ -12,7 +12,7 @@ from harness import eventually
 from harness.stored import Stored
 
 
-@pytest.mark.parametrize("name", ["format6-unchanged", "format9-local", "format9-moved"])
+@pytest.mark.parametrize("name", ["format6-unchanged", "format9-local", "format9-moved", "format11-moved"])
 def test_an_upgrade_is_killed_again_and_again(name):
     cluster, rng = Stored(name), random.Random(name)
     for longest in [0.05, 0.1, 0.2, 0.3, 0.5, 0.7, 1, 1.5]:

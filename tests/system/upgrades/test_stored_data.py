@@ -24,14 +24,14 @@ def assert_goes_on(cluster):
 def test_folders_open_with_their_rows_queries_producers_and_cursors(name):
     with Stored(name) as cluster:
         cluster.assert_serves_the_same()
-        assert cluster.ok("operator", "GET", "/v1/status")["format"] == 11
+        assert cluster.ok("operator", "GET", "/v1/status")["format"] == 12
         cluster.crash()
         cluster.start()
         cluster.assert_serves_the_same()
         assert_goes_on(cluster)
 
 
-@pytest.mark.parametrize("name", ["format6-local", "format9-moved", "format9-unchanged"])
+@pytest.mark.parametrize("name", ["format6-local", "format9-moved", "format9-unchanged", "format11-moved"])
 def test_a_replica_is_refilled_from_the_old_files_of_the_others(name):
     with Stored(name) as cluster:
         cluster.assert_serves_the_same()
@@ -52,5 +52,5 @@ def test_a_backup_is_restored_with_its_rows_queries_and_producers(name):
     assert restored.returncode == 0, restored.stderr
     with cluster:
         cluster.assert_serves_the_same(has_history=False)
-        assert json.loads((cluster.data() / "cluster.json").read_text())["format"] == 11
+        assert json.loads((cluster.data() / "cluster.json").read_text())["format"] == 12
         assert_goes_on(cluster)
