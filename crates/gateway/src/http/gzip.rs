@@ -1,7 +1,7 @@
 //! Compression of watches and answers, for clients that accept gzip.
 //!
 //! A compressor has about 300 kB of state, and a gateway has tens of thousands of streams. So a response keeps only its checksum.
-//! Each frame is deflated by itself, by the thread's one compressor, and ends on a byte. Together they are one gzip member, of
+//! Each frame is deflated by itself, by the thread's one compressor, and ends with a sync flush. Together they are one gzip member, of
 //! which a client can decode every event as it comes. A small frame is stored as it is, and so costs a diff no time.
 
 use std::{
@@ -25,6 +25,8 @@ use super::limits::Window;
 const HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 /// An empty block that ends the member (RFC 1951).
 const LAST_BLOCK: [u8; 2] = [3, 0];
+/// An empty stored block. Go's inflater, for one, hands nothing on before this or 32 KiB.
+const SYNC_FLUSH: [u8; 5] = [0, 0, 0, 0xff, 0xff];
 /// A shorter frame takes a few packets either way.
 const STORED_BYTES: u16 = 4096;
 
@@ -99,9 +101,9 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Gzip<B> {
 fn deflate(text: &[u8], out: &mut Vec<u8>) {
     if let Ok(length @ ..STORED_BYTES) = u16::try_from(text.len()) {
         let [low, high] = length.to_le_bytes();
-        out.reserve_exact(5 + text.len());
-        out.extend([0, low, high, !low, !high]);
-        return out.extend(text);
+        let head = [0, low, high, !low, !high];
+        out.reserve_exact(head.len() + text.len() + SYNC_FLUSH.len());
+        return [&head, text, &SYNC_FLUSH].into_iter().for_each(|part| out.extend(part));
     }
     COMPRESSOR.with_borrow_mut(|compressor| {
         let flushed = compressor.write_all(text).and_then(|()| compressor.flush());
@@ -163,6 +165,7 @@ mod tests {
                 let sent = body.frame().await.unwrap().unwrap().into_data().unwrap();
                 decoder.write_all(&sent).and_then(|()| decoder.flush()).unwrap();
                 assert!(std::mem::take(decoder.get_mut()) == texts(tenant).get(index).cloned().unwrap_or_default());
+                assert!(index == 6 || sent.ends_with(&SYNC_FLUSH[1..]), "frame {index} is not flushed");
                 assert!(index != 1 || sent.len() < 9000, "{}", sent.len());
             }
         }
