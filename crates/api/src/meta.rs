@@ -16,13 +16,20 @@ const MAX_DEPTH: usize = 32;
 /// What a writer says of a transaction: a JSON object, on one line.
 ///
 /// Serde drops the text of whatever is `flatten`ed, tagged or `untagged`, so it cannot be read within those.
-#[derive(Clone, Debug, Serialize)]
+///
+/// `parse` checks one that is to be written. Deserializing takes any JSON, as a reader must take whatever a log has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Meta(Box<RawValue>);
 
 impl Meta {
     /// Its JSON.
     pub fn as_str(&self) -> &str {
         self.0.get()
+    }
+
+    /// Deserializes that of a write, with the checks of `parse`.
+    pub fn deserialize_checked<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Meta>, D::Error> {
+        Option::<Meta>::deserialize(deserializer)?.map(|it| it.as_str().parse().map_err(Error::custom)).transpose()
     }
 }
 
@@ -36,17 +43,11 @@ impl FromStr for Meta {
     type Err = serde_json::Error;
 
     fn from_str(text: &str) -> serde_json::Result<Meta> {
-        serde_json::from_str(text)
-    }
-}
-
-impl<'de> Deserialize<'de> for Meta {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Meta, D::Error> {
-        let text = compact(&Box::<RawValue>::deserialize(deserializer)?).map_err(Error::custom)?;
-        serde_json::Deserializer::from_str(&text).deserialize_map(Readable).map_err(|_| {
+        let text = compact(serde_json::from_str(text)?).map_err(Error::custom)?;
+        serde_json::Deserializer::from_str(&text).deserialize_map(Readable).map_err(|_| -> serde_json::Error {
             Error::custom("`meta` must be an object, with strings of Unicode and numbers within a double's range")
         })?;
-        RawValue::from_string(text).map(Meta).map_err(Error::custom)
+        RawValue::from_string(text).map(Meta)
     }
 }
 

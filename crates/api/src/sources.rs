@@ -50,7 +50,7 @@ pub struct Transaction {
     #[schema(value_type = BTreeMap<String, u64>)]
     pub if_positions: Positions,
     /// Any JSON object of up to 1 KiB, such as who made the change. Only the operator and the source ever see it.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "Meta::deserialize_checked")]
     #[schema(value_type = Option<Object>)]
     pub meta: Option<Meta>,
     /// Gives it a cut in which no other transaction is new. Each diff of that cut names it as its `cause`.

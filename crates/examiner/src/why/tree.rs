@@ -138,7 +138,7 @@ impl<'n> Tree<'n> {
                 time: inclusion.map(|it| cutwater_protocol::format_time(it.time)),
             };
             // An earlier version may have logged a number just beyond a double's range.
-            self.nodes[node].meta = meta.and_then(|meta| meta.parse().ok());
+            self.nodes[node].meta = meta.and_then(|meta| serde_json::from_str(meta).ok());
         }
         let (mut numbers, mut order) = (BTreeMap::new(), Vec::new());
         let mut number = |node: usize, order: &mut Vec<usize>| {

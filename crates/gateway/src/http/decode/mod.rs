@@ -112,7 +112,7 @@ impl Output<'_> {
             Member::Insert => members.next_value_seed(Seed(Lists(self, Sign::Insert)))?,
             Member::Alone => self.batch.note.alone = members.next_value::<Option<_>>()?.unwrap_or_default(),
             Member::Meta => {
-                let meta: Option<cutwater_api::Meta> = members.next_value()?;
+                let CheckedMeta(meta) = members.next_value()?;
                 self.batch.note.meta = meta.map(|meta| meta.as_str().to_owned());
             }
             _ => return Err(Error::custom("this member is given for the whole batch")),
@@ -120,6 +120,10 @@ impl Output<'_> {
         Ok(())
     }
 }
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct CheckedMeta(#[serde(deserialize_with = "cutwater_api::Meta::deserialize_checked")] Option<cutwater_api::Meta>);
 
 /// Reads the next value with a visitor that knows something, such as the schema.
 struct Seed<V>(V);
