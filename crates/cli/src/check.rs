@@ -1,6 +1,6 @@
 //! `cutwater check`: says whether `up` would take a network, and on request how its rules would run.
 
-use std::{io, io::Write, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use cutwater_engine::{Division, explain};
@@ -24,10 +24,10 @@ impl Check {
         let network = Network::check_new(&definition)?;
         let Network { sources, programs, views, .. } = &network;
         for warning in definition.warnings() {
-            writeln!(io::stderr(), "{warning}\n")?;
+            tell!("{warning}\n");
         }
         for note in network.notes_on_tenants() {
-            writeln!(io::stdout(), "{note}\n")?;
+            crate::report(format!("{note}\n"))?;
         }
         if self.explain {
             for (id, program) in programs {
@@ -35,15 +35,15 @@ impl Check {
                     Some((_, earlier)) => format!("the same rules as {}\n", earlier.name),
                     None => explain(&program.plan),
                 };
-                writeln!(io::stdout(), "// program {}\n{text}", program.name)?;
+                crate::report(format!("// program {}\n{text}", program.name))?;
             }
         }
         for program in programs.values().filter(|program| program.workers > 1) {
-            writeln!(io::stdout(), "{} has {} workers", program.name, program.workers)?;
-            Division::new(&program.plan).describe().iter().try_for_each(|line| writeln!(io::stdout(), "  {line}"))?;
+            crate::report(format!("{} has {} workers", program.name, program.workers))?;
+            Division::new(&program.plan).describe().iter().try_for_each(|line| crate::report(format!("  {line}")))?;
         }
         let parts =
             [counted(sources.len(), "source"), counted(programs.len(), "program"), counted(views.len(), "view")];
-        Ok(writeln!(io::stdout(), "{} is sound: {}", self.network.display(), parts.join(", "))?)
+        crate::report(format!("{} is sound: {}", self.network.display(), parts.join(", ")))
     }
 }

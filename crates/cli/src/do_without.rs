@@ -1,7 +1,7 @@
 //! `cutwater do-without`: the operator's word that the log servers which are starting need not hear some hosts.
 
 use std::{
-    io::{self, Write},
+    io::{self},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -47,7 +47,7 @@ impl DoWithout {
             let folder = data.node_dir(&server.name);
             if offer(&folder, &self.hosts).with_context(|| format!("cannot write to {}", folder.display()))? {
                 is_taken = true;
-                writeln!(io::stdout(), "{} does without {} for this start", server.name, self.hosts.join(", "))?;
+                crate::report(format!("{} does without {} for this start", server.name, self.hosts.join(", ")))?;
             }
         }
         ensure!(is_taken, "no log server waits for hosts on {}; `cutwater status` names those that do", record.host);

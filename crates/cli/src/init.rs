@@ -42,8 +42,9 @@ impl Init {
             "{folder} has a cluster already, which `up` starts. For a new one, choose another --data. Nothing has been changed"
         );
         Permit(&data).grant()?;
-        println!("`cutwater up --data {folder}` founds a cluster, once every log host has answered that it has none");
-        Ok(())
+        crate::report(format!(
+            "`cutwater up --data {folder}` founds a cluster, once every log host has answered that it has none"
+        ))
     }
 }
 

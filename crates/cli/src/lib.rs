@@ -3,7 +3,13 @@
 //! One binary is everything: `up` starts each node by running itself again as `node`. Each command is a module, with a
 //! struct that holds its flags and a `run`.
 
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
+#[macro_use]
+mod output;
+
 mod allocator;
+mod backup_target;
 mod check;
 mod data_dir;
 mod demo;
@@ -34,6 +40,7 @@ pub use allocator::Allocator;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 pub use listing::Listing;
+use output::{report, report_json, unless_unread};
 
 /// A network of incremental Datalog programs, whose tenants watch live queries and get exact diffs.
 #[derive(Parser)]
@@ -111,7 +118,6 @@ impl Command {
                 | Show(_)
                 | Ask(_)
                 | Profile(_)
-                | Status(_)
                 | Completions { .. }
         )
     }
@@ -157,14 +163,6 @@ impl Command {
             Command::Node(node) => node.run(),
         }
     }
-}
-
-/// Takes it for no error that whoever reads the output, such as `head`, has had enough.
-fn unless_unread(printed: Result<()>) -> Result<()> {
-    printed.or_else(|error| match error.downcast_ref::<io::Error>().map(io::Error::kind) {
-        Some(io::ErrorKind::BrokenPipe) => Ok(()),
-        _ => Err(error),
-    })
 }
 
 /// A number and its noun, as in "1 source" and "2 sources".

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use cutwater::{Allocator, Cli};
+use cutwater::{Allocator, Cli, tell};
 use cutwater_datalog::Diagnostics;
 use cutwater_topology::LoadError;
 
@@ -13,9 +13,9 @@ static ALLOCATOR: Allocator = Allocator;
 fn main() -> ExitCode {
     let Err(error) = Cli::parse().run() else { return ExitCode::SUCCESS };
     if error.is::<Diagnostics>() || matches!(error.downcast_ref(), Some(LoadError::Invalid(_))) {
-        eprintln!("{error}");
+        tell!("{error}");
     } else {
-        eprintln!("error: {error:#}");
+        tell!("error: {error:#}");
     }
     ExitCode::FAILURE
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self},
     path::{Path, PathBuf},
 };
 
@@ -33,7 +33,7 @@ impl Reseal {
             && let Some(ClusterRecord { layout, host, .. }) = data.record()?.map(|it| data.with_latest_layout(it))
             && !layout.nodes_on(&host).any(|(_, node)| matches!(node.kind, NodeKind::Log { .. }))
         {
-            return Ok(writeln!(io::stdout(), "{host} has no log server, so its folder needs no seal")?);
+            return crate::report(format!("{host} has no log server, so its folder needs no seal"));
         }
         for name in names {
             let folder = data.node_dir(&name);
@@ -47,7 +47,7 @@ impl Reseal {
                 None => "has yet to be opened by this version, and needs no seal",
             };
             has_logs |= found != Some(Seal::Missing);
-            writeln!(io::stdout(), "the folder of {name} {outcome}")?;
+            crate::report(format!("the folder of {name} {outcome}"))?;
         }
         ensure!(has_logs, "{} has no log server's folder to seal", data.0.display());
         Ok(())

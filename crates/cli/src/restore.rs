@@ -6,7 +6,7 @@
 use std::{
     fs,
     fs::File,
-    io::{BufReader, ErrorKind, Seek},
+    io::{self, BufReader, ErrorKind, Read, Seek},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +17,7 @@ use cutwater_membership::Origin;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind};
 
-use crate::{Listing, data_dir::DataDir, init::PERMIT, plan::PlacementFlags, remote::print_json};
+use crate::{Listing, backup_target::STANDARD_STREAM, data_dir::DataDir, init::PERMIT, plan::PlacementFlags};
 
 /// What a restore undoes that no client would notice.
 const NOTICE: &str = "\
@@ -30,7 +30,7 @@ the hosts, the retention and the numbers of shards and gateways will be those of
 /// For several hosts, restore the same backup on each. They need not be the hosts that the backup was taken on.
 #[derive(clap::Args)]
 pub struct Restore {
-    /// What `cutwater backup` has saved
+    /// What `cutwater backup` has saved, or `-` for the standard input
     file: PathBuf,
     /// The new cluster's data folder on this host
     #[arg(long, value_name = "DIR")]
@@ -46,20 +46,35 @@ impl Restore {
             }
         };
         ensure!(is_empty, "{} is not empty: restore into another folder", self.data.display());
-        let mut file = File::open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let mut file = self.open().with_context(|| format!("cannot read {}", self.file.display()))?;
         let summary = verify(&file).with_context(|| format!("{} cannot be restored", self.file.display()))?;
         file.rewind()?;
         let data = DataDir::make(&self.data)?;
         let _lock = data.lock()?;
         data.save_backup(file)?;
-        eprintln!("{NOTICE}");
-        print_json(&summary)
+        tell!("{NOTICE}");
+        crate::report_json(&summary)
+    }
+
+    /// The backup is read twice, so a stream is first copied to a nameless file on the data folder's disk.
+    fn open(&self) -> io::Result<File> {
+        let mut stream: Box<dyn Read> = if self.file == Path::new(STANDARD_STREAM) {
+            Box::new(io::stdin())
+        } else if self.file.is_file() {
+            return File::open(&self.file);
+        } else {
+            Box::new(File::open(&self.file)?)
+        };
+        let folder = self.data.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new("."));
+        let mut copy = tempfile::tempfile_in(folder)?;
+        io::copy(&mut stream, &mut copy)?;
+        copy.rewind().map(|()| copy)
     }
 }
 
 /// Reads a backup as a restore would.
-pub fn verify(file: &File) -> Result<Summary> {
-    Ok(Backup::open(BufReader::new(file))?.verify()?)
+pub fn verify(backup: impl Read) -> Result<Summary> {
+    Ok(Backup::open(BufReader::new(backup))?.verify()?)
 }
 
 /// A folder counts as empty with a secret in it, as a mount point, after an `up` that has only waited, or after a `restore` that

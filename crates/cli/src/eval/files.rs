@@ -90,7 +90,7 @@ pub fn read_rows(
         }
     }
     if let Some(warning) = reader.warning() {
-        eprintln!("warning: {}: {warning}", name.display());
+        tell!("warning: {}: {warning}", name.display());
     }
     Ok(rows.finish())
 }

@@ -113,7 +113,7 @@ pub fn read_facts<'n>(network: &'n Network, folder: &Path) -> Result<Vec<(Source
             continue;
         }
         match SourceRelation::find(network, &path.file_stem().unwrap_or_default().to_string_lossy()) {
-            Err(reason) => eprintln!("warning: {} is not read: {reason}", path.display()),
+            Err(reason) => tell!("warning: {} is not read: {reason}", path.display()),
             Ok(found) => {
                 let rows =
                     read_rows((&path, open(&path)?), (found.relation, &found.arity), Format::PLAIN, &mut errors)?;

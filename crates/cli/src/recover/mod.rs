@@ -8,7 +8,6 @@ mod serve;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{BufWriter, Write},
     path::PathBuf,
     sync::Arc,
     thread,
@@ -22,12 +21,7 @@ use cutwater_topology::{Catalog, Definition, Layout, Network, NodeKind};
 
 use self::copy::Copy;
 pub use self::serve::{LogRole, ServingFiles, Stopped};
-use crate::{
-    data_dir::DataDir,
-    label::Label,
-    remote::{Access, folder_of, print_json, save_backup},
-    seen_cuts,
-};
+use crate::{backup_target::BackupTarget, data_dir::DataDir, label::Label, remote::Access, seen_cuts};
 
 /// No more findings are told in words. The JSON has all.
 const FINDINGS_TOLD: usize = 50;
@@ -40,7 +34,7 @@ const FINDINGS_TOLD: usize = 50;
 pub struct Recover {
     /// The network that the new cluster is to run. Relations are matched with it by name
     network: PathBuf,
-    /// Where to save the backup. A file that is there is replaced once the new one is whole
+    /// Where to save the backup, or `-` for the standard output. A file that is there is replaced once the new one is whole
     file: PathBuf,
     /// Where replicas have forked, keep the history of this log server, given as SERVER or SERVER@HOST
     #[arg(long, value_name = "SERVER")]
@@ -64,8 +58,9 @@ struct Copies {
 impl Recover {
     pub fn run(self) -> Result<()> {
         let network = Network::check_new(&Definition::read(&self.network)?)?;
-        let scratch = tempfile::tempdir_in(folder_of(&self.file));
-        let scratch = scratch.with_context(|| format!("cannot write beside {}", self.file.display()))?;
+        let target = BackupTarget::open(&self.file)?;
+        let folder = target.scratch_folder();
+        let scratch = tempfile::tempdir_in(&folder).with_context(|| format!("cannot write in {}", folder.display()))?;
         let mut copies = Copies {
             scratch: DataDir(scratch.path().to_owned()),
             folders: Vec::new(),
@@ -91,19 +86,15 @@ impl Recover {
         };
         let host_catalogs = &Vec::from_iter(host_catalogs.into_iter().filter(is_ours));
         let recovery = Recovery { network: &network, chosen: &self.choose, host_catalogs, seen, id };
-        let (mut recovered, _) = save_backup(&self.file, |draft| {
-            let mut draft = BufWriter::new(draft);
-            let recovered = recovery.run(copies.folders, &mut draft)?;
-            Ok(draft.flush().map(|()| recovered)?)
-        })?;
+        let (mut recovered, _) = target.save(|out| Ok(recovery.run(copies.folders, out)?))?;
         recovered.findings.splice(..0, copies.findings);
-        recovered.findings.iter().take(FINDINGS_TOLD).for_each(|finding| eprintln!("{finding}"));
+        recovered.findings.iter().take(FINDINGS_TOLD).for_each(|finding| tell!("{finding}"));
         match recovered.findings.len() {
-            0 => eprintln!("nothing is known to be lost"),
+            0 => tell!("nothing is known to be lost"),
             1..=FINDINGS_TOLD => {}
-            all => eprintln!("and {} more, which the JSON has", all - FINDINGS_TOLD),
+            all => tell!("and {} more, which the JSON has", all - FINDINGS_TOLD),
         }
-        print_json(&recovered)
+        target.report(&recovered)
     }
 
     /// What this machine's hosts have seen, and those in whose data folders the named folders lie.

@@ -20,7 +20,7 @@ use cutwater_topology::{Definition, Network};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::{access::Access, preview, print_json, status::some_of};
+use super::{access::Access, preview, status::some_of};
 use crate::counted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -119,8 +119,8 @@ impl Terms {
                 }
                 RolloutState::InForce { revision, cut } => {
                     progress.inspect(ProgressBar::finish_and_clear);
-                    eprintln!("revision {revision} is in force from cut {cut}");
-                    return print_json(&json!({"revision": revision, "cut": cut}));
+                    tell!("revision {revision} is in force from cut {cut}");
+                    return crate::report_json(&json!({"revision": revision, "cut": cut}));
                 }
                 RolloutState::Refused { reason } => {
                     progress.inspect(ProgressBar::finish_and_clear);
@@ -147,9 +147,7 @@ impl SilentSupervisors {
         for host in hosts.into_iter().filter(|it| it.health != HostHealth::Silent && it.processes.is_none()) {
             let looks = earlier.get(&host.name).unwrap_or(&0) + 1;
             if looks == 2 {
-                bar.suspend(|| {
-                    eprintln!("waiting for the `up` of {}, which is silent; continue or restart it", host.name)
-                });
+                bar.suspend(|| tell!("waiting for the `up` of {}, which is silent; continue or restart it", host.name));
             }
             self.0.insert(host.name, looks);
         }
@@ -162,18 +160,18 @@ fn list_changes(present: &NetworkText, next: &NetworkText) -> Result<()> {
     };
     let (present, next) = (check(present)?, check(next)?);
     if let changes @ [_, ..] = &next.all_differences(&present)[..] {
-        eprintln!("{}", some_of(changes));
+        tell!("{}", some_of(changes));
     }
     if let columns @ [_, ..] = &next.added_columns(&present)[..] {
-        eprintln!("no revision can remove these new columns again: {}", some_of(columns));
+        tell!("no revision can remove these new columns again: {}", some_of(columns));
     }
     Ok(())
 }
 
 fn announce(revision: u64, programs: &[String]) -> ProgressBar {
     match programs {
-        [] => eprintln!("revision {revision} rebuilds no program"),
-        _ => eprintln!("revision {revision} builds {}: {}", counted(programs.len(), "program"), some_of(programs)),
+        [] => tell!("revision {revision} rebuilds no program"),
+        _ => tell!("revision {revision} builds {}: {}", counted(programs.len(), "program"), some_of(programs)),
     }
     let style = ProgressStyle::with_template("catching up {bar:30} {pos}/{len} ({elapsed})").expect("a good template");
     ProgressBar::new(programs.len() as u64).with_style(style)

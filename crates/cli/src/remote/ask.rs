@@ -1,9 +1,6 @@
 //! `cutwater ask` and `cutwater write --preview`: questions that change nothing.
 
-use std::{
-    io,
-    io::{BufWriter, Write},
-};
+use std::io::{BufWriter, Write};
 
 use anyhow::Result;
 use cutwater_api::{QueryChange, Supposed};
@@ -49,5 +46,6 @@ pub(super) fn print_supposed(Supposed { cut_info, queries, broken, .. }: &Suppos
     out.flush()?;
     describe_queries("it would end", broken);
     let (answers, stamp) = (counted(queries.len(), "answer"), show_stamp(cut_info));
-    Ok(writeln!(io::stderr(), "it would change {answers} at {stamp}; nothing is written")?)
+    tell!("it would change {answers} at {stamp}; nothing is written");
+    Ok(())
 }

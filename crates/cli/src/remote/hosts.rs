@@ -17,7 +17,7 @@ use cutwater_client::Client;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::{access::Access, print_json, status::some_of};
+use super::{access::Access, status::some_of};
 use crate::counted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,13 +68,10 @@ impl Drain {
         let others = before.hosts.iter().filter(|host| !host.draining && host.name != name);
         let (silent, heard): (Vec<_>, Vec<_>) = others.partition(|host| host.health == HostHealth::Silent);
         if silent.len() + heard.len() < LOG_REPLICAS {
-            eprintln!(
-                "with {} left, a log will have several replicas on one",
-                counted(silent.len() + heard.len(), "host")
-            );
+            tell!("with {} left, a log will have several replicas on one", counted(silent.len() + heard.len(), "host"));
         }
         for Host { name, .. } in silent {
-            eprintln!("{name} is silent, and a log server may wait for it; if it will not return, drain it too");
+            tell!("{name} is silent, and a log server may wait for it; if it will not return, drain it too");
         }
         let mut leaving = BTreeSet::from_iter(before.nodes.into_iter().filter(|it| it.host == name).map(|it| it.name));
         let (mut has_been_draining, began) = (false, Instant::now());
@@ -95,8 +92,8 @@ impl Drain {
             let supervisor = host.processes.is_some_and(|processes| processes > 0).then(|| name.to_owned());
             Ok(awaited.map(|node| node.name.clone()).chain(supervisor).collect())
         })?;
-        eprintln!("nothing runs on {name}");
-        print_json(&json!({"host": name, "moved": leaving}))
+        tell!("nothing runs on {name}");
+        crate::report_json(&json!({"host": name, "moved": leaving}))
     }
 }
 
@@ -114,8 +111,8 @@ impl Reshard {
             let is_done = has_been_wanted && status.shards == self.shards;
             Ok(if is_done { Vec::new() } else { vec!["the new evaluators".to_owned()] })
         })?;
-        eprintln!("the tenants are divided among {}", counted(self.shards as usize, "shard"));
-        print_json(&json!({"shards": self.shards}))
+        tell!("the tenants are divided among {}", counted(self.shards as usize, "shard"));
+        crate::report_json(&json!({"shards": self.shards}))
     }
 }
 
@@ -141,11 +138,11 @@ impl Scale {
             down = unready().filter(|it| !is_up(&*it.host)).map(|it| format!("{}:{}", it.host, it.port)).collect();
             Ok(unready().filter(|it| is_up(&*it.host)).map(|node| node.name.clone()).collect())
         })?;
-        eprintln!("the gateways are at {}", places.join(" "));
+        tell!("the gateways are at {}", places.join(" "));
         for place in down {
-            eprintln!("the one at {place} does not serve, as its host is down");
+            tell!("the one at {place} does not serve, as its host is down");
         }
-        print_json(&json!({"gateways": self.gateways}))
+        crate::report_json(&json!({"gateways": self.gateways}))
     }
 }
 

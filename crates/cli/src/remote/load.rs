@@ -163,7 +163,7 @@ impl Load {
         );
         if let Some(warning) = reader.warning() {
             ensure!(!self.replace, "{warning}. While that is in doubt, nothing is replaced");
-            bar.suspend(|| eprintln!("warning: {}: {warning}", input.origin));
+            bar.suspend(|| tell!("warning: {}: {warning}", input.origin));
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ pub use self::{
     access::{Access, read_certificate},
     apply::{Apply, Rollback},
     ask::Ask,
-    backup::{TakeBackup, folder_of, save_backup},
+    backup::TakeBackup,
     feed::Feed,
     hosts::{Drain, Reshard, Scale},
     profile::ShowProfile,

@@ -8,7 +8,6 @@ use serde_json::json;
 
 use super::{
     notation::{show_row, show_value},
-    print_json,
     status::some_of,
 };
 use crate::counted;
@@ -17,19 +16,19 @@ use crate::counted;
 const SHOWN: usize = 10;
 
 pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries }: &Preview) -> Result<()> {
-    eprintln!("compared with revision {revision} at cut {cut}; this is only a preview");
+    tell!("compared with revision {revision} at cut {cut}; this is only a preview");
     match &rebuilt[..] {
-        [] => eprintln!("it would rebuild no program"),
-        _ => eprintln!("it would build {}: {}", counted(rebuilt.len(), "program"), some_of(rebuilt)),
+        [] => tell!("it would rebuild no program"),
+        _ => tell!("it would build {}: {}", counted(rebuilt.len(), "program"), some_of(rebuilt)),
     }
     let other = if undecided.is_empty() { "" } else { "other " };
     describe_queries("it cannot tell what would become of", undecided);
     describe_queries("it would break", broken);
     if broken.is_empty() {
-        eprintln!("it would break no {other}query");
+        tell!("it would break no {other}query");
     }
     match queries.is_empty() {
-        true => eprintln!("it would change no {other}answer"),
+        true => tell!("it would change no {other}answer"),
         false => describe_answers(queries),
     }
     let counts = |it: &AnswerPreview| {
@@ -41,16 +40,16 @@ pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries
     {
         document[name] = json!(list);
     }
-    print_json(&document)
+    crate::report_json(&document)
 }
 
 pub(super) fn describe_queries(heading: &str, queries: &[BrokenQuery]) {
     if queries.is_empty() {
         return;
     }
-    eprintln!("{heading} {} of the queries:", queries.len());
+    tell!("{heading} {} of the queries:", queries.len());
     for BrokenQuery { tenant, query, reason } in queries.iter().take(SHOWN) {
-        eprintln!("  `{query}` of {}: {reason}", owner(tenant));
+        tell!("  `{query}` of {}: {reason}", owner(tenant));
     }
     describe_rest(queries.len());
 }
@@ -59,20 +58,20 @@ pub(super) fn describe_queries(heading: &str, queries: &[BrokenQuery]) {
 fn describe_answers(answers: &[AnswerPreview]) {
     let tenants = counted(BTreeSet::from_iter(answers.iter().map(|answer| &answer.tenant)).len(), "tenant");
     let (inserts, deletes) = answers.iter().fold((0, 0), |sums, it| (sums.0 + it.inserts, sums.1 + it.deletes));
-    eprintln!("it would change {} of {tenants}, by +{inserts} -{deletes} rows:", counted(answers.len(), "answer"));
+    tell!("it would change {} of {tenants}, by +{inserts} -{deletes} rows:", counted(answers.len(), "answer"));
     let mut largest = Vec::from_iter(answers);
     largest.sort_by_key(|answer| Reverse(answer.inserts + answer.deletes));
     for AnswerPreview { tenant, query, inserts, deletes, sample } in largest.into_iter().take(SHOWN) {
-        eprintln!("  `{query}` of {}: +{inserts} -{deletes}", owner(tenant));
-        sample.delete.iter().for_each(|row| eprintln!("    - {}", show_row(query, row)));
-        sample.insert.iter().for_each(|row| eprintln!("    + {}", show_row(query, row)));
+        tell!("  `{query}` of {}: +{inserts} -{deletes}", owner(tenant));
+        sample.delete.iter().for_each(|row| tell!("    - {}", show_row(query, row)));
+        sample.insert.iter().for_each(|row| tell!("    + {}", show_row(query, row)));
     }
     describe_rest(answers.len());
 }
 
 fn describe_rest(count: usize) {
     if count > SHOWN {
-        eprintln!("  and {} more", count - SHOWN);
+        tell!("  and {} more", count - SHOWN);
     }
 }
 

@@ -77,7 +77,7 @@ impl Query {
         match self.action {
             Action::Add { name, text } => {
                 for warning in client.add_query(&name, &text.read()?)? {
-                    writeln!(io::stderr(), "{}\n", warning.rendered)?;
+                    tell!("{}\n", warning.rendered);
                 }
                 Ok(writeln!(io::stdout(), "added {name}")?)
             }

@@ -93,7 +93,8 @@ impl Answer {
 pub(super) fn print_rows(rows: &[Row], cut_info: &CutInfo) -> Result<()> {
     let line = |row: &Row| row.iter().map(show_value).collect::<Vec<_>>().join("\t");
     print_table(sorted(rows).into_iter().map(line))?;
-    Ok(writeln!(io::stderr(), "{} at {}", counted(rows.len(), "row"), show_stamp(cut_info))?)
+    tell!("{} at {}", counted(rows.len(), "row"), show_stamp(cut_info));
+    Ok(())
 }
 
 /// Print the answers of queries and then every change, through failures of gateways and of the whole cluster
@@ -131,7 +132,7 @@ impl Watch {
         };
         let mut watch = client
             .watch(&self.queries, start)
-            .on_waiting(|notice| eprintln!("waiting since cut {}: {}", notice.since_cut, notice.detail));
+            .on_waiting(|notice| tell!("waiting since cut {}: {}", notice.since_cut, notice.detail));
         let mut event = watch.next_event()?;
         let (mut printed, mut is_acknowledged, mut catches_up_until) = (0, true, Instant::now());
         let mut is_news = news_filter();
@@ -172,7 +173,7 @@ impl Watch {
                 Err(Error::Refused(problem))
             }
             Err(Error::Refused(problem)) if problem.code == ErrorCode::CursorGone && !is_last => {
-                eprintln!("warning: an event is not acknowledged, and the watch goes on: {problem}");
+                tell!("warning: an event is not acknowledged, and the watch goes on: {problem}");
                 Ok(false)
             }
             outcome => outcome.map(|()| true),
@@ -192,7 +193,7 @@ pub(super) fn news_filter() -> impl FnMut(&Event) -> bool {
 fn retry_while_unavailable<T>(mut attempt: impl FnMut() -> Result<T, Error>) -> Result<T> {
     loop {
         match attempt() {
-            Err(error @ Error::Unavailable { .. }) => writeln!(io::stderr(), "still trying: {error}")?,
+            Err(error @ Error::Unavailable { .. }) => tell!("still trying: {error}"),
             Err(Error::Refused(problem)) if PASSING_QUOTAS.contains(&problem.code) => thread::sleep(CROWDED_PAUSE),
             outcome => return Ok(outcome?),
         }

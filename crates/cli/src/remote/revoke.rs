@@ -4,7 +4,7 @@ use anyhow::Result;
 use cutwater_api::Subject;
 use serde_json::json;
 
-use super::{access::Access, print_json};
+use super::access::Access;
 
 /// Void all tokens that a subject has been issued so far, by the secret or by an identity provider
 ///
@@ -20,6 +20,6 @@ pub struct Revoke {
 impl Revoke {
     pub fn run(self) -> Result<()> {
         self.access.client(Subject::Operator)?.revoke(&self.subject)?;
-        print_json(&json!({"revoked": self.subject.to_string()}))
+        crate::report_json(&json!({"revoked": self.subject.to_string()}))
     }
 }

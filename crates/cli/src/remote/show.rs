@@ -1,6 +1,6 @@
 //! `cutwater show`: any relation of a source or a program, as the `.facts` that `eval` and `write` read.
 
-use std::{io, io::Write};
+use std::io;
 
 use anyhow::{Context, Result, bail};
 use cutwater_api::Subject;
@@ -54,7 +54,8 @@ impl Show {
         }
         let encoded = Vec::from_iter(rows.iter().map(|row| Row::encode(row.iter().map(value))));
         write_rows(io::stdout().lock(), encoded.iter().map(|row| Row::from_bytes(row)).collect(), &[], Format::PLAIN)?;
-        Ok(writeln!(io::stderr(), "{} at {}  --at {cursor}", counted(rows.len(), "row"), show_stamp(&cut_info))?)
+        tell!("{} at {}  --at {cursor}", counted(rows.len(), "row"), show_stamp(&cut_info));
+        Ok(())
     }
 }
 

@@ -39,7 +39,7 @@ impl Status {
         let document = self.access.client(Subject::Operator)?.status()?;
         let cluster = Cluster::deserialize(&document)?;
         let verdict = judge(&cluster);
-        if self.json { print_json(&document) } else { self.print(cluster) }.and(verdict)
+        crate::unless_unread(if self.json { print_json(&document) } else { self.print(cluster) }).and(verdict)
     }
 
     fn print(&self, cluster: Cluster) -> Result<()> {

@@ -6,11 +6,7 @@ mod runner;
 mod script;
 mod sources;
 
-use std::{
-    io,
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_datalog::Diagnostics;
@@ -39,32 +35,32 @@ pub struct Test {
 impl Test {
     pub fn run(self) -> Result<()> {
         let network = Network::load_new(&self.network)?;
-        let (mut out, mut passed, mut failed) = (io::stdout(), 0, 0);
+        let (mut passed, mut failed) = (0, 0);
         for path in self.files()? {
             let file = read(&path)?;
             let script = Script::parse(&file).map_err(Diagnostics)?;
             let mut prepared = Runner::new(&network, &file);
             if let Err(Failure(reason)) = prepared.run(&script.setup) {
                 failed += script.cases.len();
-                writeln!(out, "FAILED  {}, before its first case\n\n{reason}\n", file.name)?;
+                crate::report(format!("FAILED  {}, before its first case\n\n{reason}\n", file.name))?;
                 continue;
             }
             for case in script.cases.iter().filter(|case| case.name.contains(&self.case)) {
                 match prepared.clone().run(&case.steps) {
                     Ok(()) => {
                         passed += 1;
-                        writeln!(out, "ok      {}", case.name)?;
+                        crate::report(format!("ok      {}", case.name))?;
                     }
                     Err(Failure(reason)) => {
                         failed += 1;
-                        writeln!(out, "FAILED  {}\n\n{reason}\n", case.name)?;
+                        crate::report(format!("FAILED  {}\n\n{reason}\n", case.name))?;
                     }
                 }
             }
         }
         ensure!(failed == 0, "{failed} of {} failed", counted(passed + failed, "case"));
         ensure!(passed > 0, "no case was found: write some in a .test file beside the rules");
-        Ok(writeln!(out, "{} passed", counted(passed, "case"))?)
+        crate::report(format!("{} passed", counted(passed, "case")))
     }
 
     fn files(&self) -> Result<Vec<PathBuf>> {
