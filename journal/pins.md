@@ -44,6 +44,11 @@ That ended [323](bug-323-a-released-diff-was-held-again.md) and [549](bug-549-a-
 The registry hardly shrinks. An old entry must keep its effect, since a query's id is the position of its entry. So postponements and queries' seals are still applied, in `registry/src/earlier.rs`, and nothing writes them.
 What formats 3 to 11 have stored needs no conversion: an evaluator sees an acknowledged cursor with or without its answer, and an answer at a wait.
 
+## A client needs only its id
+An id of `progress` expired with the retention, so a client had to keep its last other id too, and send it as `unchanged_since`. Either the archive could record for which cuts each answer holds, or the id could say so.
+The first needs an entry whenever a pinned answer first changes, before the floor may pass that cut, and does not help with a retired secret. So the id says it, as some did already.
+It also has a digest of its queries or its subscription. Otherwise an id that is taken to other queries would claim that those have not changed either, and lose their diffs. The `cursor` of an answer says nothing of the kind.
+
 ## What went wrong
 - The floor rose up to a second later in an idle cluster, as the `upper` comes after the cut that has the seal. A test of the gateway noticed. A floor that can rise now has a cut taken.
 - The first rule for the quota waited for every pin in its way. A slow reader that acknowledges once a second would have kept ahead of it for ever. That was seen before it was built.

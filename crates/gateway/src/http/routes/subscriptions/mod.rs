@@ -36,6 +36,7 @@ use super::{
 };
 use crate::{
     Reading, Refusal, Reply, Request,
+    cursor::Scope,
     http::{
         AppState,
         extract::{Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
@@ -249,7 +250,7 @@ pub(super) async fn read_events(
 ) -> Result<Response, HttpError> {
     let (key, lasts) = (key(&owner, &name)?, leasing.duration()?);
     parameters.notices.get_or_insert(true);
-    let stream = parameters.check(&app, &owner, Vec::new(), headers).await?;
+    let stream = parameters.check(&app, &owner, Scope::of_subscription(&key.1), Vec::new(), headers).await?;
     // A standby asks several times a second, which must cost neither an entry nor all the queries.
     let summary = summary(&app, key.clone()).await?;
     if summary.is_leased && summary.lease != leasing.lease_number {
