@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use cutwater_protocol::{
-    Cut, Position, QueryId,
+    Cut, CutRange, Position, QueryId,
     log::{
         AnswerId, Command, GapAnswerPiece, QueryVersion, Registration,
-        subscriptions::{Acknowledged, Action, SubscriptionCommand},
+        subscriptions::{Acknowledged, Action, Hold, Release, SubscriptionCommand},
     },
 };
 
@@ -70,6 +70,16 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
             capacity: 1000,
         };
         commands.push(Command::SaveGapAnswer(piece, "note".into()));
+    }
+    if format >= 12 {
+        let diff = |after| CutRange { after: Cut(after), through: Cut(after + 1) };
+        for after in [9100, 9200] {
+            let cursors = vec![Acknowledged { cursor: (EPOCH, Cut(after + 1)), ..acked }];
+            let hold = Hold { epoch: EPOCH, diff: diff(after), passed_since: Cut(after - 50), lease: None, cursors };
+            commands.push(on("kept", Action::HoldDiff(hold)));
+        }
+        let release = Release { epoch: EPOCH, after: Some(Cut(9200)), through: Cut(9201) };
+        commands.push(on("kept", Action::ReleaseDiff(release)));
     }
     commands
 }
