@@ -346,7 +346,7 @@ impl Event {
     }
 }
 
-/// One seed in fifty has this story.
+/// Few seeds have this story.
 #[test]
 fn a_span_that_waited_for_an_added_query_is_replayed_alike_once_that_has_failed() {
     let (cluster, rng) = (&start(0, 600 * SECOND), &mut Rng::with_seed(0));
