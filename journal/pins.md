@@ -54,6 +54,12 @@ It also has a digest of its queries or its subscription. Otherwise an id that is
 - The first rule for the quota waited for every pin in its way. A slow reader that acknowledges once a second would have kept ahead of it for ever. That was seen before it was built.
 - Reports that are sent early for an `upper` would have put off the evaluator's upkeep, which shared their timer.
 
+## What was run
+- 560 new seeds passed, about evenly over `--trimming`, `--failures`, `--tenants` and `--revisions`, at four commits of this change. So did 200 of `--packed`. The aim was 20,000, but these were debug builds on a busy machine.
+- Eight planted bugs in pins, in the dropping of diffs and in the `upper` were caught. Three are new.
+- `test_earlier_release.py` has 0.7.0 save an acknowledged answer and one before a failure, and resumes from both after the upgrade. No test has rows that 0.7.0 has kept for a slow tenant.
+- Neither latency nor memory was measured.
+
 ## The lines
 | | before | after |
 |---|---|---|
