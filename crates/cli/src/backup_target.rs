@@ -40,6 +40,10 @@ impl BackupTarget {
         let kind = Kind::of(name).with_context(|| cannot_write(name))?;
         if let Kind::Stream(stream) | Kind::StandardOutput(stream) = &kind {
             ensure!(!stream.is_terminal(), "{} is a terminal: name a file, or redirect the output", name.display());
+            ensure!(
+                !is_same_file(&stream.metadata()?, io::stderr()),
+                "messages would become part of the backup: redirect the standard error elsewhere"
+            );
         }
         Ok(BackupTarget { name: name.to_owned(), kind })
     }
@@ -97,11 +101,9 @@ impl BackupTarget {
 impl Kind {
     fn of(name: &Path) -> io::Result<Kind> {
         let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let identity = |file: &fs::Metadata| (file.dev(), file.ino());
-        let is_output = |file: &fs::Metadata| output.metadata().is_ok_and(|it| identity(&it) == identity(file));
         match fs::metadata(name) {
             _ if name == STANDARD_STREAM => Ok(Kind::StandardOutput(output)),
-            Ok(file) if is_output(&file) => Ok(Kind::StandardOutput(output)),
+            Ok(file) if is_same_file(&file, &output) => Ok(Kind::StandardOutput(output)),
             Ok(file) if file.is_file() => name.canonicalize().map(Kind::File),
             Ok(_) => File::options().write(true).open(name).map(Kind::Stream),
             // A circle of links is another error, so this ends.
@@ -131,6 +133,11 @@ fn buffered<T>(out: impl Write, write: impl FnOnce(&mut dyn Write) -> Result<T>)
     let mut out = BufWriter::new(out);
     let written = write(&mut out)?;
     Ok(out.flush().map(|()| written)?)
+}
+
+fn is_same_file(file: &fs::Metadata, stream: impl AsFd) -> bool {
+    let own = stream.as_fd().try_clone_to_owned().and_then(|stream| File::from(stream).metadata());
+    own.is_ok_and(|own| (own.dev(), own.ino()) == (file.dev(), file.ino()))
 }
 
 fn folder_of(file: &Path) -> &Path {
