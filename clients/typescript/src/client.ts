@@ -44,6 +44,11 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
+export interface AddQueryOptions extends CallOptions {
+  /** Takes the place of a query of that name which has other rules or has failed, at one cut and in its subscriptions too. */
+  replace?: boolean | undefined;
+}
+
 export interface SnapshotOptions extends CallOptions {
   /** Waits for a cut that includes these positions. */
   atLeast?: Positions;
@@ -144,9 +149,10 @@ export class Client {
   }
 
   /** Registers a query, and gives the warnings of its text. It is no error if the same one exists. */
-  async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<string[]> {
+  async addQuery(name: string, rules: string, { replace, signal }: AddQueryOptions = {}): Promise<string[]> {
     const body = { type: "text/plain", text: rules };
-    const answer = await this.#change({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    const call: Call = { method: "PUT", path: `queries/${segment(name)}`, body, signal };
+    const answer = await this.#change(call, replace ? "&replace=true" : "");
     return answer ? (JSON.parse(answer) as { warnings: RuleError[] }).warnings.map(({ rendered }) => rendered) : [];
   }
 
@@ -353,10 +359,10 @@ export class Client {
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
-  async #change(call: Call): Promise<string> {
+  async #change(call: Call, parameters = ""): Promise<string> {
     for (;;) {
       const known = await this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
-      const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}`;
+      const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}${parameters}`;
       const answer = await this.#gateways.change({ ...call, path }).catch(ignore("version_conflict"));
       if (typeof answer === "string") return answer;
     }

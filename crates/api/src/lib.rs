@@ -27,7 +27,9 @@ pub use queries::{
     Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
     Waiting,
 };
-pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
+pub use revisions::{
+    AnswerPreview, Apply, BrokenQuery, DroppedFacts, NetworkText, Networks, Preview, Rollout, RolloutState,
+};
 pub use row::{Positions, Row};
 pub use sources::{
     Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,

@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn the_table_of_each_committed_revision_is_a_prefix_of_the_catalogs_whatever_was_discarded() {
         let with = |names: &str| network("[sources.s]", &format!(".decl {names}(x: number)"));
-        let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+        let options = StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX };
         let stage = |catalog: &Catalog, names| catalog.stage(&with(names), AT, options).unwrap();
         let first = Catalog::first(with("a"), Layout::plan(&with("a"), &Placement::default()).unwrap());
         let discarded = stage(&first, "a, b");

@@ -115,9 +115,13 @@ class Client:
         """Tells a source that its writer is alive, by an empty transaction. It is then stale if it falls silent."""
         self._gateways.send("POST", f"sources/{segment(source)}/transactions", json={"heartbeat": True})
 
-    def add_query(self, name: str, rules: str) -> list[str]:
-        """Registers a query, and gives the warnings of its text. It is no error if the same one exists."""
-        response = self._change("PUT", _query(name), content=rules, headers={"Content-Type": "text/plain"})
+    def add_query(self, name: str, rules: str, *, replace: bool = False) -> list[str]:
+        """Registers a query, and gives the warnings of its text. It is no error if the same one exists.
+
+        With `replace`, it takes the place of one that has other rules or has failed, in its subscriptions too.
+        """
+        params = {"replace": "true"} if replace else None
+        response = self._change("PUT", _query(name), params, content=rules, headers={"Content-Type": "text/plain"})
         return [warning["rendered"] for warning in response.json()["warnings"]] if response.content else []
 
     def queries(self) -> dict[str, str]:
@@ -319,12 +323,12 @@ class Client:
             if refusal.code not in ("unknown_query", "unknown_subscription"):
                 raise
 
-    def _change(self, method: str, path: str, **parts: Any) -> httpx.Response:
+    def _change(self, method: str, path: str, params: dict[str, str] | None = None, **parts: Any) -> httpx.Response:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
         while True:
             version = self._gateways.send("GET", f"{path}/version").json()["version"]
             try:
-                return self._gateways.change(method, path, params={"version": version}, **parts)
+                return self._gateways.change(method, path, params={"version": version} | (params or {}), **parts)
             except Refused as refusal:
                 if refusal.code != "version_conflict":
                     raise

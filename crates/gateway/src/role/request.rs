@@ -55,6 +55,8 @@ pub enum Request {
     },
     /// Asks what the producers that hold a source wait for: [`Reply::Hold`].
     Hold(SourceId),
+    /// Counts a source's rows: [`Reply::RowCounts`].
+    CountRows(SourceId),
     /// Asks where a producer left off: [`Reply::LatestWrite`].
     LatestWrite {
         /// The source.
@@ -93,6 +95,8 @@ pub enum Request {
     },
     /// Makes a query: [`Reply::Registered`]. See [`Request::register`], and [`Request::at`] for the version.
     Register(Registration, Option<QueryVersion>),
+    /// The same, or else [`Reply::Replaced`] if it takes the place of another. See [`Request::replacing`].
+    Replace(Registration, QueryVersion),
     /// Deletes a query: [`Reply::Done`].
     Delete {
         /// Whose.
@@ -197,6 +201,11 @@ impl Request {
         }
         self
     }
+
+    /// Has a registration replace the query that has its name at a version.
+    pub fn replacing(self, version: QueryVersion) -> Request {
+        if let Request::Register(registration, _) = self { Request::Replace(registration, version) } else { self }
+    }
 }
 
 /// What to watch, and from where.
@@ -285,6 +294,8 @@ pub enum Reply {
     LatestWrite(Option<LatestWrite>),
     /// What the producers that hold a source wait for.
     Hold(Hold),
+    /// The index of each relation that has rows, and how many.
+    RowCounts(BTreeMap<usize, u64>),
     /// Some of a source's log.
     Page(Page),
     /// The version of a query's name.
@@ -294,6 +305,8 @@ pub enum Reply {
         /// Whether it is new.
         created: bool,
     },
+    /// The query has taken the place of another, in its subscriptions too.
+    Replaced,
     /// A page of queries, in the order of their names.
     Listed {
         /// Each one's name and text.

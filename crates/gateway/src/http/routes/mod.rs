@@ -10,6 +10,7 @@ mod metrics;
 mod openapi;
 mod programs;
 mod queries;
+mod removals;
 mod revisions;
 mod revocations;
 mod sources;
