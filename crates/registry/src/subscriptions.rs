@@ -81,7 +81,7 @@ struct Subscription {
     macs: Option<[u64; 2]>,
     lease: Option<Lease>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    resnapshot: Option<u32>,
+    snapshot_order: Option<Position>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -217,7 +217,7 @@ impl Subscription {
             held: holds.first_held(),
             acked,
             macs,
-            resnapshot: self.resnapshot,
+            snapshot_order: self.snapshot_order,
             lease,
             is_leased,
         }
@@ -432,8 +432,12 @@ impl Registry {
                 hold.cursors.retain(|it| it.position >= subscription.complete_from);
                 return self.change_holds(&name, effects, |holds| holds.hold(hold, is_alone));
             }
-            Action::NoteResnapshot { order, lease } if latest.is_some_and(|latest| latest.number == lease) => {
-                subscription.resnapshot = order;
+            Action::NoteResnapshot { lease, .. } if latest.is_some_and(|latest| latest.number == lease) => {
+                return Reply::Done;
+            }
+            Action::OrderSnapshot => {
+                subscription.snapshot_order = Some(self.next);
+                self.subscriptions.note(self.next, &name);
                 return Reply::Done;
             }
             Action::Release(epoch, cut) => {
@@ -644,7 +648,9 @@ impl Registry {
                 .for_each(|id| self.release_cursor(id, earlier.cursor, effects));
         }
         ids.into_iter().for_each(|id| self.retain_cursor(id, acked.cursor, effects));
-        self.subscriptions.all.entry(name.clone()).and_modify(|it| (it.acked, it.macs) = (Some(acked), macs));
+        let subscription = self.subscriptions.all.get_mut(name).expect("it was there above");
+        (subscription.acked, subscription.macs) = (Some(acked), macs);
+        subscription.snapshot_order.take_if(|order| *order <= acked.position);
         self.change_holds(name, effects, |holds| holds.pass(acked.cursor))
     }
 }

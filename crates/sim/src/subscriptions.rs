@@ -2,6 +2,8 @@
 //!
 //! After every event, a reader must have just the queries that the registry has at that cut, each with its answer there.
 
+mod replays;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},

@@ -1,7 +1,8 @@
 //! A webhook: one POST for each snapshot or diff, signed as in Standard Webhooks.
 //!
 //! Each names the cursor of the one before as `previous`. A receiver that is elsewhere answers `409` with its own, and is believed.
-//! One that keeps no cursor gets each event at least once, from the acknowledged cursor on.
+//! One that keeps no cursor gets each event at least once, from the acknowledged cursor on. That is a replay, so it gets a snapshot
+//! in place of a merged diff.
 
 use std::{
     io,
@@ -61,6 +62,12 @@ pub struct Webhook {
     must_ask: bool,
     /// Whether the receiver has agreed with this sink on `previous`. Until then, that is only what earlier sinks have acknowledged.
     is_verified: bool,
+    /// Whether the receiver has ever objected. It then takes no POST that does not follow its last.
+    keeps_cursor: bool,
+    /// Whether the stream is a replay, and has had no snapshot.
+    is_replay: bool,
+    /// What ends each id. A snapshot in a replay may take the receiver back, and the diffs from there must not pass for repetitions.
+    id_suffix: String,
 }
 
 impl Webhook {
@@ -91,6 +98,9 @@ impl Webhook {
             acked: None,
             must_ask: false,
             is_verified: false,
+            keeps_cursor: false,
+            is_replay: false,
+            id_suffix: String::new(),
         })
     }
 
@@ -126,15 +136,33 @@ impl Webhook {
         self.post(&id, self.body(EventKind::Diff, cursor, Some(cursor), &mut empty.to_string().as_bytes())?)
     }
 
-    /// Makes sure that the receiver has what was acknowledged, as the next diff may be days away. It may refuse the question.
-    fn verify(&mut self, cursor: &str, progress: &mut dyn Read) -> Result<()> {
-        let (status, text) = self.ask(cursor, progress)?;
-        if let Some(own) = own_cursor(&text).filter(|own| status == StatusCode::CONFLICT && *own != self.previous) {
-            (self.previous, self.has_objected) = (own, true);
-            bail!(Setback::elsewhere());
+    /// Makes sure that the receiver has what was acknowledged, if it keeps a cursor. It may refuse the question.
+    fn verify(&mut self, cursor: &str, event: &mut dyn Read) -> Result<()> {
+        let (status, text) = self.ask(cursor, event)?;
+        if let Some(own) = own_cursor(&text).filter(|_| status == StatusCode::CONFLICT) {
+            self.keeps_cursor = true;
+            ensure!(own == self.previous, self.go_to(own));
         }
         self.is_verified = true;
         Ok(())
+    }
+
+    /// Lets a snapshot in a replay pass, unless the receiver keeps a cursor. That can have the diff which the snapshot stands for.
+    fn admit_snapshot(&mut self, cursor: &str, body: &mut SpooledTempFile) -> Result<()> {
+        if !self.keeps_cursor {
+            body.rewind()?;
+            self.verify(cursor, body)?;
+            body.seek(io::SeekFrom::End(0))?;
+        }
+        ensure!(!self.keeps_cursor, Setback::Again("the receiver keeps a cursor".to_owned()));
+        (self.is_replay, self.id_suffix) = (false, format!("-from-{cursor}"));
+        Ok(())
+    }
+
+    /// Believes the receiver, which has named its own cursor.
+    fn go_to(&mut self, own: Option<String>) -> Setback {
+        (self.previous, self.has_objected) = (own, true);
+        Setback::elsewhere()
     }
 
     /// Succeeds if the answer to a POST shows that the receiver is at its cursor.
@@ -142,10 +170,8 @@ impl Webhook {
         let answer = || describe(status, &text);
         if status == StatusCode::CONFLICT {
             let own = own_cursor(&text).with_context(|| format!("{}, and not {{\"cursor\": ITS_OWN}}", answer()))?;
-            if own.as_deref() != Some(cursor) {
-                (self.previous, self.has_objected) = (own, true);
-                bail!(Setback::elsewhere());
-            }
+            self.keeps_cursor = true;
+            ensure!(own.as_deref() == Some(cursor), self.go_to(own));
         } else {
             ensure!(status.is_success(), answer());
         }
@@ -203,10 +229,10 @@ impl Target for Webhook {
         let is_held = subscription.held.is_some() && subscription.hold_above.is_some();
         self.must_ask = is_held && subscription.acked.is_none() && !self.has_objected;
         let cursor = if self.has_objected { &self.previous } else { &subscription.acked };
-        Ok(cursor
-            .clone()
-            .zip(self.previous.clone())
-            .map(|(cursor, unchanged_since)| Checkpoint { cursor, unchanged_since }))
+        let may_be_ahead = !self.keeps_cursor;
+        let checkpoint = cursor.clone().zip(self.previous.clone());
+        self.is_replay = may_be_ahead && checkpoint.is_some();
+        Ok(checkpoint.map(|(cursor, unchanged_since)| Checkpoint { cursor, unchanged_since, may_be_ahead }))
     }
 
     fn must_ask(&self) -> bool {
@@ -219,10 +245,13 @@ impl Target for Webhook {
         } else if self.must_ask {
             self.settle(cursor, self.ask(cursor, data)?)?;
             // It has taken that, so it keeps no cursor.
-            (self.previous, self.has_objected) = (None, true);
-            bail!(Setback::elsewhere());
+            bail!(self.go_to(None));
         }
-        self.settle(cursor, self.post(cursor, self.body(kind, cursor, self.previous.as_deref(), data)?)?)
+        let mut body = self.body(kind, cursor, self.previous.as_deref(), data)?;
+        if kind == EventKind::Snapshot && self.is_replay {
+            self.admit_snapshot(cursor, &mut body)?;
+        }
+        self.settle(cursor, self.post(&format!("{cursor}{}", self.id_suffix), body)?)
     }
 }
 

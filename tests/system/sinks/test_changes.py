@@ -5,7 +5,7 @@ import signal
 import pytest
 from harness import eventually
 from harness.command import start
-from harness.sinks import ALARMS, LOW, await_rows, error_of, start_sink, stop, subscribe
+from harness.sinks import ALARMS, LOW, await_rows, error_of, order_snapshot, start_sink, stop, subscribe
 
 ROWS = [("vm-1", 22), ("vm-2", 443)]
 ANSWERS = """SELECT query, "row"->>'vm' FROM changes GROUP BY query, "row" HAVING count(*) % 2 = 1"""
@@ -47,7 +47,7 @@ def test_after_a_table_was_emptied(cluster, postgres):
     postgres.sql("TRUNCATE cutwater_sinks, alarms")
     cluster.write("s", delete={"e": ROWS[1:]})
 
-    await_rows(start_sink(cluster, postgres, "--changes", "changes", "--resnapshot"), postgres, ROWS[:1])
+    await_rows(start_sink(cluster, postgres, "--changes", "changes"), postgres, ROWS[:1])
     assert postgres.sql(ANSWERS) == [("alarms", "vm-1")]
 
 
@@ -90,8 +90,10 @@ def test_after_a_table_that_was_tampered_with_is_replaced(cluster, postgres, har
         subscribe(cluster, {"low": LOW})
     cluster.write("s", delete={"e": ROWS[1:]})
 
-    query, flags = ("low", []) if is_removed else ("alarms", ["--resnapshot"])
-    await_rows(start_sink(cluster, postgres, "--changes", "changes", *flags), postgres, ROWS[:1], f"TABLE {query}")
+    query = "low" if is_removed else "alarms"
+    if not is_removed:
+        order_snapshot(cluster)
+    await_rows(start_sink(cluster, postgres, "--changes", "changes"), postgres, ROWS[:1], f"TABLE {query}")
     assert postgres.sql(ANSWERS) == [(query, "vm-1")]
 
 

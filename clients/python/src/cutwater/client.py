@@ -198,6 +198,7 @@ class Client:
         """Each event of some queries, once and in order, whatever becomes of the gateways.
 
         It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor or `ACKED`.
+        After `ACKED`, a snapshot comes in place of a merged diff, and replaces all that you have.
         `on_waiting` is called when the queries wait for a failed program, and again if the watch reconnects meanwhile.
         With `partial`, the operator's go on while single tenants wait. Those are `behind`, and keep their rows.
         """
@@ -229,6 +230,10 @@ class Client:
         """Lets the held diff go that ends at a cursor, and begins `after` another if that is given."""
         self._gateways.change("POST", f"{_subscription(name)}/release", json={"cursor": cursor, "after": after})
 
+    def resnapshot(self, name: str) -> None:
+        """Has a subscription's reader skip to a snapshot of the present, once. That passes any diff held by now."""
+        self._gateways.change("POST", f"{_subscription(name)}/resnapshot")
+
     def subscribe(
         self,
         name: str,
@@ -242,6 +247,7 @@ class Client:
         """Each event of a subscription. One is acknowledged once the next is asked for, unless `acknowledge` is off.
 
         It goes on `after` a cursor, by default the acknowledged one. If there is none, it begins with a snapshot.
+        A snapshot can come at any time, and replaces all that you have.
         With a `lease` of so many seconds it waits until no other reader has one. If it loses that, it raises `Refused`.
         `partial` is as for `watch`.
         """
@@ -284,8 +290,11 @@ class Client:
     ) -> Generator[Event, None, None]:
         """The events of one stream after another."""
         last_change, resumes = start.get("after", ""), False
+        # The caller may have applied events that were never acknowledged.
+        replay = {"replay": "true"} if last_change == ACKED else {}
         while True:
-            parameters, asked = fixed | start | (acknowledger.parameters() if acknowledger else {}), time.monotonic()
+            parameters = fixed | start | replay | (acknowledger.parameters() if acknowledger else {})
+            asked = time.monotonic()
             waits = "after" not in start and ("at_least" in start or "stale" not in start)
             with self._gateways.stream(
                 path, params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
@@ -296,7 +305,7 @@ class Client:
                 for sent in _whole_events(stream, on_waiting):
                     self._gateways.note_event()
                     event = self._noted(read_event(sent.event, sent.id, parse(sent.data), queries))
-                    start = {"after": event.cursor}
+                    start, replay = {"after": event.cursor}, {} if event.kind == "snapshot" else replay
                     if event.kind == "progress":
                         start["unchanged_since"] = last_change
                     else:

@@ -64,10 +64,6 @@ struct Common {
     /// A standby takes over so long after this sink has died
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     lease: Duration,
-    /// Begin with the present answers, and pass over the diffs that lead there, held ones too. With `hold_above`, a restart does
-    /// not do so again unless it has another WORD
-    #[arg(long, value_name = "WORD", num_args = 0..=1, require_equals = true, default_missing_value = "")]
-    resnapshot: Option<String>,
     #[command(flatten)]
     partial: Partial,
     #[command(flatten)]
@@ -81,11 +77,7 @@ impl Sink {
         let (Target::Postgres { common, .. } | Target::Http { common, .. }) = &self.target;
         common.logging.start();
         let client = common.owner.client()?.allowing_partial(common.partial.is_ok);
-        let options = Options {
-            subscription: common.subscription.clone(),
-            lease: common.lease,
-            resnapshot: common.resnapshot.clone(),
-        };
+        let options = Options { subscription: common.subscription.clone(), lease: common.lease };
         match self.target {
             Target::Postgres { database, schema, tables, changes, .. } => {
                 let layout = postgres::Layout { schema, tables: tables.into_iter().collect(), changes };

@@ -260,7 +260,7 @@ fn an_acknowledged_cursor_and_a_paused_evaluator_outlast_the_revision_that_they_
     cluster.signal(&["query-0-1"], Signal::CONT);
     cluster.signal(&["query-0-0"], Signal::STOP);
 
-    let merged = next_diff(&mut model.tenant.watch(&["far"], Start::Acked));
+    let merged = next_diff(&mut model.tenant.watch(&["far"], Start::After(before.cursor)));
     assert_eq!((merged.merged, merged.cut_info.revision), (true, 2));
     assert_eq!(json!(merged.changes), json!({"far": {"insert": [], "delete": [[1, 4]]}}));
 }

@@ -221,6 +221,8 @@ pub struct Watch {
     pub stale_ok: bool,
     /// Whether it goes on while single tenants wait. Only the operator's can.
     pub partial_ok: bool,
+    /// Whether its client may have applied events after its cursor. It then gets no merged diff that could cover those.
+    pub replay: bool,
     /// Whether its client is told when it waits for a gap to end.
     pub notices: bool,
     /// After this long without an event, an advance of the cut is an event too.
@@ -266,6 +268,8 @@ pub enum WatchStart {
         /// The positions that it must include.
         at_least: Vec<(SourceId, Position)>,
     },
+    /// With the snapshot that its subscription has an order for.
+    Ordered,
     /// With the diffs after a cursor.
     After(Cursor),
     /// The same. If that cursor has expired, it goes on from an acknowledged one at which the answers were the same.

@@ -291,6 +291,7 @@ impl Run {
             stale_ok: false,
             notices: false,
             partial_ok: false,
+            replay: false,
             progress: Duration::MAX,
             window: 1 << 20,
         };

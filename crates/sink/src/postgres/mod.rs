@@ -226,7 +226,7 @@ impl<'a> Database<'a> {
         self.cursor = row.as_ref().map(|row| row[1].clone()).unwrap_or_default();
         self.check_tables(&mut connection).or_else(|error| self.fail_check(&mut connection, error))?;
         self.session = Some(Session { connection, tables: None });
-        Ok(row.map(|row| Checkpoint { cursor: row[1].clone(), unchanged_since: row[2].clone() }))
+        Ok(row.map(|row| Checkpoint { cursor: row[1].clone(), unchanged_since: row[2].clone(), may_be_ahead: false }))
     }
 
     fn write_event(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()> {

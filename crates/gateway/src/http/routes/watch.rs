@@ -27,6 +27,8 @@ use crate::{
     },
 };
 
+/// What stands for the snapshot that a subscription has an order for.
+const ORDERED: &str = "resnapshot";
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const MIN_PROGRESS_MS: u64 = 10;
 /// Without it, nginx keeps events back until some kilobytes have come.
@@ -83,6 +85,7 @@ pub(super) async fn read_answer(
         begin,
         stale_ok,
         partial_ok: parameters.partial.is_some(),
+        replay: false,
         notices: false,
         progress: Duration::MAX,
         window: window.bytes,
@@ -104,8 +107,13 @@ pub(super) struct WatchParameters {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StreamParameters {
-    /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot.
+    /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot. For a subscription,
+    /// `resnapshot` begins with the snapshot that is ordered.
     after: Option<String>,
+    /// Whether the client may have applied events after `after`, as one that resumes from `acked` may. A merged diff would be wrong
+    /// for it, so a snapshot comes in its place.
+    #[param(default = false)]
+    replay: Option<bool>,
     /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
     /// Should `after` have expired, the stream goes on from an acknowledged cursor that lies between the two.
     unchanged_since: Option<String>,
@@ -219,6 +227,7 @@ impl StreamParameters {
             begin,
             stale_ok,
             partial_ok: self.partial.is_some(),
+            replay: self.replay.unwrap_or_default(),
             notices,
             progress,
             window: 0,
@@ -235,6 +244,7 @@ impl StreamParameters {
         let since = scope.since_in(id).or(given);
         Ok(Some(match (id, since) {
             (ACKED, _) => WatchStart::Acked,
+            (ORDERED, _) => WatchStart::Ordered,
             (_, None) => WatchStart::After(id.parse()?),
             (_, Some(ACKED)) => WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: None },
             (_, Some(since)) => {

@@ -73,7 +73,7 @@ impl WatchState {
     /// Settles after which cut a watch starts that has not opened, unless it starts with a snapshot.
     pub(super) fn settle_start(&mut self, cuts: &Cuts, tip: &Tip, acked: Option<AckedCursor>) -> Result<(), Refusal> {
         let (cursor, since) = match self.request.begin {
-            WatchStart::Snapshot { .. } | WatchStart::Answer { .. } => return Ok(()),
+            WatchStart::Snapshot { .. } | WatchStart::Answer { .. } | WatchStart::Ordered => return Ok(()),
             WatchStart::Acked => return self.start_at_acked(tip, acked),
             WatchStart::After(cursor) => (cursor, None),
             WatchStart::AfterProgress { cursor, unchanged_since } => (cursor, Some(unchanged_since)),

@@ -54,14 +54,7 @@ pub(in crate::http::routes) async fn acknowledge_subscription(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
     let name = key(&owner, &name?.0)?;
-    let SubscriptionAck { cursor, unchanged_since, lease, resnapshot } = parse(&body)?;
-    if let Some(order) = resnapshot {
-        let (Some(lease), None, None) = (lease, &cursor, &unchanged_since) else {
-            return Err(Refusal::new(ErrorCode::BadBody, "`resnapshot` needs `lease`, and no cursor").into());
-        };
-        let note = Action::NoteResnapshot { order: (order != 0).then_some(order), lease };
-        app.role.execute(Request::ChangeSubscription(name.clone(), note)).await?;
-    }
+    let SubscriptionAck { cursor, unchanged_since, lease } = parse(&body)?;
     let id: String = match cursor {
         None if lease.is_some() && unchanged_since.is_none() => {
             renew(&app, &name, lease).await?;
