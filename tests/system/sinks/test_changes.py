@@ -62,7 +62,7 @@ def test_deletes_come_first_when_two_queries_exchange_tables(cluster, postgres):
     flags = "--changes", "changes", "--table", "alarms=low", "--table", "low=alarms"
     await_rows(start_sink(cluster, postgres, *flags), postgres, ROWS, "TABLE low")
     signs = [sign for _, sign in postgres.sql("SELECT id, change FROM changes")]
-    assert signs == ["insert"] * 3 + ["delete"] * 3 + ["insert"] * 3
+    assert signs == ["insert"] * 3 + ["gap", "gap_end"] * 2 + ["delete"] * 3 + ["insert"] * 3
 
 
 def start_filled(cluster, postgres):
