@@ -35,3 +35,6 @@ pub use sources::{
     Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
 };
 pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription, mint_own};
+
+/// How Cutwater names itself in its requests. Some firewalls refuse one without that.
+pub const USER_AGENT: &str = concat!("cutwater/", env!("CARGO_PKG_VERSION"));

@@ -173,8 +173,8 @@ impl Acknowledger {
         }
     }
 
-    /// After a pause, the events that have been waiting may have gone to another reader.
-    pub(crate) fn check_lease(&self, client: &Client) -> Result<(), Error> {
+    /// Fails if its lease is lost. After a pause, the events that have been waiting may have gone to another reader.
+    pub fn check_lease(&self, client: &Client) -> Result<(), Error> {
         let has_lapsed = self.lease().is_some_and(|lasts| self.state().renewed.elapsed() >= lasts);
         let Some((ack, sent)) = has_lapsed.then(|| self.due()).flatten() else { return Ok(()) };
         let (path, trail) = (["subscriptions", &self.name, "acks"], &mut Trail::default());

@@ -43,6 +43,9 @@ pub struct Checkpoint {
     pub may_be_ahead: bool,
 }
 
+/// Fails if the sink's lease has passed to another reader.
+pub type LeaseCheck<'a> = &'a dyn Fn() -> Result<()>;
+
 /// Where events take effect.
 pub trait Target {
     /// Makes sure that it can be used. This is called before the lease is asked for.
@@ -56,8 +59,8 @@ pub trait Target {
         false
     }
 
-    /// Applies an event whole, or not at all. `data` is its JSON, of any length. Nothing may take effect before the end of that.
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()>;
+    /// Applies an event. `data` is its JSON, of any length. Nothing may take effect before the end of that.
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<()>;
 }
 
 /// The failures of a target after which the sink goes on.
@@ -103,9 +106,11 @@ struct Sink<'a, T> {
 impl<T: Target> Sink<'_, T> {
     fn step(&mut self) -> Result<()> {
         let Some(watch) = &mut self.watch else { return self.take_over() };
+        let acknowledger = watch.acknowledger().cloned();
+        let check_lease = || Ok(acknowledger.iter().try_for_each(|it| it.check_lease(self.client))?);
         let applying = watch.next_with(|kind, cursor, data| {
             let applying = self.shutdown.delay();
-            self.target.apply(kind, cursor, data).map(|()| applying)
+            self.target.apply(kind, cursor, data, &check_lease).map(|()| applying)
         })?;
         watch.mark_applied();
         drop(applying);

@@ -29,7 +29,7 @@ use self::{
     transaction::Transaction,
 };
 use crate::{
-    Checkpoint, Options, Setback, Target,
+    Checkpoint, LeaseCheck, Options, Setback, Target,
     event::{self, Part},
 };
 
@@ -341,7 +341,7 @@ impl Target for Database<'_> {
         self.read_checkpoint().map_err(|error| self.retry_if_missing(error))
     }
 
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()> {
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, _: LeaseCheck) -> Result<()> {
         self.write_event(kind, cursor, data).map_err(|error| self.retry_if_missing(error))
     }
 }
