@@ -6,4 +6,7 @@
 
 **The cause,** from reading. Exact parsing rounds that number to infinity, and the examiner checked the logged `meta` again.
 
-**It is open.** The examiner now leaves such a `meta` out instead. It should pass it on, and so should the Rust client. There is no test yet.
+**The first fix** had the examiner leave such a `meta` out. `cutwater watch` still stopped at that diff, as the Rust client made the writer's checks too.
+
+**The fix.** `Meta`'s `Deserialize` takes any JSON. `parse` has the checks, and only the bodies of writes go through it. The sinks skip a diff's `cause`, and were right.
+The test opens a folder that 0.6.0 has made, and fails on 0.7.0.
