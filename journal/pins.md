@@ -60,6 +60,20 @@ It also has a digest of its queries or its subscription. Otherwise an id that is
 - `test_earlier_release.py` has 0.7.0 save an acknowledged answer and one before a failure, and resumes from both after the upgrade. No test has rows that 0.7.0 has kept for a slow tenant.
 - Neither latency nor memory was measured.
 
+## The time
+48509a76 and a409062a, which has the pins and the other fixes up to there, ran in turn on an idle machine of 32 cores:
+`bench/run --batch 1000 --seed 2027 --no-peer --no-oracle --scale 1 --seconds 30`.
+
+| | before | after |
+|---|---|---|
+| a diff's median, ms | 22.6, 24.1, 18.7 | 19.6, 22.5, 23.5 |
+| its p99, ms | 66.6, 74.3, 65.8 | 99.0, 82.4, 69.0 |
+| cores | 16.8, 16.9, 16.8 | 16.6, 16.6, 16.2 |
+| the evaluators' memory, MiB | 1,024, 1,040, 1,043 | 1,028, 1,040, 1,056 |
+| the log servers' memory, MiB | 481, 439, 438 | 488, 491, 493 |
+
+The p99 was worse in each pair, though the ranges overlap. Whether that is noise, the pins or another change has not been looked into.
+
 ## The lines
 | | before | after |
 |---|---|---|
