@@ -6,18 +6,18 @@
 use std::{
     env, fs,
     fs::File,
-    io::{self, BufWriter, IsTerminal, Seek, Write},
+    io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, Write},
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     thread,
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_log::Summary;
+use cutwater_log::{Backup, Summary};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-use crate::{report_json, restore::verify};
+use crate::report_json;
 
 /// The name of a standard stream.
 pub const STANDARD_STREAM: &str = "-";
@@ -146,4 +146,9 @@ fn folder_of(file: &Path) -> &Path {
 
 fn cannot_write(name: &Path) -> String {
     format!("cannot write {}", name.display())
+}
+
+/// Reads a backup as a restore would.
+pub fn verify(backup: impl Read) -> Result<Summary> {
+    Ok(Backup::open(BufReader::new(backup))?.verify()?)
 }

@@ -14,8 +14,8 @@ use cutwater_api::{
     CutInfo,
     history::{self, Claim},
 };
-use cutwater_datalog::clock;
 use cutwater_engine::Patience;
+use cutwater_plan::clock;
 use cutwater_protocol::{
     Cut, QueryId,
     examine::{Examination, ExaminedCut, Failure, Question},

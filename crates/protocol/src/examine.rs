@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwater_datalog::plan::Constant;
+use cutwater_plan::Constant;
 use cutwater_topology::{Definition, QuotaExceeded, SourceId};
 use serde::{Deserialize, Serialize};
 

@@ -4,9 +4,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
 use cutwater_log::LogServer;
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     log::Transaction,
     watch::{Piece, PieceKind},

@@ -6,8 +6,9 @@
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_api::ErrorCode;
-use cutwater_datalog::{plan::Constant, reference::owned};
+use cutwater_datalog::reference::owned;
 use cutwater_gateway::{EventHeader, QueryChange, Reading, Reply, Request, TenantBehind, Watch, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut,
     log::{

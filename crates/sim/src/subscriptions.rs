@@ -12,8 +12,9 @@ use std::{
 };
 
 use cutwater_api::ErrorCode;
-use cutwater_datalog::{plan::Constant, reference::owned};
+use cutwater_datalog::reference::owned;
 use cutwater_gateway::{EventHeader, QueryChange, Reading, Reply, Request, Watch, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
     log::{

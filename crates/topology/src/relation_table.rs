@@ -8,7 +8,7 @@
 //! A relation may gain last columns that have defaults. The log hears of those only once their revision is in force, so none is ever
 //! taken back, and no earlier cut has a row with one. A digest leaves them out, as a write that has none need not wait for them.
 
-use cutwater_datalog::plan::{Column, Constant};
+use cutwater_plan::{Column, Constant};
 use cutwater_rows::Arity;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};

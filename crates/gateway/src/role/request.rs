@@ -6,8 +6,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use cutwater_datalog::{Diagnostics, profile::Profile};
+use cutwater_datalog::Diagnostics;
 use cutwater_log_client::CutVector;
+use cutwater_plan::profile::Profile;
 use cutwater_protocol::{
     Cut, Epoch, Mark, Position, Waiting,
     catalog::CatalogChange,

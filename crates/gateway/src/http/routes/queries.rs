@@ -12,7 +12,8 @@ use cutwater_api::{
     Acknowledgement, ErrorCode, NameVersion, Query, QueryWarnings,
     status::{Column, View},
 };
-use cutwater_datalog::{Diagnostic, Diagnostics, File, plan, query_warnings};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, query_warnings};
+use cutwater_plan as plan;
 use cutwater_protocol::{QueryId, log::QueryVersion};
 use cutwater_topology::{Audience, Network, Shard};
 use serde::Deserialize;
