@@ -20,7 +20,7 @@ fn a_replay_ends_with_the_queries_and_answers_of_its_cut() {
             story.define(rng, None, None).await;
             let readers = [task(story.replay(rng.fork(), count)), task(story.order(rng.fork()))];
             let others =
-                [task(story.write(rng.fork())), task(story.change(rng.fork())), task(story.restart(rng.fork()))];
+                [task(story.write(rng.fork())), task(story.change(rng.fork(), false)), task(story.restart(rng.fork()))];
             join_all(readers.into_iter().chain(others).chain([task(story.note_members())])).await;
             story.check_queries();
         });

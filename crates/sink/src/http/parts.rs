@@ -31,15 +31,15 @@ pub(super) struct PartCursor<'a> {
 
 impl<'a> PartCursor<'a> {
     pub(super) fn parse(cursor: &'a str) -> Option<Self> {
-        let (base, rest) = cursor.split_once('~')?;
-        let (event, rows) = rest.split_once('~')?;
+        let (base, rest) = cursor.split_once('!')?;
+        let (event, rows) = rest.split_once('!')?;
         Some(PartCursor { base, event, rows: rows.parse().ok()? })
     }
 }
 
 impl fmt::Display for PartCursor<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}~{}~{}", self.base, self.event, self.rows)
+        write!(f, "{}!{}!{}", self.base, self.event, self.rows)
     }
 }
 
