@@ -194,20 +194,30 @@ class Cluster:
         return self.send(*request, **how)
 
     def send(
-        self, who: str | None, method: str, target: str, body: Body = None, url: str | None = None, timeout: float = 40
+        self,
+        who: str | None,
+        method: str,
+        target: str,
+        body: Body = None,
+        url: str | None = None,
+        timeout: float = 40,
+        token: str | None = None,
     ) -> Response:
-        """One request as the subject `who`, to `url` or to any gateway. It follows a 307."""
+        """One request as the subject `who`. The gateway at `url` answers it itself. Without that, any gateway does."""
+        token = token or (who and self.token(who))
         headers = {"Content-Type": "text/plain" if isinstance(body, str) else "application/json"}
-        headers |= {"Authorization": f"Bearer {self.token(who)}"} if who else {}
+        headers |= {"Authorization": f"Bearer {token}"} if token else {}
+        # A gateway that has been paused may redirect writes, but not a browser's.
+        headers |= {"Origin": "null"} if url and method == "POST" else {}
         text = json.dumps(body) if isinstance(body, dict) else body
         connection = http.client.HTTPConnection(urlsplit(url or random.choice(self.urls())).netloc, timeout=timeout)
         connection.response_class, began = Response, datetime.now(UTC).isoformat()
         connection.request(method, target, text.encode() if isinstance(text, str) else text, headers)
         response = cast(Response, connection.getresponse())
         if response.status == 307:
-            return self.send(who, method, target, body, response.getheader("Location"), timeout)
+            return self.send(who, method, target, body, response.getheader("Location"), timeout, token)
         response.target, response.may_be_shed = target, lambda: self._has_shed_since(began)
-        response.reopen = lambda target: self.open(who, method, target, timeout=timeout)
+        response.reopen = lambda target: self.open(who, method, target, url=url, timeout=timeout, token=token)
         return response
 
     def _has_shed_since(self, time: str) -> bool:

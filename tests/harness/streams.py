@@ -22,7 +22,8 @@ class Response(http.client.HTTPResponse):
 def events(response: http.client.HTTPResponse) -> Iterator[Event]:
     """Each (kind, cursor, document) of a watch, until it ends. A comment line gives ("comment", None, None).
 
-    On a busy machine a gateway may send its clients away at any time, so it then resumes. Any other end is the end.
+    On a busy machine a gateway may send its clients away at any time, so it then resumes, with the same token, and at
+    the same gateway if the request has named one. Any other end is the end.
     """
     latest: dict[str, str] = {}
     with ExitStack() as resumed:
@@ -36,7 +37,10 @@ def events(response: http.client.HTTPResponse) -> Iterator[Event]:
                 yield kind, cursor, document
             if kind == "error" or not (isinstance(response, Response) and response.may_be_shed()):
                 return
-            response = resumed.enter_context(response.reopen(_resuming(response, latest)))
+            try:
+                response = resumed.enter_context(response.reopen(_resuming(response, latest)))
+            except ConnectionError:
+                return
             if response.status != 200:
                 return
 

@@ -127,7 +127,7 @@ def test_a_revision_that_was_staged_before_a_repair_can_be_asked_at_its_cursors(
         added = "\n[sources.z]\nschema = 'z.dl'\n[views.added]\nfrom = 'z.e'\n"
         cluster.define({"network.toml": network.read_text() + added, "z.dl": ".decl e(x: number)"})
         applying = start(cluster, "apply", network, "--timeout", "10m")
-        eventually(lambda: applying.said().startswith("revision"))
+        eventually(lambda: any(line.startswith("revision") for line in applying.said().splitlines()))
         cluster.crash()
         list_a_repair(cluster)
         cluster.start()

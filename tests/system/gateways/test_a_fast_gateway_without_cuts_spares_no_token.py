@@ -14,7 +14,8 @@ from harness.recovery import is_healthy
 
 
 def write(token, host):
-    headers, body = {"Authorization": f"Bearer {token}"}, {"insert": {"item": [[1]]}}
+    """With an `Origin` it is not redirected."""
+    headers, body = {"Authorization": f"Bearer {token}", "Origin": "null"}, {"insert": {"item": [[1]]}}
     target = url(host) + "/v1/sources/s/transactions"
     return httpx.post(target, json=body, headers=headers, trust_env=False, timeout=40).status_code
 

@@ -33,6 +33,7 @@ def test_a_paused_gateway_takes_fresh_tokens():
         os.kill(gateway, signal.SIGCONT)
         time.sleep(4)  # It gives up waiting for cuts.
         headers = {"Authorization": f"Bearer {cluster.token('source:s', iat=time.time())}"}
+        headers["Origin"] = "null"  # So it is not redirected.
         # With a producer, the gateway sends it again if the source has a new leader.
         rows |= {"producer": "p", "seq": 1}
         reply = httpx.post(url(3) + path, json=rows, headers=headers, trust_env=False, timeout=40)

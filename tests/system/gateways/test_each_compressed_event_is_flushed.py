@@ -22,7 +22,8 @@ def test_each_compressed_event_is_flushed(padding):
         connection.request("GET", "/v1/watch?queries=q", headers=headers)
         return (response := connection.getresponse()).status == 200 and response
 
-    with Cluster(FILES) as cluster:
+    # The only gateway sends no watch away.
+    with Cluster(FILES, "--gateways", 1) as cluster:
         cluster.register("t", "q", ".decl q(vm: symbol) .output q q(vm) :- open(_, vm).")
         response = eventually(watch)
         assert response.getheader("Content-Encoding") == "gzip"
