@@ -250,6 +250,8 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 ## Version 0.8
 
+- [Breaking the fixes of 0.8](breaking-the-fixes-of-0.8.md)
+- [The tests that changed in version 0.8](changed-tests-of-version-0.8.md)
 - [Handicaps, and a gate that waits for no disk](handicaps.md)
 - [Opening format 12](opening-format-12.md)
 - [Pins: one rule for every past answer](pins.md)
