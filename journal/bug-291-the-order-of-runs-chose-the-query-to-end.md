@@ -102,3 +102,7 @@ Two seeds still disagree, and their tests in `engine/tests/delta/verdicts.rs` ex
 
 - Seed 16, where queries change the keys that they read. By reading, one tenant may pass twice its limit only briefly and the other not at all, so that only one shares that credit.
 - Seed 123, after a gap, where queries with long answers share a plan.
+
+## That fix was taken out again
+It is dca99cc6, with its test of random overloads. `queries_that_share_their_shapes_agree_with_those_that_do_not` then failed at seed 1392: of two tenants with the same queries,
+one did not report the overflow of a query, and the other did. The cause has not been looked for. A missed error is worse than a wrong preview, so the commit was reverted, and the bug is open as before.

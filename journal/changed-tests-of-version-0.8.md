@@ -12,4 +12,4 @@ A model that had written none of them read the changes to tests and checkers sin
 
 One test failed in a whole run: a gateway that had been paused redirected a write, and the harness judged another gateway's answer. A request that names a gateway now stays there.
 
-The two tests of what is left of bug 291 expect the text `1 differ`, which `11 differ` has too. Nobody else has read the mends.
+Nobody else has read the mends.

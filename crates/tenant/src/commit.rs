@@ -14,16 +14,15 @@ use cutwater_engine::{
 };
 use cutwater_plan::QueryId;
 use cutwater_rows::Changes;
-use foldhash::HashMap;
 
 use crate::{
     Outcome, Tenant, clamp_amount,
-    overload::Phase,
+    early_verdict::Finished,
     read_set::QuerySlot,
     rebuild::Basis,
     routing::Routes,
-    shapes::{Batch, ShapeKey},
-    verdict::Growth,
+    shapes::Batch,
+    verdict::{Growth, Need, Rank},
 };
 
 /// With less fuel than this, nothing begins that is slow to undo, or whose work is not all metered.
@@ -43,9 +42,11 @@ pub(crate) struct Commit {
     pub growths: Vec<Growth>,
     /// The same of the summaries, in bytes.
     pub summary_growths: Vec<(TableId, i64)>,
-    pub phase: Phase,
-    /// Whether the step is to [end early](Tenant::end_step_early).
-    pub is_ending_early: bool,
+    /// What the `early_verdict` goes by, and for each measure the least growth for which it has ended a query.
+    pub finished: Finished,
+    pub least_ended: [Option<Rank>; 3],
+    /// What the tenant needed when that had last looked at its memory.
+    pub judged: Need,
     pub routes: Option<Routes>,
     /// The queries that have yet to run, the next one last.
     pub waiting: Vec<QuerySlot>,
@@ -54,8 +55,6 @@ pub(crate) struct Commit {
     /// The queries that have yet to be added, and the group that some are joining.
     pub batches: VecDeque<Batch>,
     pub joined: Option<QuerySlot>,
-    /// Of each shape, the first query that comes back from a suspension.
-    pub first_resumed: HashMap<ShapeKey, QueryId>,
     /// The work that it has done.
     pub work: u64,
     pub outcomes: Vec<(QueryId, Outcome)>,
@@ -145,6 +144,9 @@ impl Tenant {
     }
 
     fn advance(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
+        if !self.removed.is_empty() {
+            commit.finished = Finished::default();
+        }
         self.apply_removals();
         commit.basis = self.rebuilding.or(commit.basis);
         for slots in [&mut commit.waiting, &mut commit.rewound] {
@@ -186,7 +188,7 @@ impl Tenant {
         while !self.added.is_empty() {
             self.check_turn(commit)?;
             if commit.batches.is_empty() {
-                commit.batches = self.plan_batches(&mut commit.first_resumed);
+                commit.batches = self.plan_batches();
             }
             let mut batch = commit.batches.pop_front().expect("a batch for each query");
             let started = self.start_some(&mut batch, commit);
@@ -222,9 +224,7 @@ impl Tenant {
             self.start_parts(commit)?;
             self.release_retired(commit);
             self.run_waiting(commit)?;
-            if commit.is_ending_early {
-                self.prepare_early_end(commit)?;
-            } else if !commit.rewound.is_empty() {
+            if !commit.rewound.is_empty() {
                 self.route(commit)?;
                 commit.waiting.append(&mut commit.rewound);
                 self.put_in_order(&mut commit.waiting);
@@ -234,7 +234,7 @@ impl Tenant {
                 commit.routes = Some(Routes::default());
                 self.commit_views();
                 // What a failed run has fetched counts only from now on, if others read it.
-                if !self.dissolve_for_verdict(commit)? && !self.begin_reloading(commit) {
+                if !self.dissolve_for_verdict(commit)? {
                     self.settle(commit);
                     return Ok(());
                 }
@@ -242,18 +242,9 @@ impl Tenant {
         }
     }
 
-    /// Ends the step early, unless groups have to be dissolved and rewound first. What their members had is not known otherwise.
-    fn prepare_early_end(&mut self, commit: &mut Commit) -> Result<(), Interrupted> {
-        commit.check_ample_fuel()?;
-        if self.parts.is_empty() && !self.dissolve(commit) {
-            self.end_step_early(commit);
-        }
-        Ok(())
-    }
-
     /// Dissolves the groups if the verdict might end a query. Returns whether it has.
     fn dissolve_for_verdict(&mut self, commit: &mut Commit) -> Result<bool, Interrupted> {
-        if self.shapes.groups == 0 || !self.is_beyond(commit.basis) {
+        if self.shapes.groups == 0 || commit.least_ended == [None; 3] && !self.is_beyond(commit.basis) {
             return Ok(false);
         }
         commit.check_ample_fuel().map(|()| self.dissolve(commit))

@@ -11,11 +11,11 @@
 mod blame;
 mod cache;
 mod commit;
+mod early_verdict;
 mod footprint;
 mod garbage;
 mod group;
 mod made_texts;
-mod overload;
 mod parallel;
 mod public;
 mod query;

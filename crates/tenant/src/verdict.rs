@@ -20,7 +20,6 @@ use crate::{
     commit::Commit,
     footprint::Footprints,
     made_texts::{Text, TextGrowth},
-    overload::Phase,
     query::Query,
     rebuild::Basis,
 };
@@ -148,9 +147,12 @@ impl Tenant {
         Need { size, answers: left.answers.min(limit.answers - answer).max(0) }
     }
 
-    /// Ends those that have grown most, until the tenant is within a limit. Only between steps.
-    pub(crate) fn end_culprits(&mut self, limit: Need, commit: &mut Commit) {
-        let (before, grown, shared) = (self.before.clone(), OnceCell::new(), &OnceCell::new());
+    /// Gives the verdict on the queries that have run. Only between steps.
+    pub(crate) fn settle(&mut self, commit: &mut Commit) {
+        let shared = &OnceCell::new();
+        self.finish_early_verdict(commit, shared);
+        let limit = self.limit(commit.basis);
+        let (before, grown) = (self.before.take(), OnceCell::new());
         let before = before.as_deref().map(|before| (before, &grown));
         for round in 0.. {
             let Some((mut ranked, exceeded, measure)) = self.rank(limit, (commit, shared), before) else { break };
@@ -163,12 +165,7 @@ impl Tenant {
                 .extend(culprits.into_iter().map(|id| (id, Outcome::Failed(self.budget.exceeded(exceeded)))));
             self.commit_views();
         }
-    }
-
-    /// Gives the verdict on the queries that have run. Only between steps.
-    pub(crate) fn settle(&mut self, commit: &mut Commit) {
-        self.end_culprits(self.limit(commit.basis), commit);
-        (commit.basis, commit.phase, self.before) = (None, Phase::Adding, None);
+        commit.basis = None;
         commit.growths.clear();
         commit.summary_growths.clear();
         self.views.forget_changed();
@@ -239,8 +236,7 @@ impl Tenant {
         // Who has the last index of a view changes as queries fail.
         let (indexes, mut sums) = (self.index_growths(), BTreeMap::<_, (i64, i64)>::new());
         let growths = commit.growths.iter().chain(shared).chain(&indexes);
-        let is_loaded = |query| self.slot_of.get(&query).is_some_and(|&slot| self.query(slot).rebuild.is_none());
-        for growth in growths.filter(|growth| is_loaded(growth.query)) {
+        for growth in growths.filter(|growth| self.slot_of.contains_key(&growth.query)) {
             let (gained, freed) = sums.entry(growth.query).or_default();
             *gained += measure(growth.need);
             *freed += measure(Need::of_bytes(growth.freed));
