@@ -2,7 +2,6 @@
 
 export { ACKED, Client } from "./client.js";
 export type {
-  AddQueryOptions,
   AskOptions,
   CallOptions,
   ClientOptions,

@@ -7,7 +7,7 @@
 //! nothing says which version it was written for.
 
 use crate::{
-    diagnostic::{Diagnostic, Diagnostics, File},
+    Diagnostic, Diagnostics, File,
     limits::{self, Limits},
     lints,
     problem::{Problem, Report},

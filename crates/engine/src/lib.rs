@@ -22,7 +22,11 @@ mod work;
 
 use std::sync::Arc;
 
-use cutwater_plan::{RelationId, RuleError, declared_name, profile::Profile};
+use cutwater_datalog::{
+    RuleError,
+    plan::{RelationId, declared_name},
+    profile::Profile,
+};
 use cutwater_rows::Changes;
 use serde::{Deserialize, Serialize};
 

@@ -11,7 +11,6 @@ mod gap_answers;
 mod holds;
 mod kept_rows;
 pub mod positional;
-mod replacement;
 mod subscriptions;
 mod versions;
 
@@ -114,9 +113,6 @@ impl Registry {
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
             Command::RegisterAt { registration, version, quota, memory } => {
                 self.register_at(next, registration, version, (quota, memory), effects)
-            }
-            Command::ReplaceAt { registration, version, quotas } => {
-                self.replace_at(next, registration, version, quotas, effects)
             }
             Command::DeleteAt { tenant, name, version } => self.delete_at(&tenant, name, version, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {

@@ -5,9 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_datalog::reference::owned;
+use cutwater_datalog::{plan::Constant, reference::owned};
 use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
-use cutwater_plan::Constant;
 use cutwater_protocol::{
     Position,
     log::{IdempotencyKey, NodeStatus, Status, Transaction},
@@ -226,7 +225,6 @@ pub(crate) fn watch(tenant: &str, begin: WatchStart) -> Request {
         stale_ok: false,
         notices: false,
         partial_ok: false,
-        replay: false,
     })
 }
 

@@ -9,8 +9,11 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_datalog::shape::{Instance, Literals, Skeleton, Template};
-use cutwater_plan::{Constant, QueryId};
+use cutwater_datalog::{
+    QueryId,
+    plan::Constant,
+    shape::{Instance, Literals, Skeleton, Template},
+};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 

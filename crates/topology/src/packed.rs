@@ -10,7 +10,11 @@ use std::{
     time::Duration,
 };
 
-use cutwater_plan::{Constant, Plan, Relation, RelationId, preserved::Preserved};
+use cutwater_datalog::{
+    Plan,
+    plan::{Constant, Relation, RelationId},
+    preserved::Preserved,
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 

@@ -9,8 +9,7 @@ use std::{
     sync::LazyLock,
 };
 
-use cutwater_datalog::query_arities;
-use cutwater_plan::clock;
+use cutwater_datalog::{clock, query_arities};
 use serde::{Deserialize, Serialize};
 
 use crate::{Audience, Network, Output, Publisher, View, ViewId};

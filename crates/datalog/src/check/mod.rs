@@ -8,7 +8,6 @@ mod clause;
 pub(crate) mod computations;
 mod declarations;
 mod expansion;
-pub(crate) mod folding;
 mod monotonicity;
 mod scopes;
 mod subsumption;
@@ -18,16 +17,18 @@ mod types;
 use std::collections::BTreeSet;
 
 pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal, dependents};
-use cutwater_plan::{Column, Relation, RelationId, clock};
 use declarations::Declarations;
 pub(crate) use subsumption::Subsumptions;
 pub(crate) use termination::warnings;
 
 use crate::{
-    limits::{self, Budget, Limits},
+    clock, limits,
+    limits::{Budget, Limits},
+    plan::{Column, Relation, RelationId},
     problem::{Problem, Report, Span},
     strata::Strata,
-    syntax::{self, Text},
+    syntax,
+    syntax::Text,
     transfer::Transfer,
 };
 

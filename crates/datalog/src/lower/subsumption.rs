@@ -5,12 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_plan::{
-    Aggregate, Atom, Column, Constant, Extreme, Fold, Literal, Relation, RelationId, Rule, Subsumption, Term, Variable,
-};
-
 use super::{assembly, simplify};
-use crate::{check::Subsumptions, strata::Strata};
+use crate::{
+    check::Subsumptions,
+    plan::{
+        Aggregate, Atom, Column, Constant, Extreme, Fold, Literal, Relation, RelationId, Rule, Subsumption, Term,
+        Variable,
+    },
+    strata::Strata,
+};
 
 /// The name of the candidates of a relation.
 pub(crate) fn candidates_of(name: &str) -> String {

@@ -13,10 +13,11 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_plan::{Constant, RelationId, Variable};
-
 use super::Rules;
-use crate::check::{Atom, Clause, Literal};
+use crate::{
+    check::{Atom, Clause, Literal},
+    plan::{Constant, RelationId, Variable},
+};
 
 /// How many of the goals' values are tried. Each takes a few passes over the clauses.
 const TRIED_VALUES: usize = 16;
@@ -92,7 +93,7 @@ fn keep_only(atom: &Atom, allowed: &BTreeSet<Variable>, carried: &mut Columns) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::diagnostic::File;
+    use crate::File;
 
     /// What explaining `goal(1, 2)` needs, as in `edge.0=1`.
     #[track_caller]

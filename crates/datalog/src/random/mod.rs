@@ -6,11 +6,14 @@
 mod rules;
 mod subsumption;
 
-use cutwater_plan::{Column, Constant, Relation};
 use cutwater_rows::{Sign, Type};
 use fastrand::Rng;
 
-use crate::{diagnostic::File, reference::Database};
+use crate::{
+    File,
+    plan::{Column, Constant, Relation},
+    reference::Database,
+};
 
 const WORDS: Vocabulary = Vocabulary { symbols: &["a", "b", "ab", "", "é", "1"], symbol_percent: 25, cidr_percent: 0 };
 const ADDRESSES: Vocabulary = Vocabulary {

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use cutwater_plan::Constant;
-
 use super::{Bindings, Database, Reference, World, value, values};
-use crate::check::{Atom, Literal};
+use crate::{
+    check::{Atom, Literal},
+    plan::Constant,
+};
 
 /// A rule with values for its variables, with which its body holds.
 #[derive(Debug)]

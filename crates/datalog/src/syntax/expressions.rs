@@ -2,7 +2,6 @@
 
 use std::net::Ipv4Addr;
 
-use cutwater_plan::{Constant, Functor};
 use cutwater_rows::Type;
 
 use super::{
@@ -10,7 +9,10 @@ use super::{
     cursor::{Parsed, Parser},
     tokens::{Kind, Token},
 };
-use crate::problem::{Problem, Span};
+use crate::{
+    plan::{Constant, Functor},
+    problem::{Problem, Span},
+};
 
 /// `-a * b` negates `a`, but `-a ^ b` negates the power.
 const POWER: u8 = 10;

@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use cutwater_plan::Constant;
 use cutwater_rows::Type;
 
 use super::{
@@ -14,7 +13,7 @@ use super::{
     rules::comparison,
     tokens::{Kind, Token},
 };
-use crate::limits::QUERY;
+use crate::{limits::QUERY, plan::Constant};
 
 /// Where each is in the text, with its sign. One that has no value is left out.
 pub(crate) fn literals(text: &str) -> Vec<(Range<usize>, Type)> {

@@ -1,7 +1,5 @@
 //! Rules and their bodies.
 
-use cutwater_plan::Test;
-
 use super::{
     Atom, Condition, Formula, Rule,
     cursor::{Parsed, Parser},
@@ -10,7 +8,7 @@ use super::{
     tokens::Kind,
     wrong_arguments,
 };
-use crate::problem::Problem;
+use crate::{plan::Test, problem::Problem};
 
 impl<'t> Parser<'t> {
     pub(super) fn rule(&mut self) -> Parsed<Rule<'t>> {

@@ -17,8 +17,9 @@ pub(crate) mod ranked;
 
 use std::{borrow::Cow, collections::VecDeque, ops::Range, sync::Arc};
 
-use cutwater_plan::{
-    Plan, RelationId,
+use cutwater_datalog::{
+    Plan,
+    plan::RelationId,
     preserved::{Analysis, Prefilters, Preserved},
     profile::Profile,
 };

@@ -1,8 +1,7 @@
 //! A program's profile.
 
-use cutwater_datalog::{File, compile, origin::places};
+use cutwater_datalog::{File, compile, origin::places, profile::Profile};
 use cutwater_engine::{DeltaRules, Evaluator};
-use cutwater_plan::profile::Profile;
 
 use crate::changes;
 
