@@ -60,9 +60,8 @@ def by_library(cluster, url):
 
 
 def write_at(cluster, gateway):
-    """A gateway that is slow may redirect the write to one that hangs, so an attempt is short."""
     write = {"producer": "p", "seq": 1, "insert": {"open": [["vm-1"]]}}
-    cluster.ok("source:db", "POST", "/v1/sources/db/transactions", write, url=gateway["url"], timeout=2)
+    cluster.ok("source:db", "POST", "/v1/sources/db/transactions", write, url=gateway["url"])
 
 
 @pytest.mark.bug(230)

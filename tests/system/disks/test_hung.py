@@ -52,6 +52,7 @@ def takes_a_write(cluster, **how):
 
 
 @pytest.mark.bug(134)
+@pytest.mark.no_handicap("new-leader", reason="with one disk hung, each stall of another server is an outage")
 def test_writes_and_revisions_go_on_when_one_disk_hangs_and_another_server_restarts():
     files = {
         "s.dl": ".decl item(key: number, value: symbol)\n",

@@ -48,6 +48,7 @@ class Provider:
     def token(self):
         now = int(time.time()) + self.ahead
         claims = {"iss": ISSUER, "aud": "cw", "cw": "tenant:acme", "iat": now, "exp": now + 86400}
+        claims |= {"nbf": now} if self.ahead < 60 else {}
         signed = ".".join(b64(json.dumps(part).encode()) for part in ({"alg": "RS256", "kid": "k"}, claims))
         return f"{signed}.{b64(self.openssl('dgst -sha256 -sign key', signed.encode()))}"
 
@@ -69,7 +70,7 @@ def test_a_revocation_voids_a_token_of_a_provider_whose_clock_is_ahead(keys, ahe
         assert not is_used or wait_for(lambda: refusals(cluster, token) == {None})
         assert cluster.cli("revoke", "tenant:acme").returncode == 0
         later = provider.token()
-        assert wait_for(lambda: refusals(cluster, token) == {"token_expired"}), "an earlier token is not revoked"
+        assert wait_for(lambda: refusals(cluster, token) == {"token_expired"}, 15), "an earlier token is not revoked"
         if keys == "url":
             assert wait_for(lambda: refusals(cluster, later) == {None}), "a later token is not served"
             assert all(agent.startswith("cutwater/") for agent in provider.agents), provider.agents

@@ -129,7 +129,7 @@ def test_the_copies_that_were_taken_before_an_upgrade_wait():
         source = cluster.nodes("log")[0]["sources"][0]
         eventually(lambda: is_healthy(cluster))
         cluster.crash(3)
-        position = cluster.write(source)
+        position = cluster.append(source)
         cluster.crash()
         swap(copies)
         launch_all(cluster)

@@ -121,7 +121,7 @@ def test_a_retry_has_the_same_history_at_a_leader_that_has_heard_no_cut(is_cut_l
         for server in "log-3", "log-4", "log-5":
             cluster.signal(server)
             time.sleep(8)  # It must have heard from both others before the next restarts.
-            cluster.write("s")
+            cluster.append("s")
         cluster.signal("gateway-0")
         retry = cluster.ok("source:s", "POST", "/v1/sources/s/transactions", write)
         assert retry["position"] == first["position"]

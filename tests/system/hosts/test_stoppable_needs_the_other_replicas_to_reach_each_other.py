@@ -29,7 +29,7 @@ def test_stoppable_needs_the_other_replicas_to_reach_each_other(trigger):
             pairs = [(one, other), (other, one)]
             filter_packets(*(f"meta skgid {7000 + a} ip daddr 127.0.0.{b} drop" for a, b in pairs), hook="output")
         time.sleep(15)
-        cluster.write("s", insert={"item": [[1]]})
+        cluster.append("s", insert={"item": [[1]]})
 
         if cluster.probe(host, "/stoppable")[0] == 200:
             health = {node["health"] for node in cluster.ok("operator", "GET", "/v1/status")["nodes"]}

@@ -94,7 +94,7 @@ def test_the_rebuilds_of_more_tenants_than_threads_keep_no_gateway_from_being_re
         await_floor(cluster)
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
         restart(cluster)
-        cluster.write("s")
+        cluster.append("s")
         began = time.monotonic()
         await_ready(cluster, 100)
         ready = time.monotonic() - began

@@ -136,7 +136,7 @@ def test_the_furthest_replica_is_taken_whichever_server_has_it():
     with Cluster(FILES, "--move-after", "5m", hosts=3) as cluster:
         cluster.write("s", insert=items(1))
         lose_first_host(cluster)
-        cluster.write("s", insert=items(*range(100_000)))
+        cluster.append("s", insert=items(*range(100_000)))
         cluster.crash()
         shutil.rmtree(cluster.data(3))
         folders = [next(cluster.data(host).glob("nodes/log-*")) for host in (1, 2)]
@@ -216,7 +216,7 @@ def test_a_gateway_says_where_the_servers_are_and_they_answer_only_to_the_secret
     with Cluster(FILES, hosts=3) as cluster:
         eventually(lambda: is_healthy(cluster))
         cluster.crash(3)  # So the write is at the first host.
-        cluster.write("s", insert=items(1))
+        cluster.append("s", insert=items(1))
         cluster.crash(2)
         command = [BINARY, "recover", cluster.folder / "network.toml", cluster.folder / "recovered"]
         elsewhere = ["unshare", "--pid", "--fork", "--mount-proc", *command]

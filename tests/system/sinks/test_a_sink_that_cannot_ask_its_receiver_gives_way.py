@@ -27,7 +27,7 @@ def test_a_sink_that_cannot_reach_its_receiver_gives_way_to_its_standby():
         eventually(lambda: "this sink is active" in first.said())
         sink(9)
         time.sleep(20)
-        cluster.write("s", insert={"e": [["vm-1", 22]]})
+        cluster.append("s", insert={"e": [["vm-1", 22]]})
         began = time.monotonic()
         wait_for(lambda: "vm-1" in str(receiver.events), 70)
         waited = time.monotonic() - began

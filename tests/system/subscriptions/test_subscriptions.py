@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness import Cluster, events, eventually, wait_for
-from harness.steps import await_floor, numbers, run
+from harness.steps import STEADY, await_floor, numbers, run
 
 T, S = "tenant:t", "/v1/subscriptions/"
 MAX = 2**63 - 1
@@ -72,7 +72,8 @@ def code(outcome):
 
 
 def test_queries_change_at_one_cut_for_every_reader_and_replay_though_they_are_deleted():
-    with Cluster(FILES) as cluster:
+    """A watch that a slow gateway has sent away could not be resumed once its query is deleted."""
+    with Cluster(FILES, *STEADY) as cluster:
         define(cluster, "*", "star")
         star = read(cluster, name="star")
         assert (first := next(star))["queries"] == []
