@@ -250,13 +250,7 @@ Some early entries cite the *first design*, a plan on paper, and small *prototyp
 
 ## Version 0.8
 
-- [Bug 553: Debezium's placeholder became a value](bug-553-debeziums-placeholder-became-a-value.md)
-- [Bug 555: a backup replaced its destination](bug-555-a-backup-replaced-its-destination.md)
-- [Bug 566: providers' keys with a leading zero or padding were refused](bug-566-keys-as-providers-write-them.md)
-- [Bug 567: a closed pipe aborted a command](bug-567-a-closed-pipe-aborted-a-command.md)
-- [Bug 568: a partial replay skipped diffs once a query had failed](bug-568-a-partial-replay-skipped-diffs.md)
-- [Bug 569: a failed trial that nothing judged](bug-569-a-failed-trial-that-nothing-judged.md)
-- [Bug 650: a merged diff without a reason](bug-650-a-merged-diff-without-a-reason.md)
+- [Breaking the fixes of 0.8](breaking-the-fixes-of-0.8.md)
 - [The tests that changed in version 0.8](changed-tests-of-version-0.8.md)
 - [Handicaps, and a gate that waits for no disk](handicaps.md)
 - [Opening format 12](opening-format-12.md)
@@ -733,5 +727,20 @@ Each says how the bug showed, who found it, what caused it, how it was fixed and
 - [Bug 549: a trimmed partial cursor could not be acknowledged](bug-549-a-trimmed-partial-cursor.md)
 - [Bug 550: a refused reader took a lease](bug-550-a-refused-reader-takes-a-lease.md)
 - [Bug 551: a `meta` of 0.6.0 is beyond a double's range](bug-551-an-old-meta-beyond-a-double.md)
+- [Bug 552: a merged diff left a stale row](bug-552-a-merged-diff-left-a-stale-row.md)
+- [Bug 553: Debezium's placeholder became a value](bug-553-debeziums-placeholder-became-a-value.md)
+- [Bug 554: a small event was not flushed](bug-554-a-small-event-was-not-flushed.md)
+- [Bug 555: a backup replaced its destination](bug-555-a-backup-replaced-its-destination.md)
+- [Bug 556: the table of changes hid a gap](bug-556-the-table-of-changes-hid-a-gap.md)
+- [Bug 557: an apply dropped facts unasked](bug-557-an-apply-dropped-facts.md)
+- [Bug 558: the console's Replace lost a query's subscriptions, and a stalled answer looked live](bug-558-replacing-a-query.md)
+- [Bug 559: an accepted apply kept hosts from restarting](bug-559-an-apply-kept-hosts-from-restarting.md)
+- [Bugs 560 to 565: sinks and other people's software](bugs-560-to-565-ordinary-receivers.md)
+- [Bug 566: providers' keys with a leading zero or padding were refused](bug-566-keys-as-providers-write-them.md)
+- [Bug 567: a closed pipe aborted a command](bug-567-a-closed-pipe-aborted-a-command.md)
+- [Bug 568: a partial replay skipped diffs once a query had failed](bug-568-a-partial-replay-skipped-diffs.md)
+- [Bug 569: a failed trial that nothing judged](bug-569-a-failed-trial-that-nothing-judged.md)
+- [Bug 640: a revision that was staged before a repair](bug-640-a-revision-staged-before-a-repair.md)
+- [Bug 641: messages in a backup](bug-641-messages-in-a-backup.md)
 
 Unsteady tests, and their causes: [of the servers](unsteady-tests-of-the-servers.md), and [of the readers](unsteady-tests-of-the-readers.md).

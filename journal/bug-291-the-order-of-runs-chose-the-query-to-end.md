@@ -67,10 +67,42 @@ The same goes once a view's last reader is deleted, fails or waits in a gap. Del
 **The tests.** `test_unread_views_change_no_verdict.py` and `test_a_write_to_an_unread_view_ends_what_its_preview_lists.py` in `tests/system/preview`. Five of their cases were seen to fail with 350a23fa.
 The test of a lowered quota had expected the texts of an unread view to be free. It now checks the preview against what the revision then does, with and without a reader.
 
+## Steps far beyond a limit
+
+Three cases were left, by reading: rebuilds after a gap, rows of public views, and two limits at once. A test now compares a tenant that has a past, groups and little fuel with one that is loaded afresh and has no groups. It showed all three.
+
+| queries, in 300 random cuts each | disagreed before | now |
+|---|---|---|
+| beyond both `rows` and `memory` | 5 | 0 |
+| beyond `memory`, with long answers | 2 | 0 |
+| public views grow | 22 | 0 |
+| other keys of public views are read | 14 | 1 |
+| all of those | 6 | 0 |
+| after a gap | 12 | 1 |
+| after a gap, with all of those | 10 | 0 |
+
+**The cause.** The early verdict was sure only for one measure at a time, and fetched rows still met a shared ceiling. So it mattered which queries had run by then, and a group runs all its members at once.
+Queries that came back from a gap were judged as they came: shape by shape while they could share plans, and by id otherwise.
+
+**The fix** (`tenant/src/overload.rs`, in place of `early_verdict.rs`). No query is ended for the others within a step. Beyond twice the limit, those that have run drop their rows, and the rest still make the step, each held to its own limits.
+Then all are rebuilt alone by id, from a state that has no past, and those that have grown most are ended whenever twice the limit is passed again. Queries that come back from a gap always come shape by shape.
+
+| option | why not |
+|---|---|
+| Make the step again in a fresh engine, as a preview does. | It needs every query's rules, and the version before of each public view. An evaluator keeps neither. |
+| Judge each measure over all queries, with the ended ones counted. | It ends more than is needed, and shared texts and cached rows do not add up. |
+| Rebuild all at once, without letting the rest make the step. | A rebuild is not held to `work`, so a runaway among them could take thousands of quotas. |
+| Also rebuild all if a cache's update did not fit. | It was built. It lost the credit for a key that a query has left, which a test holds, and no seed needed it. |
+
+**The cost.** A step beyond twice a limit rebuilds all of its tenant's queries once. That was not measured. In that rebuild, the credit for cached rows that nobody reads any more is shared among all who have gained some.
+
 ## What is left
 
-These are by reading, and none has been shown.
+Two seeds still disagree, and their tests in `engine/tests/delta/verdicts.rs` expect that. Neither cause has been found.
 
-- Queries that are rebuilt together, after a gap or a skip, still share one ceiling. A shared plan runs at the place of its first member there.
-- So do rows that queries fetch of public views, which cannot be freed within a step. Their ceiling is now a quota higher.
-- A cut that takes a tenant far beyond two limits at once, of its rows, its bytes and its answers, may end a query early for the one, though the verdict on the other would have made room for it.
+- Seed 16, where queries change the keys that they read. By reading, one tenant may pass twice its limit only briefly and the other not at all, so that only one shares that credit.
+- Seed 123, after a gap, where queries with long answers share a plan.
+
+## That fix was taken out again
+It is dca99cc6, with its test of random overloads. `queries_that_share_their_shapes_agree_with_those_that_do_not` then failed at seed 1392: of two tenants with the same queries,
+one did not report the overflow of a query, and the other did. The cause has not been looked for. A missed error is worse than a wrong preview, so the commit was reverted, and the bug is open as before.

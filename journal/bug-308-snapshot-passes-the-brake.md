@@ -26,4 +26,10 @@ A sink without the flag clears the record, so "run it once with `--resnapshot`" 
 **The cost of that.** An acknowledgement and a subscription have one more member. Two snapshots in a row need a word, and so does one whose sink was killed before it took effect.
 If one of two sinks has the flag in its command and the other does not, the flag counts again after each turn of the other. That cannot be told from an operator who runs the sink by hand for a second time, beside a standby.
 
-**The test.** `tests/system/sinks/test_brake.py`. Its restarts with the flag failed before this fix, and pass with it.
+**The last fix: the order is no flag.** Each attempt above tried to tell a restart from an order, which are the same command. Now `cutwater subscription resnapshot` is an entry of the registry, and the flag, its digest and its rules of lapsing are gone.
+
+A stored order for "a snapshot of the present" would still pass what was written while the sink was down, or between its snapshot and the acknowledgement. So the order is a position, and its snapshot is of the first cut that includes that.
+To take it twice does no harm, and the gateway serves it to any reader that is before that cut, so a running sink or client needs no restart. An acknowledgement that includes the position spends it.
+Once the floor has passed the cut, an order of a subscription with `hold_above` lapses. A sink whose target is of no use asks with `after=resnapshot`, and exits if that is refused. Entries `NoteResnapshot` of format 11 keep their replies, and store nothing.
+
+**The tests.** `tests/system/sinks/test_brake.py` and `test_an_old_order_passes_no_held_diff.py`. Those of the flag's restarts were replaced by the same stories with an order.

@@ -26,3 +26,4 @@ Reading for others of the kind gave two more.
 **The test.** `tests/system/cursors/test_a_partial_replay_has_the_diffs_before_a_query_failed.py`. In its second case the wait ends within the span, which the change of the gateway does not mend alone.
 
 **In the simulation,** `--packed` has bursts of one second with waits, registrations, changes of a subscription, holds and overflows, and restarts between them. Each replay within the retention must equal the first reading in its cuts, kinds, queries, rows and who is behind.
+With the fix, 2,900 seeds passed, in which 647,882 replayed diffs were compared. With the first cause put back, seeds 53 and 82 failed, so a scripted story catches that planted bug.

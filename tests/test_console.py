@@ -8,8 +8,10 @@ import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import harness
 import pytest
 from cluster import ROOT, Cluster
+from harness.steps import FAILING
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
@@ -128,6 +130,56 @@ def test_a_query_is_written_corrected_and_watched_through_a_restart(page, demo):
     page.get_by_role("button", name="Delete").click()
     page.get_by_role("button", name="Delete alarms").click()
     expect(page.locator("#query-list")).to_have_text("None yet")
+
+
+@pytest.mark.bug(558)
+def test_a_query_is_replaced_by_one_request_and_stays_in_its_subscription(page, demo):
+    acme, changes = demo.client("tenant:acme"), []
+    acme.set_subscription("pager", "alarms")
+    page.on("request", lambda request: request.method != "GET" and changes.append(request.method))
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.get_by_label("Name", exact=True)).to_have_value("alarms")
+    page.get_by_label("Rules").fill('.decl q(vm: symbol) .output q q("first").')
+    page.get_by_role("button", name="Watch").click()
+    replace = page.get_by_role("button", name="Replace alarms")
+    expect(replace).to_be_visible()
+    page.get_by_label("Rules").fill('.decl q(vm: symbol) .output q q("second").')
+    replace.click()
+    expect(page.locator("#answer td")).to_have_text(["second"])
+    assert changes == ["PUT", "PUT"]
+    assert demo.request("GET", "/v1/subscriptions/pager", demo.token("tenant:acme")).json()["queries"] == ["alarms"]
+
+
+@pytest.mark.bug(558)
+@pytest.mark.parametrize("stopped", ["firewall", "query"])
+def test_an_answer_that_is_held_back_says_since_when(page, demo, stopped):
+    page.goto(f"{demo.gateways[0]}/console/#token={demo.token('tenant:acme')}")
+    expect(page.locator("#answer tbody tr")).to_have_count(2)
+    nodes = [node["name"] for node in demo.nodes() if node["name"].startswith(stopped)]
+    demo.signal(signal.SIGSTOP, *nodes)
+    demo.infra().write(insert=ROUTE)
+    expect(page.locator("#answer-held")).to_contain_text(re.compile(r"held back since cut \d+, at [-\d]+ [:\d]+ UTC"))
+    demo.signal(signal.SIGCONT, *nodes)
+    expect(page.locator("#answer tbody tr")).to_have_count(3)
+    expect(page.locator("#answer-held")).to_be_hidden()
+
+
+def test_an_answer_names_the_failed_program_and_the_silent_source_that_it_depends_on(browser):
+    network = """sources.s = { schema = "s.dl", expect_every = "1s" }
+        programs.p = { rules = "p.dl", inputs.e = ["s.e"], memory = "64MiB" }
+        views.o = { from = "p.o", public = true }"""
+    files = {"network.toml": network, "s.dl": ".decl e(x: number)", "p.dl": FAILING % -1}
+    with harness.Cluster(files) as cluster, browser.new_page() as page:
+        cluster.register("t", "q", ".decl q(x: number) .output q q(x) :- o(x).")
+        page.goto(f"{cluster.urls()[0]}/console/#token={cluster.token('tenant:t')}")
+        expect(page.locator("#answer-held")).to_contain_text("nothing new has come from s")
+        cluster.write("s", insert={"e": [[-1]]})
+        expect(page.locator("#answer-held")).to_contain_text(re.compile(r"held back since cut \d+.*program"))
+        page.reload()
+        expect(page.locator("#answer-held")).to_contain_text(re.compile(r"held back.*program"))
+        cluster.write("s", delete={"e": [[-1]]}, insert={"e": [[7]]})
+        expect(page.locator("#answer td")).to_have_text(["7"])
+        expect(page.locator("#answer-held")).not_to_contain_text("held back")
 
 
 def test_any_of_very_many_queries_can_be_opened_and_they_are_fetched_once(page, demo):

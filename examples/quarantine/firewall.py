@@ -74,4 +74,7 @@ if __name__ == "__main__":
     parser.add_argument("--key-file", type=Path, required=True, help="the same as the sink's")
     parser.add_argument("--port", type=int, default=7500)
     arguments = parser.parse_args()
-    serve(arguments.database, arguments.key_file.read_bytes().strip(), arguments.port)
+    secret = arguments.key_file.read_bytes().strip()
+    if secret.startswith(b"whsec_"):
+        secret = base64.b64decode(secret.removeprefix(b"whsec_") + b"==")
+    serve(arguments.database, secret, arguments.port)

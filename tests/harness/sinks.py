@@ -35,6 +35,10 @@ def state(cluster: Cluster) -> Any:
     return cluster.ok("operator", "GET", "/v1/subscriptions/s")
 
 
+def order_snapshot(cluster: Cluster) -> None:
+    cluster.ok("operator", "POST", "/v1/subscriptions/s/resnapshot")
+
+
 def start_sink(cluster: Cluster, target: "Postgres | Receiver", *flags: object) -> Command:
     kind, flag = ("postgres", "--database") if isinstance(target, Postgres) else ("http", "--to")
     return start(cluster, "sink", kind, "s", flag, target.url, "--log", "info", *flags)

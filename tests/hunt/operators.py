@@ -14,6 +14,7 @@ from clients import BatchWriter, Client, Reader, Tailer, copied
 
 Backup = namedtuple("Backup", "file cut revision acknowledged")
 Why = namedtuple("Why", "is_operator tenant kind relation row cut reply")
+FORCE = "--break-queries", "--drop-facts"
 
 
 class Operator(Client):
@@ -90,7 +91,7 @@ class Operator(Client):
 
     def apply(self, design):
         network = designs.write_network(self.cluster.folder.parent, design)
-        if printed := self.insist("apply", network, "--break-queries", refusal=None if design.is_capped else "memory"):
+        if printed := self.insist("apply", network, *FORCE, refusal=None if design.is_capped else "memory"):
             self.note(printed["revision"], design)
             self.applied.append(printed)
         return printed
@@ -103,7 +104,7 @@ class Operator(Client):
             self.previews.append((design, printed))
         if dice < 0.85:
             self.apply(design)
-        elif printed := self.attempt("rollback", "--break-queries")[0]:
+        elif printed := self.attempt("rollback", *FORCE)[0]:
             self.applied.append(printed)
         self.present()
 

@@ -67,7 +67,7 @@ def files(shape, name):
 def apply(to, shape, *flags):
     name = f"n{next(numbers)}"
     to.define(files(shape, name))
-    return to.cli("apply", to.folder / f"{name}.toml", *flags, timeout=200)
+    return to.cli("apply", to.folder / f"{name}.toml", "--drop-facts", *flags, timeout=200)
 
 
 def revise(dice):
@@ -79,7 +79,7 @@ def revise(dice):
         for source in dice.sample(known, dice.randint(2, min(6, len(known))))
     }
     ran = (
-        cluster.cli("rollback", timeout=200)
+        cluster.cli("rollback", "--drop-facts", timeout=200)
         if dice.random() < 0.1
         else apply(cluster, shape, "--timeout", dice.choice(["300ms", "8s", "8s"]))
     )

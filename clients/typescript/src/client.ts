@@ -44,6 +44,11 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
+export interface AddQueryOptions extends CallOptions {
+  /** Takes the place of a query of that name which has other rules or has failed, at one cut and in its subscriptions too. */
+  replace?: boolean | undefined;
+}
+
 export interface SnapshotOptions extends CallOptions {
   /** Waits for a cut that includes these positions. */
   atLeast?: Positions;
@@ -56,7 +61,7 @@ export interface SnapshotOptions extends CallOptions {
 }
 
 export interface WatchOptions extends SnapshotOptions {
-  /** A cursor, or `ACKED`. No snapshot comes then, only the diffs since. */
+  /** A cursor or `ACKED`, for the diffs since. After `ACKED`, a snapshot comes in place of a merged diff. */
   after?: string | undefined;
   /** After so long without a diff, a `progress` event comes. The default is a second. */
   progressMs?: number;
@@ -144,9 +149,10 @@ export class Client {
   }
 
   /** Registers a query, and gives the warnings of its text. It is no error if the same one exists. */
-  async addQuery(name: string, rules: string, { signal }: CallOptions = {}): Promise<string[]> {
+  async addQuery(name: string, rules: string, { replace, signal }: AddQueryOptions = {}): Promise<string[]> {
     const body = { type: "text/plain", text: rules };
-    const answer = await this.#change({ method: "PUT", path: `queries/${segment(name)}`, body, signal });
+    const call: Call = { method: "PUT", path: `queries/${segment(name)}`, body, signal };
+    const answer = await this.#change(call, replace ? "&replace=true" : "");
     return answer ? (JSON.parse(answer) as { warnings: RuleError[] }).warnings.map(({ rendered }) => rendered) : [];
   }
 
@@ -254,7 +260,12 @@ export class Client {
     await this.#gateways.change({ method: "POST", path: `subscriptions/${segment(name)}/release`, body, signal });
   }
 
-  /** Each event of a subscription. One is acknowledged once the next is asked for. */
+  /** Has a subscription's reader skip to a snapshot of the present, once. That passes any diff held by now. */
+  async resnapshot(name: string, { signal }: CallOptions = {}): Promise<void> {
+    await this.#gateways.change({ method: "POST", path: `subscriptions/${segment(name)}/resnapshot`, signal });
+  }
+
+  /** Each event of a subscription, which is acknowledged once the next is asked for. Any may be a snapshot. */
   async *subscribe(name: string, options: SubscribeOptions = {}): AsyncGenerator<WatchEvent, never> {
     const { after = ACKED, leaseMs, acknowledge = true } = options;
     const path = `subscriptions/${segment(name)}`;
@@ -309,8 +320,11 @@ export class Client {
   ): AsyncGenerator<WatchEvent<Query>, never> {
     let start = options.after ? { after: options.after } : this.#snapshotParameters(options);
     let lastChange = options.after ?? "";
+    // The caller may have applied events that were never acknowledged.
+    let replay = options.after === ACKED ? { replay: "true" } : undefined;
     for (let resumes = false; ; resumes = true) {
-      const parameters = { ...fixed, ...(options.partial && PARTIAL), ...start, ...acknowledger?.parameters() };
+      const partial = options.partial ? PARTIAL : undefined;
+      const parameters = { ...fixed, ...partial, ...start, ...replay, ...acknowledger?.parameters() };
       const path = `${target}?${new URLSearchParams(parameters)}`;
       const asked = performance.now();
       const onOpened = (response: Response) => acknowledger?.onOpened(response, asked);
@@ -322,6 +336,7 @@ export class Client {
           if (event === "snapshot" || event === "diff" || event === "progress") {
             const read = this.#gateways.sightings.note(await readEvent(event, id, data, names));
             if (event !== "progress") lastChange = read.cursor;
+            if (event === "snapshot") replay = undefined;
             start = { after: read.cursor, ...(event === "progress" && { unchanged_since: lastChange }) };
             yield read;
           } else if (event === "waiting") {
@@ -353,10 +368,10 @@ export class Client {
   }
 
   /** All attempts carry the version that the name had before the first, so none can undo a later request. */
-  async #change(call: Call): Promise<string> {
+  async #change(call: Call, parameters = ""): Promise<string> {
     for (;;) {
       const known = await this.#gateways.send({ method: "GET", path: `${call.path}/version`, signal: call.signal });
-      const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}`;
+      const path = `${call.path}?version=${(JSON.parse(known) as { version: string }).version}${parameters}`;
       const answer = await this.#gateways.change({ ...call, path }).catch(ignore("version_conflict"));
       if (typeof answer === "string") return answer;
     }

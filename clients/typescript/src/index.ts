@@ -2,6 +2,7 @@
 
 export { ACKED, Client } from "./client.js";
 export type {
+  AddQueryOptions,
   AskOptions,
   CallOptions,
   ClientOptions,

@@ -64,10 +64,12 @@ pub enum ErrorCode {
     VersionConflict,
     /// Another network is being applied, or a host runs an earlier version than the gateway.
     RevisionConflict,
-    /// Another host has that name, or the host to drain is the last.
+    /// Another host has that name, the host to drain is the last, or a host allows too few open files for the change.
     HostConflict,
     /// A network would break queries.
     BreaksQueries,
+    /// A network would remove or rename a source or a relation that has rows.
+    HasFacts,
     /// The query exceeded a quota, or a revision has broken it, and it is no longer evaluated.
     QueryFailed,
     /// A program on which an explanation, a relation or a preview depends has failed at that cut.

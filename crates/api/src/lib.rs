@@ -27,9 +27,14 @@ pub use queries::{
     Acknowledgement, Answer, Behind, Cause, Change, CutInfo, Event, EventKind, NameVersion, Query, QueryWarnings,
     Waiting,
 };
-pub use revisions::{AnswerPreview, Apply, BrokenQuery, NetworkText, Networks, Preview, Rollout, RolloutState};
+pub use revisions::{
+    AnswerPreview, Apply, BrokenQuery, DroppedFacts, NetworkText, Networks, Preview, Rollout, RolloutState,
+};
 pub use row::{Positions, Row};
 pub use sources::{
     Batch, BatchWritten, Changes, EarlierWrite, Logged, Pipelined, ProducerState, Transaction, WriteHeader, Written,
 };
 pub use token::{EXPECTED_SUBJECT, Grant, Subject, TokenError, Verifier, mint, mint_for_subscription, mint_own};
+
+/// How Cutwater names itself in its requests. Some firewalls refuse one without that.
+pub const USER_AGENT: &str = concat!("cutwater/", env!("CARGO_PKG_VERSION"));

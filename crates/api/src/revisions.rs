@@ -38,6 +38,9 @@ pub struct Apply {
     /// Whether it may end the queries that it breaks.
     #[serde(default)]
     pub break_queries: bool,
+    /// Whether it may remove or rename sources and relations that have rows.
+    #[serde(default)]
+    pub drop_facts: bool,
     /// It is refused unless it has caught up within so many milliseconds. The default is ten minutes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
@@ -89,6 +92,9 @@ pub struct Preview {
     pub revision: u64,
     /// The programs that are new, changed, or downstream of those.
     pub rebuilt: Vec<String>,
+    /// The relations with rows that would be removed, which takes `drop_facts`.
+    #[serde(default)]
+    pub dropped_facts: Vec<DroppedFacts>,
     /// The queries that would end.
     pub broken: Vec<BrokenQuery>,
     /// The queries that wait for a failed program, and of which a preview has too little work to tell whether they would go on.
@@ -96,6 +102,16 @@ pub struct Preview {
     pub undecided: Vec<BrokenQuery>,
     /// Each other answer that would change, by tenant and then by name.
     pub queries: Vec<AnswerPreview>,
+}
+
+/// A relation with rows that a network would remove.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DroppedFacts {
+    /// As `SOURCE.RELATION`.
+    pub relation: String,
+    /// How many rows it has; `null` if its source's log does not answer.
+    #[schema(required)]
+    pub rows: Option<u64>,
 }
 
 /// A query that a network would end, or might.

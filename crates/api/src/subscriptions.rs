@@ -76,9 +76,9 @@ pub struct SubscriptionState {
     pub lag_ms: u64,
     /// The number of the lease, while one lasts.
     pub lease: Option<u64>,
-    /// A digest of the `--resnapshot` of the last sink that has read it, if that had one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub resnapshot: Option<u32>,
+    /// Whether a snapshot has been ordered, and no reader has acknowledged it yet.
+    #[serde(default)]
+    pub resnapshot: bool,
 }
 
 /// How far a subscription's reader has come.
@@ -94,9 +94,6 @@ pub struct SubscriptionAck {
     /// The number of the reader's lease, which this renews.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease: Option<u64>,
-    /// Sets the subscription's member of this name, or with 0 removes it. It needs `lease`, and no cursor.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub resnapshot: Option<u32>,
 }
 
 /// Which diff may go, whatever its size.

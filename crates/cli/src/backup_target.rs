@@ -6,18 +6,18 @@
 use std::{
     env, fs,
     fs::File,
-    io::{self, BufWriter, IsTerminal, Seek, Write},
+    io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, Write},
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     thread,
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_log::Summary;
+use cutwater_log::{Backup, Summary};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
-use crate::{report_json, restore::verify};
+use crate::report_json;
 
 /// The name of a standard stream.
 pub const STANDARD_STREAM: &str = "-";
@@ -40,6 +40,10 @@ impl BackupTarget {
         let kind = Kind::of(name).with_context(|| cannot_write(name))?;
         if let Kind::Stream(stream) | Kind::StandardOutput(stream) = &kind {
             ensure!(!stream.is_terminal(), "{} is a terminal: name a file, or redirect the output", name.display());
+            ensure!(
+                !is_same_file(&stream.metadata()?, io::stderr()),
+                "messages would become part of the backup: redirect the standard error elsewhere"
+            );
         }
         Ok(BackupTarget { name: name.to_owned(), kind })
     }
@@ -97,11 +101,9 @@ impl BackupTarget {
 impl Kind {
     fn of(name: &Path) -> io::Result<Kind> {
         let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let identity = |file: &fs::Metadata| (file.dev(), file.ino());
-        let is_output = |file: &fs::Metadata| output.metadata().is_ok_and(|it| identity(&it) == identity(file));
         match fs::metadata(name) {
             _ if name == STANDARD_STREAM => Ok(Kind::StandardOutput(output)),
-            Ok(file) if is_output(&file) => Ok(Kind::StandardOutput(output)),
+            Ok(file) if is_same_file(&file, &output) => Ok(Kind::StandardOutput(output)),
             Ok(file) if file.is_file() => name.canonicalize().map(Kind::File),
             Ok(_) => File::options().write(true).open(name).map(Kind::Stream),
             // A circle of links is another error, so this ends.
@@ -133,10 +135,20 @@ fn buffered<T>(out: impl Write, write: impl FnOnce(&mut dyn Write) -> Result<T>)
     Ok(out.flush().map(|()| written)?)
 }
 
+fn is_same_file(file: &fs::Metadata, stream: impl AsFd) -> bool {
+    let own = stream.as_fd().try_clone_to_owned().and_then(|stream| File::from(stream).metadata());
+    own.is_ok_and(|own| (own.dev(), own.ino()) == (file.dev(), file.ino()))
+}
+
 fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."))
 }
 
 fn cannot_write(name: &Path) -> String {
     format!("cannot write {}", name.display())
+}
+
+/// Reads a backup as a restore would.
+pub fn verify(backup: impl Read) -> Result<Summary> {
+    Ok(Backup::open(BufReader::new(backup))?.verify()?)
 }

@@ -12,12 +12,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cutwater_log::{Backup, Summary};
+use cutwater_log::Backup;
 use cutwater_membership::Origin;
 use cutwater_runtime::{Disk, process::FileDisk};
 use cutwater_topology::{Catalog, Network, NodeKind};
 
-use crate::{Listing, backup_target::STANDARD_STREAM, data_dir::DataDir, init::PERMIT, plan::PlacementFlags};
+use crate::{
+    Listing,
+    backup_target::{STANDARD_STREAM, verify},
+    data_dir::DataDir,
+    init::PERMIT,
+    plan::PlacementFlags,
+};
 
 /// What a restore undoes that no client would notice.
 const NOTICE: &str = "\
@@ -70,11 +76,6 @@ impl Restore {
         io::copy(&mut stream, &mut copy)?;
         copy.rewind().map(|()| copy)
     }
-}
-
-/// Reads a backup as a restore would.
-pub fn verify(backup: impl Read) -> Result<Summary> {
-    Ok(Backup::open(BufReader::new(backup))?.verify()?)
 }
 
 /// A folder counts as empty with a secret in it, as a mount point, after an `up` that has only waited, or after a `restore` that

@@ -199,7 +199,10 @@ impl Client {
             return Err(Error::Unusable("give a gateway's address, such as http://127.0.0.1:7400".to_owned()));
         }
         let http = || {
-            let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+            let builder = reqwest::Client::builder()
+                .user_agent(cutwater_api::USER_AGENT)
+                .no_proxy()
+                .connect_timeout(CONNECT_TIMEOUT);
             let builder = builder.redirect(Policy::none());
             // The system's certificates are slow to load, and a small machine may have none.
             let needs_system_roots = root.is_none() && gateways.iter().any(|url| url.scheme() == "https");

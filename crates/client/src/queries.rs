@@ -12,7 +12,19 @@ use crate::{Client, Error, ErrorCode, Query, Trail, parse};
 impl Client {
     /// Registers a query, and gives the warnings of its text. It is no error if the same one exists.
     pub fn add_query(&self, name: &str, rules: &str) -> Result<Vec<RuleError>, Error> {
-        let with_rules = |request: RequestBuilder| request.header(CONTENT_TYPE, "text/plain").body(rules.to_owned());
+        self.put_query(name, rules, &[])
+    }
+
+    /// The same, but it takes the place of a query of that name which has other rules or has failed. That happens at one cut,
+    /// and in its subscriptions too.
+    pub fn replace_query(&self, name: &str, rules: &str) -> Result<Vec<RuleError>, Error> {
+        self.put_query(name, rules, &[("replace", "true")])
+    }
+
+    fn put_query(&self, name: &str, rules: &str, parameters: &[(&str, &str)]) -> Result<Vec<RuleError>, Error> {
+        let with_rules = |request: RequestBuilder| {
+            request.query(parameters).header(CONTENT_TYPE, "text/plain").body(rules.to_owned())
+        };
         let body = self.change_named(Method::PUT, ["queries", name], with_rules)?;
         Ok(if body.is_empty() { Vec::new() } else { parse::<QueryWarnings>(body)?.warnings })
     }

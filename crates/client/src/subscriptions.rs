@@ -80,10 +80,10 @@ impl Client {
         self.change(Method::POST, &path, &mut Trail::default(), |request| request.json(diff)).map(drop)
     }
 
-    /// Sets a subscription's [`SubscriptionState::resnapshot`], unless a later lease than this has been taken.
-    pub fn note_resnapshot(&self, subscription: &str, lease: u64, order: Option<u32>) -> Result<(), Error> {
-        let body = SubscriptionAck { lease: Some(lease), resnapshot: order.or(Some(0)), ..SubscriptionAck::default() };
-        self.call(Method::POST, &["subscriptions", subscription, "acks"], |request| request.json(&body)).map(drop)
+    /// Has a subscription's reader skip to a snapshot of the present answers, once. That passes any diff that is held by now.
+    pub fn order_snapshot(&self, subscription: &str) -> Result<(), Error> {
+        let path = ["subscriptions", subscription, "resnapshot"];
+        self.change(Method::POST, &path, &mut Trail::default(), |request| request).map(drop)
     }
 
     /// Reads a subscription. With [`Start::Acked`], one that has never been acknowledged begins with a snapshot.
@@ -173,8 +173,8 @@ impl Acknowledger {
         }
     }
 
-    /// After a pause, the events that have been waiting may have gone to another reader.
-    pub(crate) fn check_lease(&self, client: &Client) -> Result<(), Error> {
+    /// Fails if its lease is lost. After a pause, the events that have been waiting may have gone to another reader.
+    pub fn check_lease(&self, client: &Client) -> Result<(), Error> {
         let has_lapsed = self.lease().is_some_and(|lasts| self.state().renewed.elapsed() >= lasts);
         let Some((ack, sent)) = has_lapsed.then(|| self.due()).flatten() else { return Ok(()) };
         let (path, trail) = (["subscriptions", &self.name, "acks"], &mut Trail::default());

@@ -29,6 +29,8 @@ use crate::{
 const TRANSIENT: [ErrorCode; 2] = [ErrorCode::Unavailable, ErrorCode::TokenExpired];
 /// The value of `after` that stands for the acknowledged cursor.
 const ACKED: &str = "acked";
+/// And the one for the snapshot that is ordered.
+const ORDERED: &str = "resnapshot";
 
 /// How often a standby asks for the lease.
 const STANDBY_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,8 +44,12 @@ pub enum Start {
     Snapshot(Positions),
     /// With the diffs after a cursor.
     After(String),
-    /// With the diffs after the queries' acknowledged cursor.
+    /// With the diffs after the queries' acknowledged cursor. Some may have been applied before, so it is a [`Start::Replay`].
     Acked,
+    /// With the diffs after a cursor, some of which may have been applied before. A snapshot comes in place of a merged diff.
+    Replay(String),
+    /// With the snapshot that a subscription has an [order](Client::order_snapshot) for.
+    Ordered,
 }
 
 /// The events of some queries, one cut at a time.
@@ -61,6 +67,8 @@ pub struct Watch<'a> {
     subscriber: Option<Subscriber>,
     /// Whether `start` is the cursor of an event that it has handed out.
     has_delivered: bool,
+    /// Whether it began as a replay, and has had no snapshot since.
+    is_replay: bool,
 }
 
 /// A stream's bytes, as they come.
@@ -79,18 +87,22 @@ impl<'a> Watch<'a> {
         subscriber: Option<Subscriber>,
         start: Start,
     ) -> Watch<'a> {
-        let last_change = if let Start::After(cursor) = &start { cursor } else { ACKED }.to_owned();
-        Watch {
+        let last_change =
+            if let Start::After(cursor) | Start::Replay(cursor) = &start { Some(cursor.clone()) } else { None };
+        let mut watch = Watch {
             client,
             queries,
-            start,
-            last_change,
+            start: Start::Acked,
+            last_change: String::new(),
             stream: None,
             has_lost_stream: false,
             on_waiting: Box::new(drop),
             subscriber,
             has_delivered: false,
-        }
+            is_replay: false,
+        };
+        watch.seek(start, last_change);
+        watch
     }
 
     /// The same watch, which calls this when it waits, as for a failed program, and again if it reconnects meanwhile.
@@ -130,6 +142,7 @@ impl<'a> Watch<'a> {
                 if kind != EventKind::Progress {
                     self.last_change.clone_from(&cursor);
                 }
+                self.is_replay &= kind != EventKind::Snapshot;
                 (self.stream, self.start, self.has_delivered) = (Some(stream), Start::After(cursor), true);
                 self.client.gateways.note_arrival();
                 return Ok(taken);
@@ -145,7 +158,7 @@ impl<'a> Watch<'a> {
 
     /// Has the cursor that it stands at acknowledged. For an event's, asking for the next event does that too.
     pub fn mark_applied(&self) {
-        if let (Some(acknowledger), Start::After(cursor)) = (self.acknowledger(), &self.start) {
+        if let (Some(acknowledger), Start::After(cursor) | Start::Replay(cursor)) = (self.acknowledger(), &self.start) {
             acknowledger.on_applied(cursor, Some(&*self.last_change).filter(|&since| since != ACKED));
         }
     }
@@ -161,6 +174,7 @@ impl<'a> Watch<'a> {
     /// Goes on from elsewhere, under the same lease. `unchanged_since` is the cursor of the last event that was no `progress`.
     pub fn seek(&mut self, start: Start, unchanged_since: Option<String>) {
         self.disconnect();
+        self.is_replay = matches!(start, Start::Acked | Start::Replay(_));
         (self.start, self.last_change, self.has_delivered) = (start, unchanged_since.unwrap_or(ACKED.into()), false);
     }
 
@@ -203,11 +217,15 @@ impl<'a> Watch<'a> {
                 Some(acknowledger) => acknowledger.ask_for_lease(request),
                 None => request.query(&[("queries", self.queries.join(","))]),
             };
+            let request = request.query(&[("replay", self.is_replay.then_some(true))]);
             match &self.start {
                 Start::Snapshot(at_least) => request.query(&client.snapshot_parameters(at_least)),
-                Start::After(cursor) if *cursor == self.last_change => request.query(&[("after", cursor)]),
-                Start::After(cursor) => request.query(&[("after", cursor), ("unchanged_since", &self.last_change)]),
+                Start::After(cursor) | Start::Replay(cursor) => {
+                    let since = Some(&self.last_change).filter(|&since| since != cursor);
+                    request.query(&[("after", Some(cursor)), ("unchanged_since", since)])
+                }
                 Start::Acked => request.query(&[("after", ACKED)]),
+                Start::Ordered => request.query(&[("after", ORDERED)]),
             }
         };
         let waits = matches!(&self.start, Start::Snapshot(at_least) if !at_least.is_empty() || !client.stale_ok);

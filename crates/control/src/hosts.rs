@@ -198,11 +198,17 @@ impl Hosts {
             state: record.state.0,
             is_avoided: record.penalty.is_in_force(now),
             processes: record.processes(now),
+            open_files: record.report.open_files,
             has_lost_history: false,
         };
         let mut statuses = BTreeMap::from_iter(self.hosts.iter().map(|(name, record)| (name.clone(), status(record))));
-        let unheard =
-            HostStatus { state: HostState::Silent, is_avoided: false, processes: None, has_lost_history: true };
+        let unheard = HostStatus {
+            state: HostState::Silent,
+            is_avoided: false,
+            processes: None,
+            open_files: None,
+            has_lost_history: true,
+        };
         let heard = self.hosts.values().filter(|record| record.processes(now).is_some());
         for host in heard.flat_map(|record| &record.report.lost_history_on) {
             statuses.entry(host.clone()).or_insert(unheard).has_lost_history = true;

@@ -159,6 +159,7 @@ impl Rollout {
         if let Some((staged, (id, since))) = catalog.staged.as_ref().zip(self.staged_since) {
             let refused = self.refused.as_ref().filter(|(refused, _)| *refused == id).map(|(_, reason)| reason.clone());
             let refused = refused.or_else(|| self.builds.refusal(now, catalog, staged));
+            let refused = refused.or_else(|| self.fences.refusal(catalog));
             let refused = refused.or_else(|| reports.failure(staged)).or_else(|| reports.untried(staged));
             let refused = refused.or_else(|| reports.failed_trial(staged));
             let (refused, undeclared) = match self.declarations.verdict(catalog.network(), &staged.revision.network) {
@@ -178,7 +179,7 @@ impl Rollout {
             let straggler = straggler.or_else(|| reports.tenant_behind(staged));
             let reason = match (refused, straggler.or(undeclared.map(|source| format!("the log of `{source}`")))) {
                 (None, None) => {
-                    let next = catalog.begin_alone().unwrap_or_else(|| catalog.commit());
+                    let next = catalog.switch_writes().unwrap_or_else(|| catalog.commit());
                     return Some(CatalogChange::guarded(&next, catalog));
                 }
                 (None, Some(late)) => (now - since >= staged.options.timeout)

@@ -7,7 +7,7 @@
 //! nothing says which version it was written for.
 
 use crate::{
-    Diagnostic, Diagnostics, File,
+    diagnostic::{Diagnostic, Diagnostics, File},
     limits::{self, Limits},
     lints,
     problem::{Problem, Report},

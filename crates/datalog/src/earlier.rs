@@ -3,11 +3,12 @@
 //! They now have the present meaning, and [`Plan::negates_range`] says whose subscribers hold rows of the other. A few are no longer
 //! accepted. A cluster that has such a program must open all the same, so the program compiles to one that fails, until a revision mends it.
 
+use cutwater_plan::{Atom, Plan, RelationId, Rule, RuleError, Stratum};
+
 use crate::{
-    Diagnostics, File, Plan, RuleError,
     check::{self, Ranges, Role},
+    diagnostic::{Diagnostics, File},
     lower,
-    plan::{Atom, RelationId, Rule, Stratum},
     problem::Report,
     syntax,
 };

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use cutwater_plan::{Constant, Test, cidr::Block};
+
 use crate::{
-    cidr::Block,
-    plan::{Constant, Test},
     problem::{Problem, Report, Span},
     syntax::{Atom, Condition, Expression, Form, Formula, Rule, Text, test_named},
 };

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Diagnostic, Diagnostics, File, limits::MAX_ERRORS};
+use crate::{
+    diagnostic::{Diagnostic, Diagnostics, File},
+    limits::MAX_ERRORS,
+};
 
 /// Some bytes of one of the files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

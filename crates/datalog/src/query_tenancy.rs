@@ -1,19 +1,15 @@
-//! An operator's query that [keeps tenants apart](crate::tenancy): how to evaluate it without some of them, or why that cannot be done.
+//! An operator's query that [keeps tenants apart](cutwater_plan::tenancy): how to evaluate it without some of them, or why that cannot be done.
 
 use std::sync::Arc;
 
-use cutwater_rows::Type;
-
-use crate::{
-    File, Plan,
-    check::Role,
-    checked,
-    lower::lower,
-    origin::{Origin, places_in},
-    plan::{Atom, Column, Constant, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
+use cutwater_plan::{
+    Atom, Column, Constant, Literal, Origin, Plan, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name,
     preserved::{Prefilters, Preserved},
     tenancy::tenant_columns,
 };
+use cutwater_rows::Type;
+
+use crate::{check::Role, compile::checked, diagnostic::File, lower::lower, origin::places_in};
 
 /// A rule in which a query does not keep tenants apart.
 #[derive(Debug)]

@@ -1,8 +1,7 @@
 //! Stratification: the strongly connected components of the dependency graph, in topological order.
 
+use cutwater_plan::RelationId;
 use petgraph::{algo::kosaraju_scc, graph::DiGraph};
-
-use crate::plan::RelationId;
 
 /// Relations that depend on one another share a stratum, and a stratum comes after all that it reads.
 #[derive(Clone, Debug, Default)]

@@ -6,10 +6,10 @@ use std::{fs, io::Write};
 
 use cutwater_datalog::{
     File, compile, compile_query, compile_standalone,
-    plan::Relation,
     reference::{Database, Reference, Rows},
     schema,
 };
+use cutwater_plan::Relation;
 
 fn check(name: &str, result: impl Fn(&str) -> String) {
     let script = fs::read_to_string(format!("tests/golden/{name}")).unwrap();

@@ -1,8 +1,7 @@
 //! No text may panic, hang or overflow the stack. Tests run on threads with 2 MiB of it, as a gateway does.
 
-use cutwater_datalog::{
-    Diagnostics, File, MAX_QUERY_BYTES, Plan, compile, compile_query, compile_standalone, plan::Column, random::Case,
-};
+use cutwater_datalog::{Diagnostics, File, MAX_QUERY_BYTES, compile, compile_query, compile_standalone, random::Case};
+use cutwater_plan::{Column, Plan};
 use cutwater_rows::Type;
 use fastrand::Rng;
 

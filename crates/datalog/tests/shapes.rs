@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::{compile_query, plan::Column, shape::Templates};
+use cutwater_datalog::{compile_query, shape::Templates};
+use cutwater_plan::Column;
 use cutwater_rows::Type;
 
 /// Whether the body has one shape with each of two literals for `$`. Either way, each must get the plan of its own text.

@@ -9,7 +9,7 @@
 
 use std::ops::{Add, Sub};
 
-use cutwater_datalog::{RuleError, value::MAX_CAT_BYTES};
+use cutwater_plan::{RuleError, value::MAX_CAT_BYTES};
 
 use crate::{Patience, WorkLimit};
 

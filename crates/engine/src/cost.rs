@@ -1,6 +1,6 @@
 //! The work of tests and functors, which depends on their texts.
 
-use cutwater_datalog::{plan::Test, value::Patterns};
+use cutwater_plan::{Test, value::Patterns};
 use cutwater_rows::Value;
 
 use crate::budget::BYTES_PER_WORK;

@@ -1,6 +1,6 @@
 //! Divides a program among workers that never exchange a row.
 //!
-//! A relation is *divided* by a key of [preserved](cutwater_datalog::preserved) columns, so that each worker has the rows of one
+//! A relation is *divided* by a key of [preserved](cutwater_plan::preserved) columns, so that each worker has the rows of one
 //! [`Partition`]. Any other relation is *replicated* at every worker if a divided one needs it. Otherwise it is *undivided*, and only the
 //! first worker has it. So each row of an output comes from one worker.
 //!
@@ -10,9 +10,8 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Constant, Expression, Functor, Literal, RelationId, Rule, Term, Test, declared_name},
+use cutwater_plan::{
+    Constant, Expression, Functor, Literal, Plan, RelationId, Rule, Term, Test, declared_name,
     preserved::{Analysis, Preserved},
 };
 use cutwater_rows::{KeyRange, Partition};

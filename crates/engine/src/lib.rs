@@ -22,11 +22,7 @@ mod work;
 
 use std::sync::Arc;
 
-use cutwater_datalog::{
-    RuleError,
-    plan::{RelationId, declared_name},
-    profile::Profile,
-};
+use cutwater_plan::{RelationId, RuleError, declared_name, profile::Profile};
 use cutwater_rows::Changes;
 use serde::{Deserialize, Serialize};
 

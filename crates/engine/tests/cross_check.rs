@@ -14,13 +14,13 @@ use std::{
 };
 
 use cutwater_datalog::{
-    File, Plan, QueryId, RuleError, compile, compile_query,
-    plan::Constant,
+    File, compile, compile_query,
     random::{Case, Change},
     reference::{Database, Reference, Rows, owned},
     shape::Templates,
 };
 use cutwater_engine::{Budget, DeltaRules, Evaluator, OverBudget, Part, Transaction};
+use cutwater_plan::{Constant, Plan, QueryId, RuleError};
 use cutwater_rows::{Changes, ChangesBuilder, Sign};
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Basis, Outcome, PublicView, Tenant};

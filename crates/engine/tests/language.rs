@@ -6,11 +6,11 @@ mod workers;
 use std::collections::BTreeSet;
 
 use cutwater_datalog::{
-    File, QueryId, compile, compile_query,
-    plan::{Column, RelationId},
+    File, compile, compile_query,
     reference::{Database, Reference},
 };
 use cutwater_engine::{Budget, DeltaRules, Evaluator, Patience, evaluate_ranked};
+use cutwater_plan::{Column, QueryId, RelationId};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 use cutwater_tenant::{Outcome, PublicView, Tenant};
 

@@ -2,8 +2,9 @@
 //!
 //! These tests have a process to themselves, as they look at its greatest resident size.
 
-use cutwater_datalog::{File, Plan, QueryId, compile, compile_query};
+use cutwater_datalog::{File, compile, compile_query};
 use cutwater_engine::{Budget, DeltaRules, Evaluator, OverBudget};
+use cutwater_plan::{Plan, QueryId};
 use cutwater_tenant::{Outcome, Tenant};
 
 const BYTES: u64 = 16 << 20;

@@ -1,11 +1,11 @@
 //! The first few of each group agree with the reference evaluator, and take no row for each pair.
 
 use cutwater_datalog::{
-    File, Plan, compile,
-    plan::{Constant, Fold, Literal, RelationId},
+    File, compile,
     reference::{Database, Reference, Rows},
 };
 use cutwater_engine::{DeltaRules, Evaluator, explain};
+use cutwater_plan::{Constant, Fold, Literal, Plan, RelationId};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Tally};
 use test_case::test_case;
 

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 
 use cutwater_datalog::{
-    File, clock, compile,
-    plan::{Constant, Literal, Term},
-    preserved::Analysis,
+    File, compile,
     reference::{Database, Reference, Rows},
 };
 use cutwater_engine::{DeltaRules, Evaluator};
+use cutwater_plan::{Constant, Literal, Term, clock, preserved::Analysis};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
 use test_case::test_case;
 

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use cutwater_api::{RelationRows, status};
-use cutwater_datalog::plan::Column;
+use cutwater_plan::Column;
 use cutwater_protocol::examine::PART_BYTES;
 use cutwater_rows::{Changes, Row};
 use cutwater_topology::SourceId;

@@ -5,12 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Column, Constant, Relation, RelationId},
-    provenance::{RankedRows, Restriction, Rules, Tables},
-};
+use cutwater_datalog::provenance::{Restriction, Rules};
 use cutwater_engine::{Budget, OverBudget, evaluate_ranked};
+use cutwater_plan::{Column, Constant, Plan, RankedRows, Relation, RelationId, Tables};
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Arity, Changes, Row, Sign, Tally, Value};
 use cutwater_topology::{Audience, Network, Output, ProgramId, Quota, QuotaExceeded, Quotas, Shard, SourceId};

@@ -14,8 +14,8 @@ use cutwater_api::{
     CutInfo,
     history::{self, Claim},
 };
-use cutwater_datalog::clock;
 use cutwater_engine::Patience;
+use cutwater_plan::clock;
 use cutwater_protocol::{
     Cut, QueryId,
     examine::{Examination, ExaminedCut, Failure, Question},
@@ -85,7 +85,9 @@ impl Task {
             match question {
                 Question::Why(question) => why(&cluster, question, asker == Shard::OPERATOR).await.map(Document::from),
                 Question::Show { node, relation } => show(&cluster, &node, &relation).await,
-                Question::Preview(definition) => preview(&cluster, &catalog, &definition).await.map(Document::from),
+                Question::Preview(definition, dropped) => {
+                    preview(&cluster, &catalog, &definition, dropped).await.map(Document::from)
+                }
                 Question::Ask(text) => ask(&cluster, &asker, &text).await,
                 Question::Suppose(transactions) => preview_write(&cluster, &catalog, &transactions).await,
             }

@@ -3,6 +3,7 @@
 import { ask, showMeta, showValues, watch } from "./api.js";
 import { showDerivation } from "./derivation.js";
 import { describeCut, pluralize, find, html } from "./dom.js";
+import { clearFreshness, noteEvent, noteWaiting } from "./freshness.js";
 
 const MAX_ROWS_SHOWN = 200;
 const MAX_EVENTS_SHOWN = 50;
@@ -12,6 +13,7 @@ let watching = new AbortController();
 
 export function stopWatching() {
   watching.abort();
+  clearFreshness();
   for (const part of ["#answer thead", "#answer tbody", "#answer-cut", "#answer-problem", "#changes ol"]) {
     find(part).replaceChildren();
   }
@@ -56,7 +58,9 @@ export async function startWatching({ name, text }) {
   try {
     for await (const event of watch(name, watching.signal)) {
       find("#answer-problem").textContent = event.kind === "broken" ? "The stream broke. Resuming…" : "";
-      if (event.kind === "broken") continue;
+      if (event.kind === "waiting") noteWaiting(event);
+      if (!event.cursor) continue;
+      noteEvent(event);
       find("#answer-cut").textContent = describeCut(event);
       const before = answer.cursor;
       answer.cursor = event.cursor;
@@ -68,6 +72,7 @@ export async function startWatching({ name, text }) {
       showChange(name, event, change, before);
     }
   } catch (error) {
+    clearFreshness();
     find("#answer-problem").textContent = `The watch has ended: ${error.message}`;
   }
 }

@@ -52,12 +52,13 @@ export async function request(method, path, { body, signal = AbortSignal.timeout
 
 export const read = async (path, options) => (await request("GET", path, options)).json();
 
-/** Registers or deletes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
-export async function changeQuery(method, name, body) {
+/** Changes a query at its name's present version, so that an attempt that arrives late undoes no later one. */
+export async function changeQuery(method, name, body, parameters = {}) {
   const path = `queries/${encodeURIComponent(name)}`;
   const { version } = await read(`${path}/version`);
   try {
-    const answer = await (await request(method, `${path}?version=${version}`, { body })).text();
+    const target = `${path}?${new URLSearchParams({ version, ...parameters })}`;
+    const answer = await (await request(method, target, { body })).text();
     return answer ? JSON.parse(answer).warnings : [];
   } catch (error) {
     if (error instanceof Refusal) throw error;
@@ -86,21 +87,21 @@ export async function explain(query, row, options) {
 
 /**
  * A query's events, each once and in order, until the signal ends them or a Refusal does. A stream that breaks is resumed
- * after its last whole event, and an event of the kind "broken" says so meanwhile.
+ * after its last whole event, and an event of the kind "broken" says so meanwhile. `sentAt` is the time by the gateway's clock.
  */
 export async function* watch(query, signal) {
   // The page says which cut it shows, and an answer that is held back is worth seeing.
-  const parameters = new URLSearchParams({ queries: query, stale: "ok" });
+  const parameters = new URLSearchParams({ queries: query, stale: "ok", notices: "true" });
   while (!signal.aborted) {
     try {
-      for await (const { event, id, data } of events(`watch?${parameters}`, signal)) {
+      for await (const { event, id, data, sentAt } of events(`watch?${parameters}`, signal)) {
         if (signal.aborted) return;
         if (event === "error") {
           if (["unavailable", "token_expired"].includes(data.code)) break;
           throw new Refusal(data);
         }
-        parameters.set("after", id);
-        yield { kind: event, cursor: id, ...data };
+        if (id) parameters.set("after", id);
+        yield { kind: event, cursor: id, sentAt, ...data };
       }
     } catch (error) {
       // A stream that is lost counts against the quota for a while.
@@ -119,6 +120,7 @@ async function* events(path, signal) {
   let [timer, unfinished, fields] = [watchdog(), "", {}];
   try {
     const response = await request("GET", path, { signal: AbortSignal.any([signal, over.signal]) });
+    const clockOffset = Date.parse(response.headers.get("date")) - Date.now();
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let chunk; !(chunk = await reader.read()).done;) {
       clearTimeout(timer);
@@ -129,7 +131,7 @@ async function* events(path, signal) {
         const [, name, value] = line.match(/^([^:]*):? ?(.*)$/s);
         if (name) fields[name] = (fields[name] ?? "") + value;
         if (line === "" && fields.data) {
-          yield { ...fields, data: parse(fields.data) };
+          yield { ...fields, data: parse(fields.data), sentAt: Date.now() + clockOffset };
           fields = {};
         }
       }

@@ -1,4 +1,4 @@
-// The queries page: choosing, writing, registering and deleting a query.
+// The queries page: choosing, writing, registering, replacing and deleting a query.
 
 import { askOnce, startWatching, stopWatching } from "./answer.js";
 import { changeQuery, read } from "./api.js";
@@ -19,9 +19,12 @@ export const startQueries = withErrorDisplay(async () => {
     event.preventDefault();
     register();
   });
-  nameField.addEventListener("input", () => (find("#delete").hidden = true));
+  nameField.addEventListener("input", () => {
+    find("#delete").hidden = true;
+    find("#query-problem").replaceChildren();
+  });
   find("#ask").addEventListener("click", ask);
-  find("#delete").addEventListener("click", () => confirmAction("Delete", "", remove));
+  find("#delete").addEventListener("click", () => confirmAction("Delete", "It will leave its subscriptions. ", remove));
   searchField.addEventListener("input", withErrorDisplay(listQueries));
 
   // Without a timeout, as a long list takes a while. The editor works meanwhile.
@@ -100,21 +103,24 @@ function draft({ name, columns }) {
 const ask = withErrorDisplay(() => askOnce(rules()));
 
 const register = withErrorDisplay(async () => {
-  const query = { name: nameField.value, text: rules() };
-  const put = async () => {
-    const warnings = await changeQuery("PUT", query.name, query.text);
-    open(query);
-    markErrors(warnings);
-    find("#query-problem").replaceChildren(...warnings.map(explain));
-    await updateList(query.name, [query]);
-  };
   try {
-    await put();
+    await put(nameField.value);
   } catch (error) {
     if (error.code !== "query_conflict") throw error;
-    confirmAction("Replace", "A query of this name has other rules. ", () => changeQuery("DELETE", query.name).then(put));
+    const reason = "A query of this name has other rules. Its subscriptions will get the new answer in its place. ";
+    confirmAction("Replace", reason, (name) => put(name, { replace: true }));
   }
 });
+
+/** Registers the rules that the editor has now, and watches them. */
+async function put(name, parameters) {
+  const query = { name, text: rules() };
+  const warnings = await changeQuery("PUT", name, query.text, parameters);
+  open(query);
+  markErrors(warnings);
+  find("#query-problem").replaceChildren(...warnings.map(explain));
+  await updateList(name, [query]);
+}
 
 async function remove(name) {
   stopWatching();

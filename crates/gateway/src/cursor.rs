@@ -6,7 +6,7 @@
 //!
 //! While tenants are behind in a partial watch, its cursors also have a digest of who is. So only a watch with the same rows goes on from one.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, io::Write, str::FromStr};
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
@@ -15,7 +15,7 @@ use cutwater_protocol::{
 };
 use cutwater_runtime::Secrets;
 use hmac::{Hmac, Mac};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 
 use crate::Refusal;
 
@@ -24,8 +24,36 @@ const PURPOSE: &[u8] = b"cutwater cursor";
 /// The length of a MAC in hexadecimal.
 const MAC_DIGITS: usize = 16;
 
-/// In an event's id, this comes between its cursor and any `unchanged_since` that goes with that.
-pub(crate) const SINCE_SEPARATOR: char = '~';
+/// In an event's id, this comes between its cursor and the one since which nothing has changed.
+const SINCE_SEPARATOR: char = '~';
+/// What stands for the acknowledged cursor.
+pub(crate) const ACKED: &str = "acked";
+
+/// Which answers an id's stream had: a digest of its queries, or of its subscription. That those have not changed says nothing of others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Scope(u32);
+
+impl Scope {
+    pub(crate) fn of_queries(names: &[String]) -> Scope {
+        let digest = Sha256::digest(Vec::from_iter(BTreeSet::from_iter(names.iter().map(String::as_str))).join(","));
+        Scope(u32::from_le_bytes(*digest.first_chunk().expect("a digest is longer than that")))
+    }
+
+    pub(crate) fn of_subscription(name: &str) -> Scope {
+        Scope::of_queries(&[format!("/{name}")])
+    }
+
+    /// Ends an id with the cursor since which nothing has changed, or with [`ACKED`].
+    pub(crate) fn put_since(self, id: &mut Vec<u8>, since: &str) {
+        write!(id, "{SINCE_SEPARATOR}{since}{SINCE_SEPARATOR}{:x}", self.0).expect("a vector takes any write");
+    }
+
+    /// Reads that back, unless the id is of other answers. Those of 0.7.0 do not say.
+    pub(crate) fn since_in(self, id: &str) -> Option<&str> {
+        let mut suffix = id.split(SINCE_SEPARATOR).skip(1);
+        suffix.next().filter(|_| suffix.next().is_none_or(|scope| u32::from_str_radix(scope, 16) == Ok(self.0)))
+    }
+}
 
 /// The name of a cut. To clients it is an opaque string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

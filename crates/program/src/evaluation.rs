@@ -5,8 +5,8 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use cutwater_datalog::plan::RelationId;
 use cutwater_engine::StepCost;
+use cutwater_plan::RelationId;
 use cutwater_rows::Changes;
 use cutwater_store::parallel::{Parallelism, parallel_map};
 use cutwater_stream::{Payload, Sharding};

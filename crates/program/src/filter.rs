@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::{plan::RelationId, preserved::Preserved};
+use cutwater_plan::{RelationId, preserved::Preserved};
 use cutwater_protocol::{Epoch, Tenants};
 use cutwater_rows::{Changes, Owner, Value};
 use cutwater_runtime::{Fatal, Io};

@@ -8,8 +8,8 @@
 
 use std::collections::VecDeque;
 
-use cutwater_datalog::{plan::RelationId, preserved::Preserved, profile::Profile};
 use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Patience, Share, StepCost, WorkLimit};
+use cutwater_plan::{RelationId, preserved::Preserved, profile::Profile};
 use cutwater_protocol::Cut;
 use cutwater_rows::Changes;
 use cutwater_runtime::{Instant, Io, Job};

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cutwater_datalog::profile::Profile;
+use cutwater_plan::profile::Profile;
 use cutwater_protocol::{Cut, Epoch, GapNotice};
 use cutwater_runtime::{Fatal, Instant, Io, Link};
 use cutwater_stream::Inlet;

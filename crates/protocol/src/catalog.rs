@@ -104,6 +104,8 @@ pub struct HostReport {
     pub taken_ports: Vec<TakenPort>,
     /// What is free on the disk of its data folder, if that is known.
     pub free_bytes: Option<u64>,
+    /// How many files each of its processes may open.
+    pub open_files: Option<u64>,
     /// Its `--retention`, or the default; but none if it has joined without that flag.
     pub retention: Option<Duration>,
     /// The hosts that are known to have a history which the cluster has lost. The replica that hears this may add the sender.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwater_datalog::plan::Constant;
+use cutwater_plan::Constant;
 use cutwater_topology::{Definition, QuotaExceeded, SourceId};
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +78,8 @@ pub enum Question {
         /// One that it declares.
         relation: String,
     },
-    /// What applying this network would do.
-    Preview(Box<Definition>),
+    /// What applying this network would do. The document also gets these relations that it would remove, with their rows if known.
+    Preview(Box<Definition>, Vec<(String, Option<u64>)>),
     /// The answer of a query with this text, which has been checked.
     Ask(String),
     /// What these transactions would do, each of another source.

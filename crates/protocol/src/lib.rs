@@ -36,7 +36,7 @@ pub mod watch;
 pub use behind::{Behind, BehindDigest, BehindFrom, Partial, SourcePositions};
 pub use confirmed::{Ancestry, ConfirmedWrite, Seen};
 pub use cut_range::CutRange;
-pub use cutwater_datalog::QueryId;
+pub use cutwater_plan::QueryId;
 pub use cutwater_topology::{Cut, Epoch, Position};
 pub use gap::{Attempt, GapNotice, Gaps, Marks, StreamGaps, Tenants};
 pub use history::{Branch, Branches, History, LogEnd, SeenCut, Succession};

@@ -193,6 +193,8 @@ pub struct HostStatus {
     pub is_avoided: bool,
     /// How many processes its supervisor has, unless that is silent.
     pub processes: Option<usize>,
+    /// How many files each may open, by the last that was heard of it.
+    pub open_files: Option<u64>,
     /// Whether it knows of a history that the cluster has lost. The catalog may then not list it.
     pub has_lost_history: bool,
 }

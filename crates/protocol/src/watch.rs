@@ -130,6 +130,8 @@ pub enum Start {
     StaleAnswer,
     /// With no event. Once the tenant has reached this cut, [`EndReason::InGap`] or [`EndReason::Checked`].
     Check(Cut),
+    /// With a snapshot at this cut, or else at the first after it that can be served.
+    SnapshotAt(Cut),
 }
 
 /// From an evaluator.

@@ -11,6 +11,7 @@ mod gap_answers;
 mod holds;
 mod kept_rows;
 pub mod positional;
+mod replacement;
 mod subscriptions;
 mod versions;
 
@@ -113,6 +114,9 @@ impl Registry {
             Command::Delete { tenant, name } => self.delete(&tenant, name, effects),
             Command::RegisterAt { registration, version, quota, memory } => {
                 self.register_at(next, registration, version, (quota, memory), effects)
+            }
+            Command::ReplaceAt { registration, version, quotas } => {
+                self.replace_at(next, registration, version, quotas, effects)
             }
             Command::DeleteAt { tenant, name, version } => self.delete_at(&tenant, name, version, effects),
             Command::Acknowledge { tenant, names, epoch, cut, registry } => {

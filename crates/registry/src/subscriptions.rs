@@ -81,7 +81,7 @@ struct Subscription {
     macs: Option<[u64; 2]>,
     lease: Option<Lease>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    resnapshot: Option<u32>,
+    snapshot_order: Option<Position>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -100,6 +100,11 @@ fn of_tenant(tenant: &str) -> Range<SubscriptionName> {
 /// The name under which a subscription has its version. No query has it.
 fn versioned(name: &str) -> String {
     format!("/{name}")
+}
+
+/// What a subscription counts towards the quota `watched_queries`. One that has all queries is charged for as many as there can be.
+fn weight(members: usize, has_all: bool, (max_queries, max_members): (u64, u64)) -> u64 {
+    (members as u64).max(if has_all { max_queries.min(max_members) } else { 1 })
 }
 
 impl Subscription {
@@ -212,7 +217,7 @@ impl Subscription {
             held: holds.first_held(),
             acked,
             macs,
-            resnapshot: self.resnapshot,
+            snapshot_order: self.snapshot_order,
             lease,
             is_leased,
         }
@@ -238,16 +243,37 @@ impl Subscriptions {
 
     /// Adds a new query to those that have all.
     pub(super) fn on_registered(&mut self, tenant: &str, name: &str, id: QueryId) {
+        let with_all = self.all.range(of_tenant(tenant)).filter(|(_, it)| it.has_all);
+        self.add_new_query(with_all.map(|(key, _)| key.clone()).collect(), name, id);
+    }
+
+    /// Adds a new query to those that name the `old` one.
+    pub(super) fn add_successor(&mut self, tenant: &str, (old, new): (QueryId, QueryId), name: &str) {
+        self.add_new_query(self.naming(tenant, old).collect(), name, new);
+    }
+
+    fn add_new_query(&mut self, keys: Vec<SubscriptionName>, name: &str, id: QueryId) {
         let next = Position::from(id);
-        let mut changed = Vec::new();
-        for (key, subscription) in self.all.range_mut(of_tenant(tenant)).filter(|(_, it)| it.has_all) {
+        for key in keys {
+            let subscription = self.all.get_mut(&key).expect("one that exists");
             subscription.members.insert((id, next), (name.to_owned(), None));
             subscription.changed = next;
-            self.by_query.insert((id, key.1.clone()));
-            changed.push(key.clone());
+            self.members += 1;
+            self.note(next, &key);
+            self.by_query.insert((id, key.1));
         }
-        self.members += changed.len() as u64;
-        changed.iter().for_each(|key| self.note(next, key));
+    }
+
+    /// Those that have a query now, and not for having all.
+    pub(super) fn naming(&self, tenant: &str, id: QueryId) -> impl Iterator<Item = SubscriptionName> {
+        self.having(tenant, id).filter(move |key| {
+            !self.all[key].has_all && self.all[key].last_span(id).is_some_and(|(_, until)| until.is_none())
+        })
+    }
+
+    /// What all of a tenant's count towards its quota `watched_queries`.
+    pub(super) fn charged(&self, tenant: &str, quotas: (u64, u64)) -> u64 {
+        self.all.range(of_tenant(tenant)).map(|(_, it)| weight(it.members.len(), it.has_all, quotas)).sum()
     }
 
     pub(super) fn on_sealed(&mut self, epoch: Epoch, positions: &[(Cut, Position)]) {
@@ -406,8 +432,12 @@ impl Registry {
                 hold.cursors.retain(|it| it.position >= subscription.complete_from);
                 return self.change_holds(&name, effects, |holds| holds.hold(hold, is_alone));
             }
-            Action::NoteResnapshot { order, lease } if latest.is_some_and(|latest| latest.number == lease) => {
-                subscription.resnapshot = order;
+            Action::NoteResnapshot { lease, .. } if latest.is_some_and(|latest| latest.number == lease) => {
+                return Reply::Done;
+            }
+            Action::OrderSnapshot => {
+                subscription.snapshot_order = Some(self.next);
+                self.subscriptions.note(self.next, &name);
                 return Reply::Done;
             }
             Action::Release(epoch, cut) => {
@@ -483,7 +513,7 @@ impl Registry {
         key @ (tenant, name): &SubscriptionName,
         (queries, hold_above): (Option<Vec<String>>, Option<u64>),
         version: QueryVersion,
-        (now, (max_queries, max_members)): (u64, (u64, u64)),
+        (now, quotas @ (max_queries, max_members)): (u64, (u64, u64)),
         effects: &mut Effects,
     ) -> Reply {
         let (next, has_all) = (self.next, queries.is_none());
@@ -502,16 +532,11 @@ impl Registry {
         }
         self.versions.advance(tenant, &versioned(name));
 
-        // One that has all queries is charged for as many as there can be.
-        let weight = |members: usize, has_all: bool| {
-            (members as u64).max(if has_all { max_queries.min(max_members) } else { 1 })
-        };
         let added = Vec::from_iter(wanted.difference(&present).copied());
-        let before = existing.map_or(0, |it| weight(it.members.len(), it.has_all));
-        let after = weight(existing.map_or(0, |it| it.members.len()) + added.len(), has_all);
-        let own = self.subscriptions.all.range(of_tenant(tenant));
-        let (count, total) =
-            own.fold((0, 0), |(count, total), (_, it)| (count + 1, total + weight(it.members.len(), it.has_all)));
+        let before = existing.map_or(0, |it| weight(it.members.len(), it.has_all, quotas));
+        let after = weight(existing.map_or(0, |it| it.members.len()) + added.len(), has_all, quotas);
+        let count = self.subscriptions.all.range(of_tenant(tenant)).count() as u64;
+        let total = self.subscriptions.charged(tenant, quotas);
         let created = existing.is_none();
         if created && count >= max_queries {
             return Reply::QuotaExceeded(QuotaExceeded { quota: Quota::Queries, limit: max_queries });
@@ -623,7 +648,9 @@ impl Registry {
                 .for_each(|id| self.release_cursor(id, earlier.cursor, effects));
         }
         ids.into_iter().for_each(|id| self.retain_cursor(id, acked.cursor, effects));
-        self.subscriptions.all.entry(name.clone()).and_modify(|it| (it.acked, it.macs) = (Some(acked), macs));
+        let subscription = self.subscriptions.all.get_mut(name).expect("it was there above");
+        (subscription.acked, subscription.macs) = (Some(acked), macs);
+        subscription.snapshot_order.take_if(|order| *order <= acked.position);
         self.change_holds(name, effects, |holds| holds.pass(acked.cursor))
     }
 }

@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use cutwater_datalog::clock;
 use cutwater_log_client::cut_follower::{CATALOG, CAUSE, HEAD, LAGGING, STALE, TIME, numbers};
+use cutwater_plan::clock;
 use cutwater_protocol::{
     Attempt, BranchId, Cause, Cut, EntryId, Epoch, Gaps, Head, Lineage, Mark, Position, StreamGaps,
     log::{Reply, Tip},

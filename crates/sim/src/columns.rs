@@ -3,7 +3,8 @@
 //! Writers and queries go on using any number of columns that has been in force. An input `r` that only sources feed keeps its three.
 //! A view's audience changes only before the first such revision, as that would end its earlier versions.
 
-use cutwater_datalog::{plan::Constant, reference::Rows};
+use cutwater_datalog::reference::Rows;
+use cutwater_plan::Constant;
 use fastrand::Rng;
 
 use crate::{

@@ -10,8 +10,8 @@
 
 use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
 
-use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{Cut, Position};
 use cutwater_topology::{Shard, SourceId};
 use fastrand::Rng;

@@ -9,9 +9,10 @@ use std::{
     time::Duration,
 };
 
-use cutwater_datalog::{plan::Constant, reference::Rows};
+use cutwater_datalog::reference::Rows;
 use cutwater_gateway::EventHeader;
 use cutwater_log_client::CutVector;
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut, Position,
     log::{Transaction, pages::Inclusion},

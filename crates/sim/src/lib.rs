@@ -51,6 +51,8 @@ mod random_network;
 mod rebuilds;
 mod recovery;
 #[cfg(test)]
+mod removals;
+#[cfg(test)]
 mod restarts;
 mod restore;
 mod revisions;

@@ -4,9 +4,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request, Watch, WatchStart};
 use cutwater_log::LogServer;
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     log::Transaction,
     watch::{Piece, PieceKind},
@@ -342,8 +342,10 @@ fn a_source_that_is_staged_while_a_log_host_is_dead_does_not_keep_its_log_server
             let [dead, restarted, _] = cluster.replicas(Publisher::Registry);
             kill_host_of(cluster, dead);
             let next = RandomNetwork { lacks_last_source: false, ..RandomNetwork::clone(&cluster.spec) };
-            let (mut operator, options) =
-                (Operator { cluster, rng: Rng::with_seed(0) }, StageOptions { breaks_queries: false, timeout });
+            let (mut operator, options) = (
+                Operator { cluster, rng: Rng::with_seed(0) },
+                StageOptions { breaks_queries: false, drops_facts: true, timeout },
+            );
             let id = operator.stage(&cluster.catalog(), next.into(), options).await.expect("no other change");
             assert!(cluster.catalog().leaving.is_empty() && cluster.nodes().contains(&dead));
             cluster.sleep(2 * LONG).await;
@@ -490,7 +492,11 @@ fn a_leader_takes_no_step_from_an_undone_catalog() {
         cluster.sleep(LONG).await;
         let present = cluster.catalog();
         let at = (Epoch { began: 0, nonce: 0 }, Cut(1));
-        let staged = first.stage(first.network(), at, StageOptions { breaks_queries: false, timeout: SECOND });
+        let staged = first.stage(
+            first.network(),
+            at,
+            StageOptions { breaks_queries: false, drops_facts: true, timeout: SECOND },
+        );
         let mut undone = staged.expect("nothing else is staged");
         undone.version = present.version;
         let undone = Arc::new(undone);

@@ -23,7 +23,8 @@ const PAUSE: Duration = Duration::from_secs(10);
 /// The longest of the timeouts that may run out.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(20);
 /// No run lasts so long.
-const PATIENT: StageOptions = StageOptions { breaks_queries: false, timeout: Duration::from_secs(3600) };
+const PATIENT: StageOptions =
+    StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::from_secs(3600) };
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Operator<'a> {
@@ -50,7 +51,7 @@ impl Operator<'_> {
         };
         let timeout =
             if self.rng.u8(..3) == 0 { random_duration(&mut self.rng, SHORT_TIMEOUT) } else { PATIENT.timeout };
-        let options = StageOptions { breaks_queries: self.rng.u8(..3) > 0, timeout };
+        let options = StageOptions { breaks_queries: self.rng.u8(..3) > 0, drops_facts: true, timeout };
         self.stage(&catalog, next, options).await;
     }
 

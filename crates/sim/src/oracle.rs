@@ -10,9 +10,9 @@ use std::{
 
 use cutwater_datalog::{
     File,
-    plan::Constant,
     reference::{Database, Reference, Rows},
 };
+use cutwater_plan::Constant;
 use cutwater_protocol::Position;
 use cutwater_topology::Shard;
 

@@ -6,8 +6,9 @@
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use cutwater_api::ErrorCode;
-use cutwater_datalog::{plan::Constant, reference::owned};
+use cutwater_datalog::reference::owned;
 use cutwater_gateway::{EventHeader, QueryChange, Reading, Reply, Request, TenantBehind, Watch, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut,
     log::{
@@ -276,6 +277,7 @@ impl Readers<'_> {
             begin: after.unwrap_or(WatchStart::Snapshot { at_least: Vec::new() }),
             stale_ok: false,
             partial_ok: self.partial_ok,
+            replay: false,
             notices: true,
             progress: Duration::from_millis([10, 1000][rng.usize(..2)]),
             window: any_window(rng),
@@ -346,7 +348,7 @@ impl Event {
     }
 }
 
-/// One seed in fifty has this story.
+/// Few seeds have this story.
 #[test]
 fn a_span_that_waited_for_an_added_query_is_replayed_alike_once_that_has_failed() {
     let (cluster, rng) = (&start(0, 600 * SECOND), &mut Rng::with_seed(0));

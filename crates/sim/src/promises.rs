@@ -4,9 +4,9 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds, time::Duration};
 
-use cutwater_datalog::plan::Constant;
 use cutwater_gateway::EventHeader;
 use cutwater_log_client::CutVector;
+use cutwater_plan::Constant;
 use cutwater_protocol::{Cut, Position, watch::PieceKind};
 use cutwater_topology::{Publisher, Shard, SourceId};
 

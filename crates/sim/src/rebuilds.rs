@@ -181,7 +181,7 @@ async fn replaced(cluster: &Cluster) -> Arc<Catalog> {
     let mut next = RandomNetwork::clone(&cluster.spec);
     next.programs[0].runs_away = false;
     let (network, at) = (Network::check(&next.definition()).unwrap(), (tip.epoch, tip.cut));
-    let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+    let options = StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX };
     Arc::new(cluster.catalog().stage(&network, at, options).unwrap().commit().record_cut(at))
 }
 

@@ -5,8 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cutwater_datalog::{plan::Constant, reference::owned};
+use cutwater_datalog::reference::owned;
 use cutwater_gateway::{EventHeader, Reply, Request, Watch, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Position,
     log::{IdempotencyKey, NodeStatus, Status, Transaction},
@@ -225,6 +226,7 @@ pub(crate) fn watch(tenant: &str, begin: WatchStart) -> Request {
         stale_ok: false,
         notices: false,
         partial_ok: false,
+        replay: false,
     })
 }
 

@@ -6,8 +6,8 @@
 
 use std::{future::Ready, time::Duration};
 
-use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request};
+use cutwater_plan::Constant;
 use cutwater_protocol::log::{NodeStatus, Status};
 use cutwater_runtime::{
     NodeId,

@@ -249,7 +249,9 @@ impl<'a> Subscriber<'a> {
     pub(crate) fn open(&mut self, begin: WatchStart) -> Stream<'a> {
         let at_least = match &begin {
             WatchStart::Snapshot { at_least } | WatchStart::Answer { at_least } => at_least.clone(),
-            WatchStart::After(_) | WatchStart::AfterProgress { .. } | WatchStart::Acked => Vec::new(),
+            WatchStart::After(_) | WatchStart::AfterProgress { .. } | WatchStart::Acked | WatchStart::Ordered => {
+                Vec::new()
+            }
         };
         let is_snapshot = matches!(begin, WatchStart::Snapshot { .. } | WatchStart::Answer { .. });
         let watch = self.watch(begin);
@@ -395,6 +397,7 @@ impl<'a> Subscriber<'a> {
             begin,
             stale_ok: self.rng.u8(..4) == 0,
             partial_ok: false,
+            replay: false,
             notices: true,
             progress,
             window: any_window(&mut self.rng),

@@ -1,6 +1,8 @@
-//! A named subscription changes at random, while its queries fail, wait and are deleted, nodes restart, and readers come and go.
+//! A named subscription changes at random, while its queries fail, wait, are replaced and are deleted, nodes restart, and readers come and go.
 //!
 //! After every event, a reader must have just the queries that the registry has at that cut, each with its answer there.
+
+mod replays;
 
 use std::{
     cell::RefCell,
@@ -10,8 +12,9 @@ use std::{
 };
 
 use cutwater_api::ErrorCode;
-use cutwater_datalog::{plan::Constant, reference::owned};
+use cutwater_datalog::reference::owned;
 use cutwater_gateway::{EventHeader, QueryChange, Reading, Reply, Request, Watch, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut, Epoch, Position, QueryId,
     log::{
@@ -107,6 +110,15 @@ fn a_fresh_cursor_is_good_at_a_gateway_that_has_yet_to_hear_of_its_cut() {
 
 #[test]
 fn every_reader_has_the_queries_and_answers_of_its_cut() {
+    tell_stories(false);
+}
+
+#[test]
+fn a_replaced_query_keeps_its_place_in_a_subscription() {
+    tell_stories(true);
+}
+
+fn tell_stories(replaces: bool) {
     let first = std::env::var("SEED").map_or(0, |seed| seed.parse().expect("a number"));
     for seed in first..first + SEEDS {
         println!("seed {seed}");
@@ -124,8 +136,11 @@ fn every_reader_has_the_queries_and_answers_of_its_cut() {
             );
             story.define(rng, None, None).await;
             let readers = [true, false, false].map(|acknowledges| task(story.read(rng.fork(), acknowledges)));
-            let others =
-                [task(story.write(rng.fork())), task(story.change(rng.fork())), task(story.restart(rng.fork()))];
+            let others = [
+                task(story.write(rng.fork())),
+                task(story.change(rng.fork(), replaces)),
+                task(story.restart(rng.fork())),
+            ];
             join_all(readers.into_iter().chain(others).chain([task(story.note_members())])).await;
             story.check_queries();
         });
@@ -165,10 +180,14 @@ impl Story<'_> {
         }
     }
 
-    async fn change(&self, mut rng: Rng) {
+    async fn change(&self, mut rng: Rng, replaces: bool) {
         while self.pause(&mut rng, 2000).await {
             let (query, body) = rng.choice(QUERIES).expect("there are queries");
             let text = format!(".decl answer(q: symbol, n: symbol) .output answer answer(\"{query}\", n) :- {body}.");
+            if replaces && rng.bool() {
+                self.replace(&mut rng, query, text).await;
+                continue;
+            }
             let request = match rng.u8(..4) {
                 0 => Request::Delete { tenant: name().0, name: query.into(), version: None },
                 _ => Request::register(&self.cluster.network, name().0, query.into(), text).expect("a good query"),
@@ -181,6 +200,27 @@ impl Story<'_> {
             }
         }
         self.define(&mut rng, Some(Vec::new()), None).await;
+    }
+
+    /// If the subscription had the query, it must have the new one from the position at which the old one has left.
+    async fn replace(&self, rng: &mut Rng, query: &str, text: String) {
+        let reply = ask(self.cluster, Request::Version { tenant: name().0, name: query.into() }).await;
+        let Reply::Version(version) = reply else { panic!("{reply:?}") };
+        let old = self.lookup().await.into_iter().find(|it| it.name == query && it.until.is_none());
+        let edited =
+            Request::register(&self.cluster.network, name().0, query.into(), format!("{text} // {}", rng.u8(..)));
+        retry(self.cluster, rng, edited.expect("a good query").replacing(version)).await;
+        let members = self.lookup().await;
+        let before = old.and_then(|old| members.iter().find(|it| (it.id, it.from) == (old.id, old.from)));
+        if let Some(end) = before.and_then(|it| it.until) {
+            assert!(members.iter().any(|it| it.name == query && it.from == end), "a replacement has left a gap");
+        }
+    }
+
+    async fn lookup(&self) -> Vec<Member> {
+        let reply = ask(self.cluster, Request::Subscriptions(Question::Lookup(name()))).await;
+        let Reply::Subscriptions(Outcome::Found(record)) = reply else { panic!("{reply:?}") };
+        record.members
     }
 
     async fn define(&self, rng: &mut Rng, queries: Option<Vec<String>>, hold_above: Option<u64>) {
@@ -198,11 +238,8 @@ impl Story<'_> {
     /// Looks often enough to see each member's end before the registry forgets it.
     async fn note_members(&self) {
         while self.cluster.now() < 2 * DURATION {
-            let reply = ask(self.cluster, Request::Subscriptions(Question::Lookup(name()))).await;
-            let Reply::Subscriptions(Outcome::Found(record)) = reply else { panic!("{reply:?}") };
-            self.members
-                .borrow_mut()
-                .extend(record.members.into_iter().map(|member| ((member.id, member.from), member)));
+            let members = self.lookup().await;
+            self.members.borrow_mut().extend(members.into_iter().map(|member| ((member.id, member.from), member)));
             self.cluster.sleep(RETENTION / 4).await;
         }
     }

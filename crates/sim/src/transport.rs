@@ -170,6 +170,9 @@ fn admit(network: &Network, request: Request) -> Option<Request> {
         Request::Register(query, version) => {
             Request::register(network, query.tenant, query.name, query.text).ok().map(|it| it.at(version))
         }
+        Request::Replace(query, version) => {
+            Request::register(network, query.tenant, query.name, query.text).ok().map(|it| it.replacing(version))
+        }
         Request::Write { source, batch } => {
             let known = network.sources.get(source.0).filter(|source| !source.is_removed)?;
             let mut fits = true;

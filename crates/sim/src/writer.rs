@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cutwater_api::ErrorCode;
-use cutwater_datalog::plan::Constant;
 use cutwater_gateway::{Reply, Request};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Position,
     log::{

@@ -17,7 +17,7 @@ use anyhow::Result;
 use cutwater_api::subscriptions::SubscriptionState;
 use cutwater_client::{Client, Consumer, Error, ErrorCode, EventKind, Start, Watch};
 
-use self::{brake::Brake, shutdown::Shutdown};
+use self::shutdown::Shutdown;
 
 /// How often a standby asks whether the lease is free.
 const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,8 +30,6 @@ pub struct Options {
     pub subscription: String,
     /// The duration of its lease.
     pub lease: Duration,
-    /// An order to begin with a snapshot, whatever the target's cursor. Its text tells it from the last one.
-    pub resnapshot: Option<String>,
 }
 
 /// How far a target has come.
@@ -41,7 +39,12 @@ pub struct Checkpoint {
     pub cursor: String,
     /// That of the last one that was no `progress`.
     pub unchanged_since: String,
+    /// Whether later events may have taken effect too, as the target itself has not named that cursor.
+    pub may_be_ahead: bool,
 }
+
+/// Fails if the sink's lease has passed to another reader.
+pub type LeaseCheck<'a> = &'a dyn Fn() -> Result<()>;
 
 /// Where events take effect.
 pub trait Target {
@@ -56,8 +59,8 @@ pub trait Target {
         false
     }
 
-    /// Applies an event whole, or not at all. `data` is its JSON, of any length. Nothing may take effect before the end of that.
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()>;
+    /// Applies an event. `data` is its JSON, of any length. Nothing may take effect before the end of that.
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<()>;
 }
 
 /// The failures of a target after which the sink goes on.
@@ -82,18 +85,10 @@ impl Setback {
 
 /// Runs until a failure comes that would come again. On SIGINT or SIGTERM it gives the lease up, and ends the process.
 pub fn run(client: &Client, options: &Options, target: impl Target) -> Result<()> {
-    let mut sink = Sink {
-        client,
-        options,
-        target,
-        watch: None,
-        brake: Brake::new(options),
-        backoff: BACKOFF[0],
-        shutdown: Shutdown::on_signal()?,
-    };
+    let mut sink = Sink { client, options, target, watch: None, backoff: BACKOFF[0], shutdown: Shutdown::on_signal()? };
     loop {
         if let Err(error) = sink.step() {
-            sink.recover(error).inspect_err(|_| sink.give_order_back())?;
+            sink.recover(error)?;
         }
     }
 }
@@ -104,7 +99,6 @@ struct Sink<'a, T> {
     target: T,
     /// While it has the lease, or asks for it.
     watch: Option<Watch<'a>>,
-    brake: Brake,
     backoff: Duration,
     shutdown: Arc<Shutdown>,
 }
@@ -112,21 +106,21 @@ struct Sink<'a, T> {
 impl<T: Target> Sink<'_, T> {
     fn step(&mut self) -> Result<()> {
         let Some(watch) = &mut self.watch else { return self.take_over() };
+        let acknowledger = watch.acknowledger().cloned();
+        let check_lease = || Ok(acknowledger.iter().try_for_each(|it| it.check_lease(self.client))?);
         let applying = watch.next_with(|kind, cursor, data| {
             let applying = self.shutdown.delay();
-            self.target.apply(kind, cursor, data).map(|()| applying)
+            self.target.apply(kind, cursor, data, &check_lease).map(|()| applying)
         })?;
         watch.mark_applied();
         drop(applying);
-        self.brake.on_applied();
         self.backoff = BACKOFF[0];
         Ok(())
     }
 
     fn take_over(&mut self) -> Result<()> {
-        let Options { subscription, lease, .. } = self.options;
+        let Options { subscription, lease } = self.options;
         let mut state = self.client.subscription(subscription)?.state;
-        self.brake.observe(&state);
         self.target.connect(&state)?;
         if state.lease.is_some() {
             tracing::info!(subscription, "standing by, as another reader has the lease");
@@ -156,27 +150,14 @@ impl<T: Target> Sink<'_, T> {
             }
             checkpoint => checkpoint?,
         };
-        match self.brake.choose(&state, &self.target, checkpoint, fault)? {
-            Some(Checkpoint { cursor, unchanged_since }) => watch.seek(Start::After(cursor), Some(unchanged_since)),
-            None => watch.seek(Start::Snapshot(Default::default()), None),
+        if self.target.must_ask() {
+            watch.seek(Start::Snapshot(Default::default()), None);
+            return Ok(watch.connect()?);
         }
-        watch.connect()?;
+        brake::resume(watch, &state, checkpoint, fault)?;
         // The last sink may have died before it acknowledged this, and the next event may be held for longer than the retention.
         watch.mark_applied();
-        if self.brake.begin_noting(&state) { self.note_order(self.brake.digest) } else { Ok(()) }
-    }
-
-    fn note_order(&self, digest: Option<u32>) -> Result<()> {
-        let lease = self.watch.as_ref().and_then(|watch| watch.acknowledger()?.lease_number());
-        let lease = lease.ok_or_else(|| Setback::Unreachable("the lease is lost".to_owned()))?;
-        Ok(self.client.note_resnapshot(&self.options.subscription, lease, digest)?)
-    }
-
-    /// Lets the operator repeat a command whose snapshot the target has refused. If this fails, that command says what to give.
-    fn give_order_back(&self) {
-        if self.brake.is_unspent() {
-            _ = self.note_order(None);
-        }
+        Ok(())
     }
 
     fn recover(&mut self, mut error: anyhow::Error) -> Result<()> {

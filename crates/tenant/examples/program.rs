@@ -5,8 +5,9 @@
 
 use std::{fs, ops::Range, time::Duration};
 
-use cutwater_datalog::{File, compile, compile_standalone, plan::RelationId};
+use cutwater_datalog::{File, compile, compile_standalone};
 use cutwater_engine::{DeltaRules, Evaluator};
+use cutwater_plan::RelationId;
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Value};
 use cutwater_store::parallel::Parallelism;
 use rustix::time::{ClockId, clock_gettime};

@@ -12,8 +12,8 @@ use std::{
     path::Path,
 };
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::{Budget, DeltaRules, Evaluator};
+use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, ChangesBuilder, Row, STREAM_CHUNK_BYTES, Sign, Value};
 use cutwater_store::parallel::Parallelism;
 use cutwater_tenant::{Outcome, PublicView, Tenant};

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::QueryId;
+use cutwater_plan::QueryId;
 use cutwater_rows::{Row, Sign, Value};
 use cutwater_store::{symbols::Symbols, table::Table};
 use foldhash::HashMap;

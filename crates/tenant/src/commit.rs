@@ -8,11 +8,11 @@
 
 use std::{cmp::Reverse, collections::VecDeque};
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::{
     budget::{Meter, OverBudget},
     eval::{join::Scratch, store::TableId},
 };
+use cutwater_plan::QueryId;
 use cutwater_rows::Changes;
 
 use crate::{

@@ -12,8 +12,8 @@ use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::budget::{Limit, Size};
+use cutwater_plan::QueryId;
 use foldhash::HashSet;
 
 use crate::{

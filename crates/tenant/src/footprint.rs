@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::budget::Size;
+use cutwater_plan::QueryId;
 use cutwater_store::symbols::Symbols;
 
 use crate::{

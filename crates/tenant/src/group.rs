@@ -5,15 +5,13 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::{
-    QueryId,
-    shape::{Instance, Literals, Parameters, SharedPlan, Template},
-};
+use cutwater_datalog::shape::{Instance, Literals, Parameters, SharedPlan, Template};
 use cutwater_engine::{
     Patience,
     budget::{BYTES_PER_WORK, Meter, Metered, Size},
     eval::store::Store,
 };
+use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, ChangesBuilder, Sign, WATCH_CHUNK_BYTES};
 use cutwater_store::{
     symbols::Symbols,

@@ -36,12 +36,12 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::{
     Patience,
     budget::{Budget, Meter, OverBudget, Size},
     eval::join::Context,
 };
+use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, ChangesBuilder, Type, Value};
 use cutwater_store::{parallel::Parallelism, symbols::Symbols, symbols::collector::SymbolCollector, table::codec};
 

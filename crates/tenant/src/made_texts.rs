@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::QueryId;
+use cutwater_plan::QueryId;
 use cutwater_store::{
     symbols::Symbols,
     table::{Table, hash::RowId},

@@ -2,11 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cutwater_datalog::{
-    Plan, QueryId,
-    plan::RelationId,
-    shape::{Instance, Literals, SharedPlan},
-};
+use cutwater_datalog::shape::{Instance, Literals, SharedPlan};
 use cutwater_engine::{
     Patience,
     budget::{BYTES_PER_WORK, Limit, MAX_ROW_BYTES, Meter, Metered, Size},
@@ -16,6 +12,7 @@ use cutwater_engine::{
     },
     planner::{self, Inputs, rewrite::rewrite_within},
 };
+use cutwater_plan::{Plan, QueryId, RelationId};
 use cutwater_rows::{Changes, ChangesBuilder, WATCH_CHUNK_BYTES};
 use cutwater_store::{
     symbols::Symbols,

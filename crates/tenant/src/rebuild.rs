@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use cutwater_datalog::QueryId;
+use cutwater_plan::QueryId;
 
 use crate::{Rules, Tenant, footprint::Footprints};
 

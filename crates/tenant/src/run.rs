@@ -1,11 +1,11 @@
 //! Compiles and runs one query at a time, each within the fuel and its allowance.
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::{
     Patience,
     budget::{Limit, Meter, Metered, OverBudget},
     eval::{Run, join::Scratch, store::Uncounted},
 };
+use cutwater_plan::QueryId;
 use cutwater_store::{symbols::Symbols, table::OLD};
 
 use crate::{

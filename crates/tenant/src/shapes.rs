@@ -9,11 +9,8 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_datalog::{
-    QueryId,
-    plan::Constant,
-    shape::{Instance, Literals, Skeleton, Template},
-};
+use cutwater_datalog::shape::{Instance, Literals, Skeleton, Template};
+use cutwater_plan::{Constant, QueryId};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 

@@ -7,7 +7,7 @@
 //! A query that *moves* so is compiled within the step, and rewound. Its last answer is kept meanwhile, and its diff is what
 //! its next differs from that by.
 
-use cutwater_datalog::QueryId;
+use cutwater_plan::QueryId;
 use cutwater_rows::{Changes, Sign, Tally};
 use cutwater_store::table::codec::PIECE_BYTES;
 use foldhash::HashSet;

@@ -12,8 +12,8 @@ use std::{
     ops::{Add, Sub},
 };
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::budget::{Budget, Limit, Size};
+use cutwater_plan::QueryId;
 
 use crate::{
     Outcome, Tenant, clamp_amount,

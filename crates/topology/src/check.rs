@@ -8,10 +8,8 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_datalog::{
-    Diagnostics, File, Plan, clock,
-    plan::{Column, Relation, RelationId},
-};
+use cutwater_datalog::{Diagnostics, File};
+use cutwater_plan::{Column, Plan, Relation, RelationId, clock};
 use cutwater_rows::Type;
 
 use crate::{

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cutwater_datalog::QueryId;
+use cutwater_plan::QueryId;
 use serde::{Deserialize, Serialize};
 
 /// How many of a source's transactions are included.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::plan::{Column, Constant, Relation};
+use cutwater_plan::{Column, Constant, Relation};
 use cutwater_rows::{Arity, Changes, Row, Type};
 
 use crate::{

@@ -138,7 +138,7 @@ impl Network {
             Publisher::Program(id) => {
                 (&*self.programs[&id].name, &*self.programs[&id].plan.relations[output.relation].name)
             }
-            Publisher::Cuts | Publisher::Registry => ("", cutwater_datalog::clock::NAME),
+            Publisher::Cuts | Publisher::Registry => ("", cutwater_plan::clock::NAME),
         };
         outputs.iter().map(name).collect()
     }

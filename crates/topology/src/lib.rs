@@ -18,6 +18,7 @@ mod layout;
 mod limits;
 mod manifest;
 mod network;
+mod open_files;
 mod order;
 mod packed;
 mod placement;
@@ -33,8 +34,8 @@ mod wiring;
 
 pub use balance::{Balancer, Placed};
 pub use catalog::{
-    Catalog, CatalogStamp, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Revocations, Revoked,
-    Span, StageError, StageOptions, Staged, TooManyRevocations,
+    Catalog, CatalogStamp, HasFacts, HostChange, HostError, Outcome, Reconfigure, Revision, RevisionId, Revocations,
+    Revoked, Span, StageError, StageOptions, Staged, TooManyRevocations,
 };
 pub use cut::{Cut, Epoch, Position};
 pub use definition::{Definition, LoadError};
@@ -43,6 +44,7 @@ pub use failures::{Outage, Untried};
 pub use layout::{Family, Layout, Member, Node, NodeKind, Shard};
 pub use limits::Limits;
 pub use network::{Audience, Network, Output, Program, ProgramId, Publisher, Source, SourceId, View, ViewId};
+pub use open_files::OPEN_FILES_REMEDY;
 pub use packed::PackedCatalog;
 pub use placement::{Host, Machine, Placement, PlacementError, SLACK_ROUND_TRIPS};
 pub use quotas::{Quota, QuotaExceeded, QuotaTable, Quotas};

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cutwater_datalog::plan::Constant;
+use cutwater_plan::Constant;
 use toml::{
     Spanned,
     de::{DeTable, DeValue},

@@ -6,12 +6,8 @@ use std::{
     time::Duration,
 };
 
-use cutwater_datalog::{
-    Diagnostics, ambiguity, earlier,
-    plan::{Column, Constant, Plan, Relation, RelationId},
-    preserved::Preserved,
-    provenance::Rules,
-};
+use cutwater_datalog::{Diagnostics, ambiguity, earlier, provenance::Rules};
+use cutwater_plan::{Column, Constant, Plan, Relation, RelationId, preserved::Preserved};
 use serde::{Deserialize, Serialize};
 
 use crate::{Definition, Limits, QuotaTable, TableDigest, Views};

@@ -10,11 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Constant, Relation, RelationId},
-    preserved::Preserved,
-};
+use cutwater_plan::{Constant, Plan, Relation, RelationId, preserved::Preserved};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 

@@ -8,7 +8,7 @@
 //! A relation may gain last columns that have defaults. The log hears of those only once their revision is in force, so none is ever
 //! taken back, and no earlier cut has a row with one. A digest leaves them out, as a write that has none need not wait for them.
 
-use cutwater_datalog::plan::{Column, Constant};
+use cutwater_plan::{Column, Constant};
 use cutwater_rows::Arity;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn the_table_of_each_committed_revision_is_a_prefix_of_the_catalogs_whatever_was_discarded() {
         let with = |names: &str| network("[sources.s]", &format!(".decl {names}(x: number)"));
-        let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+        let options = StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX };
         let stage = |catalog: &Catalog, names| catalog.stage(&with(names), AT, options).unwrap();
         let first = Catalog::first(with("a"), Layout::plan(&with("a"), &Placement::default()).unwrap());
         let discarded = stage(&first, "a, b");

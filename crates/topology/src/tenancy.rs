@@ -7,9 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::{
-    origin::places,
-    plan::RelationId,
+use cutwater_datalog::origin::places;
+use cutwater_plan::{
+    RelationId,
     preserved::{Prefilters, Preserved},
     tenancy::{Mixing, first_without_tenant, tenant_columns},
 };

@@ -9,7 +9,8 @@ use std::{
     sync::LazyLock,
 };
 
-use cutwater_datalog::{clock, query_arities};
+use cutwater_datalog::query_arities;
+use cutwater_plan::clock;
 use serde::{Deserialize, Serialize};
 
 use crate::{Audience, Network, Output, Publisher, View, ViewId};

@@ -9,7 +9,7 @@ use std::{
     ops::Bound,
 };
 
-use cutwater_datalog::plan::{Column, Plan, Relation};
+use cutwater_plan::{Column, Plan, Relation};
 
 use crate::{
     Output, ProgramId, Publisher, Source, SourceId,

@@ -226,7 +226,7 @@ fn a_network_that_has_been_collected_is_known_whatever_its_comments_but_not_with
     };
     let layout = Layout::plan(&network(0, ""), &Placement::default()).unwrap();
     let mut catalog = Catalog::clone(&Catalog::first(network(0, ""), layout));
-    let options = StageOptions { breaks_queries: true, timeout: std::time::Duration::MAX };
+    let options = StageOptions { breaks_queries: true, drops_facts: true, timeout: std::time::Duration::MAX };
     for step in 1..5 {
         let at = (Epoch { began: 1, nonce: 1 }, Cut(step as u64));
         catalog = catalog.stage(&network(step, ""), at, options).unwrap().commit().record_cut(at).collect(at).unwrap();
@@ -244,7 +244,7 @@ fn a_catalog_remembers_the_highest_quotas_of_the_revisions_that_are_gone() {
     let first = network("quotas.ann.rows = 900\nquotas.default.rows = 10");
     let layout = Layout::plan(&first, &Placement::default()).unwrap();
     let mut catalog = Catalog::clone(&Catalog::first(first, layout));
-    let options = StageOptions { breaks_queries: true, timeout: std::time::Duration::MAX };
+    let options = StageOptions { breaks_queries: true, drops_facts: true, timeout: std::time::Duration::MAX };
     for (cut, rows) in [(1, 50), (2, 20), (3, 5)] {
         let (at, next) = ((Epoch { began: 1, nonce: 1 }, Cut(cut)), network(&format!("quotas.default.rows = {rows}")));
         catalog = catalog.stage(&next, at, options).unwrap().commit().record_cut(at).collect(at).unwrap();
@@ -258,7 +258,7 @@ fn a_program_gets_a_new_version_with_any_that_it_reads() {
     let graph = |source| network(&[relay("a", source), relay("b", "'a.out'"), relay("c", "'north.link'")].concat());
     let first = graph("'north.link'");
     let catalog = Catalog::first(first.clone(), Layout::plan(&first, &Placement::default()).unwrap());
-    let options = StageOptions { breaks_queries: false, timeout: std::time::Duration::MAX };
+    let options = StageOptions { breaks_queries: false, drops_facts: true, timeout: std::time::Duration::MAX };
     let next = catalog.stage(&graph("'south.link'"), (Epoch { began: 1, nonce: 1 }, Cut(1)), options).unwrap().commit();
     let kept = next.network().programs.iter().filter(|(id, _)| catalog.network().programs.contains_key(id));
     assert_eq!(Vec::from_iter(kept.map(|(_, program)| &program.name)), ["c"]);

@@ -31,7 +31,7 @@ fn first(network: Network) -> Catalog {
 }
 
 fn stage(catalog: &Catalog, network: &Network) -> Result<Catalog, StageError> {
-    catalog.stage(network, AT, StageOptions { breaks_queries: false, timeout: Duration::MAX })
+    catalog.stage(network, AT, StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX })
 }
 
 /// As a node has it that starts afterwards.

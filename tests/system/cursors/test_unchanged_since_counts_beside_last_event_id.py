@@ -23,7 +23,7 @@ def test_unchanged_since_counts_beside_last_event_id(trigger):
             ids = (cursor for _, cursor, _ in events(response) if cursor)
             snapshot = next(ids)
             cluster.ok("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": snapshot})
-            progress = next(ids)
+            progress = next(ids).partition("~")[0]  # As 0.7.0 has sent it.
         cluster.write("s", insert={"r": [[1]]})
 
         def has_expired():

@@ -4,11 +4,13 @@
 """
 
 import shutil
+import signal
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 from harness import eventually, wait_for
+from harness.command import start
 from harness.steps import status
 from harness.stored import Stored
 
@@ -39,6 +41,11 @@ def settle(cluster):
         return not is_refilling and all(node["health"] == "healthy" for node in status(cluster)["nodes"])
 
     eventually(is_settled, 120)
+
+
+def list_a_repair(cluster):
+    source = next(cluster.data().glob("nodes/log-0/source-*.entries")).name.split(".")[0]
+    (cluster.data() / f"nodes/log-0/suspect-rows.{source}.jsonl").touch()
 
 
 def assert_keeps_cursors(cluster):
@@ -91,8 +98,7 @@ def test_a_repair_that_version_0_7_0_has_listed_ends_the_history_once():
     """Once that version has compacted the repaired rows, only the list is left."""
     cluster = Stored("format10-local")
     request = next(request for request, _ in cluster.served if "diffs" in request and "after=" in request["target"])
-    source = next(cluster.data().glob("nodes/log-0/source-*.entries")).name.split(".")[0]
-    (cluster.data() / f"nodes/log-0/suspect-rows.{source}.jsonl").touch()
+    list_a_repair(cluster)
 
     def is_refused():
         with closing(cluster.open(request["who"], "GET", request["target"])) as watch:
@@ -106,6 +112,29 @@ def test_a_repair_that_version_0_7_0_has_listed_ends_the_history_once():
         cluster.start()
         settle(cluster)
         assert cluster.log().count("So a new history begins") == 1
+
+
+@pytest.mark.bug(640)
+def test_a_revision_that_was_staged_before_a_repair_can_be_asked_at_its_cursors():
+    def ask(**more):
+        rules = ".decl q(x: number) .output q q(x) :- added(x)."
+        return cluster.call("operator", "POST", "/v1/ask", {"rules": rules} | more)
+
+    with Stored("format10-local") as cluster:
+        for node in cluster.nodes("query"):
+            cluster.signal(node["name"], signal.SIGSTOP)
+        network = cluster.folder / "network.toml"
+        added = "\n[sources.z]\nschema = 'z.dl'\n[views.added]\nfrom = 'z.e'\n"
+        cluster.define({"network.toml": network.read_text() + added, "z.dl": ".decl e(x: number)"})
+        applying = start(cluster, "apply", network, "--timeout", "10m")
+        eventually(lambda: any(line.startswith("revision") for line in applying.said().splitlines()))
+        cluster.crash()
+        list_a_repair(cluster)
+        cluster.start()
+        eventually(lambda: "So a new history begins" in cluster.log())
+        cursor = eventually(lambda: ask()[1].get("cursor"))
+        code, answered = ask(cursor=cursor)
+        assert (code, answered.get("rows")) == (200, []), answered
 
 
 def test_a_restored_backup_is_repaired_before_anybody_has_a_cursor():

@@ -97,7 +97,7 @@ def test_a_removal_succeeds_only_once_the_log_has_confirmed_it(kept):
         cluster.write("x", insert={"other": [[1]]})
         cluster.part()
         time.sleep(3)  # The other half's last reports grow old.
-        words = "apply", cluster.folder / "new.toml", "--url", cluster.url(1)
+        words = "apply", cluster.folder / "new.toml", "--drop-facts", "--url", cluster.url(1)
         done = cluster.cli(*words, timeout=120)
         assert done.returncode == 1 and "run this again" in done.stderr, done.stderr
         text = {"network": base + kept, "files": {"s.dl": FILES["s.dl"]}}

@@ -27,7 +27,7 @@ def test_suppose_at_a_cursor_lists_a_query_that_broke_later(later):
         before = cluster.ok("operator", "POST", "/v1/ask", question)
         assert before["queries"]
         cluster.define({"network.toml": later})
-        run(cluster, "apply", cluster.folder / "network.toml", "--break-queries")
+        run(cluster, "apply", cluster.folder / "network.toml", "--break-queries", "--drop-facts")
         after = cluster.ok("operator", "POST", "/v1/ask", question)
         assert after == before, f"{before['queries']} has become {after['queries']}, with broken {after['broken']}"
 

@@ -14,8 +14,8 @@ ROWS = [[os.urandom(50).hex(), n] for n in range(3000)]
 
 
 def backup(cluster, name, **how):
-    how = {"stdout": subprocess.PIPE} | how
-    return subprocess.run([BINARY, "backup", name], env=cluster.access(), stderr=subprocess.PIPE, **how)
+    how = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE} | how
+    return subprocess.run([BINARY, "backup", name], env=cluster.access(), **how)
 
 
 def restore(name, data, **how):
@@ -71,3 +71,12 @@ def test_a_backup_that_does_not_arrive_fails(tmp_path):
     causes = [b"Broken pipe", b"Is a directory", b"symbolic links", b"Broken pipe", b"is a terminal"]
     for done, cause in zip(failures, causes, strict=True):
         assert done.returncode == 1 and cause in done.stderr, done
+
+
+@pytest.mark.bug(641)
+def test_a_backup_does_not_share_its_stream_with_messages(tmp_path):
+    with Cluster(FILES) as cluster, open(tmp_path / "saved", "wb") as file:
+        for stream in subprocess.PIPE, file:
+            done = backup(cluster, "-", stdout=stream, stderr=subprocess.STDOUT)
+            assert done.returncode == 1, "it succeeds, and `restore` would refuse what it has written"
+            assert b"standard error elsewhere" in (done.stdout or (tmp_path / "saved").read_bytes())

@@ -26,7 +26,8 @@ def test_no_apply_succeeds_while_a_removal_is_unfenced(case):
             time.sleep(3)
 
         def apply(name):
-            done = cluster.cli("apply", cluster.folder / f"{name}.toml", "--url", cluster.url(1), timeout=100)
+            network = cluster.folder / f"{name}.toml"
+            done = cluster.cli("apply", network, "--drop-facts", "--url", cluster.url(1), timeout=100)
             return done.returncode
 
         apply("same")

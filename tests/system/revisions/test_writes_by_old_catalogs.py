@@ -102,7 +102,7 @@ def test_a_retry_gets_its_position_though_its_relation_has_been_removed(file, re
             return cluster.call("source:x", "POST", "/v1/sources/x/transactions", body)
 
         first = write(1, 22)
-        run(cluster, "apply", cluster.folder / file)
+        run(cluster, "apply", cluster.folder / file, "--drop-facts")
         assert first[0] == 200
         assert write(1, 22) == first
         assert [write(1, 23)[0], write(2, 23)[0]] == [409, refusal]

@@ -2,7 +2,7 @@
 
 import pytest
 from harness import Cluster, Postgres, eventually
-from harness.sinks import ALARMS, FILES, await_rows, start_sink, stop, subscribe
+from harness.sinks import ALARMS, FILES, await_rows, order_snapshot, start_sink, stop, subscribe
 
 CHANGES = ["--changes", "changes"]
 DOCUMENTED = """SELECT "row"->>'vm' FROM changes WHERE query = 'alarms' AND time <= now()
@@ -23,7 +23,9 @@ def test_a_new_table_of_changes_adds_up_to_the_answer(case):
 
         if case == "trigger-dropped":
             postgres.sql("DROP TABLE changes")
-        sink = start_sink(cluster, postgres, *CHANGES, *([] if case == "trigger-dropped" else ["--resnapshot"]))
+        else:
+            order_snapshot(cluster)
+        sink = start_sink(cluster, postgres, *CHANGES)
         eventually(lambda: postgres.sql(LEASE) != first)
         cluster.write("s", delete={"e": [["vm-1", 22]]})
         await_rows(sink, postgres, [("vm-2", 22)])

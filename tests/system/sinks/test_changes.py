@@ -5,7 +5,7 @@ import signal
 import pytest
 from harness import eventually
 from harness.command import start
-from harness.sinks import ALARMS, LOW, await_rows, error_of, start_sink, stop, subscribe
+from harness.sinks import ALARMS, LOW, await_rows, error_of, order_snapshot, start_sink, stop, subscribe
 
 ROWS = [("vm-1", 22), ("vm-2", 443)]
 ANSWERS = """SELECT query, "row"->>'vm' FROM changes GROUP BY query, "row" HAVING count(*) % 2 = 1"""
@@ -47,7 +47,7 @@ def test_after_a_table_was_emptied(cluster, postgres):
     postgres.sql("TRUNCATE cutwater_sinks, alarms")
     cluster.write("s", delete={"e": ROWS[1:]})
 
-    await_rows(start_sink(cluster, postgres, "--changes", "changes", "--resnapshot"), postgres, ROWS[:1])
+    await_rows(start_sink(cluster, postgres, "--changes", "changes"), postgres, ROWS[:1])
     assert postgres.sql(ANSWERS) == [("alarms", "vm-1")]
 
 
@@ -62,7 +62,7 @@ def test_deletes_come_first_when_two_queries_exchange_tables(cluster, postgres):
     flags = "--changes", "changes", "--table", "alarms=low", "--table", "low=alarms"
     await_rows(start_sink(cluster, postgres, *flags), postgres, ROWS, "TABLE low")
     signs = [sign for _, sign in postgres.sql("SELECT id, change FROM changes")]
-    assert signs == ["insert"] * 3 + ["delete"] * 3 + ["insert"] * 3
+    assert signs == ["insert"] * 3 + ["gap", "gap_end"] * 2 + ["delete"] * 3 + ["insert"] * 3
 
 
 def start_filled(cluster, postgres):
@@ -90,8 +90,10 @@ def test_after_a_table_that_was_tampered_with_is_replaced(cluster, postgres, har
         subscribe(cluster, {"low": LOW})
     cluster.write("s", delete={"e": ROWS[1:]})
 
-    query, flags = ("low", []) if is_removed else ("alarms", ["--resnapshot"])
-    await_rows(start_sink(cluster, postgres, "--changes", "changes", *flags), postgres, ROWS[:1], f"TABLE {query}")
+    query = "low" if is_removed else "alarms"
+    if not is_removed:
+        order_snapshot(cluster)
+    await_rows(start_sink(cluster, postgres, "--changes", "changes"), postgres, ROWS[:1], f"TABLE {query}")
     assert postgres.sql(ANSWERS) == [(query, "vm-1")]
 
 

@@ -5,7 +5,7 @@ import signal
 import pytest
 from harness import PORT, Postgres, eventually
 from harness.command import start
-from harness.sinks import ALARMS, LOW, await_rows, error_of, start_sink, stop, subscribe
+from harness.sinks import ALARMS, LOW, await_rows, error_of, order_snapshot, start_sink, stop, subscribe
 
 TABLE = "CREATE TABLE alarms (vm text, port bigint)"
 KEYED = "CREATE TABLE alarms (vm text PRIMARY KEY, port bigint)"
@@ -81,7 +81,8 @@ def test_the_sinks_own_statements_use_nothing_from_the_roles_search_path(cluster
         await_rows(sink, postgres, [(count, count)], counts)
         stop(sink)
         postgres.sql(harm)
-        sink = start(cluster, *sink.process.args[1:8], "--resnapshot")
+        order_snapshot(cluster)
+        sink = start(cluster, *sink.process.args[1:8])
         await_rows(sink, postgres, [(count, count)], counts)
 
 
@@ -226,7 +227,8 @@ def test_every_trigger_has_the_roles_settings_of_the_planner(cluster, postgres):
         CREATE TABLE changes (cut bigint, time timestamptz, query text, change text, "row" jsonb); {triggers}""")
     for port in 1, 3:
         cluster.write("s", clear=["e"], insert={"e": [["a", port]]})
-        sink = start_sink(cluster, postgres, "--changes", "changes", "--resnapshot")
+        order_snapshot(cluster)
+        sink = start_sink(cluster, postgres, "--changes", "changes")
         await_rows(sink, postgres, [("a", port)])
         cluster.write("s", clear=["e"], insert={"e": [["a", port + 1]]})
         await_rows(sink, postgres, [("a", port + 1)])

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from harness import ROOT, Cluster, eventually, wait_for
-from harness.sinks import ALARMS, FILES, LOW, Receiver, error_of, start_sink, state, stop, subscribe
+from harness.sinks import ALARMS, FILES, LOW, Receiver, error_of, order_snapshot, start_sink, state, stop, subscribe
 from harness.steps import await_floor, run
 
 
@@ -40,8 +40,8 @@ def test_a_sink_that_takes_over_has_forgotten_an_earlier_conflict():
 
 
 @pytest.mark.bug(366)
-@pytest.mark.parametrize("flags", [[], ["--resnapshot"]], ids=["diff", "snapshot"])
-def test_the_examples_receiver_releases_the_ports_of_a_removed_query(cluster, flags):
+@pytest.mark.parametrize("kind", ["diff", "snapshot"])
+def test_the_examples_receiver_releases_the_ports_of_a_removed_query(cluster, kind):
     receiver = Receiver()
     sink = start_sink(cluster, receiver)
     eventually(lambda: receiver.events)
@@ -49,7 +49,9 @@ def test_the_examples_receiver_releases_the_ports_of_a_removed_query(cluster, fl
     eventually(lambda: len(receiver.events) == 2)
     stop(sink)
     subscribe(cluster, {"low": LOW})
-    start_sink(cluster, receiver, *flags)
+    if kind == "snapshot":
+        order_snapshot(cluster)
+    start_sink(cluster, receiver)
     eventually(lambda: len(receiver.events) == 3)
 
     firewall, db = runpy.run_path(ROOT / "examples/quarantine/firewall.py"), sqlite3.connect(":memory:")
@@ -136,5 +138,5 @@ def test_asking_a_receiver_that_keeps_no_cursor_passes_no_held_diff(cluster):
     eventually(lambda: state(cluster)["held"])
     sink.signal(signal.SIGKILL)
 
-    assert "--resnapshot" in error_of(start_sink(cluster, receiver))
+    assert "subscription resnapshot s" in error_of(start_sink(cluster, receiver))
     assert all(it["event"] == "diff" and not it["changes"] for it in receiver.events[1:])

@@ -14,6 +14,7 @@ const holdAbove = values["hold-above"] && Number(values["hold-above"]);
 if (action === "set") await client.setSubscription(name, rest.length === 1 ? rest[0] : rest, { holdAbove });
 if (action === "show") show(await client.subscription(name));
 if (action === "release") await client.release(name, rest[0]);
+if (action === "resnapshot") await client.resnapshot(name);
 if (action === "remove") await client.removeSubscription(name);
 if (action === "read") {
   let left = Number(values.count ?? Infinity);

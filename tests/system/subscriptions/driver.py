@@ -33,6 +33,8 @@ with cutwater.Client(os.environ["CUTWATER_URL"], os.environ["CUTWATER_TOKEN"]) a
             show(client.subscription(name))
         case "release", name, cursor:
             client.release(name, cursor)
+        case "resnapshot", name:
+            client.resnapshot(name)
         case "remove", name:
             client.remove_subscription(name)
         case "read", name:

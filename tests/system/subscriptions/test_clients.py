@@ -2,62 +2,10 @@
 
 import json
 import signal
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
-from harness import BINARY, Cluster, eventually, wait_for
-from harness.command import Command
-
-HERE = Path(__file__).parent
-DRIVERS = {
-    "rust": [BINARY, "subscription"],
-    "python": [sys.executable, HERE / "driver.py"],
-    "typescript": ["node", HERE / "driver.mjs"],
-}
-FILES = {
-    "network.toml": "sources.s.schema = 's.dl'\nviews.e = { from = 's.e', public = true }",
-    "s.dl": ".decl e(x: number)",
-}
-
-
-class Driver:
-    def __init__(self, cluster, words):
-        self.cluster, self.words = cluster, words
-        more = {"CUTWATER_TOKEN": cluster.token("tenant:t"), "PYTHONPATH": str(HERE.parents[2] / "clients/python/src")}
-        self.environment = cluster.access() | more
-
-    def run(self, *words):
-        return subprocess.run([*self.words, *words], env=self.environment, capture_output=True, text=True, timeout=90)
-
-    def ok(self, *words):
-        done = self.run(*words)
-        assert done.returncode == 0, done.stderr
-        return done.stdout
-
-    def state(self):
-        return json.loads(self.ok("show", "s"))
-
-    def read(self, *flags):
-        return Command(*self.words, "read", "s", *flags, environment=self.environment)
-
-    def insert(self, *values):
-        self.cluster.write("s", insert={"e": [[value] for value in values]})
-
-    def await_ack(self, event):
-        assert wait_for(
-            lambda: self.cluster.ok("tenant:t", "GET", "/v1/subscriptions/s")["unchanged_since"] == event["cursor"]
-        )
-
-
-def printed(reader):
-    return [json.loads(line) for line in reader.said().split("\n")[:-1] if line.startswith('{"')]
-
-
-def nth(reader, index):
-    assert wait_for(lambda: len(printed(reader)) > index), reader.said()
-    return printed(reader)[index]
+from harness import Cluster, eventually, wait_for
+from harness.drivers import DRIVERS, FILES, Driver, nth, printed
 
 
 def inserts(event):

@@ -232,10 +232,12 @@ def test_tables_follow_the_queries_with_any_text_and_only_differences_are_writte
         cluster.write("s", insert={"e": [["c", 0]]})
         subscribe(cluster, "s", "low", "--hold-above", "100")
         await_floor(cluster)
-        assert "--resnapshot" in cluster.cli("sink", "postgres", "s", *flags).stderr
-        running = sink(cluster, "postgres", "s", *flags, "--resnapshot")
+        assert "subscription resnapshot s" in cluster.cli("sink", "postgres", "s", *flags).stderr
+        run(cluster, "subscription", "resnapshot", "s")
+        running = sink(cluster, "postgres", "s", *flags)
         assert wait_for(lambda: table(postgres) == [("a", 1), ("c", 0)]), running.said()
-        assert [it[1:] for it in logged(postgres, "low")] == [(True, ("a", 1)), (True, ("c", 0))]
+        recorded = table(postgres, "changes WHERE query = 'low'", "id, change, row->>'vm'")
+        assert [it[1:] for it in recorded] == [("insert", "a"), ("gap", None), ("gap_end", None), ("insert", "c")]
 
 
 def test_large_diffs_and_then_small_ones_read_no_more_rows_than_they_delete():

@@ -7,6 +7,7 @@ from itertools import count
 
 import pytest
 from harness import BINARY, Cluster, events, eventually
+from harness.steps import await_failure, await_floor, read
 
 EARLIER = os.environ.get("EARLIER_BINARY", "")
 pytestmark = pytest.mark.skipif(not EARLIER, reason="EARLIER_BINARY is not set")
@@ -111,3 +112,39 @@ def test_a_host_that_is_upgraded_alone_is_refused_and_says_what_to_do():
         cluster.launch(3)
         assert cluster.ups[3].wait(60) == 1
         assert "format 12" in cluster.log(3).splitlines()[-1]
+
+
+def test_the_answers_that_it_has_saved_for_cursors_and_before_a_failure_serve_after_the_upgrade():
+    files = {
+        "network.toml": """sources.s.schema = "s.dl"
+            programs.p = { rules = ["s.dl", "p.dl"], inputs.f = "s.f" }
+            views.o = { from = "p.o", public = true }""",
+        "s.dl": ".decl f(x: number)",
+        "p.dl": ".input f .decl o(n: number) .output o o(n) :- n = sum x : { f(x) }.",
+    }
+    with Cluster(files, "--retention", "5s", binary=EARLIER) as cluster:
+
+        def cursor_after(n):
+            return read(cluster, cluster.write("s", insert={"f": [[n]]}))[1]["cursor"]
+
+        def acknowledge():
+            cursor = cursor_after(1)
+            status, _ = cluster.call("tenant:t", "POST", "/v1/acks", {"queries": ["q"], "cursor": cursor})
+            return status == 204 and cursor
+
+        cluster.register("t", "q", ".decl q(n: number) .output q q(n) :- o(n).")
+        acked = eventually(acknowledge)
+        waiting = cursor_after(2)
+        cluster.write("s", insert={"f": [[2**63 - 1]]})
+        await_failure(cluster)
+        await_floor(cluster)
+        cluster.stop()
+        cluster.binary = BINARY
+        cluster.start()
+        await_floor(cluster)
+        cluster.write("s", delete={"f": [[2**63 - 1]]}, insert={"f": [[4]]})
+        for cursor, had in (waiting, 3), (acked, 1):
+            with cluster.open("tenant:t", "GET", f"/v1/watch?queries=q&after={cursor}") as response:
+                assert response.status == 200, response.read()
+                diff = next(event for kind, _, event in events(response) if kind == "diff")
+            assert diff["changes"] == {"q": {"insert": [[7]], "delete": [[had]]}}

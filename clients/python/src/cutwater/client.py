@@ -115,9 +115,13 @@ class Client:
         """Tells a source that its writer is alive, by an empty transaction. It is then stale if it falls silent."""
         self._gateways.send("POST", f"sources/{segment(source)}/transactions", json={"heartbeat": True})
 
-    def add_query(self, name: str, rules: str) -> list[str]:
-        """Registers a query, and gives the warnings of its text. It is no error if the same one exists."""
-        response = self._change("PUT", _query(name), content=rules, headers={"Content-Type": "text/plain"})
+    def add_query(self, name: str, rules: str, *, replace: bool = False) -> list[str]:
+        """Registers a query, and gives the warnings of its text. It is no error if the same one exists.
+
+        With `replace`, it takes the place of one that has other rules or has failed, in its subscriptions too.
+        """
+        params = {"replace": "true"} if replace else None
+        response = self._change("PUT", _query(name), params, content=rules, headers={"Content-Type": "text/plain"})
         return [warning["rendered"] for warning in response.json()["warnings"]] if response.content else []
 
     def queries(self) -> dict[str, str]:
@@ -194,6 +198,7 @@ class Client:
         """Each event of some queries, once and in order, whatever becomes of the gateways.
 
         It begins with a snapshot, as `answer` would give it, or else with the diffs `after` a cursor or `ACKED`.
+        After `ACKED`, a snapshot comes in place of a merged diff, and replaces all that you have.
         `on_waiting` is called when the queries wait for a failed program, and again if the watch reconnects meanwhile.
         With `partial`, the operator's go on while single tenants wait. Those are `behind`, and keep their rows.
         """
@@ -225,6 +230,10 @@ class Client:
         """Lets the held diff go that ends at a cursor, and begins `after` another if that is given."""
         self._gateways.change("POST", f"{_subscription(name)}/release", json={"cursor": cursor, "after": after})
 
+    def resnapshot(self, name: str) -> None:
+        """Has a subscription's reader skip to a snapshot of the present, once. That passes any diff held by now."""
+        self._gateways.change("POST", f"{_subscription(name)}/resnapshot")
+
     def subscribe(
         self,
         name: str,
@@ -238,6 +247,7 @@ class Client:
         """Each event of a subscription. One is acknowledged once the next is asked for, unless `acknowledge` is off.
 
         It goes on `after` a cursor, by default the acknowledged one. If there is none, it begins with a snapshot.
+        A snapshot can come at any time, and replaces all that you have.
         With a `lease` of so many seconds it waits until no other reader has one. If it loses that, it raises `Refused`.
         `partial` is as for `watch`.
         """
@@ -280,8 +290,11 @@ class Client:
     ) -> Generator[Event, None, None]:
         """The events of one stream after another."""
         last_change, resumes = start.get("after", ""), False
+        # The caller may have applied events that were never acknowledged.
+        replay = {"replay": "true"} if last_change == ACKED else {}
         while True:
-            parameters, asked = fixed | start | (acknowledger.parameters() if acknowledger else {}), time.monotonic()
+            parameters = fixed | start | replay | (acknowledger.parameters() if acknowledger else {})
+            asked = time.monotonic()
             waits = "after" not in start and ("at_least" in start or "stale" not in start)
             with self._gateways.stream(
                 path, params=parameters, silence=LONGEST_SILENCE, waits=waits, resumes=resumes
@@ -292,7 +305,7 @@ class Client:
                 for sent in _whole_events(stream, on_waiting):
                     self._gateways.note_event()
                     event = self._noted(read_event(sent.event, sent.id, parse(sent.data), queries))
-                    start = {"after": event.cursor}
+                    start, replay = {"after": event.cursor}, {} if event.kind == "snapshot" else replay
                     if event.kind == "progress":
                         start["unchanged_since"] = last_change
                     else:
@@ -319,12 +332,12 @@ class Client:
             if refusal.code not in ("unknown_query", "unknown_subscription"):
                 raise
 
-    def _change(self, method: str, path: str, **parts: Any) -> httpx.Response:
+    def _change(self, method: str, path: str, params: dict[str, str] | None = None, **parts: Any) -> httpx.Response:
         """All attempts carry the version that the name had before the first, so none can undo a later request."""
         while True:
             version = self._gateways.send("GET", f"{path}/version").json()["version"]
             try:
-                return self._gateways.change(method, path, params={"version": version}, **parts)
+                return self._gateways.change(method, path, params={"version": version} | (params or {}), **parts)
             except Refused as refusal:
                 if refusal.code != "version_conflict":
                     raise

@@ -9,12 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use cutwater_datalog::{
-    Diagnostic, Diagnostics, File,
-    plan::{Column, Relation},
-    transfer::Transfer,
-};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, transfer::Transfer};
 use cutwater_files::{EMPTY_ROW, Header, NOT_TEXT, Remark, RowReader, Syntax, decoded};
+use cutwater_plan::{Column, Relation};
 use cutwater_rows::{Arity, Changes, ChangesBuilder, Row, Sign};
 
 /// How many bad lines of one file are shown.

@@ -13,11 +13,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use cutwater_datalog::{
-    Diagnostics, Plan, clock,
-    plan::{Relation, RelationId},
+    Diagnostics,
     transfer::{Direction, Transfer},
 };
 use cutwater_engine::{DeltaRules, Evaluator, Transaction};
+use cutwater_plan::{Plan, Relation, RelationId, clock};
 use cutwater_rows::Arity;
 use cutwater_topology::Network;
 

@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cutwater_datalog::{Diagnostics, clock, plan::Relation};
+use cutwater_datalog::Diagnostics;
+use cutwater_plan::{Relation, clock};
 use cutwater_rows::{Arity, Changes, Row, Value};
 use cutwater_topology::{Audience, Network, Output, Publisher, SourceId, View, suggest};
 

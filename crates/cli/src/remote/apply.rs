@@ -59,6 +59,11 @@ struct Terms {
     /// End the queries that read a view which goes, or gets other column types or another audience
     #[arg(long)]
     break_queries: bool,
+    // Lets facts go; there is no gain to measure. Off, as a slip in a file would otherwise empty tenants' answers. Give it
+    // once `--preview` has named only relations that may go. See journal/bug-557-an-apply-dropped-facts.md.
+    /// Remove or rename sources and relations although they have rows
+    #[arg(long)]
+    drop_facts: bool,
     /// Give up unless the new programs have caught up within this time [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
@@ -98,7 +103,7 @@ impl Terms {
             return preview::print(&preview);
         }
         let timeout_ms = self.timeout.map(|timeout| timeout.as_millis() as u64);
-        let request = Request { text, break_queries: self.break_queries, timeout_ms };
+        let request = Request { text, break_queries: self.break_queries, drop_facts: self.drop_facts, timeout_ms };
         let mut rollout = match after.map_or_else(|| client.apply(&request), |it| client.apply_after(&request, it)) {
             Err(error @ Error::Unavailable { .. }) => {
                 Err(error).context(format!("the change may have begun; {advice}"))?

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use anyhow::Result;
-use cutwater_api::{AnswerPreview, BrokenQuery, Preview};
+use cutwater_api::{AnswerPreview, BrokenQuery, DroppedFacts, Preview};
 use serde_json::json;
 
 use super::{
@@ -12,15 +12,18 @@ use super::{
 };
 use crate::counted;
 
-/// How many answers, and how many broken or undecided queries, a person is shown.
+/// How many answers, relations, and how many broken or undecided queries, a person is shown.
 const SHOWN: usize = 10;
 
-pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries }: &Preview) -> Result<()> {
+pub(super) fn print(
+    Preview { cut, revision, rebuilt, dropped_facts, broken, undecided, queries }: &Preview,
+) -> Result<()> {
     tell!("compared with revision {revision} at cut {cut}; this is only a preview");
     match &rebuilt[..] {
         [] => tell!("it would rebuild no program"),
         _ => tell!("it would build {}: {}", counted(rebuilt.len(), "program"), some_of(rebuilt)),
     }
+    describe_facts(dropped_facts);
     let other = if undecided.is_empty() { "" } else { "other " };
     describe_queries("it cannot tell what would become of", undecided);
     describe_queries("it would break", broken);
@@ -40,7 +43,24 @@ pub(super) fn print(Preview { cut, revision, rebuilt, broken, undecided, queries
     {
         document[name] = json!(list);
     }
+    if !dropped_facts.is_empty() {
+        document["dropped_facts"] = json!(dropped_facts);
+    }
     crate::report_json(&document)
+}
+
+fn describe_facts(dropped: &[DroppedFacts]) {
+    if dropped.is_empty() {
+        return;
+    }
+    tell!("it would drop the facts of {}, which takes --drop-facts:", counted(dropped.len(), "relation"));
+    for DroppedFacts { relation, rows } in dropped.iter().take(SHOWN) {
+        tell!(
+            "  `{relation}`: {}",
+            rows.map_or("its log does not answer".to_owned(), |it| counted(it as usize, "row"))
+        );
+    }
+    describe_rest(dropped.len());
 }
 
 pub(super) fn describe_queries(heading: &str, queries: &[BrokenQuery]) {

@@ -1,9 +1,9 @@
-//! `cutwater query`: registers, lists and deletes a tenant's queries.
+//! `cutwater query`: registers, replaces, lists and deletes a tenant's queries.
 
 use std::{io, io::Write, path::PathBuf};
 
 use anyhow::{Context, Result};
-use cutwater_client::TenantQuery;
+use cutwater_client::{Client, TenantQuery};
 
 use super::{
     access::Owner,
@@ -32,6 +32,9 @@ enum Action {
         name: String,
         #[command(flatten)]
         text: Text,
+        /// Take the place of a query of this name that has other rules or has failed, at one cut and in its subscriptions too
+        #[arg(long)]
+        replace: bool,
     },
     /// List the queries
     #[command(alias = "ls")]
@@ -75,8 +78,9 @@ impl Query {
     pub fn run(self) -> Result<()> {
         let client = self.owner.client()?;
         match self.action {
-            Action::Add { name, text } => {
-                for warning in client.add_query(&name, &text.read()?)? {
+            Action::Add { name, text, replace } => {
+                let register = if replace { Client::replace_query } else { Client::add_query };
+                for warning in register(&client, &name, &text.read()?)? {
                     tell!("{}\n", warning.rendered);
                 }
                 Ok(writeln!(io::stdout(), "added {name}")?)

@@ -103,7 +103,7 @@ pub struct Watch {
     /// The queries
     #[arg(required = true, value_delimiter = ',')]
     queries: Vec<String>,
-    /// Print only the changes after this cursor, or after `acked`
+    /// Print only the changes after this cursor, or after `acked`. With that, a snapshot comes in place of a merged diff
     #[arg(long, value_name = "CURSOR", conflicts_with = "at_least", allow_hyphen_values = true)]
     after: Option<String>,
     // Lets a watch resume after the retention; the gain was not measured. Off, as a query has one acknowledged cursor,

@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cutwater_sink::{Options, http, postgres};
+use cutwater_topology::ByteSize;
 use reqwest::Url;
 
 use super::{
@@ -51,6 +52,9 @@ enum Target {
         /// Trust only this certificate for the receiver, in PEM
         #[arg(long, value_name = "FILE")]
         to_ca_cert: Option<PathBuf>,
+        /// Send a larger event in parts, even one that replaces whole answers [default: only diffs, once one has got a 413]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        max_body: Option<u64>,
         #[command(flatten)]
         common: Common,
     },
@@ -64,10 +68,6 @@ struct Common {
     /// A standby takes over so long after this sink has died
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     lease: Duration,
-    /// Begin with the present answers, and pass over the diffs that lead there, held ones too. With `hold_above`, a restart does
-    /// not do so again unless it has another WORD
-    #[arg(long, value_name = "WORD", num_args = 0..=1, require_equals = true, default_missing_value = "")]
-    resnapshot: Option<String>,
     #[command(flatten)]
     partial: Partial,
     #[command(flatten)]
@@ -81,20 +81,16 @@ impl Sink {
         let (Target::Postgres { common, .. } | Target::Http { common, .. }) = &self.target;
         common.logging.start();
         let client = common.owner.client()?.allowing_partial(common.partial.is_ok);
-        let options = Options {
-            subscription: common.subscription.clone(),
-            lease: common.lease,
-            resnapshot: common.resnapshot.clone(),
-        };
+        let options = Options { subscription: common.subscription.clone(), lease: common.lease };
         match self.target {
             Target::Postgres { database, schema, tables, changes, .. } => {
                 let layout = postgres::Layout { schema, tables: tables.into_iter().collect(), changes };
                 cutwater_sink::run(&client, &options, postgres::Database::new(&client, &options, &database, layout)?)
             }
-            Target::Http { to, key_file, to_ca_cert, .. } => {
+            Target::Http { to, key_file, to_ca_cert, max_body, .. } => {
                 let key = key_file.as_deref().map(read_secret).transpose()?;
                 let root = to_ca_cert.as_deref().map(read_certificate).transpose()?;
-                cutwater_sink::run(&client, &options, http::Webhook::new(&options, to, key, root)?)
+                cutwater_sink::run(&client, &options, http::Webhook::new(&options, to, key, root, max_body)?)
             }
         }
     }
@@ -103,4 +99,9 @@ impl Sink {
 fn parse_table(text: &str) -> Result<(String, String), &'static str> {
     let (query, table) = text.split_once('=').ok_or("write QUERY=TABLE")?;
     Ok((query.to_owned(), table.to_owned()))
+}
+
+fn parse_size(text: &str) -> Result<u64, &'static str> {
+    let size = text.parse().ok().or_else(|| text.parse().ok().map(|ByteSize(bytes)| bytes));
+    size.filter(|&bytes| bytes >= 1 << 10).ok_or("write a size of at least 1KiB, as in 1MiB")
 }

@@ -61,6 +61,11 @@ enum Action {
         #[arg(long, value_name = "CURSOR")]
         after: Option<String>,
     },
+    /// Have its reader skip to a snapshot of the present answers, once. That passes any diff that is held by now
+    Resnapshot {
+        /// The subscription
+        name: String,
+    },
     /// Delete a subscription, and end its streams
     #[command(alias = "rm")]
     Remove {
@@ -87,6 +92,9 @@ impl Subscription {
             }
             Action::Release { name, cursor, after } => {
                 client.release_diff(&name, &Release { after, cursor }).map(|()| format!("released {name}"))?
+            }
+            Action::Resnapshot { name } => {
+                client.order_snapshot(&name).map(|()| format!("ordered a snapshot of {name}"))?
             }
             Action::Remove { name } => client.remove_subscription(&name).map(|()| format!("removed {name}"))?,
         };

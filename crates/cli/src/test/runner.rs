@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, ops::Range, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use cutwater_api::Changes as Transaction;
-use cutwater_datalog::{Diagnostic, Diagnostics, File, plan::Column};
+use cutwater_datalog::{Diagnostic, Diagnostics, File};
+use cutwater_plan::Column;
 use cutwater_rows::{Row, Sign};
 use cutwater_topology::{Network, Output, Publisher, suggest};
 

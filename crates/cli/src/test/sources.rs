@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
 use cutwater_api::Changes as Transaction;
-use cutwater_datalog::plan::Column;
+use cutwater_plan::Column;
 use cutwater_rows::{Changes, Row, Sign, Type, Value};
 use cutwater_topology::{Network, Output};
 

@@ -176,7 +176,8 @@ impl Up {
         upgrade::check_meaning(record.as_ref(), catalog)?;
         upgrade::check_format(format, &self.settings.build())?;
         let here = Vec::from_iter(catalog.layout.nodes_on(host).map(|(_, node)| node));
-        preflight::raise_open_file_limit(&catalog.layout)?;
+        let first = record.as_ref().filter(|_| !is_planned).map(|record| &record.layout);
+        let open_files = Some(preflight::raise_open_file_limit(&catalog.layout, first)?);
         let waiting = preflight::check_ports(&here, is_planned)?;
         preflight::make_room(data, &here);
 
@@ -206,7 +207,7 @@ impl Up {
         restoring.map_or(Ok(()), |restoring| restoring.finish(data, &host, origin))?;
         let _sockets = preflight::make_sockets(data, &here)?;
 
-        let report = HostReport { free_bytes: Some(0), ..self.settings.host_report(network.is_none()) };
+        let report = HostReport { free_bytes: Some(0), open_files, ..self.settings.host_report(network.is_none()) };
         *heartbeat.lock().expect("no thread panics") = Some((0, report));
         let catalog = &joining::finish(&host, catalog.clone(), data, &wakeups)?;
         upgrade::check_format(catalog.format, &self.settings.build())?;

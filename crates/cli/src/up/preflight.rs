@@ -7,36 +7,36 @@ use cutwater_runtime::{
     Secrets,
     process::{FileDisk, SocketFolder, listening_address},
 };
-use cutwater_topology::{Layout, Network, Node, NodeKind};
+use cutwater_topology::{Layout, Network, Node, NodeKind, OPEN_FILES_REMEDY};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::data_dir::{ClusterRecord, DataDir, MIN_SECRET_BYTES, retry_briefly};
 
-/// A log server may have a link from every node for each of these purposes: a stream, and reports.
-const FILES_PER_NODE: u64 = 4;
-/// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
-const FILES_PER_LOG: u64 = 24;
-/// What a node needs besides, for its own files and a few clients.
-const SPARE_FILES: u64 = 256;
 /// With fewer, one tenant's allowance of streams would exhaust a gateway.
 const RECOMMENDED_FILES: u64 = 16_384;
 
-/// Raises the limit as far as it goes without privileges. The nodes inherit it.
-pub fn raise_open_file_limit(layout: &Layout) -> Result<()> {
-    const REMEDY: &str =
-        "raise it with `ulimit -Hn` as root, in /etc/security/limits.conf, or with systemd's LimitNOFILE";
+/// Raises the limit as far as it goes without privileges, and gives it. The nodes inherit it.
+///
+/// What a layout needs is an upper estimate. So a host is not kept down because its cluster has outgrown the `first` layout with
+/// which it has run, as while it was not heard.
+pub fn raise_open_file_limit(layout: &Layout, first: Option<&Layout>) -> Result<u64> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the limit on open files")?;
-    let logs = layout.nodes.values().map(|node| if let NodeKind::Log { logs } = &node.kind { logs.len() } else { 0 });
-    let needed =
-        FILES_PER_NODE * layout.nodes.len() as u64 + FILES_PER_LOG * logs.max().unwrap_or(0) as u64 + SPARE_FILES;
-    let limit = maximum.unwrap_or(u64::MAX);
-    ensure!(limit >= needed, "this cluster needs {needed} open files in a process, and the limit is {limit}: {REMEDY}");
-    if limit < RECOMMENDED_FILES {
-        tracing::warn!(limit, "each client of a gateway takes an open file, and the limit on those is low: {REMEDY}");
+    let (limit, needed) = (maximum.unwrap_or(u64::MAX), layout.open_files_needed());
+    if limit < needed {
+        let problem = format!(
+            "this cluster needs {needed} open files in a process, and the limit is {limit}: {OPEN_FILES_REMEDY}"
+        );
+        ensure!(first.is_some_and(|first| limit >= first.open_files_needed()), problem);
+        tracing::warn!("{problem}");
+    } else if limit < RECOMMENDED_FILES {
+        tracing::warn!(
+            limit,
+            "each client of a gateway takes an open file, and the limit on those is low: {OPEN_FILES_REMEDY}"
+        );
     }
-    Ok(())
+    Ok(limit)
 }
 
 /// Refuses a network that is not [admitted](cutwater_topology::Definition::admit), unless the folder's cluster may have it already.

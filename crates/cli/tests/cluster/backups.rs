@@ -207,7 +207,7 @@ fn a_revised_cluster_is_restored_onto_other_hosts_with_its_producers_and_its_rem
     append(&old, "reach.dl", ".decl unused(n: number)\nunused(1).");
     apply(&old);
     write(&old.client("source:board", &GATEWAYS), "board", note(1)).unwrap();
-    change(&old, &["rollback"]);
+    change(&old, &["rollback", "--drop-facts"]);
     let summary: Value = serde_json::from_str(&printed(&mut old.command(&BACKUP))).unwrap();
     assert_eq!(summary["revision"], 3);
     old.stop(Signal::TERM);

@@ -166,5 +166,8 @@ fn an_acknowledged_cursor_outlasts_a_long_failure_in_which_all_that_was_derived_
     wait_for("the floor to pass the failure", || (status(&cluster).floor > failure.cut).then_some(()));
     cluster.wipe(&["depth-0", "depth-1", "visible-0", "visible-1", "query-0-0", "query-0-1"]);
     write(&cluster, &["-d", CYCLE, "-i", "edge(b, c)"]);
-    assert_eq!(described(&next_diff(&mut tenant.watch(&QUERIES, Start::Acked))), "merged edges+c seen+c");
+    let merged = next_diff(&mut tenant.watch(&QUERIES, Start::After(snapshot.cursor)));
+    assert_eq!(described(&merged), "merged edges+c seen+c");
+    let replayed = tenant.watch(&QUERIES, Start::Acked).next_event().unwrap();
+    assert_eq!(replayed.kind, EventKind::Snapshot, "a reader that may be ahead of its cursor gets a merged diff");
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::{
     harness::{Cluster, printed, refused},
     model::GATEWAYS,
-    revisions::{append, apply, code, write},
+    revisions::{append, apply, change, code, write},
 };
 
 const AMBIGUOUS: &str = "is a built-in test, and also the name of a relation";
@@ -77,6 +77,6 @@ fn show_takes_a_program_before_a_removed_source_of_its_name() {
     write(&cluster.client("source:later", &GATEWAYS), "later", json!({"insert": {"edge": [["old", 1, 2]]}})).unwrap();
     append(&cluster, "later.dl", ".decl edge(t: symbol, a: number, b: number) .output edge edge(\"new\", 3, 4).");
     cluster.edit("network.toml", "[sources.later]\nschema = 'cloud.dl'", "[programs.later]\nrules = 'later.dl'");
-    apply(&cluster);
+    change(&cluster, &["apply", "network.toml", "--drop-facts"]);
     assert_eq!(printed(&mut cluster.command(&["show", "later.edge"])), "new\t3\t4\n");
 }

@@ -133,7 +133,8 @@ fn a_source_that_is_added_removed_and_added_again_goes_on_where_it_was() {
     watch.next_event().unwrap();
 
     refused(&mut cluster.command(&["rollback"]), "`notes` of acme");
-    change(&cluster, &["rollback", "--break-queries"]);
+    refused(&mut cluster.command(&["rollback", "--break-queries"]), "`board.note` has 1 row");
+    change(&cluster, &["rollback", "--break-queries", "--drop-facts"]);
     assert_eq!(
         code(std::iter::repeat_with(|| watch.next_event()).find(Result::is_err).unwrap()),
         ErrorCode::QueryFailed
@@ -239,7 +240,7 @@ fn a_network_that_does_not_check_is_refused_with_the_place_by_the_command_and_by
 
     let mut text = operator.networks().unwrap().present;
     text.files.remove("far.dl");
-    assert_eq!(code(operator.apply(&Apply { text, break_queries: false, timeout_ms: None })), ErrorCode::BadNetwork);
+    assert_eq!(code(operator.apply(&Apply { text, ..Apply::default() })), ErrorCode::BadNetwork);
     refused(&mut cluster.command(&["rollback"]), "only one network");
 }
 
@@ -259,7 +260,7 @@ fn an_acknowledged_cursor_and_a_paused_evaluator_outlast_the_revision_that_they_
     cluster.signal(&["query-0-1"], Signal::CONT);
     cluster.signal(&["query-0-0"], Signal::STOP);
 
-    let merged = next_diff(&mut model.tenant.watch(&["far"], Start::Acked));
+    let merged = next_diff(&mut model.tenant.watch(&["far"], Start::After(before.cursor)));
     assert_eq!((merged.merged, merged.cut_info.revision), (true, 2));
     assert_eq!(json!(merged.changes), json!({"far": {"insert": [], "delete": [[1, 4]]}}));
 }

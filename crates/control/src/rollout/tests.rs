@@ -38,7 +38,7 @@ fn staged_beside_a_gap() -> (Arc<Catalog>, Cuts) {
     };
     let epoch = apply(Begins::Epoch(7));
     let first = Catalog::first(network(1), Layout::plan(&network(1), &Placement::default()).unwrap());
-    let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+    let options = StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX };
     let catalog = first.stage(&network(2), (epoch, Cut(0)), options).unwrap();
     for &program in catalog.all_revisions().flat_map(|it| it.network.programs.keys()) {
         let (relation, memory, others) = Default::default();
@@ -99,7 +99,7 @@ fn a_trial_that_failed_while_its_tenant_waited_elsewhere_refuses_the_revision_on
     apply(&mut cuts, Begins::Epoch(7));
     let epoch = cuts.epoch.unwrap();
     let first = Catalog::first(network(1), Layout::plan(&network(1), &Placement::default()).unwrap());
-    let options = StageOptions { breaks_queries: false, timeout: Duration::MAX };
+    let options = StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX };
     let catalog = Arc::new(first.stage(&network(2), (epoch, Cut(0)), options).unwrap());
     let revision = &catalog.staged.as_ref().unwrap().revision;
     let named = |name| *revision.network.programs.iter().find(|(_, it)| &*it.name == name).unwrap().0;

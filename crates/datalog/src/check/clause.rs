@@ -5,13 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Constant, Functor, RelationId, Test, Variable};
 use cutwater_rows::Type;
 
-use crate::{
-    plan::{Constant, Functor, RelationId, Test, Variable},
-    problem::Span,
-    syntax::Summary,
-};
+use crate::{problem::Span, syntax::Summary};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Clause {

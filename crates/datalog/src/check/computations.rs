@@ -2,13 +2,10 @@
 //!
 //! "The literals that need its value" are then those that cannot be run without that literal, as for an aggregate.
 
+use cutwater_plan::{Functor, Test, Variable};
 use cutwater_rows::Type;
 
-use super::{Clause, Expression, Form, Literal};
-use crate::{
-    lower,
-    plan::{self, Constant, Functor, Test, Variable},
-};
+use super::{Clause, Expression, Form, Literal, folding};
 
 /// The body with its computations, though not with those within its aggregates. `types` gains their variables.
 pub(crate) fn with_computations(body: &[Literal], types: &mut Vec<Type>) -> Vec<Literal> {
@@ -72,7 +69,7 @@ impl Literal {
 impl Expression {
     pub fn may_overflow(&self) -> bool {
         let mut found = false;
-        lower::expression(self).visit_overflows(&mut |_, _| found = true);
+        folding::expression(self).visit_overflows(&mut |_, _| found = true);
         found
     }
 
@@ -91,22 +88,6 @@ impl Expression {
             Form::Variable(variable) => types[variable.0],
             Form::Constant(constant) => constant.kind(),
             Form::Apply(functor, arguments) => functor.result(arguments[0].kind(types)),
-        }
-    }
-}
-
-impl plan::Expression {
-    /// Visits each functor that may overflow, with its arguments.
-    pub(crate) fn visit_overflows<'e>(&'e self, visit: &mut impl FnMut(Functor, &'e [plan::Expression])) {
-        let plan::Expression::Apply(functor, arguments) = self else { return };
-        arguments.iter().for_each(|argument| argument.visit_overflows(visit));
-        let may_overflow = match (functor, &arguments[..]) {
-            (Functor::Divide, [_, plan::Expression::Constant(divisor)]) => *divisor == Constant::Number(-1),
-            (Functor::Remainder | Functor::Cat | Functor::Substr, _) => false,
-            _ => functor.partial().is_some(),
-        };
-        if may_overflow {
-            visit(*functor, arguments);
         }
     }
 }

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{Column, Relation, RelationId, Variable, clock};
 use cutwater_rows::Type;
 
 use super::{Atom, Clause, Expression, Form, Literal, Ranges, Role};
 use crate::{
-    clock,
     limits::Budget,
-    plan::{Column, Relation, RelationId, Variable},
     problem::{Problem, Report, Span},
     syntax::{self, Declaration, Name, Text, TypeDeclaration},
     transfer::{Direction, Transfer},

@@ -8,6 +8,7 @@ mod clause;
 pub(crate) mod computations;
 mod declarations;
 mod expansion;
+pub(crate) mod folding;
 mod monotonicity;
 mod scopes;
 mod subsumption;
@@ -17,18 +18,16 @@ mod types;
 use std::collections::BTreeSet;
 
 pub(crate) use clause::{Aggregate, Atom, Clause, Expression, Form, Literal, dependents};
+use cutwater_plan::{Column, Relation, RelationId, clock};
 use declarations::Declarations;
 pub(crate) use subsumption::Subsumptions;
 pub(crate) use termination::warnings;
 
 use crate::{
-    clock, limits,
-    limits::{Budget, Limits},
-    plan::{Column, Relation, RelationId},
+    limits::{self, Budget, Limits},
     problem::{Problem, Report, Span},
     strata::Strata,
-    syntax,
-    syntax::Text,
+    syntax::{self, Text},
     transfer::Transfer,
 };
 

@@ -9,9 +9,10 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Arithmetic, Constant, Extreme, Functor, Test, Variable};
+
 use super::{Atom, Clause, Expression, Form, Literal, Subsumptions};
 use crate::{
-    plan::{Arithmetic, Constant, Extreme, Functor, Test, Variable},
     problem::{Problem, Span},
     strata::Strata,
 };

@@ -9,12 +9,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{Test, Variable};
+
 use super::{Aggregate, Expression, Form, Literal, expansion::Draft};
-use crate::{
-    plan::{Test, Variable},
-    problem::Span,
-    syntax::Name,
-};
+use crate::{problem::Span, syntax::Name};
 
 type Variables = BTreeSet<Variable>;
 

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{Extreme, RelationId, Subsumption, Test};
 use cutwater_rows::Type;
 
 use super::{declarations::Declarations, expansion};
 use crate::{
     limits::Budget,
-    plan::{Extreme, RelationId, Subsumption, Test},
     problem::{Problem, Report, Span, counted},
     syntax::{Atom, Condition, Expression, Form, Rule},
 };

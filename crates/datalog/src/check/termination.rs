@@ -9,11 +9,10 @@
 
 use std::collections::BTreeMap;
 
+use cutwater_plan::{Arithmetic, Constant, Functor, RelationId, Test, Variable};
+
 use super::{Atom, Clause, Expression, Form, Literal, Program};
-use crate::{
-    plan::{Arithmetic, Constant, Functor, RelationId, Test, Variable},
-    problem::{Problem, Report, Span},
-};
+use crate::problem::{Problem, Report, Span};
 
 /// A relation and one of its columns.
 type Place = (RelationId, usize);

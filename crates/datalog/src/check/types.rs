@@ -4,11 +4,11 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Functor, Relation, Test, Variable};
 use cutwater_rows::Type;
 
 use super::{Aggregate, Atom, Clause, Expression, Form, Literal, expansion::Draft};
 use crate::{
-    plan::{Functor, Relation, Test, Variable},
     problem::{Problem, Report, Span},
     syntax::{Name, Summary},
 };

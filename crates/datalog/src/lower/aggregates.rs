@@ -3,13 +3,10 @@
 //! If the body is a plain atom, that is the relation. Otherwise the body becomes the rule of a new relation, its *rows*,
 //! with a column for each variable of the group and of its own. Witnesses are found by joining with the rows again.
 
+use cutwater_plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable};
+
 use super::{Lowering, expression, variables};
-use crate::{
-    check,
-    plan::{Aggregate, Atom, Expression, Fold, Literal, Term, Test, Variable},
-    problem::Problem,
-    syntax::Summary,
-};
+use crate::{check, problem::Problem, syntax::Summary};
 
 impl Lowering<'_> {
     /// The literals that stand for the aggregate. `context` holds wherever its result matters.

@@ -1,9 +1,10 @@
 //! Assembles flat rules into a plan: separates inputs from derived rows, drops what no output needs, and stratifies.
 
+use cutwater_plan::{Atom, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable};
+
 use super::subsumption;
 use crate::{
     check::{Role, Subsumptions},
-    plan::{Atom, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable},
     strata::Strata,
 };
 

@@ -6,12 +6,10 @@
 //!
 //! A demand may hold too much, but never too little.
 
+use cutwater_plan::{Atom, Literal, Term};
+
 use super::Lowering;
-use crate::{
-    check::Aggregate,
-    plan::{Atom, Literal, Term},
-    problem::Problem,
-};
+use crate::{check::Aggregate, problem::Problem};
 
 impl Lowering<'_> {
     /// Adds a demand if the body needs one, or if without one it would pair up groups that no one asks about.

@@ -9,11 +9,11 @@
 //! A loosened rule might run for ever where the rule itself stops. Unless it plainly does stop, the text is lowered
 //! again with the domains of other columns, and is refused if there are none.
 
+use cutwater_plan::{Atom, Constant, Expression, Functor, Literal, RelationId, Rule, Term, Test, Variable};
+
 use super::{Lowering, expression, variables, variables::Part};
 use crate::{
-    check,
-    check::Clause,
-    plan::{Atom, Constant, Expression, Functor, Literal, RelationId, Rule, Term, Test, Variable},
+    check::{self, Clause},
     problem::{Problem, Span},
 };
 

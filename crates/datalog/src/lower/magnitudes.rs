@@ -4,8 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{Arithmetic, Constant, Expression, Extreme, Functor, Literal, Test, Variable};
+
 use super::variables;
-use crate::plan::{Arithmetic, Constant, Expression, Extreme, Functor, Literal, Test, Variable};
 
 /// A variable's bound is given up beyond this size, as each use repeats it.
 const MOST_TERMS: usize = 128;

@@ -10,6 +10,7 @@ mod demand;
 mod domains;
 mod magnitudes;
 mod order;
+pub(crate) mod origins;
 mod overflow;
 mod prefixes;
 mod products;
@@ -23,19 +24,17 @@ mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_rows::{Type, Value};
+use cutwater_plan::{
+    Atom, Column, Expression, Length, Literal, Origin, Plan, Range, Relation, RelationId, Rule, Term, Test, Variable,
+};
+use cutwater_rows::Type;
 
 use self::domains::RecursiveColumn;
 pub(crate) use self::subsumption::candidates_of;
 use crate::{
-    File, check,
-    check::{Clause, Program, Role},
+    check::{self, Clause, Program, Role, folding::expression},
+    diagnostic::File,
     limits::{Budget, Limits},
-    origin::{Origin, origins},
-    plan::{
-        Atom, Column, Constant, Expression, Length, Literal, Plan, Range, Relation, RelationId, Rule, Term, Test,
-        Variable,
-    },
     problem::{Problem, Report, Span},
     strata::Strata,
 };
@@ -68,7 +67,7 @@ fn attempt(
     budget: Budget,
     avoided: &BTreeSet<RecursiveColumn>,
 ) -> Result<Plan, Box<Refusal>> {
-    let origins = if role.is_query() { BTreeMap::new() } else { origins(program) };
+    let origins = if role.is_query() { BTreeMap::new() } else { origins::origins(program) };
     let Program { relations, clauses, subsumptions, strata, .. } = program;
     let mut lowering = Lowering {
         is_query: role.is_query(),
@@ -267,26 +266,5 @@ impl Lowering<'_> {
         let origin = self.origins.get(&self.span).cloned();
         self.rules.push(Rule { origin, ..simplify::finish(head, ordered.body, &self.types) });
         Ok(())
-    }
-}
-
-/// Arithmetic on constants is done here, if it has a value.
-pub(crate) fn expression(checked: &check::Expression) -> Expression {
-    match &checked.form {
-        check::Form::Variable(variable) => Expression::Variable(*variable),
-        check::Form::Constant(constant) => Expression::Constant(constant.clone()),
-        check::Form::Apply(functor, arguments) => {
-            let arguments: Vec<_> = arguments.iter().map(expression).collect();
-            let numbers = arguments.iter().map(|argument| match argument {
-                Expression::Constant(Constant::Number(number)) => Some(Value::Number(*number)),
-                _ => None,
-            });
-            let numbers = numbers.collect::<Option<Vec<_>>>();
-            let mut scratch = Vec::new();
-            match numbers.and_then(|numbers| functor.apply(&numbers, &mut scratch)) {
-                Some(Value::Number(number)) => Expression::Constant(Constant::Number(number)),
-                _ => Expression::Apply(*functor, arguments),
-            }
-        }
     }
 }

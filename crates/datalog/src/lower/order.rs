@@ -5,8 +5,9 @@
 
 use std::cmp::Reverse;
 
+use cutwater_plan::{Aggregate, Atom, Expression, Fold, Length, Literal, Range, Term, Test, Variable};
+
 use super::variables;
-use crate::plan::{Aggregate, Atom, Expression, Fold, Length, Literal, Range, Term, Test, Variable};
 
 /// What a literal would do if it came next, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

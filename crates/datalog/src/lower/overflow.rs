@@ -16,19 +16,21 @@ use std::{
     ops::Range,
 };
 
+use cutwater_plan::{
+    Atom, Constant, Expression, Fold, Functor, Literal, RelationId, Rule, RuleError, Term, Test, Variable, value::Fault,
+};
+
 use super::{
     Lowering, expression,
     ranks::{is_offset_from, with_offsets},
     suspicion::is_overflow,
 };
 use crate::{
-    File, RuleError,
     check::{self, Aggregate, Clause, computations::with_computations, dependents},
+    diagnostic::File,
     limits::Budget,
-    plan::{Atom, Constant, Expression, Fold, Functor, Literal, RelationId, Rule, Term, Test, Variable},
     problem::Problem,
     syntax::Summary,
-    value::Fault,
 };
 
 /// Where the other literals need more than this many that may fail, they are left out, as the cases would be too many.
@@ -77,7 +79,8 @@ impl Lowering<'_> {
                 self.relations.push(RuleError::relation(&name));
                 RelationId(self.relations.len() - 1)
             });
-            let head = Atom { relation, terms: RuleError::overflow(&name, clause, files).terms(rank) };
+            let head =
+                Atom { relation, terms: crate::overflow_error::overflow_error(&name, clause, files).terms(rank) };
             let is_mixed = cases.iter().any(|case| !case.sums.is_empty() && !case.overflows.is_empty());
             let is_suspected =
                 clause.computes() && !(cases.len() == 1 && self.is_as_cheap_as_a_suspicion(clause, flat_rules.clone()));

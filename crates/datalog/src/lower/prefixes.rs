@@ -5,16 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Atom, CidrSide, Constant, Expression, Functor, Length, Literal, Range, Test, Variable};
 use cutwater_rows::Type;
 
 use super::{
     Lowering, variables,
     variables::{Part, within},
 };
-use crate::{
-    plan::{Atom, CidrSide, Constant, Expression, Functor, Length, Literal, Range, Test, Variable},
-    problem::Problem,
-};
+use crate::problem::Problem;
 
 /// One side of a join.
 struct Side {

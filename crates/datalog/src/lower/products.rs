@@ -11,16 +11,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{Atom, Expression, Literal, Test, Variable};
 use cutwater_rows::Type;
 
 use super::{
     Lowering, variables,
     variables::{Part, within},
 };
-use crate::{
-    plan::{Atom, Expression, Literal, Test, Variable},
-    problem::Problem,
-};
+use crate::problem::Problem;
 
 /// A cross product that an equation then filters.
 struct Product {

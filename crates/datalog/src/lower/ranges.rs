@@ -9,14 +9,11 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Atom, Constant, Expression, Length, Literal, Range, Test, Variable, value::Steps};
 use cutwater_rows::Type;
 
 use super::{Lowering, variables};
-use crate::{
-    plan::{Atom, Constant, Expression, Length, Literal, Range, Test, Variable},
-    problem::Problem,
-    value::Steps,
-};
+use crate::problem::Problem;
 
 /// The most numbers of a short range. A query records a read for each that it looks up in a view, so it has fewer.
 const SHORT_IN_PROGRAM: u32 = 1 << 16;

@@ -3,14 +3,11 @@
 //! The rank in `score(x, s), count : { score(_, t), t > s } < 10` pairs every row with every row. But the rule can hold only where `s` is
 //! among the eleven best. That test is added, and so comes into the count's `demand`. It follows from the other literals, and changes no answer.
 
+use cutwater_plan::{Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Term, Test, Variable};
 use cutwater_rows::Type;
 
 use super::Lowering;
-use crate::{
-    check,
-    plan::{Aggregate, Atom, Constant, Expression, Extreme, Fold, Functor, Literal, Term, Test, Variable},
-    syntax::Summary,
-};
+use crate::{check, syntax::Summary};
 
 /// No text can add so many constants up to this to a count that it would overflow: each row that is counted takes a step.
 const MAX_OFFSET: i64 = 1 << 32;

@@ -1,10 +1,10 @@
 //! Rewrites of one flat rule that leave less for an evaluator to do.
 
+use cutwater_plan::{Atom, Constant, Expression, Literal, Rule, Term, Test, Variable};
 use cutwater_rows::Type;
 use petgraph::unionfind::UnionFind;
 
 use super::variables;
-use crate::plan::{Atom, Constant, Expression, Literal, Rule, Term, Test, Variable};
 
 /// Makes variables that are equated into one, or into the constant that they equal, so that an index can serve them.
 pub(super) fn unify(head: &mut Atom, body: &mut Vec<Literal>, count: usize) {

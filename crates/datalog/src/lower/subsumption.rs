@@ -5,15 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{assembly, simplify};
-use crate::{
-    check::Subsumptions,
-    plan::{
-        Aggregate, Atom, Column, Constant, Extreme, Fold, Literal, Relation, RelationId, Rule, Subsumption, Term,
-        Variable,
-    },
-    strata::Strata,
+use cutwater_plan::{
+    Aggregate, Atom, Column, Constant, Extreme, Fold, Literal, Relation, RelationId, Rule, Subsumption, Term, Variable,
 };
+
+use super::{assembly, simplify};
+use crate::{check::Subsumptions, strata::Strata};
 
 /// The name of the candidates of a relation.
 pub(crate) fn candidates_of(name: &str) -> String {

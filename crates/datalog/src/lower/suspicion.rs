@@ -8,14 +8,13 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
+use cutwater_plan::{
+    Arithmetic, Atom, Constant, Expression, Fold, Functor, Literal, Rule, Test, Variable, value::Fault,
+};
 use cutwater_rows::Type;
 
 use super::{Lowering, magnitudes::without_ranges, simplify, variables, variables::Part};
-use crate::{
-    plan::{Arithmetic, Atom, Constant, Expression, Fold, Functor, Literal, Rule, Test, Variable},
-    problem::Problem,
-    value::Fault,
-};
+use crate::problem::Problem;
 
 impl Lowering<'_> {
     /// Adds the suspicion of the clause that has these flat rules. If it `includes_sums`, one that does not fit raises it too.

@@ -11,14 +11,11 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Atom, Constant, Expression, Functor, Length, Literal, Range, RelationId, Term, Test, clock};
 use cutwater_rows::Type;
 
 use super::{Lowering, variables};
-use crate::{
-    clock,
-    plan::{Atom, Constant, Expression, Functor, Length, Literal, Range, RelationId, Term, Test},
-    problem::Problem,
-};
+use crate::problem::Problem;
 
 impl Lowering<'_> {
     pub(super) fn look_up_deadlines(&mut self, head: &Atom, body: &mut Vec<Literal>) -> Result<(), Problem> {

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Atom, Expression, Literal, Range, Term, Variable};
 use petgraph::unionfind::UnionFind;
-
-use crate::plan::{Atom, Expression, Literal, Range, Term, Variable};
 
 /// The variables of an expression.
 pub(super) fn of_expression(expression: &Expression) -> Vec<Variable> {

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, rc::Rc};
 
+use cutwater_plan::RankedRows;
 use cutwater_rows::{Row, Value};
 use foldhash::fast::FixedState;
 
 use super::{
-    RankedRows,
     allowance::{Allowance, Charge, OverLimit},
     search::BYTES_PER_WORK,
 };

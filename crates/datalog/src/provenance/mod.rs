@@ -17,31 +17,18 @@ mod search;
 mod slice;
 mod step;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 pub use allowance::{Allowance, OverLimit};
-use cutwater_rows::Changes;
+use cutwater_plan::{Column, Plan, Relation, RelationId};
 pub use slice::Restriction;
 pub use step::{Aggregation, Derivation, Pattern, Premise, Prover, Step, escaped_bytes};
 
 use crate::{
-    Diagnostics, File, Plan,
     check::{Program, Role},
+    diagnostic::{Diagnostics, File},
     lower::lower,
-    plan::{Column, Relation, RelationId},
 };
-
-/// The rows of one relation of a plan, each once.
-#[derive(Clone, Debug, Default)]
-pub struct RankedRows {
-    /// As inserts.
-    pub rows: Changes,
-    /// One for each row, if the relation is recursive.
-    pub ranks: Vec<u64>,
-}
-
-/// The rows of a plan's inputs, outputs and pruned relations. One that is missing is empty.
-pub type Tables = BTreeMap<RelationId, RankedRows>;
 
 /// A program or a query, with its text.
 #[derive(Debug)]
@@ -54,13 +41,13 @@ pub struct Rules {
 impl Rules {
     /// Checks a program, whose files are read as one.
     pub fn of_program(files: Vec<File>) -> Result<Rules, Diagnostics> {
-        Ok(Rules { program: crate::checked(Role::Program, &files)?, files, is_query: false })
+        Ok(Rules { program: crate::compile::checked(Role::Program, &files)?, files, is_query: false })
     }
 
     /// Checks a query, as [`compile_query`](crate::compile_query) does.
     pub fn of_query<'v>(text: &str, views: &dyn Fn(&str) -> Option<&'v [Column]>) -> Result<Rules, Diagnostics> {
         let (files, views) = (vec![File::new("query", text)], |name: &str| views(name).map(<[_]>::to_vec));
-        Ok(Rules { program: crate::checked(Role::Query(&views), &files)?, files, is_query: true })
+        Ok(Rules { program: crate::compile::checked(Role::Query(&views), &files)?, files, is_query: true })
     }
 
     /// Those that are declared, and the views that a query uses. Here an input may have rules, and be an output too.

@@ -5,6 +5,10 @@
 
 use std::{collections::BTreeMap, ops::ControlFlow, rc::Rc};
 
+use cutwater_plan::{
+    RelationId, Test, Variable,
+    value::{Patterns, Steps},
+};
 use cutwater_rows::{Row, Value};
 
 use super::{
@@ -13,9 +17,7 @@ use super::{
 };
 use crate::{
     check::{Aggregate, Atom, Expression, Form, Literal, Program},
-    plan::{RelationId, Test, Variable},
     syntax::Summary,
-    value::{Patterns, Steps},
 };
 
 /// How many bytes of text are handled for a unit of work, and what it takes to compile a pattern.

@@ -13,11 +13,10 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Constant, RelationId, Variable};
+
 use super::Rules;
-use crate::{
-    check::{Atom, Clause, Literal},
-    plan::{Constant, RelationId, Variable},
-};
+use crate::check::{Atom, Clause, Literal};
 
 /// How many of the goals' values are tried. Each takes a few passes over the clauses.
 const TRIED_VALUES: usize = 16;
@@ -93,7 +92,7 @@ fn keep_only(atom: &Atom, allowed: &BTreeSet<Variable>, carried: &mut Columns) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::File;
+    use crate::diagnostic::File;
 
     /// What explaining `goal(1, 2)` needs, as in `edge.0=1`.
     #[track_caller]

@@ -5,19 +5,18 @@
 
 use std::{collections::BTreeMap, ops::ControlFlow, sync::LazyLock};
 
+use cutwater_plan::{Constant, Plan, RankedRows, Relation, RelationId, Tables, Variable};
 use cutwater_rows::{Row, Value};
 
 use super::{
-    RankedRows, Rules, Tables,
+    Rules,
     allowance::{Allowance, Charge, OverLimit},
     index::IndexedRows,
     search::{Bindings, Datum, Extension, Instance, Recursion, Search},
 };
 use crate::{
-    Plan,
     check::{Aggregate, Atom, Clause, Literal},
     lower::candidates_of,
-    plan::{Constant, Relation, RelationId, Variable},
     problem::Span,
     reference::constant,
 };

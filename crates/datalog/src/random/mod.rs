@@ -6,14 +6,11 @@
 mod rules;
 mod subsumption;
 
+use cutwater_plan::{Column, Constant, Relation};
 use cutwater_rows::{Sign, Type};
 use fastrand::Rng;
 
-use crate::{
-    File,
-    plan::{Column, Constant, Relation},
-    reference::Database,
-};
+use crate::{diagnostic::File, reference::Database};
 
 const WORDS: Vocabulary = Vocabulary { symbols: &["a", "b", "ab", "", "é", "1"], symbol_percent: 25, cidr_percent: 0 };
 const ADDRESSES: Vocabulary = Vocabulary {

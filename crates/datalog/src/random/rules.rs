@@ -1,13 +1,10 @@
 //! The text of random rules. Each literal uses only variables that those before it ground; then they are shuffled.
 
+use cutwater_plan::{Extreme, Relation, Subsumption, cidr::Block};
 use cutwater_rows::Type;
 use fastrand::Rng;
 
 use super::{Numbers, Vocabulary, pick, subsumption};
-use crate::{
-    cidr::Block,
-    plan::{Extreme, Relation, Subsumption},
-};
 
 const MAX_AGGREGATE_DEPTH: usize = 2;
 

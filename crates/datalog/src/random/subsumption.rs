@@ -1,10 +1,10 @@
 //! The text of random subsumptive rules, and of what a recursion may do with the numbers that they compare.
 
+use cutwater_plan::{Extreme, Relation, Subsumption};
 use cutwater_rows::Type;
 use fastrand::Rng;
 
 use super::{Numbers, pick, rules::Writer};
-use crate::plan::{Extreme, Relation, Subsumption};
 
 /// Gives some of these relations a subsumptive rule. Returns what each has, and the text.
 pub(super) fn rules(rng: &mut Rng, relations: &[Relation]) -> (Vec<Option<Subsumption>>, String) {

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
+use cutwater_plan::Constant;
+
 use super::{Bindings, Database, Reference, World, value, values};
-use crate::{
-    check::{Atom, Literal},
-    plan::Constant,
-};
+use crate::check::{Atom, Literal};
 
 /// A rule with values for its variables, with which its body holds.
 #[derive(Debug)]

@@ -9,15 +9,17 @@ mod overflow;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{
+    Constant, Extreme, RuleError, Subsumption, Test, Variable,
+    value::{Fault, Patterns, Steps},
+};
 use cutwater_rows::Value;
 
 pub use self::instances::{GroundLiteral, Instance};
 use crate::{
-    Diagnostics, File, RuleError,
     check::{Aggregate, Atom, Clause, Expression, Form, Literal, Program, Role},
-    plan::{Constant, Extreme, Subsumption, Test, Variable},
+    diagnostic::{Diagnostics, File},
     syntax::Summary,
-    value::{Fault, Patterns, Steps},
 };
 
 /// The rows of one relation.
@@ -35,7 +37,7 @@ pub struct Reference(Program, Vec<File>);
 impl Reference {
     /// Checks a program, whose files are read as one.
     pub fn new(files: &[File]) -> Result<Reference, Diagnostics> {
-        crate::checked(Role::Program, files).map(|program| Reference(program, files.to_vec()))
+        crate::compile::checked(Role::Program, files).map(|program| Reference(program, files.to_vec()))
     }
 
     /// Every output, from scratch. An input that is not given is empty. They mean nothing if there is an [error](Reference::error).
@@ -77,7 +79,7 @@ impl Reference {
             world.overflows(body, &Vec::from_iter(head.arguments.iter().flatten()), variables, &Vec::new())
         };
         let clause = program.needed_clauses().into_iter().find(overflows)?;
-        Some(RuleError::overflow(&program.relations[clause.head.relation.0].name, clause, &self.1))
+        Some(crate::overflow_error::overflow_error(&program.relations[clause.head.relation.0].name, clause, &self.1))
     }
 
     fn world(&self, state: &Database) -> World {

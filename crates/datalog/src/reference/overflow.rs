@@ -1,13 +1,10 @@
 //! Whether a rule meets a number that does not fit. It goes on without that value, and sees whether all else holds.
 
+use cutwater_plan::{Test, Variable, value::Fault};
 use cutwater_rows::Type;
 
 use super::{Attempt, Bindings, World, is_known, is_ready, value, value_or_fault};
-use crate::{
-    check::{Expression, Literal, computations::with_computations, dependents},
-    plan::{Test, Variable},
-    value::Fault,
-};
+use crate::check::{Expression, Literal, computations::with_computations, dependents};
 
 /// A body with its computations, and what is computed where it holds: a head's arguments, or an aggregate's target.
 struct Scope<'c> {

@@ -8,14 +8,14 @@
 //!   eight bytes that may follow it. A row looks up each length of prefix that is in use.
 //! - An address block has the keys of `cidr`, and an address likewise looks up each length that is in use.
 
+use cutwater_plan::{
+    Atom, CidrSide, Constant, Expression, Functor, Length, Literal, Range, Test, Variable,
+    cidr::Block,
+    value::{bytes_at, prefix_hash},
+};
 use cutwater_rows::{Type, Value};
 
 use super::shared::RuleSharing;
-use crate::{
-    cidr::Block,
-    plan::{Atom, CidrSide, Constant, Expression, Functor, Length, Literal, Range, Test, Variable},
-    value::{bytes_at, prefix_hash},
-};
 
 /// What a key is made of. A `usize` is a hole.
 #[derive(Clone, Copy, PartialEq, Eq)]

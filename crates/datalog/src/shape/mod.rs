@@ -9,16 +9,17 @@ mod shared;
 
 use std::sync::{Arc, RwLock};
 
+use cutwater_plan::{Column, Constant, Expression, Fold, Literal, Plan, Relation, Rule, Term, Variable};
 use cutwater_rows::Type;
 use foldhash::HashMap;
 
 pub use self::shared::{Parameters, SharedPlan};
 use crate::{
-    Diagnostics, File, MAX_QUERY_BYTES, Plan,
     check::Role,
-    checked_with_holes, compile_query,
+    compile::{checked_with_holes, compile_query},
+    diagnostic::{Diagnostics, File},
+    limits::MAX_QUERY_BYTES,
     lower::lower,
-    plan::{Column, Constant, Expression, Fold, Literal, Relation, Rule, Term, Variable},
     syntax::literals::{literals, value_of},
 };
 

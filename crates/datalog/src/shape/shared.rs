@@ -9,13 +9,12 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{
+    Atom, Column, Constant, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name,
+};
 use cutwater_rows::{ChangesBuilder, Sign, Type, Value};
 
 use super::{fill, keys::Key, replace_constants};
-use crate::{
-    Plan,
-    plan::{Atom, Column, Constant, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
-};
 
 /// The rules of a group of queries.
 pub struct SharedPlan {

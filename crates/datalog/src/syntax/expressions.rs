@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 
+use cutwater_plan::{Constant, Functor};
 use cutwater_rows::Type;
 
 use super::{
@@ -9,10 +10,7 @@ use super::{
     cursor::{Parsed, Parser},
     tokens::{Kind, Token},
 };
-use crate::{
-    plan::{Constant, Functor},
-    problem::{Problem, Span},
-};
+use crate::problem::{Problem, Span};
 
 /// `-a * b` negates `a`, but `-a ^ b` negates the power.
 const POWER: u8 = 10;

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use cutwater_plan::Constant;
 use cutwater_rows::Type;
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
     rules::comparison,
     tokens::{Kind, Token},
 };
-use crate::{limits::QUERY, plan::Constant};
+use crate::limits::QUERY;
 
 /// Where each is in the text, with its sign. One that has no value is left out.
 pub(crate) fn literals(text: &str) -> Vec<(Range<usize>, Type)> {

@@ -14,13 +14,13 @@ mod tokens;
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Constant, Functor, Test};
 use cutwater_rows::Type;
 
 pub(crate) use self::tokens::return_in_comment;
 use crate::{
-    File,
+    diagnostic::File,
     limits::Limits,
-    plan::{Constant, Functor, Test},
     problem::{Problem, Report, Span},
     transfer::Transfer,
 };

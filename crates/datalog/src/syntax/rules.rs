@@ -1,5 +1,7 @@
 //! Rules and their bodies.
 
+use cutwater_plan::Test;
+
 use super::{
     Atom, Condition, Formula, Rule,
     cursor::{Parsed, Parser},
@@ -8,7 +10,7 @@ use super::{
     tokens::Kind,
     wrong_arguments,
 };
-use crate::{plan::Test, problem::Problem};
+use crate::problem::Problem;
 
 impl<'t> Parser<'t> {
     pub(super) fn rule(&mut self) -> Parsed<Rule<'t>> {

@@ -5,7 +5,7 @@
 //! and `sum` are self-maintainable (Mumick et al., 1997); `min` and `max` are not, so they keep their values in
 //! `heaps`.
 
-use cutwater_datalog::plan::{Extreme, Fold};
+use cutwater_plan::{Extreme, Fold};
 use cutwater_rows::Type;
 use cutwater_store::{
     symbols::Symbols,

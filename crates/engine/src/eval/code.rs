@@ -5,10 +5,7 @@
 
 use std::ops::Range;
 
-use cutwater_datalog::{
-    origin::Origin,
-    plan::{Functor, Length, Test},
-};
+use cutwater_plan::{Functor, Length, Origin, Test};
 use cutwater_rows::Type;
 use cutwater_store::table::IndexId;
 

@@ -11,7 +11,7 @@
 //!
 //! A root's value is strictly better than any below it, so its count is that of all the members with that value.
 
-use cutwater_datalog::plan::Extreme;
+use cutwater_plan::Extreme;
 use cutwater_rows::Type;
 use cutwater_store::{
     symbols::Symbols,

@@ -24,7 +24,7 @@ pub(crate) mod sampler;
 pub(crate) mod stopwatch;
 pub mod store;
 
-use cutwater_datalog::RuleError;
+use cutwater_plan::RuleError;
 use cutwater_rows::ChangesBuilder;
 use cutwater_store::{
     symbols::Symbols,

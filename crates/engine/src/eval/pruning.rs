@@ -19,7 +19,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::plan::{Extreme, Subsumption};
+use cutwater_plan::{Extreme, Subsumption};
 use cutwater_store::{
     buffer::Buffer,
     table::{

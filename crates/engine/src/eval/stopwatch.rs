@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use cutwater_datalog::profile::Cost;
+use cutwater_plan::profile::Cost;
 
 use super::store::TableId;
 

@@ -10,7 +10,7 @@ use std::{
     ops::Range,
 };
 
-use cutwater_datalog::plan::Fold;
+use cutwater_plan::Fold;
 use cutwater_rows::Type;
 use cutwater_store::{
     buffer::Buffer,

@@ -1,10 +1,7 @@
 //! A program's plan as text, for `cutwater check --explain`. The planner describes each step as it writes its code, so the
 //! text shows what runs. docs/language.md says how to read it.
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Literal, Term, Variable},
-};
+use cutwater_plan::{Literal, Plan, Term, Variable};
 use cutwater_store::symbols::Symbols;
 
 use super::{Inputs, Planner, writer::JoinWriter};

@@ -6,7 +6,7 @@
 //!
 //! The search may return too many rows, but never too few: the tests are still applied after it.
 
-use cutwater_datalog::plan::{Expression, Functor, Literal, Term, Test, Variable};
+use cutwater_plan::{Expression, Functor, Literal, Term, Test, Variable};
 use cutwater_rows::Type;
 
 use crate::planner::order::{Bindings, Origin, RuleInfo};

@@ -14,10 +14,8 @@ mod writer;
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::{
-    Plan,
-    plan::{self, Atom, Constant, Expression, Fold, Length, Literal, RelationId, Term},
-    preserved::Preserved,
+use cutwater_plan::{
+    self as plan, Atom, Constant, Expression, Fold, Length, Literal, Plan, RelationId, Term, preserved::Preserved,
 };
 use cutwater_store::{symbols::Symbols, table::Table};
 
@@ -57,7 +55,7 @@ pub enum Inputs<'a> {
         views: &'a mut dyn Catalog,
         /// The number of each input's view.
         of_inputs: &'a [usize],
-        /// If it is a [`SharedPlan`](cutwater_datalog::shape::SharedPlan), its relations of parameters.
+        /// If it is shared by the queries of one shape, its relations of parameters.
         parameters: &'a [RelationId],
     },
 }

@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Expression, Fold, Length, Literal, Range, RelationId, Rule, Term, Test, Variable};
+use cutwater_plan::{Atom, Expression, Fold, Length, Literal, Range, RelationId, Rule, Term, Test, Variable};
 
 use crate::{
     budget::{Meter, Metered},

@@ -9,7 +9,7 @@
 //! choose-plan operator needs several atoms to choose from. A program reads no views, so each of its rules is one
 //! stage.
 
-use cutwater_datalog::plan::Term;
+use cutwater_plan::Term;
 
 use crate::{
     budget::{Meter, Metered},

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwater_datalog::plan::{self, Constant, Expression, Literal, Term, Test, Variable};
+use cutwater_plan::{self as plan, Constant, Expression, Literal, Term, Test, Variable};
 use cutwater_rows::{Type, Value};
 use cutwater_store::table::{
     IndexId, IntervalColumns, Table,

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_datalog::{Plan, plan::Literal, preserved::Preserved};
+use cutwater_plan::{Literal, Plan, preserved::Preserved};
 use cutwater_rows::Owner;
 use cutwater_store::table::Table;
 

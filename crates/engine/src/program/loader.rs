@@ -3,7 +3,7 @@
 //! A large transaction is counted while it is still arriving, and its sender may fail before the end. So a loader keeps
 //! an undo log: the row id of each change.
 
-use cutwater_datalog::{Plan, plan::RelationId};
+use cutwater_plan::{Plan, RelationId};
 use cutwater_rows::Chunk;
 use cutwater_store::{
     parallel::Parallelism,

@@ -17,9 +17,8 @@ pub(crate) mod ranked;
 
 use std::{borrow::Cow, collections::VecDeque, ops::Range, sync::Arc};
 
-use cutwater_datalog::{
-    Plan,
-    plan::RelationId,
+use cutwater_plan::{
+    Plan, RelationId,
     preserved::{Analysis, Prefilters, Preserved},
     profile::Profile,
 };

@@ -1,7 +1,7 @@
 //! A program's [`Profile`]: the sizes of its tables and the laps of its stopwatch, under the names that its text has.
 
-use cutwater_datalog::{
-    plan::declared_name,
+use cutwater_plan::{
+    declared_name,
     profile::{Profile, RelationProfile},
 };
 

@@ -8,11 +8,7 @@
 //! - Pruning takes rows by their numbers, and not by their heights. So a plan that prunes is evaluated once more without, and
 //!   derives only the rows that were chosen the first time.
 
-use cutwater_datalog::{
-    Plan, RuleError,
-    plan::{Atom, Literal, Relation, RelationId, declared_name},
-    provenance::{RankedRows, Tables},
-};
+use cutwater_plan::{Atom, Literal, Plan, RankedRows, Relation, RelationId, RuleError, Tables, declared_name};
 use cutwater_rows::{Changes, ChangesBuilder};
 use cutwater_store::{parallel::Parallelism, table::codec};
 

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_datalog::{File, Plan, clock, compile};
+use cutwater_datalog::{File, compile};
 use cutwater_engine::{Cause, DeltaRules, Division};
+use cutwater_plan::{Plan, clock};
 
 use super::*;
 

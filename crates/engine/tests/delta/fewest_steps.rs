@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use cutwater_datalog::{
     File,
-    plan::Constant,
-    provenance::{Allowance, Premise, Prover, RankedRows, Rules, Step},
+    provenance::{Allowance, Premise, Prover, Rules, Step},
 };
 use cutwater_engine::{Budget, Patience, evaluate_ranked};
+use cutwater_plan::{Constant, RankedRows};
 use cutwater_rows::{ChangesBuilder, Sign, Value};
 use fastrand::Rng;
 

@@ -27,12 +27,9 @@ mod without_tenants;
 #[path = "../workers/mod.rs"]
 mod workers;
 
-use cutwater_datalog::{
-    Plan, QueryId,
-    plan::Column,
-    shape::{Instance, Templates},
-};
+use cutwater_datalog::shape::{Instance, Templates};
 use cutwater_engine::{Budget, Evaluator, Transaction};
+use cutwater_plan::{Column, Plan, QueryId};
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 use cutwater_tenant::{Basis, Interest, Outcome, PublicView, Tenant};
 

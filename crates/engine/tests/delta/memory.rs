@@ -101,7 +101,7 @@ fn an_output_that_is_not_stored_fails_as_it_grows_where_a_load_would() {
 }
 
 /// A program that holds texts of 1,000 bytes.
-fn notes() -> (DeltaRules, cutwater_datalog::plan::RelationId) {
+fn notes() -> (DeltaRules, cutwater_plan::RelationId) {
     let text = ".decl note(text: symbol) .input note .decl out(n: number) .output out out(strlen(text)) :- note(text).";
     let plan = compile(&[File::new("rules", text)]).unwrap();
     (DeltaRules::new(&plan).with_memory(MEMORY), plan.inputs().next().unwrap().0)

@@ -3,11 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use cutwater_datalog::{
-    plan::{Atom, Constant, Expression, Fold, Literal, Subsumption, Term},
-    reference::owned,
-    value::Patterns,
-};
+use cutwater_datalog::reference::owned;
+use cutwater_plan::{Atom, Constant, Expression, Fold, Literal, Subsumption, Term, value::Patterns};
 
 use super::*;
 

@@ -1,7 +1,8 @@
 //! A program's profile.
 
-use cutwater_datalog::{File, compile, origin::places, profile::Profile};
+use cutwater_datalog::{File, compile, origin::places};
 use cutwater_engine::{DeltaRules, Evaluator};
+use cutwater_plan::profile::Profile;
 
 use crate::changes;
 

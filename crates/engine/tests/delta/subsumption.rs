@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use cutwater_datalog::{
     File,
-    plan::Constant,
     reference::{Reference, Rows, owned},
 };
+use cutwater_plan::Constant;
 use cutwater_store::parallel::Parallelism;
 
 use super::*;

@@ -1,12 +1,12 @@
 //! An operator's query that is evaluated without some tenants has the same answer, less their rows.
 
 use cutwater_datalog::{
-    clock, compile_query,
-    plan::Constant,
+    compile_query,
     query_tenancy::{columns, without},
     random::Case,
     reference::{Reference, Rows, owned},
 };
+use cutwater_plan::{Constant, clock};
 
 use super::*;
 

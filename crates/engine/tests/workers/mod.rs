@@ -2,11 +2,8 @@
 
 use std::collections::VecDeque;
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Constant, Term},
-};
 use cutwater_engine::{DeltaRules, Evaluator, Exhausted, Part, Share};
+use cutwater_plan::{Constant, Plan, Term};
 use cutwater_rows::Partition;
 use cutwater_store::parallel::Parallelism;
 

@@ -17,7 +17,7 @@ mod write;
 
 use std::collections::BTreeMap;
 
-use cutwater_api::{BrokenQuery, Preview};
+use cutwater_api::{BrokenQuery, DroppedFacts, Preview};
 use cutwater_protocol::{
     QueryId,
     examine::Failure,
@@ -40,13 +40,19 @@ use crate::task::Cluster;
 /// The size of a page of the registry's queries.
 const PAGE_BYTES: usize = mib(1) / 4;
 
-pub(crate) async fn preview(cluster: &Cluster, catalog: &Catalog, next: &Definition) -> Result<Vec<u8>, Failure> {
+pub(crate) async fn preview(
+    cluster: &Cluster,
+    catalog: &Catalog,
+    next: &Definition,
+    dropped: Vec<(String, Option<u64>)>,
+) -> Result<Vec<u8>, Failure> {
     // The gateway has checked it, and has said what is wrong with it.
     let next = Network::check(next).ok().and_then(|checked| catalog.successor(&cluster.network, &checked).ok());
     let next = next.ok_or_else(|| Failure::Unavailable("another network has been applied meanwhile".to_owned()))?;
     let mut preview = Preview { cut: cluster.at.cut.0, revision: cluster.at.revision, ..Preview::default() };
     let rebuilt = next.programs.iter().filter(|(id, _)| !cluster.network.programs.contains_key(id));
     preview.rebuilt = rebuilt.map(|(_, program)| program.name.clone()).collect();
+    preview.dropped_facts = dropped.into_iter().map(|(relation, rows)| DroppedFacts { relation, rows }).collect();
 
     let mut kept = Vec::new();
     for query in live_queries(cluster, None).await {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::plan::RelationId;
+use cutwater_plan::RelationId;
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::Changes;
 use cutwater_topology::{Network, Outage, Output, Program, ProgramId, Publisher};

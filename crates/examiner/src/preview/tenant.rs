@@ -13,8 +13,8 @@ mod culprits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::QueryId;
 use cutwater_engine::{Budget, OverBudget};
+use cutwater_plan::QueryId;
 use cutwater_protocol::{
     Cut,
     log::{self, RegisteredQuery},

@@ -13,12 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwater_api::Explanation;
 use cutwater_datalog::{
-    clock,
-    plan::Constant,
     provenance::{Allowance, OverLimit, Prover, Step},
     reference::owned,
 };
 use cutwater_engine::OverBudget;
+use cutwater_plan::{Constant, clock};
 use cutwater_protocol::{
     examine::{Failure, Why},
     log,

@@ -6,10 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cutwater_api::{Step, StepKind};
-use cutwater_datalog::{
-    plan::Constant,
-    provenance::{Aggregation, Derivation, Premise, escaped_bytes},
-};
+use cutwater_datalog::provenance::{Aggregation, Derivation, Premise, escaped_bytes};
+use cutwater_plan::Constant;
 use cutwater_rows::Row;
 use cutwater_topology::{Network, ProgramId, SourceId};
 

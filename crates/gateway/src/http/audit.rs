@@ -40,6 +40,7 @@ const ACTIONS: &[(Method, &str, &str)] = &[
     (Method::PUT, "/v1/subscriptions/{name}", "subscribe"),
     (Method::DELETE, "/v1/subscriptions/{name}", "unsubscribe"),
     (Method::POST, "/v1/subscriptions/{name}/release", "release"),
+    (Method::POST, "/v1/subscriptions/{name}/resnapshot", "resnapshot"),
     (Method::POST, "/v1/queries/{name}/why", "why"),
     (Method::POST, "/v1/ask", "ask"),
     (Method::GET, "/v1/relations/{node}/{relation}", "show"),

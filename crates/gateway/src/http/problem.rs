@@ -60,6 +60,7 @@ fn status(code: ErrorCode) -> StatusCode {
         | ErrorCode::LeaseConflict
         | ErrorCode::RevisionConflict
         | ErrorCode::HostConflict
+        | ErrorCode::HasFacts
         | ErrorCode::BreaksQueries => StatusCode::CONFLICT,
         ErrorCode::CursorGone | ErrorCode::PositionGone | ErrorCode::LogGone => StatusCode::GONE,
         ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
@@ -139,7 +140,7 @@ impl From<PathRejection> for HttpError {
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let HttpError { refusal: Refusal { code, mut detail, limit, generation }, errors } = self;
-        if code != ErrorCode::BreaksQueries {
+        if !matches!(code, ErrorCode::BreaksQueries | ErrorCode::HasFacts) {
             detail.truncate(detail.floor_char_boundary(DETAIL_BYTES));
         }
         let (status, first) = (status(code), errors.iter().flatten().next());

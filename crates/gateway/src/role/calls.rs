@@ -73,10 +73,12 @@ pub(super) fn interpret(purpose: Purpose, reply: log::Reply) -> Reply {
         log::Reply::Reach(position) => Reply::Reach(position),
         log::Reply::LatestWrite(write) => Reply::LatestWrite(write),
         log::Reply::Hold(hold) => Reply::Hold(hold),
+        log::Reply::RowCounts(counts) => Reply::RowCounts(counts),
         log::Reply::Page(page) => Reply::Page(page),
         log::Reply::Version(version) => Reply::Version(version),
         log::Reply::Created(_) => Reply::Registered { created: true },
         log::Reply::Same(_) => Reply::Registered { created: false },
+        log::Reply::Replaced(_) => Reply::Replaced,
         log::Reply::Listed { queries, more } => Reply::Listed { queries, more },
         log::Reply::Scanned { queries, next } => Reply::Scanned { queries, next },
         log::Reply::Status(status) => Reply::Status(status),
@@ -100,7 +102,8 @@ pub(super) fn refusal(purpose: Purpose, reply: log::Reply) -> Refusal {
             "this producer has sent a later `seq`, or this one with other changes, or a `consecutive` write skips one",
         ),
         log::Reply::Conflict => {
-            Refusal::new(ErrorCode::QueryConflict, "a query of this name has another text; delete it first")
+            let why = "a query of this name has another text; to replace it, give `replace=true` or `--replace`";
+            Refusal::new(ErrorCode::QueryConflict, why)
         }
         log::Reply::Changed(position) => Refusal::new(
             ErrorCode::SourceChanged,

@@ -239,6 +239,7 @@ impl Gateway {
                 }
             }
             Request::Epoch(source) => shared.call(io, request_id, Purpose::Source, log::Request::Epoch(source)),
+            Request::CountRows(source) => shared.call(io, request_id, Purpose::Source, log::Request::CountRows(source)),
             Request::Hold(source) => shared.call(io, request_id, Purpose::Source, log::Request::Hold(source)),
             Request::Fence(source, stamp) => {
                 shared.call(io, request_id, Purpose::Source, log::Request::Fence(source, stamp))
@@ -276,6 +277,9 @@ impl Gateway {
             Request::Register(registration, None) => shared.change(io, request_id, Command::Register(registration)),
             Request::Register(registration, Some(version)) => {
                 shared.change(io, request_id, Command::RegisterAt { registration, version, quota: 0, memory: 0 });
+            }
+            Request::Replace(registration, version) => {
+                shared.change(io, request_id, Command::ReplaceAt { registration, version, quotas: Default::default() });
             }
             Request::Delete { tenant, name, version: None } => {
                 shared.change(io, request_id, Command::Delete { tenant, name })

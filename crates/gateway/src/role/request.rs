@@ -6,8 +6,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use cutwater_datalog::{Diagnostics, profile::Profile};
+use cutwater_datalog::Diagnostics;
 use cutwater_log_client::CutVector;
+use cutwater_plan::profile::Profile;
 use cutwater_protocol::{
     Cut, Epoch, Mark, Position, Waiting,
     catalog::CatalogChange,
@@ -55,6 +56,8 @@ pub enum Request {
     },
     /// Asks what the producers that hold a source wait for: [`Reply::Hold`].
     Hold(SourceId),
+    /// Counts a source's rows: [`Reply::RowCounts`].
+    CountRows(SourceId),
     /// Asks where a producer left off: [`Reply::LatestWrite`].
     LatestWrite {
         /// The source.
@@ -93,6 +96,8 @@ pub enum Request {
     },
     /// Makes a query: [`Reply::Registered`]. See [`Request::register`], and [`Request::at`] for the version.
     Register(Registration, Option<QueryVersion>),
+    /// The same, or else [`Reply::Replaced`] if it takes the place of another. See [`Request::replacing`].
+    Replace(Registration, QueryVersion),
     /// Deletes a query: [`Reply::Done`].
     Delete {
         /// Whose.
@@ -197,6 +202,11 @@ impl Request {
         }
         self
     }
+
+    /// Has a registration replace the query that has its name at a version.
+    pub fn replacing(self, version: QueryVersion) -> Request {
+        if let Request::Register(registration, _) = self { Request::Replace(registration, version) } else { self }
+    }
 }
 
 /// What to watch, and from where.
@@ -212,6 +222,8 @@ pub struct Watch {
     pub stale_ok: bool,
     /// Whether it goes on while single tenants wait. Only the operator's can.
     pub partial_ok: bool,
+    /// Whether its client may have applied events after its cursor. It then gets no merged diff that could cover those.
+    pub replay: bool,
     /// Whether its client is told when it waits for a gap to end.
     pub notices: bool,
     /// After this long without an event, an advance of the cut is an event too.
@@ -257,6 +269,8 @@ pub enum WatchStart {
         /// The positions that it must include.
         at_least: Vec<(SourceId, Position)>,
     },
+    /// With the snapshot that its subscription has an order for.
+    Ordered,
     /// With the diffs after a cursor.
     After(Cursor),
     /// The same. If that cursor has expired, it goes on from an acknowledged one at which the answers were the same.
@@ -285,6 +299,8 @@ pub enum Reply {
     LatestWrite(Option<LatestWrite>),
     /// What the producers that hold a source wait for.
     Hold(Hold),
+    /// The index of each relation that has rows, and how many.
+    RowCounts(BTreeMap<usize, u64>),
     /// Some of a source's log.
     Page(Page),
     /// The version of a query's name.
@@ -294,6 +310,8 @@ pub enum Reply {
         /// Whether it is new.
         created: bool,
     },
+    /// The query has taken the place of another, in its subscriptions too.
+    Replaced,
     /// A page of queries, in the order of their names.
     Listed {
         /// Each one's name and text.

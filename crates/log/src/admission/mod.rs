@@ -19,7 +19,7 @@ use cutwater_control::FLOOR_STEPS;
 use cutwater_protocol::{
     Cut,
     log::{
-        Command, GapAnswerPiece, Overload, Registration, Request,
+        Command, GapAnswerPiece, Overload, Registration, RegistryQuotas, Request,
         subscriptions::{Action, SubscriptionCommand},
     },
 };
@@ -58,6 +58,12 @@ pub(crate) fn with_quota(request: Request, network: &Network) -> Request {
                 quota: quotas.queries,
                 memory: quotas.memory.max(MIN_TEXT_BYTES),
             }
+        }
+        Request::Change(Command::ReplaceAt { registration, version, .. }) => {
+            let quotas = network.quotas.of(&registration.tenant);
+            let text_bytes = quotas.memory.max(MIN_TEXT_BYTES);
+            let quotas = RegistryQuotas { queries: quotas.queries, text_bytes, members: quotas.watched_queries };
+            Command::ReplaceAt { registration, version, quotas }
         }
         Request::BeginSaving { answer, size } => {
             let quota = network.quotas.of(&answer.tenant).saved_answers;
@@ -231,6 +237,7 @@ fn tenant_of(request: &Request) -> Option<&String> {
         Request::Change(
             Command::RegisterWithin { registration: Registration { tenant, .. }, .. }
             | Command::RegisterAt { registration: Registration { tenant, .. }, .. }
+            | Command::ReplaceAt { registration: Registration { tenant, .. }, .. }
             | Command::AcknowledgeCursor { tenant, .. }
             | Command::Subscription(SubscriptionCommand { name: (tenant, _), .. })
             | Command::Delete { tenant, .. }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cutwater_datalog::plan::{Column, Constant};
+use cutwater_plan::{Column, Constant};
 use cutwater_protocol::{
     BranchId, Cut, EntryId, Epoch, Position, QueryId,
     catalog::{CatalogChange, CatalogTag, StoredCatalog},

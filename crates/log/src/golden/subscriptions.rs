@@ -69,7 +69,13 @@ pub(super) fn commands(format: u32) -> Vec<Command> {
             quota: 1000,
             capacity: 1000,
         };
-        commands.push(Command::SaveGapAnswer(piece, "note".into()));
+        commands.push(Command::SaveGapAnswer(piece.clone(), "note".into()));
+        if format >= 12 {
+            let answer = AnswerId { cut: Cut(850), ..piece.answer.clone() };
+            commands.push(Command::GrantAnswer { answer: answer.clone(), size: 4, quota: 1000, capacity: 2000 });
+            commands.push(Command::SaveWait(GapAnswerPiece { answer, since: Cut(840), ..piece }, "note".into()));
+            commands.push(Command::DropWait { tenant: tenant(), cut: Cut(950) });
+        }
     }
     if format >= 12 {
         let diff = |after| CutRange { after: Cut(after), through: Cut(after + 1) };

@@ -48,7 +48,7 @@ pub(super) fn extend(
 
 #[cfg(test)]
 mod tests {
-    use cutwater_datalog::plan::{Column, Constant};
+    use cutwater_plan::{Column, Constant};
     use cutwater_rows::Type;
     use cutwater_topology::Declaration;
 

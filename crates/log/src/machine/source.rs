@@ -71,6 +71,8 @@ pub(crate) struct Holders {
     pub(crate) has_one_ended: bool,
     /// What those that do not hold it have written since then.
     pub(crate) bytes_behind: u64,
+    /// How many rows each relation had then, which readers still see.
+    pub(crate) rows_before: Arc<BTreeMap<usize, u64>>,
 }
 
 impl Holders {
@@ -192,6 +194,9 @@ impl Source {
             self.pipelines.on_write(producer, batch.pipelined, previous);
             self.checkpoints.set(producer, batch.header.checkpoint.clone());
             self.holders.on_write(&idempotency_key.producer, batch.header.continued);
+            if batch.header.continued && !was_held {
+                self.holders.rows_before = Arc::new(self.rows_by_relation());
+            }
         } else if has_changed {
             return Ok(Reply::Changed(head.position));
         }
@@ -326,6 +331,15 @@ impl Source {
     pub(crate) fn rows_by_relation(&self) -> BTreeMap<usize, u64> {
         let mut counts = BTreeMap::new();
         self.heap.rows_by_relation().for_each(|(relation, rows)| *counts.entry(relation).or_default() += rows);
+        counts
+    }
+
+    /// The same, but a delete counts only once the source is free.
+    pub(crate) fn rows_now_or_before_hold(&self) -> BTreeMap<usize, u64> {
+        let mut counts = self.rows_by_relation();
+        for (&relation, &before) in &*self.holders.rows_before {
+            counts.entry(relation).and_modify(|now| *now = before.max(*now)).or_insert(before);
+        }
         counts
     }
 

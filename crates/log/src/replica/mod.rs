@@ -565,6 +565,9 @@ impl Replica {
                     Reply::Reach(source.reach(mark, self.head().position))
                 }
                 (Request::CheckFence(_), _) => Reply::Done,
+                (Request::CountRows(_), Some(StateMachine::Source(source))) => {
+                    Reply::RowCounts(source.rows_now_or_before_hold())
+                }
                 (Request::Hold(_), _) => {
                     Reply::Hold(Hold { stable: self.last_stable.position, awaited: self.holds.awaited() })
                 }

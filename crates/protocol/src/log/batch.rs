@@ -16,7 +16,12 @@
 //! These bytes are stored. Whatever else a write comes to say is a new `Attribute`, which costs other writes nothing.
 //! An entry of format 3 is an idempotency key, what it follows, and one transaction. Its first byte is 0 or 1.
 
-use std::{collections::BTreeMap, convert::Infallible, num::NonZeroU64, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    num::NonZeroU64,
+    ops::Range,
+};
 
 use bytes::Bytes;
 use cutwater_rows::{
@@ -401,6 +406,13 @@ impl Batch {
     /// Shows `visit` its changes in the order in which they apply, each with the number of its transaction.
     pub fn for_each_change<'a>(&'a self, visit: impl FnMut(usize, Change<'a>)) {
         self.preamble.for_each_change(&self.entry, visit);
+    }
+
+    /// Whether it has a row for any of these relations.
+    pub fn inserts_into(&self, relations: &BTreeSet<usize>) -> bool {
+        let mut has_row = false;
+        self.for_each_change(|_, it| has_row |= it.sign == Sign::Insert && relations.contains(&it.relation));
+        has_row
     }
 
     /// Its transactions, as they would be read back.

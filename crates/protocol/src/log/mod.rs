@@ -11,7 +11,7 @@ mod status;
 pub mod subscriptions;
 mod transaction;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use cutwater_topology::{CatalogStamp, Publisher, QuotaExceeded, RelationTable, SourceId};
@@ -150,6 +150,8 @@ pub enum Request {
     },
     /// Asks about named subscriptions.
     Subscriptions(Question),
+    /// Counts a source's rows, with every write that was answered before: [`Reply::RowCounts`].
+    CountRows(SourceId),
     /// Asks the cut log's leader for the time that the clocks of two of its servers have reached: [`Reply::Time`].
     Time,
     /// Has a source's log refuse the requests of any earlier catalog from now on: [`Reply::Done`].
@@ -168,6 +170,7 @@ impl Request {
             | Request::Declare { source, .. }
             | Request::Reach { source, .. }
             | Request::Epoch(source)
+            | Request::CountRows(source)
             | Request::Fence(source, _)
             | Request::CheckFence(source)
             | Request::Hold(source) => Publisher::Source(*source),
@@ -202,6 +205,7 @@ impl Request {
             Request::Change(
                 Command::Register(_) | Command::Delete { .. } | Command::RegisterAt { .. } | Command::DeleteAt { .. },
             ) => false,
+            Request::Change(Command::ReplaceAt { .. }) => false,
             Request::Change(Command::Subscription(SubscriptionCommand { action, .. })) => {
                 !matches!(action, Action::Define { .. } | Action::Delete(_))
             }
@@ -288,6 +292,8 @@ pub enum Reply {
     CatalogVersion(u64),
     /// What the producers that hold a source wait for.
     Hold(Hold),
+    /// The index of each relation that has rows, and how many. While the source is held, no fewer than readers see.
+    RowCounts(BTreeMap<usize, u64>),
     /// The floor is held.
     FloorHeld {
         /// Where. It is at least one retention old, and is not sealed.
@@ -305,6 +311,8 @@ pub enum Reply {
     Time(u64),
     /// Some copy has begun to save the answer. Only one whose own answer begins in the same way may go on.
     Begun(SavedPart),
+    /// The query is new, and has taken the place of another.
+    Replaced(QueryId),
 }
 
 /// The first bytes of an answer.

@@ -317,6 +317,27 @@ pub enum Command {
         /// What it wants.
         command: Box<Command>,
     },
+    /// As [`Command::RegisterAt`], but in place of a conflict, [`Reply::Replaced`]: the name's query is deleted, and the new
+    /// one takes its place in every subscription. A failed one is replaced by the same text too.
+    ReplaceAt {
+        /// The new query.
+        registration: Registration,
+        /// That of its name.
+        version: QueryVersion,
+        /// The leader sets them.
+        quotas: RegistryQuotas,
+    },
+}
+
+/// What a tenant may have in the registry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryQuotas {
+    /// How many queries.
+    pub queries: u64,
+    /// How many bytes their texts may have together.
+    pub text_bytes: u64,
+    /// How many members its subscriptions may have together.
+    pub members: u64,
 }
 
 impl AnswerId {

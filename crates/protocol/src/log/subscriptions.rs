@@ -94,9 +94,9 @@ pub enum Action {
         /// The number of its lease.
         lease: Option<u64>,
     },
-    /// Sets [`Summary::resnapshot`]: a `Done` reply, or [`Outcome::Leased`] unless the lease is the latest.
+    /// Only in entries of format 11. It changes nothing: a `Done` reply, or [`Outcome::Leased`] unless the lease is the latest.
     NoteResnapshot {
-        /// The new value.
+        /// A digest of a sink's flag.
         order: Option<u32>,
         /// The number of the sink's lease.
         lease: u64,
@@ -105,6 +105,8 @@ pub enum Action {
     HoldDiff(Hold),
     /// Lets a diff go, whatever its size: a `Done` reply.
     ReleaseDiff(Release),
+    /// Sets [`Summary::snapshot_order`]: a `Done` reply.
+    OrderSnapshot,
 }
 
 /// A diff that a reader is held at.
@@ -209,9 +211,9 @@ pub struct Summary {
     /// other while it waits, and so perhaps for longer than the secret lasts.
     #[serde(default)]
     pub macs: Option<[u64; 2]>,
-    /// A digest of the `--resnapshot` of the last sink that has read it, if that had one.
+    /// The position of an order for a snapshot, until a cursor that includes it is acknowledged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub resnapshot: Option<u32>,
+    pub snapshot_order: Option<Position>,
     /// The number of its latest lease.
     pub lease: Option<u64>,
     /// Whether that still lasts.

@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 
-use cutwater_datalog::Plan;
+use cutwater_plan::Plan;
 use cutwater_protocol::{Cut, StreamGaps};
 use cutwater_rows::Changes;
 use cutwater_runtime::{Disk, Io, Job};

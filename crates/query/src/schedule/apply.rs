@@ -1,6 +1,5 @@
 //! Applies what ingestion has brought: queues rows, registers and ends queries, and schedules the tenants that are concerned.
 
-use cutwater_datalog::clock;
 use cutwater_datalog::shape::Text;
 use cutwater_engine::Patience;
 use cutwater_log_client::registry::{QueryAttribute, RegistryRow};
@@ -247,7 +246,7 @@ impl Tenants {
 /// The clock and the earlier versions of views are followed only once a tenant's query may read them. That is decided as it is
 /// registered, since queries are compiled in any order.
 fn views_on_demand(network: &Network, backlog: &Backlog, text: &str) -> Vec<ViewId> {
-    let mut views = Vec::from_iter(clock::may_be_read_by(text).then_some(ViewId::CLOCK));
+    let mut views = Vec::from_iter(cutwater_datalog::may_read_time(text).then_some(ViewId::CLOCK));
     let mut unopened = network.views.earlier.iter().filter(|(id, _)| !backlog.views.contains_key(id)).peekable();
     if unopened.peek().is_some() {
         let find = network.view_finder(text, false);

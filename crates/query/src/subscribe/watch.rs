@@ -215,7 +215,14 @@ impl Watch {
         let ids = watch.queries.clone();
         let cursor = match subscription.start {
             Start::After(cursor) => cursor,
-            Start::Snapshot if !may_read => return Ok(Admission::Defer),
+            Start::Snapshot | Start::SnapshotAt(_) if !may_read => return Ok(Admission::Defer),
+            Start::SnapshotAt(cut) => {
+                let cut = cut.max(subscription.not_before).max(span.first.unwrap_or_default());
+                // The history leads on from `first`, so the answers at an earlier cut have to be recomputed.
+                let exact = (tenants.history.floor..first).contains(&cut).then_some(cut);
+                watch.want(PieceKind::Snapshot, Wanted { first: first.max(cut), exact, ..Wanted::default() });
+                return Ok(Admission::Accept(watch, None));
+            }
             Start::Snapshot | Start::Answer | Start::StaleAnswer if span.until.is_some() || watch.partial.is_some() => {
                 watch.want(PieceKind::Snapshot, Wanted { first, is_latest: span.until.is_none(), ..Wanted::default() });
                 return Ok(Admission::Accept(watch, None));
@@ -310,7 +317,8 @@ impl Watch {
     pub(crate) fn needs_diffs_after(&self) -> Option<Cut> {
         let cut = if let State::Sending { cut, .. } = self.state { cut } else { self.cut };
         let cut = self.furthest_behind().unwrap_or(cut);
-        (matches!(self.start, Start::Snapshot | Start::After(_)) && !self.is_settled()).then_some(cut)
+        (matches!(self.start, Start::Snapshot | Start::SnapshotAt(_) | Start::After(_)) && !self.is_settled())
+            .then_some(cut)
     }
 
     /// Whether it has sent all that the history has for it.

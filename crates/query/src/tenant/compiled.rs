@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use cutwater_datalog::{
-    preserved::Preserved,
     query_tenancy,
     shape::{Instance, Templates, Text},
 };
 use cutwater_engine::{OverBudget, Patience};
+use cutwater_plan::preserved::Preserved;
 use cutwater_protocol::{QueryId, Tenants};
 use cutwater_tenant::{Basis, Rules, Tenant as Engine};
 use cutwater_topology::{Network, Quota, ViewId};

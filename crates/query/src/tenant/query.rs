@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeMap, sync::Weak};
 
-use cutwater_datalog::Plan;
 use cutwater_log_client::registry::QueryAttribute;
+use cutwater_plan::Plan;
 use cutwater_protocol::{Behind, Cut, SourcePositions, Tenants};
 use cutwater_rows::{Changes, Sign};
 use cutwater_runtime::decode;

@@ -3,7 +3,8 @@
 //! It reads the document as a client gets it, and goes by the model. It shares the parser with the explainer, and nothing else.
 
 use cutwater_api::{Explanation, Step, StepKind};
-use cutwater_datalog::{plan::Constant, reference::GroundLiteral};
+use cutwater_datalog::reference::GroundLiteral;
+use cutwater_plan::Constant;
 use serde_json::Value;
 
 use super::model::{Model, State};

@@ -14,8 +14,9 @@ use std::{
 };
 
 use cutwater_api::{ErrorCode, Explanation, RelationRows, StepKind};
-use cutwater_datalog::{File, plan::Constant, random::Case, reference::Rows};
+use cutwater_datalog::{File, random::Case, reference::Rows};
 use cutwater_gateway::{Cursor, Examine, Reply, Request, Watch, WatchStart};
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     examine::{Question, Why},
     log::{IdempotencyKey, Transaction},
@@ -291,6 +292,7 @@ impl Run {
             stale_ok: false,
             notices: false,
             partial_ok: false,
+            replay: false,
             progress: Duration::MAX,
             window: 1 << 20,
         };

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use cutwater_datalog::{
     File,
-    plan::{Constant, Relation},
     random::Case,
     reference::{Database, Reference, Rows},
 };
+use cutwater_plan::{Constant, Relation};
 use cutwater_protocol::log::Transaction;
 use cutwater_rows::{ChangesBuilder, Sign, Type};
 use cutwater_topology::{Definition, Shard};

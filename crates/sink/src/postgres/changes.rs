@@ -2,7 +2,7 @@
 //! Unless the table is trimmed, such a row also has an odd number of changes.
 //!
 //! Each statement that writes an answer's table records its rows, which keeps that true. Where it may not be true to begin
-//! with, [`catch_up`] first records the difference.
+//! with, [`catch_up`] first records the difference. The times for which it may lack changes are its [gaps](super::gaps).
 
 use std::rc::Rc;
 
@@ -73,6 +73,7 @@ pub(super) fn catch_up(
         "INSERT INTO {LACKING} SELECT query, \"row\", pg_catalog.bool_or(is_present)
             FROM (SELECT query::pg_catalog.text, \"row\"::pg_catalog.jsonb, false,
                     CASE WHEN change::pg_catalog.text {EQUALS} 'insert' THEN 1 ELSE -1 END, {id} FROM {changes}
+                WHERE NOT pg_catalog.starts_with(change::pg_catalog.text, 'gap')
                 UNION ALL SELECT *, true, 0, NULL FROM {PRESENT}) r (query, \"row\", is_present, weight, id)
             WHERE ($3::pg_catalog.jsonb {EQUALS} 'null' OR $3 OPERATOR(pg_catalog.?) query) AND NOT query {EQUALS} ANY ({of_others})
             GROUP BY query, \"row\" HAVING (pg_catalog.count(*) OPERATOR(pg_catalog.%) 2) {EQUALS} 1

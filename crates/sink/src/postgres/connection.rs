@@ -18,6 +18,8 @@ const SETTINGS: &str = "SET client_min_messages = warning;
     WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout')";
 const SAFE_PATH: &str = "SET search_path = pg_catalog, pg_temp; SET jit = off";
 const OWN_PATH: &str = "RESET search_path; RESET jit";
+/// A database that is read-only, as during a switchover, or whose disk is full. A sink's retries cost the cluster nothing.
+const PASSING_SQLSTATES: [&str; 2] = ["25006", "53100"];
 /// `=`, whatever the search path.
 pub(super) const EQUALS: &str = "OPERATOR(pg_catalog.=)";
 /// Postgres cuts a longer name off.
@@ -32,7 +34,8 @@ pub(super) struct Connection {
 }
 
 fn explain(error: Error) -> anyhow::Error {
-    if error.is_transient() { Setback::Unreachable(error.message).into() } else { error.into() }
+    let may_pass = error.is_transient() || error.code.as_deref().is_some_and(|code| PASSING_SQLSTATES.contains(&code));
+    if may_pass { Setback::Unreachable(error.message).into() } else { error.into() }
 }
 
 /// A name, quoted.

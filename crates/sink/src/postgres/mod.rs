@@ -7,6 +7,7 @@ mod audit;
 mod changes;
 mod connection;
 mod fitness;
+mod gaps;
 mod names;
 mod plan;
 mod staging;
@@ -23,11 +24,12 @@ use cutwater_libpq::Conninfo;
 use self::{
     audit::Suspects,
     connection::{Connection, EQUALS, storable},
+    gaps::LastEvent,
     table::Table,
     transaction::Transaction,
 };
 use crate::{
-    Checkpoint, Options, Setback, Target,
+    Checkpoint, LeaseCheck, Options, Setback, Target,
     event::{self, Part},
 };
 
@@ -226,7 +228,7 @@ impl<'a> Database<'a> {
         self.cursor = row.as_ref().map(|row| row[1].clone()).unwrap_or_default();
         self.check_tables(&mut connection).or_else(|error| self.fail_check(&mut connection, error))?;
         self.session = Some(Session { connection, tables: None });
-        Ok(row.map(|row| Checkpoint { cursor: row[1].clone(), unchanged_since: row[2].clone() }))
+        Ok(row.map(|row| Checkpoint { cursor: row[1].clone(), unchanged_since: row[2].clone(), may_be_ahead: false }))
     }
 
     fn write_event(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()> {
@@ -253,8 +255,9 @@ impl<'a> Database<'a> {
         Ok(())
     }
 
-    /// The compare-and-set. Gives whether the last event was recorded in the table of changes as that is now.
-    fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<bool> {
+    /// The compare-and-set. Gives whether the last event was recorded in the table of changes as that is now, and that event
+    /// if it was recorded in one of this name.
+    fn move_cursor(&self, connection: &mut Connection, event: &Event) -> Result<(bool, Option<LastEvent>)> {
         let sinks = connection.qualified(SINKS)?;
         // A table gets a new file when it is made, truncated or logged again. A partitioned one has none, so the
         // newest of its partitions' stands for it. That is still there after one is added, or an old one dropped.
@@ -265,6 +268,7 @@ impl<'a> Database<'a> {
             "COALESCE(pg_catalog.pg_relation_filenode({changes}), ({parts} ORDER BY 1 DESC NULLS LAST LIMIT 1),
                 {changes}::pg_catalog.oid, 0)"
         );
+        let time = gaps::as_text("e.time");
         let sql = format!(
             "WITH earlier AS (SELECT * FROM {sinks} WHERE subscription {EQUALS} $1), moved AS (
                 INSERT INTO {sinks} AS s (subscription, tenant, cursor, unchanged_since, cut, time, positions, lease, stale,
@@ -276,7 +280,8 @@ impl<'a> Database<'a> {
                 cut = $4, time = $5, positions = $6, lease = $7, stale = $10, behind = $11,
                 changes = $12, changes_file = excluded.changes_file
                 WHERE s.cursor {EQUALS} $9 RETURNING changes_file)
-            SELECT moved.changes_file {EQUALS} e.changes_file OR e.changes_file {EQUALS} ANY ({parts})
+            SELECT moved.changes_file {EQUALS} e.changes_file OR e.changes_file {EQUALS} ANY ({parts}),
+                e.changes {EQUALS} $12, {time}, e.behind {EQUALS} '{{}}'
             FROM moved LEFT JOIN earlier e ON true"
         );
         let changes = self.layout.changes.as_deref();
@@ -300,7 +305,8 @@ impl<'a> Database<'a> {
             &changes.map(|name| connection.qualified(name)).transpose()?.unwrap_or_default(),
         ];
         let row = connection.query(&sql, &values)?.pop().ok_or_else(Setback::elsewhere)?;
-        Ok(row[0] == "t")
+        let last = (row[1] == "t").then(|| LastEvent { time: row[2].clone(), had_tenants_behind: row[3] != "t" });
+        Ok((row[0] == "t", last))
     }
 }
 
@@ -335,7 +341,7 @@ impl Target for Database<'_> {
         self.read_checkpoint().map_err(|error| self.retry_if_missing(error))
     }
 
-    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read) -> Result<()> {
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, _: LeaseCheck) -> Result<()> {
         self.write_event(kind, cursor, data).map_err(|error| self.retry_if_missing(error))
     }
 }

@@ -5,7 +5,11 @@
 //!
 //! A whole answer, as of a snapshot, is compared with what its table has. So triggers see only the difference.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use anyhow::{Context, Result, ensure};
 use cutwater_client::{Error, ErrorCode, Event, EventKind, Row};
@@ -15,6 +19,7 @@ use super::{
     audit::{Audit, Suspects},
     changes::{self, Scope, Stamp},
     connection::{Connection, EQUALS},
+    gaps::Gaps,
     names,
     plan::{Join, Statement},
     staging::{List, Staging},
@@ -33,6 +38,7 @@ pub(super) struct Transaction<'a> {
     stamp: Stamp,
     /// Whether the table of changes is known to have those of the earlier events.
     is_recorded: bool,
+    gaps: Gaps,
     staging: Staging,
     suspects: &'a RefCell<Suspects>,
     /// It begins before the first statement that may run a trigger.
@@ -46,6 +52,10 @@ impl<'a> Transaction<'a> {
         mut tables: BTreeMap<String, Rc<Table>>,
         event: Event,
     ) -> Result<Self> {
+        let queries = |tables: &BTreeMap<String, _>| -> BTreeSet<String> {
+            if database.layout.changes.is_some() { tables.keys().cloned().collect() } else { BTreeSet::new() }
+        };
+        let before = queries(&tables);
         let (added, removed) = match event.kind {
             EventKind::Snapshot => (&event.queries, Vec::from_iter(std::mem::take(&mut tables))),
             _ => (&event.added, event.removed.iter().filter_map(|query| tables.remove_entry(query)).collect()),
@@ -62,14 +72,27 @@ impl<'a> Transaction<'a> {
             true => Audit::begin(&mut connection, &Vec::from_iter(tables.values()), &suspects.borrow())?,
             false => None,
         };
+        let (is_recorded, last) = database.move_cursor(&mut connection, &event)?;
         // The tables that a snapshot replaces may have been tampered with.
-        let is_recorded = database.move_cursor(&mut connection, &event)? && event.kind != EventKind::Snapshot;
+        let is_recorded = is_recorded && event.kind != EventKind::Snapshot;
         let stamp = Stamp { cut: event.cut_info.cut.to_string(), time: event.cut_info.time.clone() };
         let with_table = |query: &String| Ok((query.clone(), table_for(database, &connection, query, &event)?.into()));
         let added = added.iter().map(with_table).collect::<Result<Vec<_>>>()?;
         tables.extend(added.clone());
-        let staging = Staging::default();
-        Ok(Transaction { database, connection, tables, added, removed, stamp, is_recorded, staging, suspects, audit })
+        let (gaps, staging) = (Gaps::of(&event, last, &before, &queries(&tables)), Staging::default());
+        Ok(Transaction {
+            database,
+            connection,
+            tables,
+            added,
+            removed,
+            stamp,
+            is_recorded,
+            gaps,
+            staging,
+            suspects,
+            audit,
+        })
     }
 
     pub(super) fn begin_list(&mut self, query: &str, sign: Sign) -> Result<()> {
@@ -84,7 +107,12 @@ impl<'a> Transaction<'a> {
 
     pub(super) fn commit(mut self) -> Result<Session> {
         let lists = self.staging.take_lists(&mut self.connection)?;
-        if !(lists.is_empty() && self.added.is_empty() && self.removed.is_empty() && self.is_recorded) {
+        if !(lists.is_empty()
+            && self.added.is_empty()
+            && self.removed.is_empty()
+            && self.gaps.is_empty()
+            && self.is_recorded)
+        {
             self.write(lists)?;
         } else if let Some(audit) = self.audit.take() {
             audit.end(&mut self.connection, &mut self.suspects.borrow_mut())?;
@@ -115,6 +143,9 @@ impl<'a> Transaction<'a> {
             begun => begun,
         };
 
+        if let Some(name) = &self.database.layout.changes {
+            self.gaps.record(&mut self.connection, name, &self.stamp)?;
+        }
         self.catch_up(&staying)?;
         let predecessors = self.change_queries()?;
         // A query may leave one table for another, so all these deletes are recorded before any insert.

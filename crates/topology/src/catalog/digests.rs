@@ -93,7 +93,8 @@ mod tests {
     }
 
     fn apply(catalog: &Catalog, network: &Network, cut: u64) -> Catalog {
-        let (at, options) = ((EPOCH, Cut(cut)), StageOptions { breaks_queries: false, timeout: Duration::MAX });
+        let (at, options) =
+            ((EPOCH, Cut(cut)), StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX });
         catalog.stage(network, at, options).unwrap().commit().record_cut(at)
     }
 

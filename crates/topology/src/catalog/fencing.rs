@@ -30,23 +30,28 @@ impl Catalog {
         CatalogStamp { cluster: *self.cluster.first_chunk().expect("a digest is longer"), version: self.version }
     }
 
-    /// The last step before the commit of a revision that makes a source `alone`, so that none of its cuts hides a change.
-    /// `None` if the staged revision needs no such step, or has taken it.
-    pub fn begin_alone(&self) -> Option<Catalog> {
-        let staged = self.staged.as_ref().filter(|staged| !staged.has_begun_alone)?;
-        let is_needed = self.source_ids().any(|source| self.is_becoming_alone(source));
-        is_needed.then(|| Catalog { staged: Some(Staged { has_begun_alone: true, ..staged.clone() }), ..self.next() })
+    /// The last step before a commit. The sources that it makes `alone` are written so, or one of its cuts could hide a change, and
+    /// the relations that must be empty are closed. `None` if the staged revision needs no such step, or has taken it.
+    pub fn switch_writes(&self) -> Option<Catalog> {
+        let staged = self.staged.as_ref().filter(|staged| !staged.has_switched_writes)?;
+        let is_needed = self.source_ids().any(|source| self.awaits_fence(source));
+        is_needed
+            .then(|| Catalog { staged: Some(Staged { has_switched_writes: true, ..staged.clone() }), ..self.next() })
     }
 
     /// Whether a source's changes are written as `alone`.
     pub fn writes_alone(&self, source: SourceId) -> bool {
-        let begun = self.staged.iter().filter(|staged| staged.has_begun_alone);
+        let begun = self.staged.iter().filter(|staged| staged.has_switched_writes);
         let mut revisions = begun.map(|staged| &staged.revision).chain([self.present()]);
         revisions.any(|revision| revision.network.sources.get(source.0).is_some_and(|source| source.is_alone))
     }
 
-    /// Whether the staged revision makes a source `alone`. Its commit then waits for a fence.
-    pub fn is_becoming_alone(&self, source: SourceId) -> bool {
+    /// Whether the commit of the staged revision waits for a fence at a source.
+    pub fn awaits_fence(&self, source: SourceId) -> bool {
+        self.is_becoming_alone(source) || !self.must_be_empty(source).is_empty()
+    }
+
+    fn is_becoming_alone(&self, source: SourceId) -> bool {
         let is_alone = |network: &Network| network.sources.get(source.0).map(|source| source.is_alone);
         self.staged.as_ref().is_some_and(|staged| is_alone(&staged.revision.network) == Some(true))
             && is_alone(self.network()) == Some(false)
@@ -75,8 +80,7 @@ impl Catalog {
         for (index, (new, old)) in next.sources.iter().zip(&present.sources).enumerate() {
             if new.is_alone != old.is_alone
                 || new.is_removed && !old.is_removed
-                // One that only a refused revision had was never written.
-                || new.removed_relations.difference(&old.removed_relations).any(|&index| index < old.relations.len())
+                || !present.relations_lost_in(next, SourceId(index)).is_empty()
             {
                 self.past.unfenced.retain(|(source, _)| source.0 != index);
                 self.past.unfenced.push((SourceId(index), self.version));

@@ -20,6 +20,7 @@ mod gateways;
 mod hosts;
 mod numbering;
 mod recovering;
+mod removals;
 mod restoring;
 mod revocations;
 mod stored;
@@ -37,6 +38,7 @@ use self::numbering::{NextIds, SourceTable};
 pub use self::{
     fencing::CatalogStamp,
     hosts::{HostChange, HostError},
+    removals::HasFacts,
     revocations::{Revocations, Revoked, TooManyRevocations},
 };
 use crate::{
@@ -160,9 +162,9 @@ pub struct Staged<N = Arc<Network>> {
     /// The version that has checked its text, unless that is known to suit the earlier ones too.
     #[serde(default)]
     pub checked_by: Option<String>,
-    /// Whether the sources that it makes `alone` are written so already. See [`Catalog::begin_alone`].
-    #[serde(default)]
-    pub has_begun_alone: bool,
+    /// Whether the sources are already written as it demands. See [`Catalog::switch_writes`].
+    #[serde(default, rename = "has_begun_alone")]
+    pub has_switched_writes: bool,
 }
 
 /// The terms on which a revision is to come into force.
@@ -170,6 +172,9 @@ pub struct Staged<N = Arc<Network>> {
 pub struct StageOptions {
     /// Whether it may end the queries that read a view which it lacks.
     pub breaks_queries: bool,
+    /// Whether it may remove relations that have rows.
+    #[serde(default)]
+    pub drops_facts: bool,
     /// It is discarded unless it has caught up within this time.
     pub timeout: Duration,
 }
@@ -484,7 +489,7 @@ impl Catalog {
         let id = RevisionId(next.version);
         Arc::make_mut(&mut next.layout).extend(self.network(), &network, id, &mut next.past.next.node, is_up)?;
         let revision = Revision { id, number: latest.number + 1, network, staged_at: Some(at), in_force_at: None };
-        next.staged = Some(Staged { revision, options, checked_by: None, has_begun_alone: false });
+        next.staged = Some(Staged { revision, options, checked_by: None, has_switched_writes: false });
         Ok(next)
     }
 
@@ -595,7 +600,7 @@ impl<N> Catalog<N> {
                 revision: revision(&staged.revision)?,
                 options: staged.options,
                 checked_by: staged.checked_by.clone(),
-                has_begun_alone: staged.has_begun_alone,
+                has_switched_writes: staged.has_switched_writes,
             }),
             None => None,
         };

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::plan::Relation;
+use cutwater_plan::Relation;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, StageError};

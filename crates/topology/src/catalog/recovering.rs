@@ -151,7 +151,13 @@ mod tests {
     fn staged(views: &str) -> Catalog {
         let first = network(PUBLIC, "a");
         let first = Catalog::first(first.clone(), Layout::plan(&first, &Placement::default()).unwrap());
-        first.stage(&network(views, "a"), AT, StageOptions { breaks_queries: true, timeout: Duration::MAX }).unwrap()
+        first
+            .stage(
+                &network(views, "a"),
+                AT,
+                StageOptions { breaks_queries: true, drops_facts: true, timeout: Duration::MAX },
+            )
+            .unwrap()
     }
 
     #[test]
@@ -183,7 +189,8 @@ mod tests {
             (("'q.o'", ""), ("'q.o'", ", x > 0"), true),
             (("'q.o'", ""), ("['q.o', 's.b']", ""), false),
         ] {
-            let (earlier, options) = (network(earlier), StageOptions { breaks_queries: false, timeout: Duration::MAX });
+            let (earlier, options) =
+                (network(earlier), StageOptions { breaks_queries: false, drops_facts: true, timeout: Duration::MAX });
             let first = Catalog::first(earlier.clone(), Layout::plan(&earlier, &Placement::default()).unwrap());
             let latest = first.stage(&network(later), AT, options).unwrap().commit();
             assert_eq!(latest.view_exposed_by(&earlier).is_some(), is_exposed, "{later:?}");

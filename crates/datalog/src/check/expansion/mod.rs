@@ -5,14 +5,14 @@ mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwater_plan::{Constant, RelationId, Test, Variable};
+
 use super::{Aggregate, Atom, Expression, Form, Literal, declarations::Declarations};
 use crate::{
     ambiguity,
     limits::{Budget, Limits},
-    plan::{Constant, RelationId, Test, Variable},
     problem::{Problem, Report, Span, counted},
-    syntax,
-    syntax::{Condition, Formula, Name},
+    syntax::{self, Condition, Formula, Name},
 };
 
 /// Settling an aggregate's scope takes about as long as checking this many terms.

@@ -7,10 +7,11 @@
 
 use std::collections::BTreeSet;
 
+use cutwater_plan::{Constant, Functor, Test};
+
 use super::{AGGREGATE_TERMS, Expander};
 use crate::{
     check::{Aggregate, Expression, Form, Literal, Ranges},
-    plan::{Constant, Functor, Test},
     problem::{Problem, Span},
     syntax::{self, Condition, Summary},
 };

@@ -1,10 +1,10 @@
 //! A comparison with `now()`. It becomes an atom that reads the time from the [`clock`], and a test of that.
 
+use cutwater_plan::{self as plan, Constant, Functor, clock};
+
 use super::Expander;
 use crate::{
-    check::{Atom, Expression, Form, Literal},
-    clock, lower,
-    plan::{self, Constant, Functor},
+    check::{Atom, Expression, Form, Literal, folding},
     problem::{Problem, Span},
     syntax,
 };
@@ -38,7 +38,7 @@ impl<'t> Expander<'_, 't, '_> {
             _ => return Ok(None),
         };
         let (Some(offset), plan::Expression::Constant(Constant::Number(constant))) =
-            (self.offset(time)?, lower::expression(&self.expression(constant)?))
+            (self.offset(time)?, folding::expression(&self.expression(constant)?))
         else {
             return Ok(None);
         };

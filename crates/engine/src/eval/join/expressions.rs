@@ -3,10 +3,7 @@
 //! An expression without a value ends that rule instance. It is counted as undefined when a derivation would be gained,
 //! and not again when it would be lost.
 
-use cutwater_datalog::{
-    plan::{Functor, Test},
-    value::Steps,
-};
+use cutwater_plan::{Functor, Test, value::Steps};
 use cutwater_rows::{Type, Value};
 use cutwater_store::{buffer::Buffer, symbols::Symbols, table::words::word_at};
 

@@ -18,7 +18,7 @@ mod searches;
 
 use std::{collections::BTreeSet, ops::Range};
 
-use cutwater_datalog::value::{Patterns, Steps};
+use cutwater_plan::value::{Patterns, Steps};
 use cutwater_store::{
     buffer::Buffer,
     parallel::{Parallelism, has_idle_cores},

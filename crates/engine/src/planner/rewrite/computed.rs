@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::plan::{Atom, Literal, Rule, Test, Variable};
+use cutwater_plan::{Atom, Literal, Rule, Test, Variable};
 
 use super::{Rewriter, needed_of, size};
 use crate::budget::Metered;

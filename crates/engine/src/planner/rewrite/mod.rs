@@ -11,10 +11,7 @@ mod projection;
 
 use std::collections::{BTreeSet, HashMap};
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Atom, Column, Literal, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name},
-};
+use cutwater_plan::{Atom, Column, Literal, Plan, Relation, RelationId, Rule, Stratum, Term, Variable, declared_name};
 
 use crate::budget::{Meter, Metered, Size};
 

@@ -15,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_datalog::plan::{Atom, Literal, Rule, Term, Variable};
+use cutwater_plan::{Atom, Literal, Rule, Term, Variable};
 
 use super::{Rewriter, needed_of, size};
 use crate::{budget::Metered, planner::order::is_optimized};

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwater_datalog::QueryId;
+use cutwater_plan::QueryId;
 use cutwater_protocol::{Cut, log::RegisteredQuery};
 use cutwater_tenant::{Basis, Outcome, Tenant};
 

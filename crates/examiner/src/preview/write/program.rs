@@ -1,16 +1,15 @@
 //! What changes of a program's inputs would do to its outputs.
 //!
-//! An evaluator is loaded at the cut, and gets the changes as its next transaction. Where the rules [preserve](cutwater_datalog::preserved) a
+//! An evaluator is loaded at the cut, and gets the changes as its next transaction. Where the rules [preserve](cutwater_plan::preserved) a
 //! column in which the changes have few symbols, such as one tenant's name, it is loaded with only the rows that have those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwater_datalog::{
-    Plan,
-    plan::{Literal, RelationId},
+use cutwater_engine::Transaction;
+use cutwater_plan::{
+    Literal, Plan, RelationId,
     preserved::{Analysis, Preserved},
 };
-use cutwater_engine::Transaction;
 use cutwater_protocol::examine::Failure;
 use cutwater_rows::{Changes, ChangesBuilder, Type};
 use cutwater_topology::{Output, Program, ProgramId, Publisher};

@@ -6,7 +6,7 @@
 use std::{collections::HashSet, fmt, num::NonZeroU64};
 
 use cutwater_api::{ErrorCode, Pipelined};
-use cutwater_datalog::plan::{Column, Relation};
+use cutwater_plan::{Column, Relation};
 use cutwater_protocol::{
     Position,
     log::{

@@ -13,7 +13,7 @@ use super::{
     headers::HeaderEncoder,
     json::{RowEncoder, put_json, put_key},
 };
-use crate::{EventHeader, QueryChange, Refusal, cursor::SINCE_SEPARATOR};
+use crate::{EventHeader, QueryChange, Refusal, cursor::Scope};
 
 /// What an idle stream carries. It has no blank line, which would end an event that is under way.
 const COMMENT: &[u8] = b": idle\n";
@@ -54,8 +54,12 @@ pub(crate) struct EventEncoder {
     pub(crate) lease: Option<u64>,
     /// Whether its reader is the operator, and so may see `meta`.
     pub(crate) is_for_operator: bool,
-    /// If its ids carry their `unchanged_since`, the present one.
-    pub(crate) unchanged_since: Option<String>,
+    /// The cursor of the last event that was no progress, or else the one at which the stream began. An id of progress carries it.
+    pub(crate) unchanged_since: String,
+    /// Whether the other ids do too.
+    pub(crate) always_carries_since: bool,
+    /// What that holds for.
+    pub(crate) scope: Scope,
     /// Whether an event has begun and not ended.
     is_within_event: bool,
     /// The query and the sign of the last run of that event.
@@ -71,7 +75,9 @@ impl EventEncoder {
             change: None,
             lease: None,
             is_for_operator: false,
-            unchanged_since: None,
+            unchanged_since: String::new(),
+            always_carries_since: false,
+            scope: Scope::default(),
             is_within_event: false,
             list: None,
             rows: RowEncoder::default(),
@@ -142,11 +148,11 @@ impl EventEncoder {
             PieceKind::Progress => b"event: progress\nid: ",
         });
         out.extend_from_slice(header.cursor.as_bytes());
-        if let Some(since) = &mut self.unchanged_since {
-            if kind != PieceKind::Progress {
-                since.clone_from(&header.cursor);
-            }
-            write!(out, "{SINCE_SEPARATOR}{since}").expect("a vector takes any write");
+        if kind != PieceKind::Progress {
+            self.unchanged_since.clone_from(&header.cursor);
+        }
+        if kind == PieceKind::Progress || self.always_carries_since {
+            self.scope.put_since(out, &self.unchanged_since);
         }
         out.extend_from_slice(b"\ndata: {");
         self.headers.put(out, header);

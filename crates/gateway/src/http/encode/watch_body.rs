@@ -27,6 +27,7 @@ use super::{
 };
 use crate::{
     Reading, Refusal, Reply, Request, Watch,
+    cursor::Scope,
     http::{AppState, extract::Expiry, limits::Window, role_handle::PendingRequest},
 };
 
@@ -170,9 +171,10 @@ impl EventBody {
         Ok(EventBody { receiver, encoder, expires, expiry, timer, opened, has_ended: false })
     }
 
-    /// Has each id carry the `unchanged_since` that goes with it, if there is one to begin with.
-    pub(crate) fn carry_unchanged_since(&mut self, first: Option<String>) {
-        self.encoder.unchanged_since = first;
+    /// Says since when nothing had changed where it begins, and whether every id is to say the same of itself.
+    pub(crate) fn carry_unchanged_since(&mut self, scope: Scope, first: String, always: bool) {
+        self.encoder.scope = scope;
+        (self.encoder.unchanged_since, self.encoder.always_carries_since) = (first, always);
     }
 
     fn end(&mut self, refusal: &Refusal) -> Option<Bytes> {

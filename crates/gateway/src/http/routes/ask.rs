@@ -97,7 +97,8 @@ fn check_no_view_was_wider(then: &Network, now: &Network, text: &str) -> Result<
 
 /// That of a cursor's cut. The cursor itself is checked later, and is good only in the present epoch.
 fn network_at<'a>(catalog: &'a Catalog, cursor: &str) -> Option<&'a Network> {
-    let (epoch, _) = catalog.present().staged_at?;
+    // A repair may have begun an epoch while the revision was staged.
+    let (epoch, _) = catalog.present().in_force_at.or(catalog.present().staged_at)?;
     Some(&catalog.revision_at((epoch, cursor.parse::<Cursor>().ok()?.unchecked_cut()))?.network)
 }
 

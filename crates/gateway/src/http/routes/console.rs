@@ -24,6 +24,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("derivation.js", SCRIPT),
     asset!("dom.js", SCRIPT),
     asset!("editor.js", SCRIPT),
+    asset!("freshness.js", SCRIPT),
     asset!("graph.js", SCRIPT),
     asset!("layout.js", SCRIPT),
     asset!("main.js", SCRIPT),

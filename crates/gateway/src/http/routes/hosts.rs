@@ -9,8 +9,8 @@ use axum::{Json, body::Body, extract::State, http::StatusCode};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use cutwater_api::{ErrorCode, Join, Membership, Scale, Shards, status};
 use cutwater_protocol::{catalog::CatalogChange, log, report::HostState};
-use cutwater_runtime::Build;
-use cutwater_topology::{Catalog, FailureDomain, Host, HostChange, HostError, Layout, Member};
+use cutwater_runtime::{Build, process::open_file_limit};
+use cutwater_topology::{Catalog, FailureDomain, Host, HostChange, HostError, Layout, Member, OPEN_FILES_REMEDY};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -117,7 +117,7 @@ pub(super) async fn set_shards(
     body: Body,
 ) -> Result<StatusCode, HttpError> {
     let Shards { shards } = read(&operator, &expiry, body).await?;
-    change(&app, &operator, condition, |_| HostChange::Shards(shards)).await?;
+    resize(&app, &operator, condition, HostChange::Shards(shards)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -136,7 +136,7 @@ pub(super) async fn scale(
     body: Body,
 ) -> Result<StatusCode, HttpError> {
     let Scale { gateways } = read(&operator, &expiry, body).await?;
-    change(&app, &operator, condition, |_| HostChange::Gateways(gateways)).await?;
+    resize(&app, &operator, condition, HostChange::Gateways(gateways)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -204,11 +204,39 @@ async fn change(
     condition: Condition,
     wanted: impl Fn(&Layout) -> HostChange,
 ) -> Result<Arc<Catalog>, Refusal> {
+    change_catalog(app, operator, |catalog| changed(catalog, &condition, &wanted(&catalog.layout))).await
+}
+
+/// Records a change that may add nodes.
+async fn resize(app: &AppState, operator: &Operator, condition: Condition, wanted: HostChange) -> Result<(), Refusal> {
+    let status = super::status::fetch(app).await?;
     let step = |catalog: &Catalog| {
-        let next = catalog.change_hosts(&wanted(&catalog.layout)).map_err(refusal)?;
-        next.map(|next| condition.check(catalog).map(|()| next)).transpose()
+        let next = changed(catalog, &condition, &wanted)?;
+        next.map(|next| check_open_files(catalog, &next, &status).map(|()| next)).transpose()
     };
-    change_catalog(app, operator, step).await
+    change_catalog(app, operator, step).await.map(drop)
+}
+
+fn changed(catalog: &Catalog, condition: &Condition, wanted: &HostChange) -> Result<Option<Catalog>, Refusal> {
+    let next = catalog.change_hosts(wanted).map_err(refusal)?;
+    next.map(|next| condition.check(catalog).map(|()| next)).transpose()
+}
+
+/// Refuses to let the cluster grow beyond the open files of a host. That must come first, as a log stays once it is staged.
+pub(super) fn check_open_files(catalog: &Catalog, next: &Catalog, status: &log::Status) -> Result<(), Refusal> {
+    let staying = catalog.layout.hosts.iter().filter(|member| !member.is_draining).map(|member| &member.host.name);
+    let heard = staying.filter_map(|name| Some((status.hosts.get(name)?.open_files?, &**name)));
+    // Just after a start, no supervisor may have been heard.
+    let (limit, host) = heard.min().unwrap_or((open_file_limit() as u64, "this gateway's host"));
+    let needed = next.open_files_wanted();
+    if needed <= limit.max(catalog.open_files_wanted()) {
+        return Ok(());
+    }
+    let why = format!(
+        "the cluster would need {needed} open files in a process, and the limit of {host} is {limit}: {OPEN_FILES_REMEDY}, and \
+         restart that host"
+    );
+    Err(Refusal::at_limit(ErrorCode::HostConflict, "open_files", why))
 }
 
 /// Replaces the latest catalog with what a `step` makes of it, if anything, and gives the result.

@@ -9,7 +9,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use cutwater_api::{ErrorCode, Explanation, RelationRows, Subject, TenantQuery, Why};
-use cutwater_datalog::{MAX_COLUMNS, plan::Constant};
+use cutwater_datalog::MAX_COLUMNS;
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     examine,
     examine::Question,

@@ -10,6 +10,7 @@ mod metrics;
 mod openapi;
 mod programs;
 mod queries;
+mod removals;
 mod revisions;
 mod revocations;
 mod sources;
@@ -56,6 +57,7 @@ fn api() -> OpenApiRouter<Arc<AppState>> {
         .routes(routes!(subscriptions::read_columns))
         .routes(routes!(subscriptions::acknowledge_subscription))
         .routes(routes!(subscriptions::release_diff))
+        .routes(routes!(subscriptions::order_snapshot))
         .routes(routes!(subscriptions::end_lease))
         .routes(routes!(inside::explain_row))
         .routes(routes!(inside::read_relation))

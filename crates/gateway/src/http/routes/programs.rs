@@ -7,7 +7,8 @@ use cutwater_api::{
     ErrorCode,
     programs::{Cost, Profile, RelationProfile, RuleFile, RuleProfile},
 };
-use cutwater_datalog::{File, origin::places, profile};
+use cutwater_datalog::{File, origin::places};
+use cutwater_plan::profile;
 use cutwater_runtime::NodeId;
 use cutwater_topology::{Network, ProgramId, Publisher, suggest};
 use futures_util::future::join_all;

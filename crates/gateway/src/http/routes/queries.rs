@@ -12,7 +12,8 @@ use cutwater_api::{
     Acknowledgement, ErrorCode, NameVersion, Query, QueryWarnings,
     status::{Column, View},
 };
-use cutwater_datalog::{Diagnostic, Diagnostics, File, plan, query_warnings};
+use cutwater_datalog::{Diagnostic, Diagnostics, File, query_warnings};
+use cutwater_plan as plan;
 use cutwater_protocol::{QueryId, log::QueryVersion};
 use cutwater_topology::{Audience, Network, Shard};
 use serde::Deserialize;
@@ -37,6 +38,16 @@ const TEXT_BYTES: usize = 1 << 10;
 pub(super) struct Condition {
     /// What `GET /v1/queries/{name}/version` gave. With it, an attempt that arrives late undoes no later request.
     version: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct RegisterParameters {
+    /// What `GET /v1/queries/{name}/version` gave. With it, an attempt that arrives late undoes no later request.
+    version: Option<String>,
+    /// Takes the place of a query of this name that has another text or has failed, at one cut and in its subscriptions too.
+    #[param(default = false)]
+    replace: Option<bool>,
 }
 
 impl Condition {
@@ -104,20 +115,20 @@ pub(super) async fn change(
 /// Register a query
 ///
 /// It uses views by name, declares only its own relations, and has one `.output`. A name that has another text is a
-/// conflict. Errors in the text come with their lines and columns.
+/// conflict, unless it is to be replaced. Errors in the text come with their lines and columns.
 #[utoipa::path(
     put, path = "/v1/queries/{name}", tag = "queries",
-    params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$"), Condition),
+    params(("name" = String, Path, description = "A name of the tenant's own", pattern = "^[A-Za-z0-9_.-]{1,128}$"), RegisterParameters),
     request_body(content = String, content_type = "text/plain", description = "The rules"),
     responses(
         (status = CREATED, description = "The query is new. There is a body only if there are warnings", body = QueryWarnings),
-        (status = OK, description = "The query was there already, with the same text. Likewise", body = QueryWarnings),
+        (status = OK, description = "The query was there already with the same text, or has replaced another. Likewise", body = QueryWarnings),
     ),
 )]
 pub(super) async fn register_query(
     State(app): State<Arc<AppState>>,
     name: Result<PathParameter, HttpError>,
-    condition: Result<QueryString<Condition>, HttpError>,
+    parameters: Result<QueryString<RegisterParameters>, HttpError>,
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<Response, HttpError> {
     let name = query_name(&name?.0)?;
@@ -135,10 +146,16 @@ pub(super) async fn register_query(
     };
     owner.expiry.check()?;
     let of_name = Request::Version { tenant: owner.tenant.clone(), name: name.clone() };
-    let status = match change(&app, of_name, condition?.0, |version| request.at(Some(version))).await? {
+    let RegisterParameters { version, replace } = parameters?.0;
+    let at = |version| if replace == Some(true) { request.replacing(version) } else { request.at(Some(version)) };
+    let status = match change(&app, of_name, Condition { version }, at).await? {
         Reply::Registered { created: true } => {
             tracing::info!(tenant = owner.tenant, query = name, "a query is registered");
             StatusCode::CREATED
+        }
+        Reply::Replaced => {
+            tracing::info!(tenant = owner.tenant, query = name, "a query is replaced");
+            StatusCode::OK
         }
         Reply::Registered { created: false } => StatusCode::OK,
         other => return Err(other.into_refusal().into()),

@@ -23,6 +23,7 @@ use utoipa::IntoParams;
 use super::{
     hosts,
     inside::examine,
+    removals::{dropped_facts, spare_facts},
     revocations::fence_sources,
     status::{self, MAX_LAG, REPORT_TIMEOUT},
 };
@@ -86,10 +87,13 @@ pub(super) async fn apply(
     let (body, _reservation) = account.read_body(body, BODY_BYTES).await?;
     expiry.check()?;
     let parse = move || {
-        let Apply { text, break_queries, timeout_ms } = serde_json::from_slice(&body).map_err(bad_body)?;
+        let Apply { text, break_queries, drop_facts, timeout_ms } = serde_json::from_slice(&body).map_err(bad_body)?;
         let network = check(&text)?;
         let timeout = timeout_ms.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
-        Ok::<_, HttpError>((Arc::new(network), StageOptions { breaks_queries: break_queries, timeout }))
+        Ok::<_, HttpError>((
+            Arc::new(network),
+            StageOptions { breaks_queries: break_queries, drops_facts: drop_facts, timeout },
+        ))
     };
     let (network, options) = account.run_blocking(parse).await?;
     for _ in 0..ATTEMPTS {
@@ -107,15 +111,16 @@ pub(super) async fn apply(
         let present = catalog.network().clone();
         let hosts = status.hosts.clone();
         let is_up = move |host: &str| hosts.get(host).is_some_and(|it| it.state != HostState::Silent);
+        let latest = catalog.clone();
         let stage = move || {
-            let mut next = catalog.stage_on(&network, (tip.epoch, tip.cut), options, &is_up)?;
+            let mut next = latest.stage_on(&network, (tip.epoch, tip.cut), options, &is_up)?;
             next.staged.as_mut().expect("it has just been staged").checked_by = checked_by;
             Ok((CatalogChange::guarded(&next, &next), next))
         };
         let (change, next) = account.run_blocking(stage).await.map_err(refusal)?;
-        if let Some(staged) = next.staged.as_ref().filter(|_| !options.breaks_queries) {
-            spare_queries((&app, &account), present, staged.revision.network.clone()).await?;
-        }
+        hosts::check_open_files(&catalog, &next, &status)?;
+        let staged = &next.staged.as_ref().expect("it has just been staged").revision.network;
+        spare_users((&app, &account), present, staged.clone(), options).await?;
         check_room(change.catalog.bytes.len(), registry_room(&next, &status))?;
         match app.role.call(Request::SetCatalog(change)).await {
             Reply::Done => return Ok(Json(describe(&app, &next, RevisionId(next.version)).await?)),
@@ -155,6 +160,24 @@ fn check_versions(catalog: &Catalog, status: &log::Status, text: &Definition) ->
         return Err(Refusal::new(ErrorCode::Unavailable, detail));
     }
     Ok(Some(VERSION.to_owned()))
+}
+
+/// Refuses a network that drops facts or breaks queries without leave. If it does both, the refusal says both.
+async fn spare_users(
+    (app, account): (&AppState, &Arc<Account>),
+    present: Arc<Network>,
+    next: Arc<Network>,
+    options: StageOptions,
+) -> Result<(), Refusal> {
+    let facts = if options.drops_facts { Ok(()) } else { spare_facts(app, &present, &next).await };
+    let queries = if options.breaks_queries { Ok(()) } else { spare_queries((app, account), present, next).await };
+    match (facts, queries) {
+        (Err(facts), Err(queries)) if queries.code == ErrorCode::BreaksQueries => {
+            let code = if facts.code == ErrorCode::HasFacts { facts.code } else { queries.code };
+            Err(Refusal::new(code, format!("{}\nand {}", facts.detail, queries.detail)))
+        }
+        (facts, queries) => facts.and(queries),
+    }
 }
 
 /// Refuses a network that lacks a view which some query names. The registry checks that too, atomically with the change.
@@ -230,12 +253,11 @@ pub(super) async fn preview(
     let parse = move || check(&serde_json::from_slice(&body).map_err(bad_body)?);
     let network = account.run_blocking(parse).await?;
     let catalog = latest_catalog(&app).await?;
-    let question = move || {
-        catalog.successor(catalog.network(), &network).map_err(refusal)?;
-        Ok::<_, HttpError>(Question::Preview(Box::new(Definition::clone(&network.definition))))
-    };
-    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), account.run_blocking(question).await?, None)
-        .await?)
+    let present = catalog.network().clone();
+    let next = account.run_blocking(move || catalog.successor(catalog.network(), &network)).await.map_err(refusal)?;
+    let dropped = dropped_facts(&app, &present, &next).await;
+    let question = Question::Preview(Box::new(Definition::clone(&next.definition)), dropped);
+    Ok(examine(&app, (Shard::OPERATOR.to_owned(), &account, expiry), question, None).await?)
 }
 
 fn bad_body(error: serde_json::Error) -> Refusal {

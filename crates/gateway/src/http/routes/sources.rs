@@ -202,7 +202,7 @@ async fn try_write(
     }))
 }
 
-/// Reads a write. One that is refused only for what a revision has removed comes with its refusal, as it may be a retry.
+/// Reads a write. One that is refused only for what a revision has removed or closed comes with its refusal, as it may be a retry.
 fn parse(
     catalog: &Catalog,
     source: SourceId,
@@ -210,18 +210,23 @@ fn parse(
     body: &[u8],
 ) -> Result<Write, (Refusal, Option<Box<Write>>)> {
     let parse_by = |source: &Source| decode::parse((catalog.network(), Some(catalog.stamp())), source, body_kind, body);
-    let source = &catalog.network().sources[source.0];
+    let (closed, source) = (catalog.closed_relations(source), &catalog.network().sources[source.0]);
     let parsed = if source.is_removed {
         let why = format!("the source `{}` has been removed, and takes no writes", source.name);
         Err(Refusal::new(ErrorCode::UnknownSource, why))
     } else {
         parse_by(source)
     };
-    parsed.map_err(|refusal| {
+    let write = parsed.map_err(|refusal| {
         let as_before = || parse_by(&Source { removed_relations: BTreeSet::new(), ..source.clone() }).ok();
         let has_lost_any = source.is_removed || !source.removed_relations.is_empty();
         (refusal, has_lost_any.then(as_before).flatten().map(Box::new))
-    })
+    })?;
+    if !closed.is_empty() && write.batch.inserts_into(&closed) {
+        let why = "a revision is about to remove a relation of this write; send the request again";
+        return Err((Refusal::new(ErrorCode::Unavailable, why), Some(Box::new(write))));
+    }
+    Ok(write)
 }
 
 /// Whether a write's producer has used its `seq`. The log then only says whether it is a retry, and never applies it.

@@ -18,7 +18,7 @@ use cutwater_api::{
         Source, Status, Version, ViewStatus, WaitingTenant,
     },
 };
-use cutwater_datalog::plan::Constant;
+use cutwater_plan::Constant;
 use cutwater_protocol::{
     Cut, format_time, log,
     log::NodeStatus,
@@ -219,7 +219,7 @@ pub(super) fn describe_cluster(catalog: &Catalog, status: &log::Status) -> Statu
 }
 
 pub(super) fn describe_relations(source: &cutwater_topology::Source) -> Vec<Relation> {
-    let describe = |(index, relation): (usize, &cutwater_datalog::plan::Relation)| {
+    let describe = |(index, relation): (usize, &cutwater_plan::Relation)| {
         let name = |&column: &usize| relation.columns[column].name.clone();
         let key = source.keys.get(&index).map(|columns| columns.iter().map(name).collect());
         let default = |(column, value): (usize, &Constant)| match value {

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::revisions::confirm_refusal;
 use crate::{
     Reading, Refusal, Watch, WatchStart,
-    cursor::SINCE_SEPARATOR,
+    cursor::{ACKED, Scope},
     http::{
         AppState,
         encode::{AnswerBody, EventBody},
@@ -27,8 +27,8 @@ use crate::{
     },
 };
 
-/// What stands for the acknowledged cursor.
-const ACKED: &str = "acked";
+/// What stands for the snapshot that a subscription has an order for.
+const ORDERED: &str = "resnapshot";
 const DEFAULT_PROGRESS_MS: u64 = 1000;
 const MIN_PROGRESS_MS: u64 = 10;
 /// Without it, nginx keeps events back until some kilobytes have come.
@@ -85,6 +85,7 @@ pub(super) async fn read_answer(
         begin,
         stale_ok,
         partial_ok: parameters.partial.is_some(),
+        replay: false,
         notices: false,
         progress: Duration::MAX,
         window: window.bytes,
@@ -106,8 +107,13 @@ pub(super) struct WatchParameters {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StreamParameters {
-    /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot.
+    /// The id of the last event that was applied, or `acked`. Without it the stream begins with a snapshot. For a subscription,
+    /// `resnapshot` begins with the snapshot that is ordered.
     after: Option<String>,
+    /// Whether the client may have applied events after `after`, as one that resumes from `acked` may. A merged diff would be wrong
+    /// for it, so a snapshot comes in its place.
+    #[param(default = false)]
+    replay: Option<bool>,
     /// If `after` is the id of a `progress` event: that of the last other event, or else the `after` with which the watch began.
     /// Should `after` have expired, the stream goes on from an acknowledged cursor that lies between the two.
     unchanged_since: Option<String>,
@@ -156,7 +162,8 @@ pub(super) async fn watch_queries(
     QueryString(parameters): QueryString<StreamParameters>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
-    let stream = parameters.check(&app, &owner, query_names(watched.queries.split(','))?, headers).await?;
+    let queries = query_names(watched.queries.split(','))?;
+    let stream = parameters.check(&app, &owner, Scope::of_queries(&queries), queries, headers).await?;
     let window = owner.account.admit_stream(stream.watch.queries.len())?;
     respond(app, stream, None, window, owner.expiry).await
 }
@@ -168,6 +175,7 @@ pub(super) struct Stream {
     /// Whether its address has an `unchanged_since` that goes with the header. A client that reconnects may repeat the address
     /// beside a later id, so each id has to carry its own.
     carries_since: bool,
+    scope: Scope,
 }
 
 impl Stream {
@@ -189,6 +197,7 @@ impl StreamParameters {
         self,
         app: &Arc<AppState>,
         owner: &Owner,
+        scope: Scope,
         queries: Vec<String>,
         headers: HeaderMap,
     ) -> Result<Stream, HttpError> {
@@ -203,7 +212,7 @@ impl StreamParameters {
         let at_least = confirmed_at_least(app, &owner.account, self.at_least.as_deref()).await?;
         let last_event = headers.get("last-event-id").filter(|id| !id.is_empty());
         let last_event = last_event.map(|id| String::from_utf8_lossy(id.as_bytes()));
-        let begin = match self.resumption(last_event.as_deref())? {
+        let begin = match self.resumption(last_event.as_deref(), scope)? {
             Some(begin) => begin,
             None => {
                 history::check(app, &at_least, self.history.as_deref(), true).await?;
@@ -218,22 +227,24 @@ impl StreamParameters {
             begin,
             stale_ok,
             partial_ok: self.partial.is_some(),
+            replay: self.replay.unwrap_or_default(),
             notices,
             progress,
             window: 0,
         };
         let carries_since = self.unchanged_since.is_some() && self.after.is_none();
-        Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers), carries_since })
+        Ok(Stream { watch, coding: gzip::Coding::accepted_by(&headers), carries_since, scope })
     }
 
     /// Where the stream resumes, if it does. A browser that reconnects repeats the address, and adds the header. So the header is
     /// later than `after`, and what the address says of that is out of date.
-    fn resumption(&self, last_event: Option<&str>) -> Result<Option<WatchStart>, Refusal> {
+    fn resumption(&self, last_event: Option<&str>, scope: Scope) -> Result<Option<WatchStart>, Refusal> {
         let Some(id) = last_event.or(self.after.as_deref()) else { return Ok(None) };
         let given = self.unchanged_since.as_deref().filter(|_| self.after.as_ref().is_none_or(|after| after == id));
-        let since = id.split_once(SINCE_SEPARATOR).map(|(_, since)| since).or(given);
+        let since = scope.since_in(id).or(given);
         Ok(Some(match (id, since) {
             (ACKED, _) => WatchStart::Acked,
+            (ORDERED, _) => WatchStart::Ordered,
             (_, None) => WatchStart::After(id.parse()?),
             (_, Some(ACKED)) => WatchStart::AfterProgress { cursor: id.parse()?, unchanged_since: None },
             (_, Some(since)) => {
@@ -245,18 +256,19 @@ impl StreamParameters {
 
 pub(super) async fn respond(
     app: Arc<AppState>,
-    Stream { watch, coding, carries_since }: Stream,
+    Stream { watch, coding, carries_since, scope }: Stream,
     reading: Option<Reading>,
     window: Window,
     expiry: Expiry,
 ) -> Result<Response, HttpError> {
     let since = match watch.begin {
         WatchStart::AfterProgress { unchanged_since, .. } => unchanged_since,
+        WatchStart::After(cursor) => Some(cursor),
         _ => None,
     };
     let mut body =
         EventBody::open(app, Watch { window: window.bytes, ..watch }, reading, window.clone(), expiry).await?;
-    body.carry_unchanged_since(carries_since.then(|| since.map_or(ACKED.to_owned(), |since| since.to_string())));
+    body.carry_unchanged_since(scope, since.map_or(ACKED.to_owned(), |since| since.to_string()), carries_since);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
     Ok((headers, coding.respond(window, body)).into_response())
 }

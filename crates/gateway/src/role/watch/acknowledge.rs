@@ -106,6 +106,7 @@ impl WatchState {
             begin: WatchStart::After(ack.cursor),
             stale_ok: true,
             partial_ok: false,
+            replay: false,
             notices: false,
             progress: Duration::MAX,
             window: 0,

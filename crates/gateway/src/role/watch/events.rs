@@ -78,6 +78,7 @@ impl WatchState {
                     self.inbox.push_front(watch::Reply::Piece(id, piece));
                     return Ok(None);
                 }
+                watch::Reply::Piece(_, piece) if self.replace_merged(context, &piece)? => {}
                 watch::Reply::Piece(_, piece) => self.emit(context, piece)?,
                 // What may yet be refused for taking too long opens only with its first piece.
                 watch::Reply::Accepted(..)

@@ -8,7 +8,8 @@
 //! A watch that resumes from an acknowledged cursor below the floor is *catching up*. Its merged diff ends where the floor is due, and
 //! it holds the floor at each event that it sends. So those ids are good for a retention, like the ids of a live stream.
 //!
-//! Whether a cursor can be served is settled in [`resume`], and whether it can be acknowledged in [`acknowledge`].
+//! Whether a cursor can be served is settled in [`resume`], and whether it can be acknowledged in [`acknowledge`]. Some diffs
+//! give way to [`snapshots`].
 
 mod acknowledge;
 mod behind;
@@ -18,6 +19,7 @@ mod held;
 mod lookup;
 mod reader;
 mod resume;
+mod snapshots;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -32,7 +34,7 @@ use cutwater_runtime::{Instant, Io, NodeId};
 use cutwater_topology::{Publisher, RevisionId, Shard, SourceId, ViewId};
 
 pub(super) use self::acknowledge::{Ack, AckTarget};
-use self::{behind::BehindState, reader::Reader};
+use self::{behind::BehindState, reader::Reader, snapshots::Snapshots};
 use super::{
     Reading, RequestId, Shared, Watch, WatchStart,
     evaluators::{Evaluators, FailoverReason, SubscriptionHandle},
@@ -118,6 +120,7 @@ pub(super) struct WatchState {
     ack: Option<Box<Ack>>,
     /// If it is partial.
     behind: Option<Box<BehindState>>,
+    snapshots: Snapshots,
     /// From the lookup: the queries' ids, and the views that they read.
     ids: Vec<QueryId>,
     views: Vec<ViewId>,
@@ -176,6 +179,7 @@ impl WatchState {
             request_id,
             request,
             stage: Stage::LookingUp,
+            snapshots: Snapshots::default(),
             ids: Vec::new(),
             views: Vec::new(),
             revision: RevisionId::FIRST,
@@ -306,6 +310,8 @@ impl WatchState {
                 return Ok(Some((Publisher::Cuts, cut.0)));
             }
             self.begin_check(context.shared, cut)?;
+        } else if let Some(position) = self.follow_order(&context.shared.cuts)? {
+            return Ok(Some(position));
         } else if self.reader.is_some()
             && let Err(refusal) = self.locate(&context.shared.cuts)
         {
@@ -323,7 +329,7 @@ impl WatchState {
 
     /// Whether its next event is a snapshot that must not be older than the tip.
     fn needs_tip(&self) -> bool {
-        !self.request.stale_ok && !matches!(self.start, Start::After(_))
+        !self.request.stale_ok && !matches!(self.start, Start::After(_) | Start::SnapshotAt(_))
     }
 
     /// Subscribes, or returns the position that the cuts have yet to reach.
@@ -341,7 +347,11 @@ impl WatchState {
         let kept = self.needs_cuts_from.filter(|_| self.is_between_events());
         let kept = kept.map_or(floor, |cut| cut.max(cuts.follower.kept_from).min(floor));
         let kept = kept.max(self.catches_up_from.max(self.fell_back_from.map(Cut::next)).unwrap_or_default());
-        let mut not_before = kept.max(if self.needs_tip() { self.tip } else { Cut(0) });
+        let mut not_before = kept.max(match self.start {
+            Start::SnapshotAt(cut) => cut,
+            _ if self.needs_tip() => self.tip,
+            _ => Cut(0),
+        });
         let at_least = self.at_least();
         let lacking = at_least.iter().find(|&&(source, position)| latest.position(source) < position);
         if let Some(&(source, position)) = lacking.or(at_least.first()) {

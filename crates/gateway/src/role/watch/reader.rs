@@ -124,6 +124,11 @@ impl Reader {
         context.shared.subscription_lookups.ask(&self.name, request_id);
     }
 
+    /// Its client's next event is a snapshot.
+    pub(super) fn forget_queries(&mut self) {
+        (self.has, self.position, self.needs_locating) = (Vec::new(), Position(0), false);
+    }
+
     fn record(&self) -> &Record {
         self.record.as_ref().expect("a reader begins with its lookup")
     }
@@ -327,6 +332,7 @@ impl WatchState {
             Ok(Plan { queries, span, until, .. })
                 if (until, span.hold_above) == (reader.until, reader.span.hold_above)
                     && span.released == reader.span.released
+                    && !self.has_new_order()
                     && queries.len() == self.ids.len()
                     && BTreeSet::from_iter(queries.iter().map(|(id, _)| id)) == BTreeSet::from_iter(&self.ids)
                     && matches!(self.stage, Stage::Subscribed { .. }) => {}

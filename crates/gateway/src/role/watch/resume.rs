@@ -3,8 +3,8 @@
 //! 1. A cursor must be of the present history. `after=acked` stands for the acknowledged one.
 //! 2. An evaluator decides whether it can be served. One copy's refusal is not final: that copy may have restarted, or may have yet
 //!    to read the acknowledgement. So the watch begins again with its lookup, which gives it a later tip, and asks the other.
-//! 3. If it cannot, the watch *falls back* on the acknowledged cursor, provided that there was only progress between the two. The
-//!    client says so with `unchanged_since`, now or when it acknowledged.
+//! 3. If it cannot, the watch *falls back* on the acknowledged cursor, provided that there was only progress between the two. An id
+//!    of progress says since when, be it the one that resumes or the one that was acknowledged. So may the client, with `unchanged_since`.
 
 use cutwater_api::ErrorCode;
 use cutwater_protocol::{
@@ -73,7 +73,7 @@ impl WatchState {
     /// Settles after which cut a watch starts that has not opened, unless it starts with a snapshot.
     pub(super) fn settle_start(&mut self, cuts: &Cuts, tip: &Tip, acked: Option<AckedCursor>) -> Result<(), Refusal> {
         let (cursor, since) = match self.request.begin {
-            WatchStart::Snapshot { .. } | WatchStart::Answer { .. } => return Ok(()),
+            WatchStart::Snapshot { .. } | WatchStart::Answer { .. } | WatchStart::Ordered => return Ok(()),
             WatchStart::Acked => return self.start_at_acked(tip, acked),
             WatchStart::After(cursor) => (cursor, None),
             WatchStart::AfterProgress { cursor, unchanged_since } => (cursor, Some(unchanged_since)),

@@ -27,6 +27,7 @@ pub(super) fn without_queries(subscription: &Subscription, span: Span, tenants: 
         (Start::After(_), Some(cut)) => event(PieceKind::Merged, cut),
         (Start::After(cursor), None) if cursor < last && span.until.is_none() => event(PieceKind::Progress, last),
         (Start::After(cursor), None) => Admission::Serve(None, last.max(cursor)),
+        (Start::SnapshotAt(_), Some(cut)) => event(PieceKind::Snapshot, cut),
         _ => event(PieceKind::Snapshot, last),
     }
 }

@@ -13,7 +13,7 @@ use cutwater_protocol::{
     Cut, Position,
     log::{
         Tip,
-        subscriptions::{self, Action, Outcome, Question, SubscriptionName},
+        subscriptions::{self, Action, Outcome, Question, SubscriptionName, Summary},
     },
 };
 use serde::Deserialize;
@@ -23,6 +23,7 @@ use utoipa::IntoParams;
 use super::{await_cut, key, look_up, parse, summary, tip};
 use crate::{
     Cursor, Refusal, Reply, Request,
+    cursor::{ACKED, Scope},
     http::{
         AppState,
         extract::{Owner, OwnerWithBody, PathParameter, QueryString, query_name},
@@ -53,25 +54,23 @@ pub(in crate::http::routes) async fn acknowledge_subscription(
     OwnerWithBody(owner, body): OwnerWithBody,
 ) -> Result<StatusCode, HttpError> {
     let name = key(&owner, &name?.0)?;
-    let SubscriptionAck { cursor, unchanged_since, lease, resnapshot } = parse(&body)?;
-    if let Some(order) = resnapshot {
-        let (Some(lease), None, None) = (lease, &cursor, &unchanged_since) else {
-            return Err(Refusal::new(ErrorCode::BadBody, "`resnapshot` needs `lease`, and no cursor").into());
-        };
-        let note = Action::NoteResnapshot { order: (order != 0).then_some(order), lease };
-        app.role.execute(Request::ChangeSubscription(name.clone(), note)).await?;
-    }
-    let cursor = match cursor {
+    let SubscriptionAck { cursor, unchanged_since, lease } = parse(&body)?;
+    let id: String = match cursor {
         None if lease.is_some() && unchanged_since.is_none() => {
             renew(&app, &name, lease).await?;
             return Ok(StatusCode::NO_CONTENT);
         }
         None => return Err(Refusal::new(ErrorCode::BadBody, "missing field `cursor`").into()),
-        Some(cursor) => cursor.parse()?,
+        Some(id) => id,
     };
-    let unchanged_since = unchanged_since.map_or(Ok(cursor), |since| since.parse())?;
+    let cursor = id.parse()?;
+    let given = unchanged_since.map(|since| since.parse()).transpose()?;
     let acknowledge = async {
         let record = look_up(&app, &owner, &summary(&app, name.clone()).await?).await?;
+        let unchanged_since = match given {
+            Some(since) => since,
+            None => carried_since(&app, &id, &record.summary).await?.unwrap_or(cursor),
+        };
         let outcome = app.role.execute(Request::AcknowledgeSubscription { record, cursor, unchanged_since, lease });
         if lease.is_none() {
             return outcome.await;
@@ -199,4 +198,16 @@ async fn resolve(app: &AppState, name: &SubscriptionName, tip: &Tip, cursor: Cur
 async fn vector_at(app: &AppState, cut: Cut) -> Result<Option<Arc<CutVector>>, Refusal> {
     let (first, vector) = await_cut(app, Request::Cuts { from: cut, limit: 1 }).await?;
     Ok((first == cut).then_some(vector))
+}
+
+/// The cursor since which an id says that a subscription has not changed. One that is void by now is left out, as the id goes on carrying it.
+async fn carried_since(app: &AppState, id: &str, summary: &Summary) -> Result<Option<Cursor>, Refusal> {
+    let kept = Cursor::kept_by(summary).map(|[since, _]| since);
+    let since = match Scope::of_subscription(&summary.name.1).since_in(id) {
+        None => return Ok(None),
+        Some(ACKED) => return Ok(kept),
+        Some(since) => since.parse()?,
+    };
+    let is_valid = Some(since) == kept || app.cursors.resolve(&tip(app).await?, since, Some(summary)).is_ok();
+    Ok(is_valid.then_some(since))
 }

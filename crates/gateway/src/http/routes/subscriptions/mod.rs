@@ -36,6 +36,7 @@ use super::{
 };
 use crate::{
     Reading, Refusal, Reply, Request,
+    cursor::Scope,
     http::{
         AppState,
         extract::{Operator, Owner, OwnerWithBody, PathParameter, QueryString, name_of, query_name},
@@ -125,6 +126,29 @@ async fn change_subscription(
     let _turn = owner.account.page_permit().await;
     let ask = Request::Subscriptions(Question::Version(name.clone()));
     change(app, ask, condition, |version| Request::ChangeSubscription(name, action(version))).await
+}
+
+/// Order a snapshot
+///
+/// It takes effect at one cut. A reader that is before that cut gets a snapshot there, in place of the diffs that lead to it, held
+/// ones too. The order is spent once that is acknowledged.
+#[utoipa::path(
+    post, path = "/v1/subscriptions/{name}/resnapshot", tag = "subscriptions",
+    params(("name" = String, Path, description = "The subscription's name")),
+    responses((status = NO_CONTENT, description = "The order is durable, and has its cut")),
+)]
+pub(super) async fn order_snapshot(
+    State(app): State<Arc<AppState>>,
+    owner: Owner,
+    PathParameter(name): PathParameter,
+) -> Result<StatusCode, HttpError> {
+    let name = key(&owner, &name)?;
+    app.role.execute(Request::ChangeSubscription(name.clone(), Action::OrderSnapshot)).await?;
+    // What is written after the response must be of a later cut.
+    if let Some(position) = summary(&app, name).await?.snapshot_order {
+        await_cut(&app, Request::FirstCut(position)).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Read the version of a subscription's name
@@ -249,7 +273,7 @@ pub(super) async fn read_events(
 ) -> Result<Response, HttpError> {
     let (key, lasts) = (key(&owner, &name)?, leasing.duration()?);
     parameters.notices.get_or_insert(true);
-    let stream = parameters.check(&app, &owner, Vec::new(), headers).await?;
+    let stream = parameters.check(&app, &owner, Scope::of_subscription(&key.1), Vec::new(), headers).await?;
     // A standby asks several times a second, which must cost neither an entry nor all the queries.
     let summary = summary(&app, key.clone()).await?;
     if summary.is_leased && summary.lease != leasing.lease_number {
@@ -370,7 +394,7 @@ fn describe(app: &AppState, tip: &Tip, summary: Summary) -> SubscriptionState {
         unchanged_since: crate::Cursor::kept_by(&summary)
             .map(|[sent, _]| sent.to_string())
             .or_else(|| summary.acked.map(|acked| cursor((acked.cursor.0, acked.unchanged_since), acked.behind[0]))),
-        resnapshot: summary.resnapshot,
+        resnapshot: summary.snapshot_order.is_some(),
         lag_ms: lag(&summary).as_millis() as u64,
         lease: summary.lease.filter(|_| summary.is_leased),
         tenant: Some(summary.name.0).filter(|tenant| tenant != Shard::OPERATOR),

@@ -8,15 +8,7 @@ use std::fmt;
 use cutwater_rows::{Changes, Sign, Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    File,
-    check::Clause,
-    plan::{Column, Constant, Relation, Term},
-    syntax,
-};
-
-/// The most that is quoted of a rule.
-const QUOTED_BYTES: usize = 240;
+use crate::plan::{Column, Constant, Relation, Term};
 
 /// Why a program or a query has no result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,22 +21,13 @@ pub struct RuleError {
 
 impl RuleError {
     /// The relation of errors, which has a rank and the two fields. Its costs count as those of a declared one.
-    pub(crate) fn relation(declared: &str) -> Relation {
+    pub fn relation(declared: &str) -> Relation {
         let columns = [Type::Number, Type::Symbol, Type::Symbol].map(|kind| Column { name: String::new(), kind });
         Relation::internal(format!("{declared}#errors"), columns.into())
     }
 
-    pub(crate) fn overflow(relation: &str, clause: &Clause, files: &[File]) -> RuleError {
-        let rule = syntax::on_one_line(&files[clause.rule.file as usize].text[clause.rule.bytes()]);
-        let what = if clause.computes() { "number" } else { "sum" };
-        let quoted = &rule[..rule.floor_char_boundary(QUOTED_BYTES)];
-        let rest = if quoted.len() < rule.len() { " …" } else { "" };
-        let message = format!("a {what} does not fit in 64 bits, in the rule `{quoted}{rest}`");
-        RuleError { relation: relation.to_owned(), message }
-    }
-
     /// Its row. Rules of earlier strata have lower ranks, as their errors may cause those of later ones.
-    pub(crate) fn terms(&self, rank: usize) -> Vec<Term> {
+    pub fn terms(&self, rank: usize) -> Vec<Term> {
         let [relation, message] = [&self.relation, &self.message].map(|text| Constant::Symbol(text.as_str().into()));
         [Constant::Number(rank as i64), relation, message].map(Term::Constant).into()
     }

@@ -10,7 +10,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use cutwater_rows::{Type, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::origin::Origin;
+/// A rule as it is written: one of those whose head is of this relation.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// The relation's name.
+    pub relation: Arc<str>,
+    /// Its place among them, counted from 0.
+    pub number: u32,
+}
 
 /// A relation's index in [`Plan::relations`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,7 +37,7 @@ pub struct Plan {
     /// If a rule can meet an error, the relation that has a row for each that does. It is no output. While it has any row the
     /// outputs mean nothing, and an evaluator reports the [`RuleError`](crate::RuleError) in their place.
     pub errors: Option<RelationId>,
-    /// Whether its text does, and so had [another meaning](crate::earlier).
+    /// Whether its text does, and so had another meaning in version 0.5.0.
     pub negates_range: bool,
     /// Whether a `count` or `sum` in its text has a literal that several numbers of a range may satisfy. Before 0.7.0, each of them counted.
     pub counts_range: bool,
@@ -235,7 +242,7 @@ pub enum Constant {
     Symbol(Arc<str>),
     /// A number.
     Number(i64),
-    /// What a [`Template`](crate::shape::Template) has in place of a literal. No text can spell one, and no plan that runs has one.
+    /// What the template of a query's shape has in place of a literal. No text can spell one, and no plan that runs has one.
     #[serde(skip)]
     Placeholder {
         /// The literal's index among the holes.
@@ -256,7 +263,7 @@ impl Constant {
     }
 
     /// If it is a placeholder, its hole.
-    pub(crate) fn hole(&self) -> Option<usize> {
+    pub fn hole(&self) -> Option<usize> {
         if let Constant::Placeholder { hole, .. } = self { Some(*hole) } else { None }
     }
 
@@ -297,7 +304,8 @@ impl Literal {
         }
     }
 
-    pub(crate) fn atom_mut(&mut self) -> Option<&mut Atom> {
+    /// The same, to be changed.
+    pub fn atom_mut(&mut self) -> Option<&mut Atom> {
         match self {
             Literal::Present(atom) | Literal::Absent(atom) => Some(atom),
             Literal::Aggregate(aggregate) => Some(&mut aggregate.atom),
@@ -348,7 +356,7 @@ impl Literal {
     }
 
     /// Visits every mention of a variable but the result.
-    pub(crate) fn visit_operands(&self, visit: &mut impl FnMut(Variable)) {
+    pub fn visit_operands(&self, visit: &mut impl FnMut(Variable)) {
         self.atom().into_iter().flat_map(Atom::variables).for_each(&mut *visit);
         self.expressions().for_each(|expression| expression.visit_variables(visit));
     }
@@ -452,6 +460,20 @@ pub enum Expression {
 }
 
 impl Expression {
+    /// Visits each functor that may overflow, with its arguments.
+    pub fn visit_overflows<'e>(&'e self, visit: &mut impl FnMut(Functor, &'e [Expression])) {
+        let Expression::Apply(functor, arguments) = self else { return };
+        arguments.iter().for_each(|argument| argument.visit_overflows(visit));
+        let may_overflow = match (functor, &arguments[..]) {
+            (Functor::Divide, [_, Expression::Constant(divisor)]) => *divisor == Constant::Number(-1),
+            (Functor::Remainder | Functor::Cat | Functor::Substr, _) => false,
+            _ => functor.partial().is_some(),
+        };
+        if may_overflow {
+            visit(*functor, arguments);
+        }
+    }
+
     /// Visits every mention of a variable.
     pub fn visit_variables(&self, visit: &mut impl FnMut(Variable)) {
         match self {

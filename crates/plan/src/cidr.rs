@@ -17,7 +17,7 @@ const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// An address is a block of one.
 #[derive(Clone, Copy)]
-pub(crate) struct Block {
+pub struct Block {
     /// The prefix in the highest bits, and then zeros.
     bits: u128,
     length: u32,
@@ -41,6 +41,7 @@ impl Block {
         Some(Block { bits: prefix(bits, length), length, width })
     }
 
+    /// Whether it has every address of the other.
     pub fn contains(self, other: Block) -> bool {
         self.width == other.width && self.length <= other.length && self.bits == prefix(other.bits, self.length)
     }

@@ -4,8 +4,8 @@
 //! Then to leave one tenant's rows out of the inputs leaves exactly that tenant's rows out of the outputs.
 
 use crate::{
-    Plan, clock,
-    plan::{Literal, RelationId, Rule, Term, declared_name},
+    clock,
+    plan::{Literal, Plan, RelationId, Rule, Term, declared_name},
     preserved::{Analysis, Prefilters, Preserved, Unpreserved},
 };
 

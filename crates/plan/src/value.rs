@@ -159,12 +159,13 @@ fn saturating(operation: Arithmetic, end: Extreme, a: i128, b: i128) -> Option<i
     }
 }
 
-/// It has 32 bits, which a table stores in one word.
-pub(crate) fn prefix_hash(text: &[u8], length: usize) -> i64 {
+/// A hash of a text's first bytes. It has 32 bits, which a table stores in one word.
+pub fn prefix_hash(text: &[u8], length: usize) -> i64 {
     (foldhash::fast::FixedState::default().hash_one(&text[..length.min(text.len())]) as u32).into()
 }
 
-pub(crate) fn bytes_at(text: &[u8], offset: usize) -> i64 {
+/// The eight bytes at an offset of a text, as a number that sorts as they do.
+pub fn bytes_at(text: &[u8], offset: usize) -> i64 {
     i64::from_be_bytes(std::array::from_fn(|at| text.get(offset + at).copied().unwrap_or(0))) ^ i64::MIN
 }
 

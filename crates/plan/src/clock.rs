@@ -8,19 +8,20 @@ use std::sync::LazyLock;
 
 use cutwater_rows::{Changes, ChangesBuilder, Sign, Type, Value};
 
-use crate::{plan::Column, syntax};
+use crate::plan::Column;
 
 /// The input's name. No text can declare it.
 pub const NAME: &str = "now()";
 /// The shift in the row that has the time itself.
 pub const EXACT: i64 = -1;
 /// Times have this many bits, which lasts until the year 4147. The intervals' shifts are the multiples of the step below that.
-pub(crate) const BITS: i64 = 36;
-pub(crate) const STEP: i64 = 6;
+pub const BITS: i64 = 36;
+/// The difference between one shift and the next.
+pub const STEP: i64 = 6;
 /// A time that never comes.
-pub(crate) const NEVER: i64 = (1 << BITS) - 1;
+pub const NEVER: i64 = (1 << BITS) - 1;
 /// In the name of each relation that holds the deadlines of one comparison.
-pub(crate) const DUE: &str = "due";
+pub const DUE: &str = "due";
 
 /// The input's columns.
 pub static COLUMNS: LazyLock<[Column; 2]> =
@@ -49,25 +50,7 @@ pub fn changes(before: Option<u64>, after: u64) -> Changes {
     changes.finish()
 }
 
-/// True of every text that has `now()`, and of few others.
-pub fn may_be_read_by(text: &str) -> bool {
-    syntax::calls(text, "now")
-}
-
 /// Whether a relation only lists the deadlines that are looked up. More rows in it change no output, so it needs no tenant's column.
 pub fn is_of_deadlines(name: &str) -> bool {
     name.rsplit_once('#').is_some_and(|(_, purpose)| purpose.starts_with(DUE))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::may_be_read_by;
-
-    #[test]
-    fn the_time_is_found_as_the_parser_finds_it() {
-        for gap in ["", " ", "\u{feff}", "/* now */", "// then\n"] {
-            assert!(may_be_read_by(&format!("a(x) :- v(x), now{gap}() < x.")), "{gap:?}");
-        }
-        assert!(!may_be_read_by(r#"a(x) :- know(x, "now()"). // now()"#));
-    }
 }

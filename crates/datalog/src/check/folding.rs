@@ -1,0 +1,27 @@
+//! Constant folding, which gives a checked expression the form that it has in a plan.
+
+use cutwater_plan::{Constant, Expression};
+use cutwater_rows::Value;
+
+use crate::check;
+
+/// Arithmetic on constants is done here, if it has a value.
+pub(crate) fn expression(checked: &check::Expression) -> Expression {
+    match &checked.form {
+        check::Form::Variable(variable) => Expression::Variable(*variable),
+        check::Form::Constant(constant) => Expression::Constant(constant.clone()),
+        check::Form::Apply(functor, arguments) => {
+            let arguments: Vec<_> = arguments.iter().map(expression).collect();
+            let numbers = arguments.iter().map(|argument| match argument {
+                Expression::Constant(Constant::Number(number)) => Some(Value::Number(*number)),
+                _ => None,
+            });
+            let numbers = numbers.collect::<Option<Vec<_>>>();
+            let mut scratch = Vec::new();
+            match numbers.and_then(|numbers| functor.apply(&numbers, &mut scratch)) {
+                Some(Value::Number(number)) => Expression::Constant(Constant::Number(number)),
+                _ => Expression::Apply(*functor, arguments),
+            }
+        }
+    }
+}

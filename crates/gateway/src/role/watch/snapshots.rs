@@ -1,0 +1,95 @@
+//! The snapshots that take the place of diffs in a stream that has resumed. Each is of a certain cut, and the diffs go on from there.
+//!
+//! **In a replay.** A merged diff is right only from the cut before it. The client of a replay may have applied later events, and a
+//! row that has come and gone since that cut is in no merged diff. It can have had none beyond the stream's tip. So a merged diff
+//! that begins before the tip gives way to a snapshot at its cut. That is after `hold_above` has let the diff go.
+//!
+//! **On an order.** A subscription's order takes effect at the first cut that includes it, as a change of its queries does. A reader
+//! that is before that cut skips to a snapshot there. So it passes no diff that came after the order, however often it begins again.
+
+use cutwater_api::ErrorCode;
+use cutwater_protocol::{
+    Cut, Position,
+    watch::{Piece, PieceKind, Start},
+};
+use cutwater_topology::Publisher;
+
+use super::{Context, LogPosition, Stage, WatchState, behind::BehindState, ending::gone};
+use crate::{
+    Refusal,
+    role::{WatchStart, cuts::Cuts},
+};
+
+/// What a watch knows of them.
+#[derive(Default)]
+pub(super) struct Snapshots {
+    /// The position of the last order that it has looked at.
+    order: Option<Position>,
+    /// The cut of the merged diff that the next one stands for.
+    replaces: Option<Cut>,
+}
+
+impl WatchState {
+    /// Looks at the next piece of a replay. Returns whether the watch has turned to a snapshot in its place.
+    pub(super) fn replace_merged(&mut self, context: &mut Context, piece: &Piece) -> Result<bool, Refusal> {
+        match (piece.kind, self.start) {
+            (PieceKind::Merged, Start::After(cut)) if self.request.replay && cut < self.tip => {
+                self.unsubscribe(context.io, context.evaluators);
+                self.begin_snapshot(piece.cut);
+                self.snapshots.replaces = Some(piece.cut);
+                return Ok(true);
+            }
+            (PieceKind::Snapshot, _) => {
+                self.request.replay = false;
+                if self.snapshots.replaces.take().is_some_and(|cut| cut < piece.cut) && self.holds_diffs() {
+                    return Err(gone(
+                        "a merged diff cannot be replayed, and a later snapshot would get round `hold_above`",
+                    ));
+                }
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    /// Whether its subscription has an order that it has yet to look at.
+    pub(super) fn has_new_order(&self) -> bool {
+        self.summary().is_some_and(|subscription| subscription.snapshot_order > self.snapshots.order)
+    }
+
+    /// Turns to the snapshot that is ordered, if the client is before it. Returns what the cuts must reach first, if anything.
+    pub(super) fn follow_order(&mut self, cuts: &Cuts) -> Result<Option<LogPosition>, Refusal> {
+        let is_wanted = self.request.begin == WatchStart::Ordered && self.start == Start::Snapshot;
+        let refusal = |why| if is_wanted { Err(Refusal::new(ErrorCode::CursorGone, why)) } else { Ok(None) };
+        let order = self.summary().and_then(|subscription| subscription.snapshot_order);
+        let Some(position) = order.filter(|_| self.has_new_order()) else { return refusal("no snapshot is ordered") };
+        let floor = cuts.follower.floor();
+        if !cuts.has_reached(self.tip) {
+            return Ok(Some((Publisher::Cuts, self.tip.0)));
+        }
+        let Some(cut) = cuts.follower.first_from(floor, |vector| vector.registry() >= position) else {
+            return Ok(Some((Publisher::Registry, position.0)));
+        };
+        self.snapshots.order = order;
+        // The order's own cut may be below the floor, and a later one would pass diffs that nobody has seen.
+        if cut == floor && self.holds_diffs() {
+            return refusal("the order for a snapshot is older than the retention");
+        }
+        match self.start {
+            Start::Snapshot if !is_wanted => self.tip = self.tip.max(cut),
+            Start::After(own) | Start::SnapshotAt(own) if own >= cut => {}
+            _ => self.begin_snapshot(if cut == floor { self.tip } else { cut }),
+        }
+        Ok(None)
+    }
+
+    fn begin_snapshot(&mut self, cut: Cut) {
+        (self.start, self.stage, self.snapshots.replaces) = (Start::SnapshotAt(cut), Stage::Resolved, None);
+        self.behind.iter_mut().for_each(|state| *state = BehindState::new(Default::default()));
+        self.reader.iter_mut().for_each(|reader| reader.forget_queries());
+    }
+
+    fn holds_diffs(&self) -> bool {
+        self.summary().is_some_and(|subscription| subscription.hold_above.is_some())
+    }
+}

@@ -1,0 +1,259 @@
+//! A webhook: one POST for each snapshot or diff, or for each [part](parts) of a large one.
+//!
+//! Each names the cursor of the one before as `previous`. A receiver that is elsewhere answers `409` with its own, and is believed.
+//! One that keeps no cursor gets each event at least once, from the acknowledged cursor on. That is a replay, so it gets a snapshot
+//! in place of a merged diff.
+
+mod endpoint;
+mod parts;
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
+use cutwater_api::subscriptions::SubscriptionState;
+use cutwater_client::EventKind;
+use reqwest::{Certificate, StatusCode, Url};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+use tempfile::SpooledTempFile;
+
+use self::{
+    endpoint::{Answer, Endpoint, Payload},
+    parts::{PartCursor, Parts},
+};
+use crate::{
+    Checkpoint, LeaseCheck, Options, Setback, Target,
+    event::{self, Part},
+};
+
+/// A larger body waits in a temporary file. It must be whole, and signed, before any of it is sent.
+const MEMORY_BYTES: usize = 8 << 20;
+
+/// A receiver of POSTs.
+pub struct Webhook {
+    subscription: String,
+    endpoint: Endpoint,
+    /// The most that the operator allows a body.
+    max_body: Option<u64>,
+    /// The same, or less since the receiver has refused one as too large.
+    limit: u64,
+    /// The cursor of the last POST that the receiver has taken.
+    previous: Option<String>,
+    /// Whether it has said so itself, and has taken none since.
+    has_objected: bool,
+    /// The acknowledged cursor at the last checkpoint.
+    acked: Option<String>,
+    /// A diff is held and nothing is acknowledged, so only the receiver knows whether it has had its snapshot.
+    must_ask: bool,
+    /// Whether the receiver has agreed with this sink on `previous`. Until then, that is only what earlier sinks have acknowledged.
+    is_verified: bool,
+    /// Whether the receiver has ever objected. It then takes no POST that does not follow its last.
+    keeps_cursor: bool,
+    /// Whether the stream is a replay, and has had no snapshot.
+    is_replay: bool,
+    /// What ends each id. A snapshot in a replay may take the receiver back, and the diffs from there must not pass for repetitions.
+    id_suffix: String,
+}
+
+impl Webhook {
+    /// With a `root`, it trusts that certificate and no other.
+    pub fn new(
+        options: &Options,
+        url: Url,
+        key: Option<Vec<u8>>,
+        root: Option<Certificate>,
+        max_body: Option<u64>,
+    ) -> Result<Webhook> {
+        Ok(Webhook {
+            subscription: options.subscription.clone(),
+            endpoint: Endpoint::new(url, key, root, options.lease)?,
+            max_body,
+            limit: max_body.unwrap_or(u64::MAX),
+            previous: None,
+            has_objected: false,
+            acked: None,
+            must_ask: false,
+            is_verified: false,
+            keeps_cursor: false,
+            is_replay: false,
+            id_suffix: String::new(),
+        })
+    }
+
+    /// The event's document, with some more members.
+    fn body(&self, kind: EventKind, cursor: &str, previous: Option<&str>, data: &mut dyn Read) -> Result<Payload> {
+        let more = json!({"subscription": self.subscription, "event": kind, "cursor": cursor, "previous": previous});
+        let (mut body, mut data) = (BufWriter::new(SpooledTempFile::new(MEMORY_BYTES)), BufReader::new(data));
+        write!(body, "{},", more.to_string().strip_suffix('}').expect("an object"))
+            .and_then(|()| io::BufRead::skip_until(&mut data, b'{'))
+            .and_then(|_| io::copy(&mut data, &mut body))
+            .and_then(|_| Payload::new(body.into_inner()?))
+            .context("cannot keep an event in a temporary file")
+    }
+
+    /// Asks for the receiver's cursor, with a diff that has the head of an event, changes nothing, and follows itself.
+    fn ask(&self, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<Answer> {
+        let mut empty = Value::Null;
+        event::read(data, |part| {
+            if let Part::Head(head) = part {
+                empty = serde_json::to_value(&head.cut_info)?;
+                (empty["lease"], empty["changes"]) = (json!(head.lease), json!({}));
+            }
+            Ok(())
+        })?;
+        // A snapshot may follow at the same cursor, and must not pass for a repetition.
+        let id = format!("{cursor}-question");
+        let body = self.body(EventKind::Diff, cursor, Some(cursor), &mut empty.to_string().as_bytes())?;
+        self.endpoint.post(&id, &body, check_lease)
+    }
+
+    /// Makes sure that the receiver has what was acknowledged, if it keeps a cursor. It may refuse the question.
+    fn verify(&mut self, cursor: &str, event: &mut dyn Read, check_lease: LeaseCheck) -> Result<()> {
+        let Answer { status, text, .. } = self.ask(cursor, event, check_lease)?;
+        if let Some(own) = own_cursor(&text).filter(|_| status == StatusCode::CONFLICT) {
+            self.keeps_cursor = true;
+            ensure!(own == self.previous, self.go_to(own));
+        }
+        self.is_verified = true;
+        Ok(())
+    }
+
+    /// Lets a snapshot in a replay pass, unless the receiver keeps a cursor. That can have the diff which the snapshot stands for.
+    fn admit_snapshot(&mut self, cursor: &str, body: &Payload, check_lease: LeaseCheck) -> Result<()> {
+        if !self.keeps_cursor {
+            self.verify(cursor, &mut body.clone(), check_lease)?;
+        }
+        ensure!(!self.keeps_cursor, Setback::Again("the receiver keeps a cursor".to_owned()));
+        (self.is_replay, self.id_suffix) = (false, format!("-from-{cursor}"));
+        Ok(())
+    }
+
+    /// Believes the receiver, which has named its own cursor.
+    fn go_to(&mut self, own: Option<String>) -> Setback {
+        (self.previous, self.has_objected) = (own, true);
+        Setback::elsewhere()
+    }
+
+    /// Succeeds if the answer to a POST shows that the receiver is at its cursor.
+    fn settle(&mut self, cursor: &str, answer: &Answer) -> Result<()> {
+        if answer.status == StatusCode::CONFLICT {
+            let own = own_cursor(&answer.text);
+            let own = own.with_context(|| format!("{}, and not {{\"cursor\": ITS_OWN}}", answer.describe()))?;
+            self.keeps_cursor = true;
+            ensure!(own.as_deref() == Some(cursor), self.go_to(own));
+        } else {
+            ensure!(answer.status.is_success(), answer.describe());
+        }
+        (self.previous, self.has_objected, self.is_verified) = (Some(cursor.to_owned()), false, true);
+        Ok(())
+    }
+
+    /// Posts an event whole if the receiver takes that, and otherwise in parts.
+    fn deliver(&mut self, kind: EventKind, cursor: &str, body: &Payload, check_lease: LeaseCheck) -> Result<()> {
+        let previous = self.previous.clone().filter(|_| kind != EventKind::Snapshot).unwrap_or_default();
+        let at = PartCursor::parse(&previous).unwrap_or(PartCursor { base: &previous, event: cursor, rows: 0 });
+        let why = "the receiver has had only some parts of an event, which is no longer served as it was";
+        ensure!(at.event == cursor, Setback::Diverged(why.to_owned()));
+        let text = || io::read_to_string(body.clone());
+        let is_large = at.rows > 0 || body.size > self.limit;
+        // A receiver that was not made for parts would take the first for the whole answers.
+        let must_be_whole = |text: &str| Parts::parse(text).map(|parts| parts.replaces_answers());
+        let may_divide = self.max_body.is_some() || at.rows > 0;
+        if !is_large || !may_divide && must_be_whole(&text()?)? {
+            let answer = self.endpoint.post(&format!("{cursor}{}", self.id_suffix), body, check_lease)?;
+            if answer.status != StatusCode::PAYLOAD_TOO_LARGE {
+                return self.settle(cursor, &answer);
+            }
+            ensure!(
+                may_divide || !must_be_whole(&text()?)?,
+                "{}. These {} bytes replace whole answers. To send them in parts, give --max-body",
+                answer.describe(),
+                body.size
+            );
+            self.lower_limit(body.size);
+        }
+        self.deliver_parts(&Parts::parse(&text()?)?, at, check_lease)
+    }
+
+    /// Posts the parts that the receiver lacks.
+    fn deliver_parts(&mut self, parts: &Parts, mut at: PartCursor, check_lease: LeaseCheck) -> Result<()> {
+        // A part passes for a repetition only if those before it were the same too.
+        let mut bounds = Sha256::new_with_prefix(at.to_string());
+        loop {
+            let rows = parts.next(at.rows, self.limit.try_into().unwrap_or(usize::MAX), at)?;
+            let (next, is_last) = (PartCursor { rows: rows.end, ..at }, rows.end == parts.rows());
+            let cursor = if is_last { at.event.to_owned() } else { next.to_string() };
+            let with_this = bounds.clone().chain_update(next.to_string());
+            let id = format!("{}{}-{}-{:.8x}", at.event, self.id_suffix, rows.start, with_this.clone().finalize());
+            let mut body = SpooledTempFile::new(usize::MAX);
+            body.write_all(parts.render(rows, self.previous.as_deref(), &cursor)?.as_bytes())?;
+            let body = Payload::new(body)?;
+            let answer = self.endpoint.post(&id, &body, check_lease)?;
+            if answer.status == StatusCode::PAYLOAD_TOO_LARGE {
+                self.lower_limit(body.size);
+                continue;
+            }
+            self.settle(&cursor, &answer)?;
+            if is_last {
+                return Ok(());
+            }
+            (at, bounds) = (next, with_this);
+        }
+    }
+
+    /// The receiver has refused so many bytes.
+    fn lower_limit(&mut self, size: u64) {
+        self.limit = size - size.div_ceil(3);
+        tracing::warn!("the receiver answers 413 to {size} bytes; sending parts of up to {}", self.limit);
+    }
+}
+
+impl Target for Webhook {
+    fn connect(&mut self, _: &SubscriptionState) -> Result<()> {
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, subscription: &SubscriptionState) -> Result<Option<Checkpoint>> {
+        // If that has moved, another sink may have delivered since the objection.
+        self.has_objected &= self.acked == subscription.acked;
+        self.acked.clone_from(&subscription.acked);
+        if !self.has_objected {
+            self.previous.clone_from(&subscription.unchanged_since);
+        }
+        let is_held = subscription.held.is_some() && subscription.hold_above.is_some();
+        self.must_ask = is_held && subscription.acked.is_none() && !self.has_objected;
+        let cursor = if self.has_objected { &self.previous } else { &subscription.acked };
+        let may_be_ahead = !self.keeps_cursor;
+        let whole = |cursor: &Option<String>| {
+            let cursor = cursor.as_deref().map(|cursor| PartCursor::parse(cursor).map_or(cursor, |part| part.base));
+            cursor.filter(|cursor| !cursor.is_empty()).map(str::to_owned)
+        };
+        let checkpoint = whole(cursor).zip(whole(&self.previous));
+        self.is_replay = may_be_ahead && checkpoint.is_some();
+        Ok(checkpoint.map(|(cursor, unchanged_since)| Checkpoint { cursor, unchanged_since, may_be_ahead }))
+    }
+
+    fn must_ask(&self) -> bool {
+        self.must_ask
+    }
+
+    fn apply(&mut self, kind: EventKind, cursor: &str, data: &mut dyn Read, check_lease: LeaseCheck) -> Result<()> {
+        if kind == EventKind::Progress {
+            return if self.is_verified { Ok(()) } else { self.verify(cursor, data, check_lease) };
+        } else if self.must_ask {
+            self.settle(cursor, &self.ask(cursor, data, check_lease)?)?;
+            // It has taken that, so it keeps no cursor.
+            bail!(self.go_to(None));
+        }
+        let body = self.body(kind, cursor, self.previous.as_deref(), data)?;
+        if kind == EventKind::Snapshot && self.is_replay {
+            self.admit_snapshot(cursor, &body, check_lease)?;
+        }
+        self.deliver(kind, cursor, &body, check_lease)
+    }
+}
+
+/// What a `409` says: the receiver's cursor, or that it has none.
+fn own_cursor(text: &str) -> Option<Option<String>> {
+    serde_json::from_value(serde_json::from_str::<Value>(text).ok()?.get_mut("cursor")?.take()).ok()
+}

@@ -1,0 +1,36 @@
+//! How many open files a process of a cluster may need. Any node may move to any host, so each host must allow that many.
+
+use crate::{Catalog, Layout, NodeKind, Shard};
+
+/// A log server may have a link from every node for each of these purposes: a stream, and reports.
+const FILES_PER_NODE: u64 = 4;
+/// A busy log and its stream each have a snapshot, and a segment for each step of the floor within the retention.
+const FILES_PER_LOG: u64 = 24;
+/// What a node needs besides, for its own files and a few clients.
+const SPARE_FILES: u64 = 256;
+
+/// What to do about a limit on open files that is too low.
+pub const OPEN_FILES_REMEDY: &str =
+    "raise it with `ulimit -Hn` as root, in /etc/security/limits.conf, or with systemd's LimitNOFILE";
+
+impl Layout {
+    /// The most that one of its nodes needs.
+    pub fn open_files_needed(&self) -> u64 {
+        let logs = self.nodes.values().map(|node| if let NodeKind::Log { logs } = &node.kind { logs.len() } else { 0 });
+        FILES_PER_NODE * self.nodes.len() as u64 + FILES_PER_LOG * logs.max().unwrap_or(0) as u64 + SPARE_FILES
+    }
+}
+
+impl Catalog {
+    /// The same once it has the gateways, evaluators and relays that are wanted, and has yet to drop any.
+    pub fn open_files_wanted(&self) -> u64 {
+        let layout = &self.layout;
+        let gateways = (self.wanted_gateways.unwrap_or(0) as usize).saturating_sub(layout.gateways().len());
+        let is_unbuilt = |&shards: &u32| layout.nodes.values().all(|node| node.kind.shards() != Some(shards));
+        let shards = layout.wanted_shards.filter(is_unbuilt).unwrap_or(0) as usize;
+        let relays = self.all_revisions().next_back().map_or(0, |latest| latest.network.wanted_relays());
+        let copies = layout.evaluators(Shard::Operator).len();
+        let nodes = gateways + copies * (shards + relays.saturating_sub(layout.relays(0).len()));
+        layout.open_files_needed() + FILES_PER_NODE * nodes as u64
+    }
+}

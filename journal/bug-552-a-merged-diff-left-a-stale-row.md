@@ -1,0 +1,31 @@
+# Bug 552: a merged diff left a stale row
+
+**How it showed.** A reader without a cursor of its own applied an insert, and stopped before that was acknowledged. The row was deleted, and the reader stayed away for longer than the retention.
+One merged diff then led from the acknowledged cursor, with neither change. A quarantine was never lifted. It was seen with a webhook and with Python's `subscribe`, and holds for every reader of `acked`.
+
+**The cause.** A replay is right for a reader that is ahead only if it stops at every cut at which that reader may have stopped. A merged diff passes some.
+The retention is only one reason for that. Others are the quota `history`, a failed query, queries that came and went, and a gap that an earlier partial reader had gone through. So the merged diff need not come first, nor on the first connection.
+
+**The options.**
+
+| | why not |
+|---|---|
+| Each client begins with a snapshot if its first event is merged | It misses the later merged diffs, is written four times, and passes `hold_above` or must refuse |
+| Keep every diff that was sent and not acknowledged | It needs a durable note before each diff is sent, and a reader that never acknowledges pins all history |
+| Put every row that was touched into the merged diff | Saved answers do not know those, and a diff promises never to delete an absent row |
+| The merged diff, and then a snapshot | An acknowledgement between the two loses the snapshot |
+| A snapshot of the present | It passes later diffs, held ones too |
+| Make the rule below the meaning of a bare `after=acked` | The contract promises no snapshot there. A program that expects none would lose every delete of every long absence, where now it loses few. The gateway cannot tell who is ahead |
+
+**The fix.** One rule, in `gateway/src/role/watch/snapshots.rs`. A stream with `replay=true` has had nothing beyond the tip at which it opened. A merged diff that begins before that tip is replaced by a snapshot at the same cut.
+The evaluator computes the diff first, so `hold_above` judges it as ever, and the diffs after it still come one by one. Clients send the parameter from `acked` until they have had a snapshot; a browser repeats its address.
+The Postgres sink, the recipes and `agent.py` store their cursors with their effects, and needed nothing.
+
+A webhook's sink asks before such a snapshot. A receiver that names a cursor gets the merged diff as before. The snapshot can be of an earlier cut than the receiver has had, and one that drops repeated ids
+would then drop the diffs that lead on from it. So the ids change from there.
+
+**What went wrong on the way.** The simulation's second seed found that the snapshot was recomputed at its cut even when the span had moved on to later queries, past a failed one.
+
+**What is left.** A program of its own that reads a bare `after=acked` must add the parameter. With `hold_above`, a snapshot that cannot be had at its diff's cut is `410`.
+
+**The tests.** `tests/system/subscriptions/test_replays.py`, `tests/system/sinks/test_a_receiver_without_a_cursor.py`, and `sim/src/subscriptions/replays.rs` with the planted bug `a-replay-gets-a-merged-diff`.
