@@ -6,7 +6,7 @@
  */
 
 import { CutwaterError, type Problem, Refused, Unavailable } from "./errors.js";
-import { FETCH_OPTIONS, type Gateway, Health, sleep } from "./health.js";
+import { FETCH_OPTIONS, type Gateway, Health, sleep, unlessAborted } from "./health.js";
 import { Sightings } from "./history.js";
 import { parse } from "./json.js";
 
@@ -70,7 +70,7 @@ class Attempt extends AbortController {
 
   async within<T>(timeoutMs: number, step: Promise<T>): Promise<T> {
     const timer = setTimeout(() => this.abort(new Error(`nothing came for ${Math.round(timeoutMs)} ms`)), timeoutMs);
-    return step.finally(() => clearTimeout(timer));
+    return unlessAborted(this.signal, step).finally(() => clearTimeout(timer));
   }
 
   /** Reads only when asked to, so a slow caller holds the gateway back, and is not taken for its silence. */

@@ -228,8 +228,9 @@ export class Health {
   }
 
   async #get(url: string, headers: Record<string, string>, timeoutMs: number) {
-    const response = await this.#fetch(url, { ...FETCH_OPTIONS, headers, signal: AbortSignal.timeout(timeoutMs) });
-    const text = await response.text();
+    const signal = AbortSignal.timeout(timeoutMs);
+    const response = await this.#fetch(url, { ...FETCH_OPTIONS, headers, signal });
+    const text = await unlessAborted(signal, response.text());
     if (!response.ok) throw new Error(`${url} answers ${response.status}`);
     return { text, moves: Number(response.headers.get("cutwater-gateway-moves")) };
   }
@@ -240,6 +241,16 @@ export const FETCH_OPTIONS = { redirect: "manual", cache: "no-store" } as const;
 
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+/** Node's `fetch` leaves a read pending for good if it is aborted when the whole body has come, but is not yet inflated. */
+export function unlessAborted<T>(signal: AbortSignal, step: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    void step.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
 }
 
 /** Has a timer not keep Node running. A browser's has no such method. */

@@ -152,3 +152,12 @@ test("a watch that resumes after progress names its last change, or else what it
     await assert.rejects(watch.next(), { code: "cursor_gone" });
   }
 });
+
+test("a watch ends with its signal, though the read of its body never does", async () => {
+  const caller = new AbortController();
+  const body = () => new ReadableStream({ pull: () => caller.abort(new Error("enough")) }, { highWaterMark: 0 });
+  const fetch = async (url: unknown) => new Response(String(url).includes("/watch") ? body() : "[]");
+  const client = new Client("http://127.0.0.1:1", "token", { fetch });
+  await assert.rejects(client.watch("items", { signal: caller.signal }).next(), /enough/);
+  await client.close();
+});

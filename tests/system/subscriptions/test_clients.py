@@ -70,5 +70,5 @@ def test_a_standby_takes_over_from_a_paused_reader_which_gets_no_further_event(c
     client.insert(4)
     assert inserts(nth(standby, 0)) == {"all": [4]} and nth(standby, 0)["lease"] > lease
     first.signal(signal.SIGCONT)
-    assert wait_for(first.has_ended) and "another reader" in first.said()
+    assert wait_for(first.has_ended) and "another reader" in first.said(), first.process.returncode
     assert len(printed(first)) == 2
