@@ -44,6 +44,8 @@ pub struct Sampler {
     pub turn: Option<Arc<Turn>>,
     /// A sample is due once the meter has less work left than this. It is 0 if there are no tenants.
     due: i64,
+    /// The work since the last sample, while the step has no meter.
+    unsampled_work: i64,
     last: Option<Instant>,
     /// Of this step, by the tenant's symbol.
     shares: BTreeMap<Option<u32>, Share>,
@@ -65,12 +67,18 @@ struct Share {
 impl Sampler {
     pub fn begin_step(&mut self) {
         self.shares.clear();
+        self.unsampled_work = 0;
     }
 
-    /// The step goes on, with a new meter that has so much work left. It had done `done`.
-    pub fn resume(&mut self, left: i64, done: u64) {
+    /// The step goes on, with a new meter that has so much work left.
+    pub fn resume(&mut self, left: i64) {
         (self.due, self.last) =
-            (left - SAMPLE_WORK + done as i64 % SAMPLE_WORK, (!self.shares.is_empty()).then(Instant::now));
+            (left - SAMPLE_WORK + self.unsampled_work, (!self.shares.is_empty()).then(Instant::now));
+    }
+
+    /// That meter is done with. A sample that has come due stays so.
+    pub fn pause(&mut self, left: i64) {
+        self.unsampled_work = self.due + SAMPLE_WORK - left;
     }
 
     /// The tenant that has taken most of the step's work, unless more was nobody's.

@@ -324,13 +324,17 @@ impl DeltaRules {
             work: Meter::UNLIMITED + (self.work - self.earlier_work.unwrap_or(0)) as i64,
             memory: self.held + self.growth + headroom,
         });
-        if !self.tenant_tables.is_empty() {
-            context.sampler.resume(meter.work, self.work - self.earlier_work.unwrap_or(0));
+        let has_tenants = !self.tenant_tables.is_empty();
+        if has_tenants {
+            context.sampler.resume(meter.work);
         }
         // The input alone may have been too much.
         let done = meter
             .grow(Size::default())
             .and_then(|()| task(derived, Run { context, scratch, meter, reader: None, shared: None }));
+        if has_tenants {
+            self.context.sampler.pause(meter.work);
+        }
         self.peak_growth = self.peak_growth.max(self.growth + headroom - meter.least_bytes);
         self.work += (Meter::UNLIMITED - meter.work) as u64;
         self.growth += headroom - meter.headroom.bytes;

@@ -97,3 +97,24 @@ fn the_tenant_is_named_whose_rows_have_run_away_on_other_threads() {
         assert_eq!(evaluator.exhausted().unwrap().tenants, ["bob".into()].into(), "{condition}");
     }
 }
+
+/// Bug 650. The rows of such an output are made in pieces, and the last work of each piece is to encode its long texts.
+#[test]
+fn a_runaway_that_is_sent_in_pieces_is_charged_to_its_tenant() {
+    let text = format!(
+        r#".decl vm(t: symbol, n: number) .decl pair(t: symbol, a: number, b: number, text: symbol) .input vm .output pair
+        pair(t, a, b, "{}") :- vm(t, a), vm(t, b)."#,
+        ".".repeat(1000)
+    );
+    let plan = compile(&[File::new("p.dl", text)]).unwrap();
+    let tenants = plan.inputs().chain(plan.outputs()).map(|(relation, _)| (relation, 0)).collect();
+    for work in [4, 32, 512] {
+        let evaluator = DeltaRules::with_tenants(&plan, &tenants, Parallelism { work, threads: 1 });
+        let mut evaluator = evaluator.with_work(WorkLimit { base: 300_000, patience: Patience::new(1) });
+        let rows = changes((0..900).map(|n| format!("+bob,{n}")));
+        evaluator.step(vec![Vec::new(), vec![(plan.inputs().next().unwrap().0, rows)]]);
+        assert_eq!(evaluator.exhausted().unwrap().tenants, ["bob".into()].into(), "{work}");
+        let (charged, all) = (evaluator.step_cost().longest_turn, evaluator.work());
+        assert!(charged > all * 3 / 4, "{charged} of {all}, in morsels of {work}");
+    }
+}
